@@ -297,7 +297,9 @@ final class FleetUpCommand implements Callable<Integer> {
     return new ProcessSpec(
         process.nodeNames(),
         Stream.concat(
-                JvmBudget.divideMachine(processCount).createJavaOptions(null).stream(),
+                JvmBudget.divideMachine(processCount)
+                    .createJavaOptions(null, 1.0 / processCount)
+                    .stream(),
                 javaOptions.stream())
             .toList(),
         arguments,

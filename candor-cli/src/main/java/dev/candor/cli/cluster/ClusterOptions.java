@@ -7,6 +7,8 @@ import dev.candor.server.config.ByteSize;
 import dev.candor.server.config.ConfigException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -75,6 +77,22 @@ public final class ClusterOptions {
       description =
           "Maximum heap of each edge process (default: a share of the memory, up to 1GiB for one edge).")
   @Nullable ByteSize edgeHeap;
+
+  @Option(
+      names = "--origin-java-options",
+      split = "\\s+",
+      splitSynopsisLabel = " ",
+      paramLabel = "OPTION",
+      description = "JVM options for each origin process.")
+  List<String> originJavaOptions = new ArrayList<>();
+
+  @Option(
+      names = "--edge-java-options",
+      split = "\\s+",
+      splitSynopsisLabel = " ",
+      paramLabel = "OPTION",
+      description = "JVM options for each edge process.")
+  List<String> edgeJavaOptions = new ArrayList<>();
 
   @Mixin ConfigOptions config = new ConfigOptions();
 

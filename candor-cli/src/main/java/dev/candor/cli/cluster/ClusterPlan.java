@@ -129,7 +129,8 @@ final class ClusterPlan {
       specs.add(
           createSpec(
               List.of(origin),
-              createJavaOptions(options.originHeap, MAX_ORIGIN_HEAP_BYTES),
+              createJavaOptions(
+                  options.originHeap, MAX_ORIGIN_HEAP_BYTES, 1, options.originJavaOptions),
               arguments));
     }
     for (List<Node> edges : edgesByRegion) {
@@ -141,7 +142,9 @@ final class ClusterPlan {
                 hosted,
                 createJavaOptions(
                     options.edgeHeap,
-                    MAX_EDGE_HEAP_BYTES + (hosted.size() - 1) * HEAP_BYTES_PER_FURTHER_EDGE),
+                    MAX_EDGE_HEAP_BYTES + (hosted.size() - 1) * HEAP_BYTES_PER_FURTHER_EDGE,
+                    hosted.size(),
+                    options.edgeJavaOptions),
                 List.of("edge", "--count=" + hosted.size())));
       }
     }
@@ -177,8 +180,13 @@ final class ClusterPlan {
         process.getSpec().logFile().toString());
   }
 
-  private List<String> createJavaOptions(@Nullable ByteSize heap, long maxDefaultBytes) {
-    return budget.createJavaOptions(heap != null ? heap : budget.computeHeap(maxDefaultBytes));
+  private List<String> createJavaOptions(
+      @Nullable ByteSize heap, long maxDefaultBytes, int hostedNodeCount, List<String> overrides) {
+    List<String> defaults =
+        budget.createJavaOptions(
+            heap != null ? heap : budget.computeHeap(maxDefaultBytes),
+            (double) hostedNodeCount / nodes.size());
+    return Stream.concat(defaults.stream(), overrides.stream()).toList();
   }
 
   private ProcessSpec createSpec(

@@ -26,15 +26,20 @@ public record JvmBudget(int processorCount, long memoryBytes, int processCount) 
         processCount);
   }
 
-  /** Returns one JVM's options; a null {@code heap} selects an equal share of half the memory. */
-  public List<String> createJavaOptions(@Nullable ByteSize heap) {
+  /**
+   * Returns one JVM's options.
+   *
+   * @param heap null for an equal share of half the memory
+   * @param nodeFraction the fraction of the machine's nodes that the JVM hosts
+   */
+  public List<String> createJavaOptions(@Nullable ByteSize heap, double nodeFraction) {
     long heapBytes = (heap != null ? heap : computeHeap(MAX_HEAP_BYTES)).bytes();
     List<String> options = new ArrayList<>();
     options.add("-Xmx" + (heapBytes >> 20) + "m");
     options.add("-XX:InitialRAMPercentage=0.1");
     options.add(
         "-XX:ActiveProcessorCount="
-            + Math.max(2, Math.min(processorCount, 2 * processorCount / processCount)));
+            + Math.max(2, Math.min(processorCount, (int) (2 * processorCount * nodeFraction))));
     if (processCount > MAX_PROCESSES_PER_PROCESSOR_FOR_C2 * processorCount) {
       options.add("-XX:TieredStopAtLevel=1");
     }

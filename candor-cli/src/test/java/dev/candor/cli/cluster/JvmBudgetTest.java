@@ -19,6 +19,13 @@ class JvmBudgetTest {
     assertThat(processBytes * processCount).isLessThan(budget.memoryBytes() * 2 / 3);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0.003, 2", "0.25, 16", "1, 32"})
+  void processorCountFollowsHostedNodes(double nodeFraction, int expectedCount) {
+    assertThat(new JvmBudget(32, 128L << 30, 67).createJavaOptions(null, nodeFraction))
+        .contains("-XX:ActiveProcessorCount=" + expectedCount);
+  }
+
   @Test
   void refusesMoreProcessesThanFit() {
     assertThatThrownBy(new JvmBudget(4, 8L << 30, 100)::requireEnoughMemory)
