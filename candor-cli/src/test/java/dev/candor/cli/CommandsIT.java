@@ -1,9 +1,11 @@
 package dev.candor.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.candor.cli.cluster.ClusterManifest;
 import dev.candor.server.admin.Json;
 import dev.candor.server.security.CredentialFiles;
 import java.io.IOException;
@@ -18,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the everyday commands and the live page against one secured cluster. */
 class CommandsIT {
@@ -80,6 +83,36 @@ class CommandsIT {
                 assertThat(runCommand("status", "--node=origin-0").stdout().lines())
                     .filteredOn(line -> line.matches("region-\\d +edge-\\S+ +ready +2 +2/2.*"))
                     .hasSize(4));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneEdgeOfAProcessRestartsWithAnEmptyCache(boolean drains) {
+    String key = "/pinned/restart-" + drains;
+    ClusterManifest.Node edge = cluster.getNode("edge-0-1");
+    ClusterManifest.Node neighbor = cluster.getNode("edge-0-0");
+    assertThat(runCommand("put", key, "1").exitCode()).isZero();
+    await().until(() -> cluster.get(edge, key).body().equals("1"));
+
+    if (drains) {
+      cluster.getControl().stopHostedNode(edge.name());
+    } else {
+      cluster.getControl().killHostedNode(edge.name());
+    }
+    assertThat(cluster.getNode(edge.name()).state()).isEqualTo("stopped");
+    assertThat(cluster.getNode(neighbor.name())).isEqualTo(neighbor);
+    assertThatThrownBy(() -> cluster.getAdmin(edge, "/healthz"))
+        .hasCauseInstanceOf(IOException.class);
+    assertThat(runCommand("put", key, "2").exitCode()).isZero();
+    await().until(() -> cluster.get(neighbor, key).body().equals("2"));
+
+    cluster.getControl().startNode(edge.name());
+    assertThat(cluster.getNode(edge.name())).isEqualTo(edge);
+    assertThat(cluster.getAdmin(edge, "/metrics").body().lines())
+        .filteredOn(line -> line.startsWith("candor_edge_requests_total"))
+        .isNotEmpty()
+        .allMatch(line -> line.endsWith(" 0.0"));
+    await().until(() -> cluster.get(edge, key).body().equals("2"));
   }
 
   @Test

@@ -12,11 +12,18 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /**
- * Edge processes of {@code region} alternately crash and leave gracefully; each joins again with an
- * empty cache.
+ * Edges of {@code region} alternately crash and leave gracefully; each joins again with an empty
+ * cache.
+ *
+ * @param restartsProcesses whether all edges of a process depart together and return in a new JVM,
+ *     instead of one at a time in a JVM that keeps running
  */
 public record ChurnScenario(
-    String region, double departuresPerHour, Duration duration, FaultInjector injector)
+    String region,
+    double departuresPerHour,
+    Duration duration,
+    boolean restartsProcesses,
+    FaultInjector injector)
     implements Scenario {
   private static final Duration DOWNTIME = Duration.ofSeconds(2);
 
@@ -25,7 +32,7 @@ public record ChurnScenario(
 
   @Override
   public String getName() {
-    return "churn";
+    return restartsProcesses ? "process-churn" : "edge-churn";
   }
 
   @Override
@@ -52,27 +59,31 @@ public record ChurnScenario(
 
   @Override
   public void execute(ScenarioContext context) throws IOException, InterruptedException {
-    List<Node> processes = new ArrayList<>(getProcesses(context.plan().cluster()));
-    Collections.shuffle(processes, new SplittableRandom(context.plan().seed()));
+    List<Node> targets = new ArrayList<>(listTargets(context.plan().cluster()));
+    Collections.shuffle(targets, new SplittableRandom(context.plan().seed()));
     Duration gap =
         Duration.ofNanos(
             (long)
                 (Duration.ofHours(1).toNanos()
                     / departuresPerHour
                     * countEdges(context.plan().cluster())
-                    / processes.size()));
+                    / targets.size()));
     try (TaskGroup tasks = new TaskGroup()) {
-      for (int i = 0; i < processes.size(); i++) {
+      for (int i = 0; i < targets.size(); i++) {
         int firstEvent = i;
-        Node target = processes.get(i);
+        Node target = targets.get(i);
         if (context.plan().assignment().edges().contains(target)) {
           tasks.startTask(
               () -> {
                 for (int event = firstEvent;
                     gap.multipliedBy(event).compareTo(duration) < 0;
-                    event += processes.size()) {
+                    event += targets.size()) {
                   context.clock().sleepUntil(context.getTimeAt(gap.multipliedBy(event)));
-                  new ProcessFault(injector, event % 2 == 0 ? Action.KILL : Action.STOP, DOWNTIME)
+                  new ProcessFault(
+                          injector,
+                          event % 2 == 0 ? Action.KILL : Action.STOP,
+                          DOWNTIME,
+                          restartsProcesses)
                       .applyTo(target, context);
                 }
               });
@@ -86,9 +97,9 @@ public record ChurnScenario(
     return cluster.edges().stream().filter(edge -> edge.region().equals(region)).count();
   }
 
-  private List<Node> getProcesses(Cluster cluster) {
+  private List<Node> listTargets(Cluster cluster) {
     return cluster.getEdgeProcesses().stream()
-        .map(List::getFirst)
+        .flatMap(edges -> edges.stream().limit(restartsProcesses ? 1 : edges.size()))
         .filter(edge -> edge.region().equals(region))
         .toList();
   }

@@ -15,6 +15,10 @@ public interface FaultInjector {
 
   void applyAction(Action action, String nodeName) throws IOException, InterruptedException;
 
+  /** Kills, stops or starts one edge, and leaves the other edges of its process running. */
+  void applyActionInProcess(Action action, String edgeName)
+      throws IOException, InterruptedException;
+
   void partitionRegion(String region) throws IOException, InterruptedException;
 
   /** Cuts both directions between a node and all others, until {@link #healLinks}. */

@@ -12,12 +12,21 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 
-/** Kills, stops or pauses an edge's process for {@code downtime}, and measures its return. */
-record ProcessFault(FaultInjector injector, Action action, Duration downtime) {
+/**
+ * Kills, stops or pauses an edge for {@code downtime}, and measures its return.
+ *
+ * @param affectsProcess whether the fault applies to the edge's whole process
+ */
+record ProcessFault(
+    FaultInjector injector, Action action, Duration downtime, boolean affectsProcess) {
   /** Probes start this long before a fault, to include invalidations that are in flight. */
   static final Duration IN_FLIGHT_TIME = Duration.ofMillis(150);
 
-  /** Blocks until every edge in the process of {@code target} serves again. */
+  ProcessFault(FaultInjector injector, Action action, Duration downtime) {
+    this(injector, action, downtime, true);
+  }
+
+  /** Blocks until every affected edge serves again. */
   void applyTo(Node target, ScenarioContext context) throws IOException, InterruptedException {
     applyTo(target, context, true);
   }
@@ -29,11 +38,12 @@ record ProcessFault(FaultInjector injector, Action action, Duration downtime) {
     List<Edge> edges =
         context.plan().edges().stream()
             .filter(edge -> edge.node().getProcessKey().equals(target.getProcessKey()))
+            .filter(edge -> affectsProcess || edge.node().equals(target))
             .toList();
     context.progress().accept(action.name().toLowerCase(Locale.ROOT) + " " + target.name());
     long requestedNanos = clock.getNanos();
     edges.forEach(edge -> edge.connectivity().startFault(requestedNanos));
-    injector.applyAction(action, target.name());
+    applyAction(action, target);
     long startNanos = clock.getNanos();
     long endNanos = startNanos + downtime.toNanos();
     clock.sleepUntil(endNanos);
@@ -45,7 +55,7 @@ record ProcessFault(FaultInjector injector, Action action, Duration downtime) {
         }
       }
       if (restarts) {
-        injector.applyAction(action == Action.PAUSE ? Action.RESUME : Action.START, target.name());
+        applyAction(action == Action.PAUSE ? Action.RESUME : Action.START, target);
       }
       long recoveredNanos = clock.getNanos();
       edges.forEach(edge -> edge.connectivity().endFault(recoveredNanos));
@@ -64,6 +74,14 @@ record ProcessFault(FaultInjector injector, Action action, Duration downtime) {
                   recoveredNanos));
       context.thread().summary().incrementCount(Count.FAULTS);
       tasks.awaitTasks();
+    }
+  }
+
+  private void applyAction(Action next, Node target) throws IOException, InterruptedException {
+    if (affectsProcess) {
+      injector.applyAction(next, target.name());
+    } else {
+      injector.applyActionInProcess(next, target.name());
     }
   }
 

@@ -168,6 +168,11 @@ final class ScenarioCommands {
         description = "Length of the measurement (default: 60s).")
     Duration duration = Duration.ofSeconds(60);
 
+    @Option(
+        names = "--processes",
+        description = "Restart whole processes, instead of single edges inside running ones.")
+    boolean restartsProcesses;
+
     @Mixin BenchOptions options = new BenchOptions();
 
     @Override
@@ -175,7 +180,8 @@ final class ScenarioCommands {
       String selected =
           region != null ? region : options.target.readCluster().edges().getLast().region();
       return options.runAndPrint(
-          new ChurnScenario(selected, departuresPerHour, duration, options.createInjector()));
+          new ChurnScenario(
+              selected, departuresPerHour, duration, restartsProcesses, options.createInjector()));
     }
   }
 

@@ -24,6 +24,18 @@ record SupervisorInjector(ClusterControl control, Cluster cluster, boolean contr
   }
 
   @Override
+  public void applyActionInProcess(Action action, String edgeName) {
+    switch (action) {
+      case KILL -> control.killHostedNode(edgeName);
+      case STOP -> control.stopHostedNode(edgeName);
+      case START -> control.startNode(edgeName);
+      case PAUSE, RESUME ->
+          throw new IllegalArgumentException(
+              "action " + action + " applies only to a whole process");
+    }
+  }
+
+  @Override
   public void partitionRegion(String region) {
     if (controlsLinks) {
       control.partitionRegion(region);

@@ -37,6 +37,16 @@ public final class ClusterControl {
     sendRequest("stop", name);
   }
 
+  /** Crashes one node, and leaves the other nodes of its process running. */
+  public void killHostedNode(String name) {
+    sendRequest("kill-hosted", name);
+  }
+
+  /** Drains one node, and leaves the other nodes of its process running. */
+  public void stopHostedNode(String name) {
+    sendRequest("stop-hosted", name);
+  }
+
   public void startNode(String name) {
     sendRequest("start", name);
   }

@@ -175,7 +175,7 @@ final class ClusterPlan {
         node.getUrl(Ports.ADMIN_OFFSET, options.secure),
         node.getAddress(0).toString(),
         process.getPid(),
-        process.getState(),
+        process.getState(node.name()),
         node.shard() != null ? directory.resolve(node.name()).toString() : null,
         process.getSpec().logFile().toString());
   }

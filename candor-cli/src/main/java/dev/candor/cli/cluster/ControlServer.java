@@ -103,6 +103,8 @@ public final class ControlServer implements AutoCloseable {
     switch (arguments[0]) {
       case "kill" -> supervisor.killNode(arguments[1]);
       case "stop" -> supervisor.stopNode(arguments[1]);
+      case "kill-hosted" -> supervisor.endHostedNode(arguments[1], false);
+      case "stop-hosted" -> supervisor.endHostedNode(arguments[1], true);
       case "start" -> supervisor.startNode(arguments[1]);
       case "pause" -> supervisor.pauseNode(arguments[1]);
       case "resume" -> supervisor.resumeNode(arguments[1]);

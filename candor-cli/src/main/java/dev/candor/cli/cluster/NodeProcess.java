@@ -11,10 +11,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +29,9 @@ public final class NodeProcess {
 
   private final ProcessSpec spec;
   private final Process process;
-  private final Queue<CompletableFuture<String>> pendingResponses = new ConcurrentLinkedQueue<>();
+  private final Map<String, CompletableFuture<String>> pendingResponses = new ConcurrentHashMap<>();
+  private final Set<String> stoppedNodes = ConcurrentHashMap.newKeySet();
+  private long requestCount;
   private volatile @Nullable Process pauser;
   private volatile boolean exitRequested;
 
@@ -64,8 +67,16 @@ public final class NodeProcess {
   }
 
   /** Returns {@code running}, {@code paused} or {@code stopped}. */
-  public String getState() {
+  public String getState(String nodeName) {
+    if (stoppedNodes.contains(nodeName)) {
+      return "stopped";
+    }
     return isRunning() ? "running" : isAlive() ? "paused" : "stopped";
+  }
+
+  /** Returns the mutable set of the nodes that were ended while this process runs on. */
+  Set<String> getStoppedNodes() {
+    return stoppedNodes;
   }
 
   ProcessSpec getSpec() {
@@ -97,11 +108,16 @@ public final class NodeProcess {
   }
 
   /** Sends {@code request}. If the process ends first, the response says so. */
-  synchronized CompletableFuture<String> sendRequest(String request) {
+  synchronized CompletableFuture<String> sendRequest(String request, String argument) {
     CompletableFuture<String> response = new CompletableFuture<>();
-    pendingResponses.add(response);
+    String requestId = Long.toString(requestCount++);
+    pendingResponses.put(requestId, response);
     try {
-      process.outputWriter().append(request).append('\n').flush();
+      process
+          .outputWriter()
+          .append(String.join(" ", requestId, request, argument))
+          .append('\n')
+          .flush();
     } catch (IOException _) {
       response.complete(getName() + " has ended");
     }
@@ -174,9 +190,9 @@ public final class NodeProcess {
       for (String line = output.readLine(); line != null; line = output.readLine()) {
         int index = line.indexOf(SupervisorChannel.RESPONSE_PREFIX);
         if (index >= 0) {
-          pendingResponses
-              .remove()
-              .complete(line.substring(index + SupervisorChannel.RESPONSE_PREFIX.length()));
+          String[] fields =
+              line.substring(index + SupervisorChannel.RESPONSE_PREFIX.length()).split(" ", 2);
+          Objects.requireNonNull(pendingResponses.remove(fields[0])).complete(fields[1]);
         } else {
           Files.writeString(spec.logFile(), line + "\n", StandardOpenOption.APPEND);
         }
@@ -185,6 +201,6 @@ public final class NodeProcess {
       System.err.println("candor: cannot copy the output of " + getName() + ": " + e);
     }
     onExit().join();
-    pendingResponses.forEach(response -> response.complete(getName() + " has ended"));
+    pendingResponses.values().forEach(response -> response.complete(getName() + " has ended"));
   }
 }

@@ -45,7 +45,8 @@ public final class Supervisor implements AutoCloseable {
       permits.acquireUninterruptibly();
       requireAlive(getProcesses());
       var _ =
-          sendRequest(startProcess(spec), SupervisorChannel.RELOAD_LINKS).thenRun(permits::release);
+          sendRequest(startProcess(spec), SupervisorChannel.RELOAD_LINKS, "")
+              .thenRun(permits::release);
     }
   }
 
@@ -56,7 +57,7 @@ public final class Supervisor implements AutoCloseable {
    *     shard
    */
   public void awaitReady(int memberCount, Duration timeout) {
-    pollReady(getProcesses(), memberCount, timeout)
+    pollReady(getProcesses(), SupervisorChannel.CHECK_READY, Integer.toString(memberCount), timeout)
         .ifPresent(
             problem -> {
               throw new CommandException(
@@ -74,7 +75,23 @@ public final class Supervisor implements AutoCloseable {
 
   /** Returns once the node listens and, unless a fault prevents that for 3 s, is ready. */
   public void startNode(String name) throws IOException {
-    var _ = pollReady(List.of(startProcess(getProcess(name).getSpec())), 0, RESTART_READY_TIMEOUT);
+    NodeProcess process = startProcess(getProcess(name).getSpec());
+    if (process.getStoppedNodes().contains(name)) {
+      controlHostedNode(SupervisorChannel.START_NODE, name);
+      process.getStoppedNodes().remove(name);
+      var _ =
+          pollReady(
+              List.of(process), SupervisorChannel.CHECK_NODE_READY, name, RESTART_READY_TIMEOUT);
+    } else {
+      var _ =
+          pollReady(List.of(process), SupervisorChannel.CHECK_READY, "0", RESTART_READY_TIMEOUT);
+    }
+  }
+
+  /** Ends one node and leaves its process running. Unless it {@code drains}, it crashes. */
+  public void endHostedNode(String name, boolean drains) {
+    controlHostedNode(drains ? SupervisorChannel.STOP_NODE : SupervisorChannel.KILL_NODE, name);
+    getProcess(name).getStoppedNodes().add(name);
   }
 
   public void killNode(String name) throws IOException {
@@ -111,11 +128,22 @@ public final class Supervisor implements AutoCloseable {
    * Returns once every running node applies the link table. A paused node does so as it resumes.
    */
   void reloadLinks() {
-    broadcastRequest(getProcesses(), SupervisorChannel.RELOAD_LINKS)
+    broadcastRequest(getProcesses(), SupervisorChannel.RELOAD_LINKS, "")
         .ifPresent(
             problem -> {
               throw new CommandException("the link rules are not in effect: " + problem);
             });
+  }
+
+  private void controlHostedNode(String request, String name) {
+    NodeProcess process = getProcess(name);
+    if (!process.isRunning()) {
+      throw new CommandException("the process of " + name + " is not running");
+    }
+    String response = sendRequest(process, request, name).join();
+    if (!response.equals(SupervisorChannel.OK)) {
+      throw new CommandException(request + " " + name + " failed: " + response);
+    }
   }
 
   private synchronized NodeProcess startProcess(ProcessSpec spec) throws IOException {
@@ -146,16 +174,15 @@ public final class Supervisor implements AutoCloseable {
    * reports progress may take any time.
    */
   private static Optional<String> pollReady(
-      List<NodeProcess> processes, int memberCount, Duration timeout) {
-    String request = SupervisorChannel.CHECK_READY + memberCount;
-    Optional<String> problem = broadcastRequest(processes, request);
+      List<NodeProcess> processes, String request, String argument, Duration timeout) {
+    Optional<String> problem = broadcastRequest(processes, request, argument);
     long changedNanos = System.nanoTime();
     long printedNanos = changedNanos;
     requireAlive(processes);
     while (problem.isPresent() && System.nanoTime() - changedNanos < timeout.toNanos()) {
       LockSupport.parkNanos(POLL_INTERVAL_NANOS);
       Optional<String> previousProblem = problem;
-      problem = broadcastRequest(processes, request);
+      problem = broadcastRequest(processes, request, argument);
       requireAlive(processes);
       long nowNanos = System.nanoTime();
       if (!problem.equals(previousProblem)) {
@@ -170,8 +197,10 @@ public final class Supervisor implements AutoCloseable {
   }
 
   /** Returns the first response of a running process that is not OK. */
-  private static Optional<String> broadcastRequest(List<NodeProcess> processes, String request) {
-    var responses = processes.stream().map(process -> sendRequest(process, request)).toList();
+  private static Optional<String> broadcastRequest(
+      List<NodeProcess> processes, String request, String argument) {
+    var responses =
+        processes.stream().map(process -> sendRequest(process, request, argument)).toList();
     for (int i = 0; i < processes.size(); i++) {
       NodeProcess process = processes.get(i);
       if (process.isRunning()
@@ -183,9 +212,10 @@ public final class Supervisor implements AutoCloseable {
     return Optional.empty();
   }
 
-  private static CompletableFuture<String> sendRequest(NodeProcess process, String request) {
+  private static CompletableFuture<String> sendRequest(
+      NodeProcess process, String request, String argument) {
     return process
-        .sendRequest(request)
+        .sendRequest(request, argument)
         .completeOnTimeout(
             process.getName() + " does not respond", RESPONSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }

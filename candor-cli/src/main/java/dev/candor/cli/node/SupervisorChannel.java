@@ -9,6 +9,7 @@ import dev.candor.server.admin.NodeRuntime;
 import dev.candor.server.config.NodeConfig;
 import dev.candor.server.transport.LinkShaper;
 import java.io.BufferedReader;
+import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -22,8 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A node's side of the pipes to its supervisor: one request per line of standard input, each
- * answered in order by a prefixed line of standard output. No network port can therefore inject a
- * fault. End of input means that the supervisor has died, and ends this process too.
+ * answered by a prefixed line of standard output. Both begin with the request's ID, because
+ * requests run concurrently. No network port can therefore inject a fault. End of input means that
+ * the supervisor has died, and ends this process too.
  */
 public final class SupervisorChannel {
   public static final String RESPONSE_PREFIX = "@supervisor ";
@@ -33,7 +35,14 @@ public final class SupervisorChannel {
   public static final String RELOAD_LINKS = "reload-links";
 
   /** Followed by a member count. Answered with {@link #OK}, or with what is still missing. */
-  public static final String CHECK_READY = "check-ready ";
+  public static final String CHECK_READY = "check-ready";
+
+  /** Like {@link #CHECK_READY}. This request and those below are followed by one node's name. */
+  public static final String CHECK_NODE_READY = "check-node-ready";
+
+  public static final String KILL_NODE = "kill-node";
+  public static final String STOP_NODE = "stop-node";
+  public static final String START_NODE = "start-node";
 
   private final CompletableFuture<NodeHost> host = new CompletableFuture<>();
   private final Map<Address, LinkShaper> shapers = new ConcurrentHashMap<>();
@@ -66,17 +75,12 @@ public final class SupervisorChannel {
 
   private void readRequests() {
     Executor responder =
-        Executors.newSingleThreadExecutor(
+        Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("supervisor-output").factory());
     try {
       new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8))
           .lines()
-          .forEach(
-              request ->
-                  responder.execute(
-                      () ->
-                          System.out.println(
-                              RESPONSE_PREFIX + answerRequest(request).replaceAll("\\R", " "))));
+          .forEach(line -> responder.execute(() -> answerRequest(line)));
     } finally {
       if (linkTableFile != null) {
         // Otherwise a script that waits for the next launcher's manifest would read the dead one's.
@@ -86,19 +90,39 @@ public final class SupervisorChannel {
     }
   }
 
-  private String answerRequest(String request) {
-    List<NodeRuntime> nodes = host.join().getNodes();
+  private void answerRequest(String line) {
+    String[] fields = line.split(" ", 3);
+    String response;
     try {
-      if (request.startsWith(CHECK_READY)) {
-        return checkReady(nodes, Integer.parseInt(request.substring(CHECK_READY.length())));
+      response = executeRequest(host.join(), fields[1], fields[2]);
+    } catch (IOException | RuntimeException e) {
+      response = e.toString();
+    }
+    System.out.println(RESPONSE_PREFIX + fields[0] + " " + response.replaceAll("\\R", " "));
+  }
+
+  private String executeRequest(NodeHost nodes, String request, String argument)
+      throws IOException {
+    switch (request) {
+      case CHECK_READY -> {
+        return checkReady(nodes.getNodes(), Integer.parseInt(argument));
       }
-      if (linkTableFile != null) {
-        LinkTable table = JsonFiles.read(linkTableFile, LinkTable.class);
-        shapers.forEach((address, shaper) -> shaper.setRules(table.computeRules(address)));
+      case CHECK_NODE_READY -> {
+        return checkReady(nodes.getNode(argument).findRuntime().stream().toList(), 0);
       }
-      return OK;
-    } catch (RuntimeException e) {
-      return e.toString();
+      case KILL_NODE -> nodes.getNode(argument).close();
+      case STOP_NODE -> nodes.getNode(argument).drain();
+      case START_NODE -> nodes.getNode(argument).start();
+      case RELOAD_LINKS -> reloadLinks();
+      default -> throw new IllegalArgumentException("unknown request '" + request + "'");
+    }
+    return OK;
+  }
+
+  private synchronized void reloadLinks() {
+    if (linkTableFile != null) {
+      LinkTable table = JsonFiles.read(linkTableFile, LinkTable.class);
+      shapers.forEach((address, shaper) -> shaper.setRules(table.computeRules(address)));
     }
   }
 

@@ -8,16 +8,18 @@ import dev.candor.server.transport.EventLoops;
 import dev.candor.server.transport.LinkShaper;
 import dev.candor.server.transport.MeshSettings;
 import dev.candor.server.transport.MeshTransport;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.security.SecureRandom;
-import java.util.ArrayList;
-import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,7 +29,7 @@ public final class NodeHost implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeHost.class);
 
   private final ResourceStack resources = new ResourceStack();
-  private final List<NodeRuntime> nodes = new ArrayList<>();
+  private final Map<String, HostedNode> nodesByName = new LinkedHashMap<>();
 
   private NodeHost() {}
 
@@ -56,14 +58,23 @@ public final class NodeHost implements AutoCloseable {
     }
   }
 
+  /** Returns the nodes that are running. */
   public List<NodeRuntime> getNodes() {
-    return Collections.unmodifiableList(nodes);
+    return nodesByName.values().stream().flatMap(node -> node.findRuntime().stream()).toList();
+  }
+
+  public HostedNode getNode(String name) {
+    HostedNode node = nodesByName.get(name);
+    if (node == null) {
+      throw new IllegalArgumentException("this process hosts no node named '" + name + "'");
+    }
+    return node;
   }
 
   /** Drains all nodes concurrently, and closes them. */
   public void drain() {
     try (ExecutorService threads = Executors.newCachedThreadPool()) {
-      nodes.forEach(node -> threads.execute(node::drain));
+      getNodes().forEach(node -> threads.execute(node::drain));
     }
     close();
     LOGGER.info("Stopped");
@@ -92,30 +103,34 @@ public final class NodeHost implements AutoCloseable {
                 first.http().ioUring()));
     SecureRandom random = new SecureRandom();
     for (NodeConfig config : configs) {
-      Peer self = config.toPeer(random.nextLong());
-      LeaseClock clock = new LeaseClock(System::nanoTime, System::currentTimeMillis);
-      MeshSettings settings =
-          new MeshSettings(
-              self,
-              config.getMeshBindAddress(),
-              config.toTopology(),
-              config.computePlacementFingerprint(),
-              security.getCredentials(),
-              shapers.apply(config));
-      NodeContext context =
-          new NodeContext(
-              config,
-              self,
-              clock,
-              new MeshTransport(settings, meshLoops.next(), clock),
-              new PrometheusRegistry(),
-              security.getAccess(),
-              security.getCredentials(),
-              httpLoops,
-              settings.shaper());
-      NodeRuntime node = resources.push(new NodeRuntime(context, factory.start(context)));
-      node.openPorts(security);
-      nodes.add(node);
+      EventLoop meshLoop = meshLoops.next();
+      LinkShaper shaper = shapers.apply(config);
+      Supplier<NodeContext> contexts =
+          () -> {
+            Peer self = config.toPeer(random.nextLong());
+            LeaseClock clock = new LeaseClock(System::nanoTime, System::currentTimeMillis);
+            MeshSettings settings =
+                new MeshSettings(
+                    self,
+                    config.getMeshBindAddress(),
+                    config.toTopology(),
+                    config.computePlacementFingerprint(),
+                    security.getCredentials(),
+                    shaper);
+            return new NodeContext(
+                config,
+                self,
+                clock,
+                new MeshTransport(settings, meshLoop, clock),
+                new PrometheusRegistry(),
+                security.getAccess(),
+                security.getCredentials(),
+                httpLoops,
+                shaper);
+          };
+      HostedNode node = resources.push(new HostedNode(contexts, factory, security));
+      nodesByName.put(config.toPeer(0).name(), node);
+      node.start();
     }
   }
 
