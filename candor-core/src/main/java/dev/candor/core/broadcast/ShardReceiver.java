@@ -12,6 +12,7 @@ import dev.candor.core.repair.DeltaHistory;
 import dev.candor.core.repair.ReorderBuffer;
 import dev.candor.core.repair.RepairMessage;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -85,12 +86,17 @@ final class ShardReceiver {
   void acceptDelta(Peer sender, Delta delta, boolean isGateway, long nowNanos) {
     int priority = sender.role() == Role.ORIGIN ? 2 : relay.isTreeLink(sender) ? 0 : 1;
     if (priority >= sourcePriority || nowNanos - sourceNanos > SOURCE_TIMEOUT_NANOS) {
-      source = sender.address();
+      // Storing a reference, even an unchanged one, makes the collector scan this object.
+      if (!sender.address().equals(source)) {
+        source = sender.address();
+      }
       sourcePriority = Stamps.isFresh(delta.stampNanos(), nowNanos) ? priority : 0;
       sourceNanos = nowNanos;
     }
     if (sender.role() == Role.ORIGIN) {
-      origin = sender.address();
+      if (!sender.address().equals(origin)) {
+        origin = sender.address();
+      }
       originNanos = nowNanos;
     }
     boolean lacksChain =
@@ -132,7 +138,10 @@ final class ShardReceiver {
         };
     if (isNew) {
       forwardedStampNanos = Math.max(forwardedStampNanos, delta.stampNanos());
-      feed.chain = sink.getChain(shard);
+      EpochChain chain = sink.getChain(shard);
+      if (!Objects.equals(chain, feed.chain)) {
+        feed.chain = chain;
+      }
       relay.forward(delta, sender, isGateway, nowNanos);
     } else {
       duplicateCount++;

@@ -2,38 +2,74 @@ package dev.candor.core.causal;
 
 import dev.candor.core.delta.Delta;
 import dev.candor.core.delta.Dependencies;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 
 /**
- * The greatest causally closed vector under {@code max(received, floor)}. It is computed on demand,
- * so an edge without waiting reads pays only for queueing each delta's dependencies.
+ * The greatest causally closed vector under {@code max(received, floor)}.
+ *
+ * <p>That bound never falls, so neither does the vector, and a dependency that it covers once need
+ * not be stored. The others are queued in one array for all shards, which stays in the CPU's cache
+ * (journal/stream-cost.md). The vector is computed on demand, and before that array would grow.
  */
 final class AppliedVector {
-  /** The ticks {@code (fromTick, toTick]} are applied only together with {@code dependencies}. */
-  private record Constraint(long fromTick, long toTick, Dependencies dependencies) {}
+  // The fields of a constraint: the ticks (FROM_TICK, TO_TICK] of SHARD are applied only together
+  // with the dependencies that follow the header, each as (TO_TICK - tick) << 32 | shard.
+  private static final int LENGTH = 0;
+  private static final int SHARD = 1;
+  private static final int FROM_TICK = 2;
+  private static final int TO_TICK = 3;
+  private static final int HEADER_LENGTH = 4;
+
+  private static final int MIN_UPDATE_LENGTH = 128;
 
   private final ShardStream[] streams;
-  private final List<ArrayDeque<Constraint>> constraints = new ArrayList<>();
+  private final long[] receivedTicks;
+  private final long[] appliedTicks;
   private final long[] candidate;
+  private final int[] constraintCounts;
+  private long[] constraints = new long[2 * MIN_UPDATE_LENGTH];
+  private int usedLength;
+  private int updateLength = MIN_UPDATE_LENGTH;
 
   AppliedVector(ShardStream[] streams) {
     this.streams = streams;
-    this.candidate = new long[streams.length];
-    for (int shard = 0; shard < streams.length; shard++) {
-      constraints.add(new ArrayDeque<>());
-    }
+    receivedTicks = new long[streams.length];
+    appliedTicks = new long[streams.length];
+    candidate = new long[streams.length];
+    constraintCounts = new int[streams.length];
   }
 
-  /** Queues the part of {@code delta} above {@code fromTick}, and returns the queue's length. */
+  /**
+   * Queues the part of {@code delta} above {@code fromTick}. Its stream must have published it.
+   *
+   * @return the number of queued deltas of its shard
+   */
   int add(Delta delta, long fromTick, long floor) {
-    ArrayDeque<Constraint> queue = constraints.get(delta.shard());
-    removeThrough(queue, floor);
-    if (delta.dependencies().size() > 0) {
-      queue.add(new Constraint(fromTick, delta.toTick(), delta.dependencies()));
+    Dependencies dependencies = delta.dependencies();
+    int end = usedLength + HEADER_LENGTH;
+    if (end + dependencies.size() > constraints.length) {
+      constraints = Arrays.copyOf(constraints, 2 * (end + dependencies.size()));
     }
-    return queue.size();
+    for (int index = 0; index < dependencies.size(); index++) {
+      int shard = dependencies.getShard(index);
+      long tick = dependencies.getTick(index);
+      if (shard < appliedTicks.length && tick > appliedTicks[shard]) {
+        constraints[end++] = Math.min(delta.toTick() - tick, Integer.MAX_VALUE) << 32 | shard;
+      }
+    }
+    receivedTicks[delta.shard()] = delta.toTick();
+    if (end > usedLength + HEADER_LENGTH) {
+      constraints[usedLength + LENGTH] = (long) end - usedLength;
+      constraints[usedLength + SHARD] = delta.shard();
+      constraints[usedLength + FROM_TICK] = fromTick;
+      constraints[usedLength + TO_TICK] = delta.toTick();
+      constraintCounts[delta.shard()]++;
+      usedLength = end;
+      if (usedLength >= updateLength) {
+        update(floor);
+      }
+    }
+    return constraintCounts[delta.shard()];
   }
 
   /**
@@ -42,51 +78,64 @@ final class AppliedVector {
    */
   void update(long floor) {
     for (int shard = 0; shard < streams.length; shard++) {
-      candidate[shard] = Math.max(streams[shard].receivedTick, floor);
+      candidate[shard] = Math.max(receivedTicks[shard], floor);
     }
     boolean isLowered = true;
     while (isLowered) {
-      isLowered = false;
-      for (int shard = 0; shard < streams.length; shard++) {
-        isLowered |= lowerCandidate(shard, floor);
-      }
+      isLowered = lowerCandidate(floor);
     }
+    removeAppliedConstraints();
     for (int shard = 0; shard < streams.length; shard++) {
-      removeThrough(constraints.get(shard), candidate[shard]);
-      if (streams[shard].appliedTick != candidate[shard]) {
-        streams[shard].appliedTick = candidate[shard];
+      if (appliedTicks[shard] != candidate[shard]) {
+        appliedTicks[shard] = candidate[shard];
+        streams[shard].publishApplied(candidate[shard]);
       }
     }
   }
 
-  private boolean lowerCandidate(int shard, long floor) {
-    for (Constraint constraint : constraints.get(shard)) {
+  private boolean lowerCandidate(long floor) {
+    boolean isLowered = false;
+    for (int offset = 0; offset < usedLength; offset += (int) constraints[offset + LENGTH]) {
+      int shard = (int) constraints[offset + SHARD];
       // By Lamport's rule, every shard at the floor is causally closed.
-      long closedTick = Math.max(constraint.fromTick, floor);
-      if (closedTick >= candidate[shard]) {
-        return false;
-      }
-      if (!isSatisfied(constraint.dependencies)) {
+      long closedTick = Math.max(constraints[offset + FROM_TICK], floor);
+      if (closedTick < candidate[shard] && !isSatisfied(offset)) {
         candidate[shard] = closedTick;
-        return true;
+        isLowered = true;
       }
     }
-    return false;
+    return isLowered;
   }
 
-  private boolean isSatisfied(Dependencies dependencies) {
-    for (int index = 0; index < dependencies.size(); index++) {
-      int shard = dependencies.getShard(index);
-      if (shard < candidate.length && dependencies.getTick(index) > candidate[shard]) {
+  private boolean isSatisfied(int offset) {
+    int end = offset + (int) constraints[offset + LENGTH];
+    for (int index = offset + HEADER_LENGTH; index < end; index++) {
+      long dependency = constraints[index];
+      if (constraints[offset + TO_TICK] - (dependency >> 32) > candidate[(int) dependency]) {
         return false;
       }
     }
     return true;
   }
 
-  private static void removeThrough(ArrayDeque<Constraint> queue, long tick) {
-    while (!queue.isEmpty() && queue.getFirst().toTick <= tick) {
-      queue.removeFirst();
+  private void removeAppliedConstraints() {
+    int keptLength = 0;
+    for (int offset = 0, length; offset < usedLength; offset += length) {
+      length = (int) constraints[offset + LENGTH];
+      int shard = (int) constraints[offset + SHARD];
+      if (constraints[offset + TO_TICK] <= candidate[shard]) {
+        constraintCounts[shard]--;
+        continue;
+      }
+      if (keptLength < offset) {
+        System.arraycopy(constraints, offset, constraints, keptLength, length);
+      }
+      keptLength += length;
+    }
+    usedLength = keptLength;
+    updateLength = MIN_UPDATE_LENGTH + usedLength + usedLength / 4;
+    if (constraints.length > 16 * updateLength) {
+      constraints = Arrays.copyOf(constraints, 2 * updateLength);
     }
   }
 }

@@ -31,7 +31,8 @@ public final class CausalState {
 
   public CausalState(int shardCount, long startNanos) {
     streams = new ShardStream[shardCount];
-    Arrays.setAll(streams, shard -> new ShardStream(startNanos));
+    RecentDeltas.Logs logs = new RecentDeltas.Logs();
+    Arrays.setAll(streams, shard -> new ShardStream(logs, startNanos));
     applied = new AppliedVector(streams);
   }
 
@@ -101,17 +102,18 @@ public final class CausalState {
   /** Publishes a delta that leaves no gap. Its keys must be invalidated already. */
   void advance(Delta delta, long stampNanos, long nowNanos) {
     ShardStream stream = streams[delta.shard()];
-    boolean hasNewTicks = delta.toTick() > stream.receivedTick;
-    if (hasNewTicks && applied.add(delta, stream.receivedTick, floor) > MAX_UNAPPLIED_COUNT) {
-      raiseFloor(stream.receivedTick);
-    }
+    long previousTick = stream.receivedTick;
+    boolean hasNewTicks = delta.toTick() > previousTick;
     // The stamp of an earlier tick also holds for every later one.
-    long tick = Math.max(stream.receivedTick, delta.toTick());
+    long tick = Math.max(previousTick, delta.toTick());
     stream.recentDeltas.addInOrder(
         tick, hasNewTicks ? delta.keyIds() : KeySet.EMPTY, stampNanos, nowNanos);
     stream.advancedNanos = nowNanos;
-    stream.receivedTick = tick;
-    stream.stampNanos = stampNanos;
+    stream.publishReceived(tick, stampNanos);
+    if (hasNewTicks && applied.add(delta, previousTick, floor) > MAX_UNAPPLIED_COUNT) {
+      raiseFloor(previousTick);
+      applied.update(floor);
+    }
     revision++;
   }
 }

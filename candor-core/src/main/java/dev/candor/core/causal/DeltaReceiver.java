@@ -2,7 +2,7 @@ package dev.candor.core.causal;
 
 import dev.candor.core.delta.Delta;
 import dev.candor.core.lease.Stamps;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Decides what each delta and epoch chain proves, and applies it to the cache and the streams. */
@@ -10,7 +10,7 @@ public final class DeltaReceiver implements DeltaSink {
   private final CausalState state;
   private final Invalidator invalidator;
   private final long startNanos;
-  private final LongAdder invalidationCount = new LongAdder();
+  private final AtomicLong invalidationCount = new AtomicLong();
 
   public DeltaReceiver(CausalState state, Invalidator invalidator, long startNanos) {
     this.state = state;
@@ -20,7 +20,7 @@ public final class DeltaReceiver implements DeltaSink {
 
   /** Returns the key IDs in all deltas that advanced a stream. Thread-safe. */
   public long getInvalidationCount() {
-    return invalidationCount.sum();
+    return invalidationCount.get();
   }
 
   @Override
@@ -28,7 +28,8 @@ public final class DeltaReceiver implements DeltaSink {
     ShardStream stream = state.getStream(delta.shard());
     Position position = new Position(delta.lineage(), delta.toTick());
     if (!stream.isInHistory(position)) {
-      return stream.chain != null && delta.lineage().incarnation() < stream.chain.incarnation()
+      EpochChain chain = stream.getChain();
+      return chain != null && delta.lineage().incarnation() < chain.incarnation()
           ? Outcome.REJECTED
           : Outcome.UNKNOWN_EPOCH;
     }
@@ -57,7 +58,8 @@ public final class DeltaReceiver implements DeltaSink {
     }
     if (outcome != Outcome.GAP) {
       state.advance(delta, stampNanos, nowNanos);
-      invalidationCount.add(delta.toTick() > receivedTick ? delta.keyIds().size() : 0);
+      int idCount = delta.toTick() > receivedTick ? delta.keyIds().size() : 0;
+      invalidationCount.setOpaque(invalidationCount.getPlain() + idCount);
     }
     stream.highestTick = Math.max(stream.highestTick, delta.toTick());
     stream.acceptPosition(position);
@@ -67,8 +69,8 @@ public final class DeltaReceiver implements DeltaSink {
   @Override
   public boolean acceptChain(int shard, EpochChain chain, long nowNanos) {
     ShardStream stream = state.getStream(shard);
-    EpochChain current = stream.chain;
-    if (!chain.covers(stream.witness) || (current != null && isSuperseded(chain, current))) {
+    EpochChain current = stream.getChain();
+    if (!chain.covers(stream.getWitness()) || (current != null && isSuperseded(chain, current))) {
       return false;
     }
     if (current != null && chain.incarnation() > current.incarnation()) {
@@ -78,15 +80,15 @@ public final class DeltaReceiver implements DeltaSink {
       stream.recentDeltas.reset(Long.MAX_VALUE);
       stream.receivedTick = 0;
       stream.highestTick = 0;
-      stream.witness = Position.NONE;
+      stream.setWitness(Position.NONE);
     }
-    stream.chain = chain;
+    stream.setChain(chain);
     return true;
   }
 
   @Override
   public @Nullable EpochChain getChain(int shard) {
-    return state.getStream(shard).chain;
+    return state.getStream(shard).getChain();
   }
 
   @Override
@@ -101,7 +103,7 @@ public final class DeltaReceiver implements DeltaSink {
 
   @Override
   public Position getWitness(int shard) {
-    return state.getStream(shard).witness;
+    return state.getStream(shard).getWitness();
   }
 
   private static boolean isSuperseded(EpochChain offered, EpochChain current) {

@@ -1,120 +1,134 @@
 package dev.candor.core.causal;
 
 import dev.candor.core.delta.KeySet;
-import dev.candor.core.lease.Stamps;
-import java.util.ArrayDeque;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The ticks, stamps and key IDs of one shard's last in-order deltas, in a few primitive arrays. An
- * object per delta would survive young collections by the ten thousand (journal/mesh-tuning.md).
+ * The stamps and key IDs of recent in-order deltas of many shards, in arrival order. Appending
+ * therefore writes consecutive memory, where a log per shard misses the CPU's cache several times
+ * for each delta (journal/stream-cost.md). Each receipt links to the previous one of its shard.
  */
 final class ReceiptLog {
-  private static final int BLOCK_RECEIPT_COUNT = 32;
+  /** An address at which there is no receipt. */
+  static final long NO_ADDRESS = -1;
 
-  /** Consecutive receipts that expire together. Only the first may have a large key set. */
-  private static final class Block {
-    /** For each receipt: its tick, its stamp, and the start of its IDs. */
-    final long[] receipts = new long[3 * BLOCK_RECEIPT_COUNT];
+  // The fields of a receipt. A long takes two words, and the IDs follow the header.
+  private static final int PREVIOUS_ADDRESS = 0;
+  private static final int PREVIOUS_TICK = 2;
+  private static final int STAMP = 4;
 
-    final KeySet largeKeyIds;
-    int[] keyIds;
-    int keyIdCount;
-    int receiptCount;
-    long lastTick;
-    long lastArrivalNanos;
+  /** The number of IDs, or the complement of an index into {@link Chunk#largeKeySets}. */
+  private static final int ID_COUNT = 6;
 
-    Block(KeySet largeKeyIds, int keyIdCapacity) {
-      this.largeKeyIds = largeKeyIds;
-      keyIds = new int[keyIdCapacity];
+  private static final int HEADER_LENGTH = 7;
+  private static final int CHUNK_LENGTH = 4_096;
+
+  /** A view of one receipt, which is valid until the next {@link #add}. */
+  static final class Receipt {
+    private final Chunk chunk;
+    private final int offset;
+
+    private Receipt(Chunk chunk, int offset) {
+      this.chunk = chunk;
+      this.offset = offset;
     }
 
-    /** Returns the number of receipts up to {@code tick}. */
-    int countThrough(long tick) {
-      int count = receiptCount;
-      while (count > 0 && receipts[3 * (count - 1)] > tick) {
-        count--;
-      }
-      return count;
+    long getPreviousAddress() {
+      return chunk.getLong(offset + PREVIOUS_ADDRESS);
     }
 
-    boolean containsAfter(int keyId, long tick) {
-      int firstReceipt = countThrough(tick);
-      for (int index = (int) receipts[3 * firstReceipt + 2]; index < keyIdCount; index++) {
-        if (keyIds[index] == keyId) {
+    long getPreviousTick() {
+      return chunk.getLong(offset + PREVIOUS_TICK);
+    }
+
+    long getStampNanos() {
+      return chunk.getLong(offset + STAMP);
+    }
+
+    boolean contains(int keyId) {
+      int idCount = chunk.words[offset + ID_COUNT];
+      for (int index = 0; index < idCount; index++) {
+        if (chunk.words[offset + HEADER_LENGTH + index] == keyId) {
           return true;
         }
       }
-      return firstReceipt == 0 && largeKeyIds.contains(keyId);
+      return idCount < 0 && chunk.largeKeySets.get(~idCount).contains(keyId);
     }
   }
 
-  private final ArrayDeque<Block> blocks = new ArrayDeque<>();
-  private @Nullable Block lastBlock;
+  /** Consecutive receipts that expire together. */
+  private static final class Chunk {
+    final int[] words = new int[CHUNK_LENGTH];
+    final List<KeySet> largeKeySets = new ArrayList<>();
+    long lastArrivalNanos;
 
-  /** Adds a receipt, and returns whether it began a block, which is when to remove old ones. */
-  boolean add(long toTick, KeySet keyIds, long stampNanos, long nowNanos) {
-    Block block = lastBlock;
-    if (block == null || block.receiptCount == BLOCK_RECEIPT_COUNT || !keyIds.isSmall()) {
-      block =
-          keyIds.isSmall()
-              ? new Block(KeySet.EMPTY, block == null ? 0 : block.keyIdCount * 9 / 8)
-              : new Block(keyIds, 0);
-      blocks.add(block);
-      lastBlock = block;
+    long getLong(int index) {
+      return (long) words[index] << Integer.SIZE | Integer.toUnsignedLong(words[index + 1]);
     }
-    int offset = 3 * block.receiptCount++;
-    block.receipts[offset] = toTick;
-    block.receipts[offset + 1] = stampNanos;
-    block.receipts[offset + 2] = block.keyIdCount;
-    block.lastTick = toTick;
-    block.lastArrivalNanos = nowNanos;
+
+    void setLong(int index, long value) {
+      words[index] = (int) (value >> Integer.SIZE);
+      words[index + 1] = (int) value;
+    }
+  }
+
+  private final long retentionNanos;
+  private final List<Chunk> chunks = new ArrayList<>();
+  private long firstAddress;
+  private int lastChunkLength = CHUNK_LENGTH;
+  private long lastChunkStartNanos;
+
+  /** Creates a log whose addresses start at {@code firstAddress} and are never reused. */
+  ReceiptLog(long firstAddress, long retentionNanos) {
+    this.firstAddress = firstAddress;
+    this.retentionNanos = retentionNanos;
+  }
+
+  /** Adds a receipt, and returns its address. */
+  long add(long previousAddress, long previousTick, KeySet keyIds, long stampNanos, long nowNanos) {
+    int length = HEADER_LENGTH + (keyIds.isSmall() ? keyIds.size() : 0);
+    if (lastChunkLength + length > CHUNK_LENGTH
+        || nowNanos - lastChunkStartNanos > retentionNanos / 2) {
+      startChunk(nowNanos);
+    }
+    Chunk chunk = chunks.getLast();
+    int offset = lastChunkLength;
+    lastChunkLength += length;
+    chunk.lastArrivalNanos = nowNanos;
+    chunk.setLong(offset + PREVIOUS_ADDRESS, previousAddress);
+    chunk.setLong(offset + PREVIOUS_TICK, previousTick);
+    chunk.setLong(offset + STAMP, stampNanos);
     if (keyIds.isSmall()) {
-      if (block.keyIdCount + keyIds.size() > block.keyIds.length) {
-        block.keyIds = Arrays.copyOf(block.keyIds, 2 * block.keyIdCount + keyIds.size());
-      }
-      keyIds.copyIds(block.keyIds, block.keyIdCount);
-      block.keyIdCount += keyIds.size();
+      chunk.words[offset + ID_COUNT] = keyIds.size();
+      keyIds.copyIds(chunk.words, offset + HEADER_LENGTH);
+    } else {
+      chunk.words[offset + ID_COUNT] = ~chunk.largeKeySets.size();
+      chunk.largeKeySets.add(keyIds);
     }
-    return offset == 0;
+    return firstAddress + (chunks.size() - 1L) * CHUNK_LENGTH + offset;
   }
 
-  /** Removes the blocks that arrived before {@code cutoffNanos}; returns their last tick, or 0. */
-  long removeBefore(long cutoffNanos) {
-    long removedTick = 0;
-    while (blocks.size() > 1 && blocks.getFirst().lastArrivalNanos < cutoffNanos) {
-      removedTick = blocks.removeFirst().lastTick;
-    }
-    return removedTick;
+  /** Returns the receipt at {@code address}, or null if it expired or belongs to another log. */
+  @Nullable Receipt findReceipt(long address) {
+    long chunkIndex = Math.floorDiv(address - firstAddress, CHUNK_LENGTH);
+    return chunkIndex < 0 || chunkIndex >= chunks.size()
+        ? null
+        : new Receipt(
+            chunks.get((int) chunkIndex), Math.floorMod(address - firstAddress, CHUNK_LENGTH));
   }
 
-  /** Returns whether a receipt after {@code tick} names {@code keyId}. */
-  boolean containsAfter(int keyId, long tick) {
-    for (Block block : blocks.reversed()) {
-      if (block.lastTick <= tick) {
-        return false;
-      }
-      if (block.containsAfter(keyId, tick)) {
-        return true;
-      }
+  /** Removes the expired chunks, and reuses one of them. */
+  private void startChunk(long nowNanos) {
+    Chunk expired = null;
+    while (!chunks.isEmpty() && nowNanos - chunks.getFirst().lastArrivalNanos > retentionNanos) {
+      expired = chunks.removeFirst();
+      expired.largeKeySets.clear();
+      firstAddress += CHUNK_LENGTH;
     }
-    return false;
-  }
-
-  /** Returns the latest stamp that accompanied {@code tick} or an earlier one. */
-  long getStampNanos(long tick) {
-    for (Block block : blocks.reversed()) {
-      int count = block.countThrough(tick);
-      if (count > 0) {
-        return block.receipts[3 * (count - 1) + 1];
-      }
-    }
-    return Stamps.NONE;
-  }
-
-  void clear() {
-    blocks.clear();
-    lastBlock = null;
+    chunks.add(expired == null ? new Chunk() : expired);
+    lastChunkLength = 0;
+    lastChunkStartNanos = nowNanos;
   }
 }

@@ -4,6 +4,8 @@ import dev.candor.core.delta.Delta;
 import dev.candor.core.delta.KeySet;
 import dev.candor.core.lease.Stamps;
 import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The last deltas of one shard. They tell whether a fill was overtaken on its way here, and they
@@ -12,29 +14,51 @@ import java.util.ArrayDeque;
 final class RecentDeltas {
   private static final int MAX_OUT_OF_ORDER_COUNT = 128;
 
-  private final ReceiptLog receipts = new ReceiptLog();
+  /** The logs that the shards of one edge share. Their addresses are disjoint. */
+  static final class Logs {
+    private final ReceiptLog standard = new ReceiptLog(0, TimeUnit.MILLISECONDS.toNanos(1_200));
+
+    /** A fill from an origin can be delayed for much longer than one from inside the region. */
+    private final ReceiptLog extended = new ReceiptLog(1L << 62, TimeUnit.SECONDS.toNanos(5));
+
+    private ReceiptLog.@Nullable Receipt findReceipt(long address) {
+      ReceiptLog.Receipt receipt = standard.findReceipt(address);
+      return receipt != null ? receipt : extended.findReceipt(address);
+    }
+  }
+
+  private final Logs logs;
   private final ArrayDeque<Delta> outOfOrder = new ArrayDeque<>(0);
-  private long retentionNanos = Stamps.LEASE_NANOS;
+  private boolean isRetentionExtended;
+
+  /** The address and the tick of the last receipt. */
+  private long lastAddress = ReceiptLog.NO_ADDRESS;
+
+  private long lastTick;
 
   /** Any ID may have changed at a tick up to this one without a record here. */
   private long forgottenThrough;
 
+  RecentDeltas(Logs logs) {
+    this.logs = logs;
+  }
+
   /** Forgets everything: joining at {@code tick} counts as a delta that names every ID. */
   void reset(long tick) {
-    receipts.clear();
+    lastAddress = ReceiptLog.NO_ADDRESS;
+    lastTick = 0;
     outOfOrder.clear();
     forgottenThrough = tick;
   }
 
-  void setRetentionNanos(long retentionNanos) {
-    this.retentionNanos = retentionNanos;
+  void extendRetention() {
+    isRetentionExtended = true;
   }
 
   void addInOrder(long toTick, KeySet keyIds, long stampNanos, long nowNanos) {
-    if (receipts.add(toTick, keyIds, stampNanos, nowNanos)) {
-      forgottenThrough =
-          Math.max(forgottenThrough, receipts.removeBefore(nowNanos - retentionNanos));
-    }
+    ReceiptLog log = isRetentionExtended ? logs.extended : logs.standard;
+    lastAddress = log.add(lastAddress, lastTick, keyIds, stampNanos, nowNanos);
+    lastTick = toTick;
     while (!outOfOrder.isEmpty() && outOfOrder.getFirst().toTick() <= toTick) {
       outOfOrder.removeFirst();
     }
@@ -61,7 +85,7 @@ final class RecentDeltas {
 
   /** Returns false only if no delta after {@code tick}, in or out of order, names {@code keyId}. */
   boolean mayHaveChanged(int keyId, long tick) {
-    if (tick < forgottenThrough || receipts.containsAfter(keyId, tick)) {
+    if (tick < forgottenThrough || mayHaveChangedInOrder(keyId, tick)) {
       return true;
     }
     for (Delta delta : outOfOrder) {
@@ -72,8 +96,25 @@ final class RecentDeltas {
     return false;
   }
 
+  private boolean mayHaveChangedInOrder(int keyId, long tick) {
+    for (long address = lastAddress, receiptTick = lastTick; receiptTick > tick; ) {
+      ReceiptLog.Receipt receipt = logs.findReceipt(address);
+      if (receipt == null || receipt.contains(keyId)) {
+        return true;
+      }
+      address = receipt.getPreviousAddress();
+      receiptTick = receipt.getPreviousTick();
+    }
+    return false;
+  }
+
   /** Returns the latest stamp that accompanied {@code tick} or an earlier one. */
   long getStampNanos(long tick) {
-    return receipts.getStampNanos(tick);
+    ReceiptLog.Receipt receipt = logs.findReceipt(lastAddress);
+    for (long receiptTick = lastTick; receipt != null && receiptTick > tick; ) {
+      receiptTick = receipt.getPreviousTick();
+      receipt = logs.findReceipt(receipt.getPreviousAddress());
+    }
+    return receipt == null ? Stamps.NONE : receipt.getStampNanos();
   }
 }

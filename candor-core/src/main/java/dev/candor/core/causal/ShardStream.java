@@ -2,31 +2,46 @@ package dev.candor.core.causal;
 
 import dev.candor.core.lease.Stamps;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What an edge knows of one shard. The mesh thread writes it, after the invalidations that each
- * value implies; the volatile fields may be read on any thread.
+ * value implies; the volatile fields may be read on any thread. Readers rely only on the order of
+ * those writes, so each delta is published with release stores, which need no fence.
  */
 public final class ShardStream {
   /** Reads wait for a catch-up until the lease has this age, and are refused at once after it. */
   private static final long UNREACHABLE_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(1_300);
 
-  /** A fill from an origin can be delayed for much longer than one from inside the region. */
-  private static final long OWNER_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final AtomicLongFieldUpdater<ShardStream> RECEIVED_TICK =
+      AtomicLongFieldUpdater.newUpdater(ShardStream.class, "receivedTick");
+  private static final AtomicLongFieldUpdater<ShardStream> APPLIED_TICK =
+      AtomicLongFieldUpdater.newUpdater(ShardStream.class, "appliedTick");
+  private static final AtomicLongFieldUpdater<ShardStream> STAMP_NANOS =
+      AtomicLongFieldUpdater.newUpdater(ShardStream.class, "stampNanos");
 
-  final RecentDeltas recentDeltas = new RecentDeltas();
+  final RecentDeltas recentDeltas;
   volatile long receivedTick;
   volatile long appliedTick;
   volatile long stampNanos = Stamps.NONE;
   long highestTick;
   long advancedNanos = Stamps.NONE;
-  @Nullable EpochChain chain;
-  Position witness = Position.NONE;
+  private @Nullable EpochChain chain;
+
+  // The chain's current epoch and the witness are primitives: following a reference misses the
+  // CPU's cache, and storing one makes the collector scan this object.
+  private long currentIncarnation;
+  private long currentEpoch;
+  private long witnessIncarnation;
+  private long witnessEpoch;
+  private long witnessWriteCount;
+  private long witnessTick;
 
   private final long startNanos;
 
-  ShardStream(long startNanos) {
+  ShardStream(RecentDeltas.Logs logs, long startNanos) {
+    this.recentDeltas = new RecentDeltas(logs);
     this.startNanos = startNanos;
   }
 
@@ -67,7 +82,8 @@ public final class ShardStream {
 
   /** Returns the furthest position seen in any delta or fill. */
   public Position getWitness() {
-    return witness;
+    return new Position(
+        new Lineage(witnessIncarnation, witnessEpoch, witnessWriteCount), witnessTick);
   }
 
   /** Returns whether a value that was current at {@code tick} is provably fresh. */
@@ -83,7 +99,7 @@ public final class ShardStream {
 
   /** Keeps enough deltas from now on to check the fills of an origin. */
   public void extendRetention() {
-    recentDeltas.setRetentionNanos(OWNER_RETENTION_NANOS);
+    recentDeltas.extendRetention();
   }
 
   /**
@@ -94,8 +110,8 @@ public final class ShardStream {
     if (receivedTick == 0 || !isInHistory(position)) {
       return false;
     }
-    if (position.tick() >= witness.tick()) {
-      witness = position;
+    if (position.tick() >= witnessTick) {
+      setWitness(position);
     }
     return true;
   }
@@ -103,7 +119,34 @@ public final class ShardStream {
   boolean isInHistory(Position position) {
     return chain != null
         && position.isKnown()
-        && chain.incarnation() == position.lineage().incarnation()
-        && chain.covers(position);
+        && position.lineage().incarnation() == currentIncarnation
+        && (position.lineage().epoch() == currentEpoch || chain.covers(position));
+  }
+
+  void setWitness(Position position) {
+    witnessIncarnation = position.lineage().incarnation();
+    witnessEpoch = position.lineage().epoch();
+    witnessWriteCount = position.lineage().writeCount();
+    witnessTick = position.tick();
+  }
+
+  @Nullable EpochChain getChain() {
+    return chain;
+  }
+
+  void setChain(EpochChain chain) {
+    // Keeping the instance lets callers' comparisons end at the reference.
+    this.chain = chain.equals(this.chain) ? this.chain : chain;
+    currentIncarnation = chain.incarnation();
+    currentEpoch = chain.links().getLast().epoch();
+  }
+
+  void publishReceived(long tick, long newStampNanos) {
+    RECEIVED_TICK.lazySet(this, tick);
+    STAMP_NANOS.lazySet(this, newStampNanos);
+  }
+
+  void publishApplied(long tick) {
+    APPLIED_TICK.lazySet(this, tick);
   }
 }

@@ -154,6 +154,9 @@ final class KeySetDecoder {
     long word = 0;
     if (offset + Long.BYTES <= bytes.length) {
       word = (long) LONGS.get(bytes, offset);
+    } else if (offset < bytes.length && bytes.length >= Long.BYTES) {
+      int lastOffset = bytes.length - Long.BYTES;
+      word = (long) LONGS.get(bytes, lastOffset) >>> (Byte.SIZE * (offset - lastOffset));
     } else {
       for (int index = bytes.length - 1; index >= offset; index--) {
         word = word << Byte.SIZE | Byte.toUnsignedLong(bytes[index]);

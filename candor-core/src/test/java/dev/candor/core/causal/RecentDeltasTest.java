@@ -1,0 +1,68 @@
+package dev.candor.core.causal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.candor.core.delta.KeySet;
+import dev.candor.core.lease.Stamps;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class RecentDeltasTest {
+  private static final int ID_COUNT = 20_000;
+  private static final long MILLISECOND = 1_000_000;
+  private static final long END_NANOS = 10_000 * MILLISECOND;
+
+  private record Receipt(long tick, KeySet keyIds, long stampNanos) {}
+
+  @Property(seed = "1", tries = 30)
+  void answersExactlyWithinTheRetentionAndConservativelyBeyondIt(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    RecentDeltas.Logs logs = new RecentDeltas.Logs();
+    List<RecentDeltas> shards = List.of(new RecentDeltas(logs), new RecentDeltas(logs));
+    List<List<Receipt>> receipts = List.of(new ArrayList<>(), new ArrayList<>());
+    long extensionNanos = random.nextLong(END_NANOS);
+    long tick = 1;
+    for (long nowNanos = 0; nowNanos < END_NANOS; nowNanos += 10 * MILLISECOND) {
+      if (nowNanos >= extensionNanos) {
+        shards.get(1).extendRetention();
+      }
+      tick += random.nextInt(3);
+      int shard = random.nextInt(2);
+      int keyCount = random.nextInt(50) == 0 ? 600 : random.nextInt(80);
+      KeySet keyIds = KeySet.of(random.ints(keyCount, 0, ID_COUNT).toArray());
+      shards.get(shard).addInOrder(tick, keyIds, nowNanos, nowNanos);
+      receipts.get(shard).add(new Receipt(tick, keyIds, nowNanos));
+    }
+
+    long standardStartNanos = END_NANOS - Stamps.LEASE_NANOS;
+    long extendedStartNanos = Math.max(extensionNanos, END_NANOS - 5_000 * MILLISECOND);
+    assertAnswers(shards.get(0), receipts.get(0), standardStartNanos, random);
+    assertAnswers(
+        shards.get(1), receipts.get(1), Math.min(standardStartNanos, extendedStartNanos), random);
+  }
+
+  private static void assertAnswers(
+      RecentDeltas deltas, List<Receipt> receipts, long retainedNanos, SplittableRandom random) {
+    assertThat(deltas.mayHaveChanged(ID_COUNT, receipts.getFirst().tick)).isTrue();
+    for (Receipt receipt : receipts) {
+      int keyId = random.nextInt(ID_COUNT);
+      boolean hasChanged =
+          receipts.stream()
+              .anyMatch(other -> other.tick > receipt.tick && other.keyIds.contains(keyId));
+      long stampNanos =
+          receipts.stream()
+              .filter(other -> other.tick <= receipt.tick)
+              .toList()
+              .getLast()
+              .stampNanos;
+      boolean isRetained = receipt.stampNanos >= retainedNanos;
+      assertThat(deltas.mayHaveChanged(keyId, receipt.tick))
+          .isIn(hasChanged, hasChanged || !isRetained);
+      assertThat(deltas.getStampNanos(receipt.tick))
+          .isIn(stampNanos, isRetained ? stampNanos : Stamps.NONE);
+    }
+  }
+}
