@@ -6,6 +6,7 @@ import dev.candor.core.causal.CausalState;
 import dev.candor.core.causal.DeltaReceiver;
 import dev.candor.core.fill.EdgeFills;
 import dev.candor.core.lease.PeerClocks;
+import dev.candor.core.membership.EligibilityTimer;
 import dev.candor.core.membership.Membership;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Network;
@@ -32,6 +33,7 @@ public final class EdgeNode implements StateMachine {
   private final long startNanos;
   private final PeerClocks clocks;
   private final Membership membership;
+  private final EligibilityTimer eligibilityTimer;
   private final CausalState state;
   private final EdgeFills fills;
   private final DeltaReceiver receiver;
@@ -56,6 +58,8 @@ public final class EdgeNode implements StateMachine {
     this.startNanos = startNanos;
     clocks = new PeerClocks(self, network);
     membership = new Membership(self, topology.seeds(), network, random);
+    membership.setEligible(false);
+    eligibilityTimer = new EligibilityTimer(startNanos);
     state = new CausalState(topology.shardCount(), startNanos);
     environment =
         new EdgeFills.Environment(self, topology, network, clocks, membership, this::getDetours);
@@ -69,7 +73,13 @@ public final class EdgeNode implements StateMachine {
     receiver = new DeltaReceiver(state, fills.getStore(), startNanos);
     disseminator =
         new Disseminator(
-            self, topology, network, clocks, membership, receiver, settings.broadcast());
+            self,
+            topology,
+            network,
+            clocks,
+            membership.createTreeView(),
+            receiver,
+            settings.broadcast());
     hitPath = new HitPath(state, cache);
     reads = new ReadScheduler(topology, state, fills.getStore(), hitPath, fills.getFetcher());
   }
@@ -117,10 +127,7 @@ public final class EdgeNode implements StateMachine {
 
   /** Returns whether clients should be sent here. One dead shard does not make an edge unready. */
   public boolean isReady(long nowNanos) {
-    long liveCount =
-        IntStream.range(0, topology.shardCount())
-            .filter(shard -> state.getStream(shard).isLeaseLive(nowNanos))
-            .count();
+    long liveCount = countLiveLeases(nowNanos);
     hasBeenReady |=
         membership.isJoined()
             && (liveCount == topology.shardCount()
@@ -157,6 +164,11 @@ public final class EdgeNode implements StateMachine {
 
   @Override
   public long poll(long nowNanos) {
+    if (!membership.isEligible()
+        && eligibilityTimer.recordPoll(
+            countLiveLeases(nowNanos) == topology.shardCount(), nowNanos)) {
+      membership.setEligible(true);
+    }
     long deadlineNanos = Math.min(clocks.poll(nowNanos), membership.poll(nowNanos));
     deadlineNanos = Math.min(deadlineNanos, disseminator.poll(nowNanos));
     state.raiseFloorToLiveShards(nowNanos);
@@ -166,6 +178,12 @@ public final class EdgeNode implements StateMachine {
     }
     deadlineNanos = Math.min(deadlineNanos, fills.poll(nowNanos));
     return Math.min(deadlineNanos, reads.getDeadlineNanos(nowNanos));
+  }
+
+  private long countLiveLeases(long nowNanos) {
+    return IntStream.range(0, topology.shardCount())
+        .filter(shard -> state.getStream(shard).isLeaseLive(nowNanos))
+        .count();
   }
 
   private List<Address> getDetours(int shard) {

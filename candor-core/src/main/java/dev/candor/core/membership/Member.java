@@ -9,11 +9,17 @@ import dev.candor.core.wire.WireWriter;
  * One statement about the edge at an address. Times are readings of the {@link RegionClock}.
  *
  * @param incarnation the time of the edge's latest announcement; only that edge raises it
+ * @param isEligible whether the edge takes duties; it changes only with {@code incarnation}
  * @param updatedMillis the time at which {@code status} was set
  * @param reporterBootId the edge that set {@code status}
  */
 public record Member(
-    Peer peer, long incarnation, Status status, long updatedMillis, long reporterBootId) {
+    Peer peer,
+    long incarnation,
+    boolean isEligible,
+    Status status,
+    long updatedMillis,
+    long reporterBootId) {
   /** Within one incarnation, a later constant supersedes an earlier one. */
   public enum Status {
     ALIVE,
@@ -25,8 +31,8 @@ public record Member(
   private static final Status[] STATUSES = Status.values();
 
   /** Returns the announcement that {@code peer} makes about itself. */
-  public static Member createAlive(Peer peer, long incarnation) {
-    return new Member(peer, incarnation, Status.ALIVE, incarnation, peer.bootId());
+  public static Member createAlive(Peer peer, long incarnation, boolean isEligible) {
+    return new Member(peer, incarnation, isEligible, Status.ALIVE, incarnation, peer.bootId());
   }
 
   Address address() {
@@ -39,7 +45,7 @@ public record Member(
   }
 
   Member withStatus(Status newStatus, long nowMillis, Peer reporter) {
-    return new Member(peer, incarnation, newStatus, nowMillis, reporter.bootId());
+    return new Member(peer, incarnation, isEligible, newStatus, nowMillis, reporter.bootId());
   }
 
   /** Orders the records of one address totally, so that merging them is commutative. */
@@ -56,15 +62,18 @@ public record Member(
   static Member decode(WireReader reader) {
     Peer peer = Peer.decode(reader);
     long incarnation = reader.readVarLong();
+    boolean isEligible = reader.readBoolean();
     Status status = reader.readEnum(STATUSES);
     return status == Status.ALIVE
-        ? createAlive(peer, incarnation)
-        : new Member(peer, incarnation, status, reader.readVarLong(), reader.readLong());
+        ? createAlive(peer, incarnation, isEligible)
+        : new Member(
+            peer, incarnation, isEligible, status, reader.readVarLong(), reader.readLong());
   }
 
   void encode(WireWriter writer) {
     peer.encode(writer);
     writer.writeVarLong(incarnation);
+    writer.writeBoolean(isEligible);
     writer.writeEnum(status);
     if (status != Status.ALIVE) {
       writer.writeVarLong(updatedMillis);

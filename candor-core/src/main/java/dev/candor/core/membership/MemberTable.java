@@ -1,7 +1,6 @@
 package dev.candor.core.membership;
 
 import dev.candor.core.node.Address;
-import dev.candor.core.node.MemberView;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.Rendezvous;
 import java.util.LinkedHashMap;
@@ -14,7 +13,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The latest record of each address, and the view, digest and neighbors that follow from them. */
-final class MemberTable implements MemberView {
+final class MemberTable {
   /** The limit on members and tombstones together. Further addresses are ignored. */
   static final int MAX_RECORD_COUNT = 16_384;
 
@@ -25,6 +24,7 @@ final class MemberTable implements MemberView {
   private final Map<Address, Member> records = new TreeMap<>(MemberTable::compareAddresses);
   private final Map<Address, Member> tombstones = new LinkedHashMap<>();
   private @Nullable List<Peer> cachedMembers;
+  private @Nullable List<Peer> cachedEligibleMembers;
   private @Nullable List<Address> cachedNeighbors;
   private long revision;
   private long digest;
@@ -80,16 +80,22 @@ final class MemberTable implements MemberView {
     }
   }
 
-  @Override
-  public List<Peer> getMembers() {
+  List<Peer> getMembers() {
     if (cachedMembers == null) {
       cachedMembers = records.values().stream().filter(Member::isLive).map(Member::peer).toList();
     }
     return cachedMembers;
   }
 
-  @Override
-  public long getRevision() {
+  List<Peer> getEligibleMembers() {
+    if (cachedEligibleMembers == null) {
+      cachedEligibleMembers =
+          records.values().stream().filter(MemberTable::isEligible).map(Member::peer).toList();
+    }
+    return cachedEligibleMembers;
+  }
+
+  long getRevision() {
     return revision;
   }
 
@@ -133,15 +139,21 @@ final class MemberTable implements MemberView {
 
   private void updateView(@Nullable Member previous, @Nullable Member current) {
     digest ^= computeHash(previous) ^ computeHash(current);
-    if (!Objects.equals(findLivePeer(previous), findLivePeer(current))) {
+    if (!Objects.equals(findLivePeer(previous), findLivePeer(current))
+        || isEligible(previous) != isEligible(current)) {
       revision++;
       cachedMembers = null;
+      cachedEligibleMembers = null;
       cachedNeighbors = null;
     }
   }
 
   private static @Nullable Peer findLivePeer(@Nullable Member member) {
     return member != null && member.isLive() ? member.peer() : null;
+  }
+
+  private static boolean isEligible(@Nullable Member member) {
+    return member != null && member.isLive() && member.isEligible();
   }
 
   private static long computeHash(@Nullable Member member) {

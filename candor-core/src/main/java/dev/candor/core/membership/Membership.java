@@ -27,6 +27,8 @@ import java.util.random.RandomGenerator;
  * crash is reported by several edges at once. Changes are flooded, because owners and trees are
  * hashed over the view and disagree until it converges. Acks carry a digest of the view, and a
  * lasting difference triggers a state transfer.
+ *
+ * <p>Only eligible members have duties, so an edge can join and serve before others depend on it.
  */
 public final class Membership implements StateMachine, MemberView {
   private static final long GOSSIP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -64,12 +66,58 @@ public final class Membership implements StateMachine, MemberView {
 
   @Override
   public List<Peer> getMembers() {
+    List<Peer> eligible = table.getEligibleMembers();
+    // The last eligible edge hands over to the joining ones, which its departure makes eligible.
+    return eligible.isEmpty() || (hasLeft && eligible.equals(List.of(self)))
+        ? table.getMembers()
+        : eligible;
+  }
+
+  /** Returns all members that are believed alive, eligible or not. */
+  public List<Peer> getLiveMembers() {
     return table.getMembers();
+  }
+
+  /**
+   * Returns the view for this edge's position in the trees. A joining edge counts all members, so
+   * it has its final position before it gets children, and few joining edges rank as gateways.
+   */
+  public MemberView createTreeView() {
+    return new MemberView() {
+      @Override
+      public List<Peer> getMembers() {
+        return isEligible() ? table.getEligibleMembers() : table.getMembers();
+      }
+
+      @Override
+      public long getRevision() {
+        return table.getRevision();
+      }
+
+      @Override
+      public boolean isJoined() {
+        return Membership.this.isJoined();
+      }
+    };
+  }
+
+  public boolean isEligible() {
+    return updater.getAnnouncement().isEligible();
+  }
+
+  /**
+   * Announces whether this edge takes duties; initially it does. It also becomes eligible by itself
+   * if fewer than half of the members are, as in a mass start.
+   */
+  public void setEligible(boolean isEligible) {
+    if (!hasLeft) {
+      updater.setEligible(isEligible);
+    }
   }
 
   @Override
   public long getRevision() {
-    return table.getRevision();
+    return table.getRevision() + (hasLeft ? 1 : 0);
   }
 
   @Override
@@ -144,6 +192,11 @@ public final class Membership implements StateMachine, MemberView {
     advanceClock(nowNanos);
     if (nowNanos >= nextRoundNanos) {
       runRound(nowNanos);
+    }
+    if (!isEligible()
+        && isJoined()
+        && 2 * table.getEligibleMembers().size() < table.getLiveCount()) {
+      setEligible(true);
     }
     if (updater.hasPendingGossip() && nowNanos >= nextGossipNanos) {
       nextGossipNanos = nowNanos + GOSSIP_INTERVAL_NANOS;

@@ -32,7 +32,7 @@ final class ViewUpdater {
     this.table = table;
     this.clock = clock;
     this.detector = detector;
-    announcement = Member.createAlive(self, 0);
+    announcement = Member.createAlive(self, 0, true);
     table.putRecord(announcement);
   }
 
@@ -53,7 +53,13 @@ final class ViewUpdater {
   /** Ensures that this edge's announcement is recent enough to introduce it. */
   void renewAnnouncement() {
     if (clock.isExpired(announcement.incarnation() - RegionClock.RETENTION_MILLIS / 2)) {
-      announceAbove(announcement);
+      announceAbove(announcement, announcement.isEligible());
+    }
+  }
+
+  void setEligible(boolean isEligible) {
+    if (announcement.isEligible() != isEligible) {
+      announceAbove(announcement, isEligible);
     }
   }
 
@@ -75,7 +81,7 @@ final class ViewUpdater {
         pendingGossip.add(update);
       }
     } else if (update.address().equals(self.address())) {
-      announceAbove(update);
+      announceAbove(update, announcement.isEligible());
     } else if (update.status() == Status.DEAD
         && current.isLive()
         && !suspicions.isUnrefuted(update.address())) {
@@ -84,6 +90,7 @@ final class ViewUpdater {
           new Member(
               update.peer(),
               update.incarnation(),
+              update.isEligible(),
               Status.SUSPECT,
               update.updatedMillis(),
               update.reporterBootId()),
@@ -140,9 +147,10 @@ final class ViewUpdater {
     }
   }
 
-  private void announceAbove(Member superseded) {
+  private void announceAbove(Member superseded, boolean isEligible) {
     announcement =
-        Member.createAlive(self, Math.max(superseded.incarnation() + 1, clock.getMillis()));
+        Member.createAlive(
+            self, Math.max(superseded.incarnation() + 1, clock.getMillis()), isEligible);
     storeRecord(announcement);
   }
 

@@ -5,8 +5,8 @@ import java.util.List;
 /** The edges of this region that are believed alive. It may be wrong at any moment. */
 public interface MemberView {
   /**
-   * Returns an immutable list that includes this edge, in an order on which all edges with the same
-   * members agree.
+   * Returns an immutable, non-empty list of the edges that take duties, in an order on which all
+   * edges with the same members agree. It lacks this edge while that is still joining.
    */
   List<Peer> getMembers();
 

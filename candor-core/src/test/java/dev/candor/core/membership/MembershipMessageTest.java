@@ -26,7 +26,7 @@ class MembershipMessageTest {
     Address address = new Address(name, port);
     Address target = new Address("target", 1);
     Peer peer = new Peer(name, Role.EDGE, "region", address, bootId);
-    Member alive = Member.createAlive(peer, timeMillis);
+    Member alive = Member.createAlive(peer, timeMillis, timeMillis % 2 == 0);
     Member member =
         status == Member.Status.ALIVE ? alive : alive.withStatus(status, timeMillis + 1, peer);
     for (Body body :

@@ -93,10 +93,11 @@ public final class EdgeServer implements ManagedNode {
     Map<String, Object> details = new LinkedHashMap<>();
     details.put("cache_bytes", cache.getByteCount());
     details.put("cache_entries", cache.getEntryCount());
+    details.put("eligible", node.getMembership().isEligible());
     details.put("floor", state.getFloor());
     details.put("waiting_reads", node.getWaitingReadCount());
     details.put("broadcast", node.getDisseminator().getStatus());
-    return new MeshStatus(node.getMembership().getMembers(), List.of(), shards, details);
+    return new MeshStatus(node.getMembership().getLiveMembers(), List.of(), shards, details);
   }
 
   @Override

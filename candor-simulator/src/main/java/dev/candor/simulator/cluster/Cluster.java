@@ -101,9 +101,13 @@ public final class Cluster {
         () -> "an edge is not ready after 8 s");
   }
 
-  /** Returns whether every edge is ready and has a complete view. */
+  /** Returns whether every edge is ready, and has a complete view in which all are eligible. */
   public boolean isReady() {
-    return edges.stream().allMatch(SimulatedEdge::isReady) && hasCompleteViews();
+    return edges.stream().allMatch(SimulatedEdge::isReady)
+        && hasCompleteViews()
+        && edges.stream()
+            .map(edge -> edge.getNode().getMembership())
+            .allMatch(view -> view.getMembers().size() == view.getLiveMembers().size());
   }
 
   /** Puts each region's edges on shared cores, and lists the edges of each machine. */
@@ -138,7 +142,7 @@ public final class Cluster {
     return running.stream()
         .allMatch(
             edge ->
-                edge.getNode().getMembership().getMembers().size()
+                edge.getNode().getMembership().getLiveMembers().size()
                     == runningCounts[edge.getHost().getRegionIndex()]);
   }
 

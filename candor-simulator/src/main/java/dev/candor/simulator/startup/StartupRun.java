@@ -124,7 +124,7 @@ public final class StartupRun {
   }
 
   private void recordRemovals(SimulatedEdge observer) {
-    Set<Peer> view = Set.copyOf(observer.getNode().getMembership().getMembers());
+    Set<Peer> view = Set.copyOf(observer.getNode().getMembership().getLiveMembers());
     edges.stream()
         .filter(edge -> !view.contains(edge.getHost().getPeer()))
         .forEach(removedEdges::add);
