@@ -97,7 +97,8 @@ final class LoadRun implements AutoCloseable {
     double writeRate =
         workload.writesPerSecond() * ownShards.size() / plan.cluster().getShardCount();
     for (List<Integer> shards : splitAmongThreads(ownShards, writeRate / WRITES_PER_THREAD)) {
-      new WriteDriver(plan, createThread("bench-write"), shards, recentVersions).start();
+      new WriteDriver(plan, createThread("bench-write"), shards, recentVersions)
+          .start(options.writeInterval());
     }
     double readRate =
         workload.readsPerSecond() * plan.edges().size() / plan.cluster().edges().size();

@@ -39,10 +39,12 @@ public record RunOptions(
    * The resources of the HTTP client; {@code maxThreadCount} applies to each of writes, reads and
    * polls.
    */
-  public record Client(int maxThreadCount, int connectionsPerEdge, Credentials credentials) {
+  public record Client(
+      int maxThreadCount, int connectionsPerEdge, Duration writeInterval, Credentials credentials) {
     public Client {
       requireRange("the thread count", maxThreadCount, 1, 256);
       requireRange("the connection count", connectionsPerEdge, 1, 16_384);
+      requireRange("the write interval in ms", writeInterval.toMillis(), 1, 100);
     }
   }
 

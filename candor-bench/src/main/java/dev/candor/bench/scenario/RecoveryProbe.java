@@ -84,7 +84,10 @@ final class RecoveryProbe {
     List<String> remaining = findUnmatchedKeys(keys, isExpected);
     while (!remaining.isEmpty() && loop.getNanos() < deadlineNanos) {
       Thread.sleep(POLL_INTERVAL);
-      remaining = findUnmatchedKeys(remaining, isExpected);
+      // Polling every shard's key would take CPU time from the recovery that is being measured.
+      if (findUnmatchedKeys(remaining.subList(0, 1), isExpected).isEmpty()) {
+        remaining = findUnmatchedKeys(remaining, isExpected);
+      }
     }
     return loop.getNanos();
   }

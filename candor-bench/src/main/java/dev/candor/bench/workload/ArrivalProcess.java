@@ -2,6 +2,7 @@ package dev.candor.bench.workload;
 
 import dev.candor.bench.clock.Interval;
 import dev.candor.bench.clock.Scheduler;
+import java.time.Duration;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 
@@ -10,8 +11,7 @@ import java.util.random.RandomGenerator;
  * measured, so a stall of the cluster or of this client counts against the result.
  */
 public final class ArrivalProcess {
-  /** Arrivals are issued in batches at most this often, which bounds the timer wake-ups. */
-  private static final long MIN_SLEEP_NANOS = 1_000_000;
+  public static final Duration DEFAULT_SEND_INTERVAL = Duration.ofMillis(1);
 
   /** After this many arrivals the thread handles responses before it continues. */
   private static final int MAX_BATCH_SIZE = 1024;
@@ -22,6 +22,7 @@ public final class ArrivalProcess {
   private final RandomGenerator random;
   private final LongConsumer operation;
   private long nextNanos;
+  private long sendIntervalNanos;
 
   public ArrivalProcess(
       Scheduler scheduler,
@@ -38,6 +39,12 @@ public final class ArrivalProcess {
   }
 
   public void start() {
+    start(DEFAULT_SEND_INTERVAL);
+  }
+
+  /** Issues the due arrivals at most once per {@code sendInterval}, which bounds the wake-ups. */
+  public void start(Duration sendInterval) {
+    sendIntervalNanos = sendInterval.toNanos();
     scheduler.scheduleAt(nextNanos, this::issueDueOperations);
   }
 
@@ -49,7 +56,7 @@ public final class ArrivalProcess {
     }
     if (nextNanos < endNanos) {
       scheduler.scheduleAt(
-          nextNanos <= nowNanos ? nowNanos : Math.max(nextNanos, nowNanos + MIN_SLEEP_NANOS),
+          nextNanos <= nowNanos ? nowNanos : Math.max(nextNanos, nowNanos + sendIntervalNanos),
           this::issueDueOperations);
     }
   }

@@ -9,6 +9,7 @@ import dev.candor.bench.summary.Count;
 import dev.candor.bench.summary.Latency;
 import dev.candor.checker.Item;
 import dev.candor.client.Keys;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -66,9 +67,10 @@ public final class WriteDriver {
    * Draws the whole cluster's writes and sends those of this thread's shards, which keeps the skew
    * between shards.
    */
-  public void start() {
+  public void start(Duration sendInterval) {
     double rate = plan.workload().writesPerSecond();
-    new ArrivalProcess(thread.loop(), rate, plan.load(), random, this::issueWrite).start();
+    new ArrivalProcess(thread.loop(), rate, plan.load(), random, this::issueWrite)
+        .start(sendInterval);
   }
 
   /** Selects with probabilities that sum to 1 over all threads of all workers. */

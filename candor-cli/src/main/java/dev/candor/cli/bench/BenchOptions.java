@@ -10,6 +10,7 @@ import dev.candor.bench.run.Worker;
 import dev.candor.bench.scenario.FaultInjector;
 import dev.candor.bench.scenario.Scenario;
 import dev.candor.bench.worker.Collector;
+import dev.candor.bench.workload.ArrivalProcess;
 import dev.candor.bench.workload.Workload;
 import dev.candor.core.node.Address;
 import dev.candor.server.admin.Json;
@@ -100,6 +101,13 @@ final class BenchOptions {
       description =
           "Connections to one edge, above which reads are pipelined (default: from the open-file limit, at most 512).")
   @Nullable Integer connectionsPerEdge;
+
+  @Option(
+      names = "--write-interval",
+      paramLabel = "DURATION",
+      description =
+          "Time between sends of the writes that are due. A longer one saves wake-ups, and counts as write latency (default: 1ms).")
+  Duration writeInterval = ArrivalProcess.DEFAULT_SEND_INTERVAL;
 
   @Option(
       names = "--history",
@@ -206,6 +214,7 @@ final class BenchOptions {
     return new RunOptions.Client(
         Objects.requireNonNullElse(threadCount, defaultThreadCount),
         Objects.requireNonNullElse(connectionsPerEdge, defaultConnectionCount),
+        writeInterval,
         target.readCredentials(cluster));
   }
 
