@@ -77,7 +77,7 @@ class FillCodecTest {
             pickConstant(FillReason.values(), random));
     FillAnswer answer =
         new FillAnswer(random.nextLong(), pickConstant(FillStatus.values(), random), List.of(fill));
-    return switch (random.nextInt(3)) {
+    return switch (random.nextInt(4)) {
       case 0 ->
           new FillMessage.Request(
               shard,
@@ -87,6 +87,7 @@ class FillCodecTest {
               relayedFor,
               List.of(query));
       case 1 -> new FillMessage.Response(shard, position, relayedFor, List.of(answer, answer));
+      case 2 -> new FillMessage.Exemption(shard, random.nextLong());
       default -> new FillMessage.Handover(shard, position, "/key", fill);
     };
   }

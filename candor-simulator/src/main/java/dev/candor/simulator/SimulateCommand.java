@@ -46,7 +46,8 @@ public final class SimulateCommand implements Callable<Integer> {
   @Option(
       names = "--faults",
       paramLabel = "PROFILE",
-      description = "none, churn, mixed, stalls, lag, failover, outage, rollback or replay.")
+      description =
+          "none, churn, mixed, stalls, overload, lag, failover, outage, rollback or replay.")
   @Nullable Profile profile;
 
   @Option(names = "--pages", description = "Also read and purge rendered pages.")

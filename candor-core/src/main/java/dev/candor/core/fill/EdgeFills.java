@@ -91,7 +91,7 @@ public final class EdgeFills implements StateMachine {
   /** Returns the best owner of {@code key} apart from {@code excluded}, which are other edges. */
   public Address getOwner(String key, List<Address> excluded, long nowNanos) {
     return Objects.requireNonNull(
-        owners.selectOwner(key, context.topology().getShard(key), excluded, nowNanos));
+        owners.selectResponsiveOwner(key, context.topology().getShard(key), excluded, nowNanos));
   }
 
   /** Pings another edge, so that {@link #getOwner} skips it if it stays silent. */
@@ -124,6 +124,8 @@ public final class EdgeFills implements StateMachine {
         case FillMessage.Request request -> onRequest(sender, request, nowNanos);
         case FillMessage.Response response -> onResponse(sender, response, nowNanos);
         case FillMessage.Handover entry -> onHandover(entry, nowNanos);
+        case FillMessage.Exemption exemption ->
+            owners.addExemption(sender.address(), exemption, nowNanos);
       }
     }
   }
@@ -134,7 +136,7 @@ public final class EdgeFills implements StateMachine {
     if (isCheckDue) {
       nextCheckNanos = nowNanos + TIMEOUT_CHECK_INTERVAL_NANOS;
       context.liveness().updateSilences(nowNanos);
-      owners.removeExpired(address -> peers.cancelQueries(address, nowNanos), nowNanos);
+      owners.removeExpired(nowNanos);
       for (int shard = 0; shard < context.topology().shardCount(); shard++) {
         if (owners.hasOwnedKeys(shard) && owners.pollHandover(shard, nowNanos)) {
           handover.addShard(shard);
@@ -169,10 +171,10 @@ public final class EdgeFills implements StateMachine {
       return;
     }
     if (request.target() == FillMessage.Target.FORMER_OWNER) {
-      owners.addClaimant(sender, shard, nowNanos);
-      request
-          .queries()
-          .forEach(query -> owners.revokeExemption(sender.address(), query.key(), shard, nowNanos));
+      FillMessage.Exemption exemption = owners.addContender(sender, request, nowNanos);
+      if (exemption != null && handover.isIdle()) {
+        context.network().send(sender.address(), exemption);
+      }
     }
     service.onRequest(sender.address(), request, nowNanos);
   }

@@ -92,6 +92,20 @@ public sealed interface FillMessage extends Message {
     }
   }
 
+  /**
+   * The sender holds and fetches only the keys that it owns in the group with {@code groupDigest}.
+   * It asks the receiver before it fetches another key, so the receiver need not ask it.
+   */
+  record Exemption(int shard, long groupDigest) implements FillMessage {
+    private static final int TYPE = 3;
+
+    @Override
+    public void encode(WireWriter writer) {
+      encodeHeader(TYPE, shard, writer);
+      writer.writeLong(groupDigest);
+    }
+  }
+
   static FillMessage decode(WireReader reader) {
     int type = reader.readByte();
     int shard = reader.readVarInt(Topology.MAX_SHARD_COUNT - 1);
@@ -113,6 +127,7 @@ public sealed interface FillMessage extends Message {
       case Handover.TYPE ->
           new Handover(
               shard, Position.decode(reader), reader.readString(), Fill.decode(shard, reader));
+      case Exemption.TYPE -> new Exemption(shard, reader.readLong());
       default -> throw new MalformedMessageException("unknown fill message type " + type);
     };
   }

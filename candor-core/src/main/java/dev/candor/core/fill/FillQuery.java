@@ -13,7 +13,7 @@ import java.util.List;
  */
 public record FillQuery(
     long id, Mode mode, String key, long tick, List<Version> heldVersions, FillReason reason) {
-  /** What is asked. Only an edge takes a ping, and only an origin the last four. */
+  /** What is asked. Only an edge takes a ping, and only an origin the last five. */
   public enum Mode {
     /** A version that was current at {@code tick} or later. */
     LATEST,
@@ -27,6 +27,8 @@ public record FillQuery(
     RENEW,
     /** Ends the subscription {@code id} with its next answer. */
     CANCEL,
+    /** Moves the subscription {@code id} to this route, whose sequence number is {@code tick}. */
+    REDIRECT,
     /** Answered after every earlier query, so an answer that is missing by then was lost. */
     BARRIER
   }
@@ -37,6 +39,18 @@ public record FillQuery(
   /** Creates a query whose mode needs no key. */
   static FillQuery createControl(long id, Mode mode) {
     return new FillQuery(id, mode, "", 0, List.of(), FillReason.FIRST_READ);
+  }
+
+  /**
+   * Returns whether the run of an edge that allocated {@code otherId} allocated {@code id} later.
+   */
+  static boolean isLaterId(long id, long otherId) {
+    long distance = id - otherId;
+    return distance > 0 && distance < Integer.MAX_VALUE;
+  }
+
+  static FillQuery createRedirect(long id, int routeNumber) {
+    return new FillQuery(id, Mode.REDIRECT, "", routeNumber, List.of(), FillReason.FIRST_READ);
   }
 
   static FillQuery decode(int shard, WireReader reader) {

@@ -5,6 +5,7 @@ import dev.candor.core.node.Address;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends each demand along its path: this edge's memory, a relay if the key is hot, the key's owner,
@@ -51,7 +52,7 @@ final class FillRouter implements Fetcher {
 
   /** Returns whether this edge fetches the key ahead of {@code newOwner}, or else yields to it. */
   boolean contendFor(Address newOwner, String key, int shard) {
-    OriginFlight flight = owners.hasOwnedKeys(shard) ? origins.apply(shard).getFlight(key) : null;
+    OriginFlight flight = findFlight(key, shard);
     // Of two edges that ask each other at the same time, the lower-ranked one waits.
     if (flight != null && flight.formerOwnerCount > 0 && owners.outranksSelf(newOwner, key)) {
       flight.isContended = true;
@@ -62,21 +63,20 @@ final class FillRouter implements Fetcher {
 
   /** Joins a flight that this edge has begun for a key which {@code newOwner} now fetches. */
   void fetchAsFormerOwner(Address newOwner, Demand demand, Callback callback, long nowNanos) {
-    if (owners.isSoleOwner(demand.key(), demand.shard(), nowNanos)) {
-      // The sender stands in for this edge, which was only slow.
-      fetchAsOwner(demand, callback, nowNanos);
-      return;
-    }
-    if (!owners.mayHoldForeignKeys(demand.key(), demand.shard(), nowNanos)) {
-      callback.onFetched(FillStatus.UNAVAILABLE, null, nowNanos);
-      return;
-    }
-    OriginFlight flight = origins.apply(demand.shard()).getFlight(demand.key());
+    OriginFlight flight = findFlight(demand.key(), demand.shard());
     if (flight == null || !contendFor(newOwner, demand.key(), demand.shard())) {
       callback.onFetched(FillStatus.OK, null, nowNanos);
     } else {
       flight.waiters.add(new OriginFlight.Waiter(demand, callback));
     }
+  }
+
+  boolean isOriginFailing(int shard, long nowNanos) {
+    return owners.hasOwnedKeys(shard) && origins.apply(shard).isFailing(nowNanos);
+  }
+
+  private @Nullable OriginFlight findFlight(String key, int shard) {
+    return owners.hasOwnedKeys(shard) ? origins.apply(shard).getFlight(key) : null;
   }
 
   private void queryFormerOwners(Demand demand, OriginFlight flight, long nowNanos) {
@@ -106,9 +106,6 @@ final class FillRouter implements Fetcher {
         FillMessage.Target.FORMER_OWNER,
         demand,
         (status, entry, answeredNanos) -> {
-          if (status == FillStatus.UNAVAILABLE) {
-            owners.exemptFormerOwner(address, demand.shard(), answeredNanos);
-          }
           flight.isContended |= status == FillStatus.BUSY || status == FillStatus.TIMED_OUT;
           if (status == FillStatus.BUSY) {
             flight.completeCovered(context.store(), answeredNanos);

@@ -3,6 +3,7 @@ package dev.candor.core.fill;
 import dev.candor.core.causal.Position;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.fill.OriginResponder.Inquiry;
+import dev.candor.core.node.Address;
 import dev.candor.core.node.Network;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.StateMachine;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,12 @@ public final class FillService implements StateMachine {
   private static final int MAX_READ_SIZE = 128;
   private static final long QUEUE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /**
+   * A version that was replaced longer ago is fresh for no read. An owner that asks for one after a
+   * pause may have had it, because it pins replaced versions only briefly.
+   */
+  private static final long MAX_HISTORY_TICKS = 1_000;
+
   private static final class OwnerQueue {
     final ArrayDeque<Inquiry> inquiries = new ArrayDeque<>();
     long epoch;
@@ -41,6 +49,7 @@ public final class FillService implements StateMachine {
   private final OriginResponder responder;
   private final Subscriptions subscriptions;
   private final Map<AnswerOutbox.Client, OwnerQueue> queues = new LinkedHashMap<>();
+  private final DuplicateFilter duplicates = new DuplicateFilter();
   private final Map<String, Integer> queuedByRegion = new HashMap<>();
 
   public FillService(Network network, ShardReader reader, FillObserver observer) {
@@ -64,17 +73,26 @@ public final class FillService implements StateMachine {
     var client = new AnswerOutbox.Client(sender.address(), request.shard(), request.relayedFor());
     OwnerQueue queue = queues.computeIfAbsent(client, key -> new OwnerQueue());
     queue.epoch = request.epoch();
+    Address owner = Objects.requireNonNullElse(request.relayedFor(), sender.address());
     for (FillQuery query : request.queries()) {
       if (query.mode() == FillQuery.Mode.RENEW) {
         subscriptions.setExpiry(query.id(), nowNanos + Subscriptions.TERM_NANOS);
+      } else if (query.mode() == FillQuery.Mode.REDIRECT) {
+        subscriptions.redirectPushes(query, client);
       } else if (query.mode() == FillQuery.Mode.CANCEL) {
         subscriptions.setExpiry(query.id(), nowNanos);
-      } else if (queuedByRegion.getOrDefault(request.region(), 0) >= MAX_QUEUED_PER_REGION) {
-        outbox.addEmpty(client, query.id(), FillStatus.OVERLOADED, nowNanos);
-      } else {
-        queuedByRegion.merge(request.region(), 1, Integer::sum);
-        queue.inquiries.add(new Inquiry(client, request.region(), query, nowNanos));
+      } else if (query.mode() == FillQuery.Mode.BARRIER || duplicates.addQuery(owner, query.id())) {
+        enqueueInquiry(queue, new Inquiry(client, request.region(), query, nowNanos));
       }
+    }
+  }
+
+  private void enqueueInquiry(OwnerQueue queue, Inquiry inquiry) {
+    if (queuedByRegion.getOrDefault(inquiry.region(), 0) >= MAX_QUEUED_PER_REGION) {
+      answerEmpty(inquiry, FillStatus.OVERLOADED, inquiry.arrivalNanos());
+    } else {
+      queuedByRegion.merge(inquiry.region(), 1, Integer::sum);
+      queue.inquiries.add(inquiry);
     }
   }
 
@@ -169,9 +187,12 @@ public final class FillService implements StateMachine {
     outbox.addEmpty(inquiry.client(), inquiry.query().id(), status, nowNanos);
   }
 
-  private static ShardReader.Lookup createLookup(FillQuery query) {
+  private ShardReader.Lookup createLookup(FillQuery query) {
+    long oldestTick = Objects.requireNonNull(reader.getSeal()).tick() - MAX_HISTORY_TICKS;
     return new ShardReader.Lookup(
         query.key(),
-        query.mode() == FillQuery.Mode.LATEST ? ShardReader.Lookup.LATEST : query.tick());
+        query.mode() == FillQuery.Mode.LATEST
+            ? ShardReader.Lookup.LATEST
+            : Math.max(query.tick(), oldestTick));
   }
 }

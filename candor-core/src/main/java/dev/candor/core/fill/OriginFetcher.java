@@ -7,6 +7,7 @@ import dev.candor.core.node.Address;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +17,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A key has one flight at a time, and a query lists the versions already held. A slow answer is
  * never asked for again: an overdue flight sends a barrier, which the origin answers in order, so
- * only an answer that is missing when the barrier returns is lost. The flight of a hot key becomes
- * a subscription, and lasts while its pushed versions are read.
+ * only an answer that is missing when the barrier returns is lost. On a new route a query keeps its
+ * ID, and the origin executes only the first copy. The flight of a hot key becomes a subscription,
+ * and lasts while its pushed versions are read.
  */
 final class OriginFetcher {
   static final int MAX_FLIGHT_COUNT = 16_384;
@@ -30,6 +32,13 @@ final class OriginFetcher {
    */
   private static final long LOSS_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(70);
 
+  /** The transport closes a silent connection within this time, so no answer arrives later. */
+  private static final long DIRECT_ANSWER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  /** A silent detour may be paused, with answers that it will still relay. */
+  private static final long DETOUR_ANSWER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(7);
+
+  private static final long FAILING_NANOS = TimeUnit.MILLISECONDS.toNanos(1_400);
   private static final long RENEWAL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final FillContext context;
@@ -43,6 +52,10 @@ final class OriginFetcher {
   private final Map<String, OriginFlight> flights = new LinkedHashMap<>();
   private final Long2ObjectHashMap<OriginFlight> byQueryId = new Long2ObjectHashMap<>();
   private long progressNanos;
+
+  /** When the first query since the last installed answer was sent. */
+  private long unfilledSinceNanos = Long.MAX_VALUE;
+
   private long barrierNanos = Stamps.NONE;
   private long countedBarrierNanos = Stamps.NONE;
 
@@ -106,12 +119,31 @@ final class OriginFetcher {
     } else {
       Entry newest =
           isInHistory ? context.install(flight.key, answer, flight.held, true, nowNanos) : null;
-      if (newest == null) {
-        abandonQuery(flight);
-      } else {
+      if (newest != null) {
         onVersions(flight, answer, newest, nowNanos);
+      } else if (nowNanos >= flight.formerRouteExpiryNanos) {
+        onUnusableAnswer(flight, sender, answer);
       }
     }
+  }
+
+  /** A subscription has to end before the next query, or both would deliver the same versions. */
+  private void onUnusableAnswer(OriginFlight flight, Address sender, FillAnswer answer) {
+    if (answer.status() != FillStatus.SUBSCRIBED) {
+      abandonQuery(flight);
+    } else if (!flight.isCancelled) {
+      cancelSubscription(flight, sender);
+    }
+  }
+
+  private void cancelSubscription(OriginFlight flight, Address nextHop) {
+    flight.isCancelled = true;
+    sendControl(nextHop, flight.queryId, FillQuery.Mode.CANCEL);
+  }
+
+  /** Returns whether this edge's queries have stopped yielding versions. */
+  boolean isFailing(long nowNanos) {
+    return unfilledSinceNanos < nowNanos - FAILING_NANOS;
   }
 
   boolean isIdle() {
@@ -122,16 +154,49 @@ final class OriginFetcher {
   void checkTimeouts(long nowNanos) {
     route.update(byQueryId.isEmpty() ? 0 : nowNanos - progressNanos, nowNanos);
     Address nextHop = route.getNextHop();
+    flights.values().stream()
+        .filter(
+            flight ->
+                flight.query != null
+                    && (flight.epoch != getEpoch() || !Objects.equals(flight.nextHop, nextHop)))
+        .sorted((left, right) -> Long.signum(left.queryId - right.queryId))
+        .forEachOrdered(flight -> rerouteQuery(flight, nextHop, nowNanos));
     for (OriginFlight flight : List.copyOf(flights.values())) {
       flight.fail(demand -> demand.deadlineNanos() <= nowNanos, FillStatus.TIMED_OUT, nowNanos);
-      if (flight.nextHop != null
-          && (!flight.nextHop.equals(nextHop) || flight.epoch != getEpoch())) {
-        abandonQuery(flight);
-      }
       if (flight.nextHop != null) {
         maintainQuery(flight, flight.nextHop, nowNanos);
-      } else if (flight.formerOwnerCount == 0) {
+      } else if (flight.query == null && flight.formerOwnerCount == 0) {
         resume(flight, nowNanos);
+      } else if (flight.query != null && nowNanos >= flight.formerRouteExpiryNanos) {
+        abandonQuery(flight);
+      }
+    }
+  }
+
+  private void rerouteQuery(OriginFlight flight, @Nullable Address nextHop, long nowNanos) {
+    if (flight.epoch != getEpoch()) {
+      abandonQuery(flight);
+      return;
+    }
+    if (flight.nextHop != null) {
+      boolean wasDirect = flight.nextHop.equals(context.getLeader(shard));
+      flight.formerRouteExpiryNanos =
+          Math.max(
+              flight.formerRouteExpiryNanos,
+              nowNanos + (wasDirect ? DIRECT_ANSWER_TIMEOUT_NANOS : DETOUR_ANSWER_TIMEOUT_NANOS));
+    }
+    flight.nextHop = nextHop;
+    FillQuery query = Objects.requireNonNull(flight.query);
+    if (nextHop != null) {
+      context.queries().add(nextHop, shard, FillMessage.Target.ORIGIN, query);
+      if (query.mode() == FillQuery.Mode.SUBSCRIBE) {
+        context
+            .queries()
+            .add(
+                nextHop,
+                shard,
+                FillMessage.Target.ORIGIN,
+                FillQuery.createRedirect(query.id(), ++flight.routeNumber));
       }
     }
   }
@@ -156,10 +221,11 @@ final class OriginFetcher {
       progressNanos = nowNanos;
     }
     byQueryId.put(flight.queryId, flight);
+    unfilledSinceNanos = Math.min(unfilledSinceNanos, nowNanos);
 
     boolean isLatest = flight.fromTick == ShardReader.Lookup.LATEST;
     FillQuery.Mode rangeMode = isHot ? FillQuery.Mode.SUBSCRIBE : FillQuery.Mode.EXACT;
-    FillQuery query =
+    flight.query =
         new FillQuery(
             flight.queryId,
             isLatest ? FillQuery.Mode.LATEST : rangeMode,
@@ -167,7 +233,7 @@ final class OriginFetcher {
             isLatest ? 0 : flight.fromTick,
             flight.held.stream().map(Entry::getVersion).toList(),
             getReason(flight));
-    context.queries().add(nextHop, shard, FillMessage.Target.ORIGIN, query);
+    context.queries().add(nextHop, shard, FillMessage.Target.ORIGIN, flight.query);
   }
 
   private long getInvalidNanos(String key) {
@@ -185,6 +251,7 @@ final class OriginFetcher {
 
   private void onVersions(OriginFlight flight, FillAnswer answer, Entry newest, long nowNanos) {
     lostFills.setUnanswered(flight.key, false);
+    unfilledSinceNanos = Long.MAX_VALUE;
     boolean hasChanged =
         !flight.held.isEmpty() && !flight.held.getFirst().getVersion().equals(newest.getVersion());
     if (answer.status() != FillStatus.SUBSCRIBED) {
@@ -204,7 +271,10 @@ final class OriginFetcher {
         FillStatus.OK,
         nowNanos);
     if (flight.isSubscribed) {
-      flight.held = List.of(newest);
+      // A push over a former route can arrive after a newer one.
+      flight.held =
+          List.of(
+              Objects.requireNonNullElse(context.store().getNewest(flight.key), newest), newest);
       flight.activityNanos = nowNanos;
       flight.missedBarrierCount = 0;
     } else {
@@ -232,8 +302,7 @@ final class OriginFetcher {
   private void renewOrCancel(OriginFlight flight, Address nextHop, long nowNanos) {
     boolean isDue = nowNanos - flight.renewedNanos >= RENEWAL_INTERVAL_NANOS;
     if (!isOwner(flight, nowNanos) || (isDue && HotKeyDetector.isMostlyUnread(flight))) {
-      flight.isCancelled = true;
-      sendControl(nextHop, flight.queryId, FillQuery.Mode.CANCEL);
+      cancelSubscription(flight, nextHop);
     } else if (isDue && flight.readVersionCount > 0) {
       flight.startTerm(nowNanos);
       sendControl(nextHop, flight.queryId, FillQuery.Mode.RENEW);
@@ -253,11 +322,11 @@ final class OriginFetcher {
       countedBarrierNanos = nowNanos;
     }
     for (OriginFlight flight : flights.values()) {
-      long distance = barrierId - flight.queryId;
+
       // Pushes are not ordered with barriers, so a subscription may miss one.
       if (sender.equals(flight.nextHop)
-          && distance > 0
-          && distance < Integer.MAX_VALUE
+          && FillQuery.isLaterId(barrierId, flight.queryId)
+          && nowNanos >= flight.formerRouteExpiryNanos
           && (!flight.isSubscribed || (isCounted && ++flight.missedBarrierCount > 2))) {
         abandonQuery(flight);
       }
@@ -278,6 +347,7 @@ final class OriginFetcher {
 
   private void detachQuery(OriginFlight flight) {
     byQueryId.remove(flight.queryId);
+    flight.query = null;
     flight.nextHop = null;
     flight.isSubscribed = false;
   }
@@ -286,6 +356,7 @@ final class OriginFetcher {
     detachQuery(flight);
     flights.remove(flight.key);
     if (!owners.isPrimary(flight.key, shard, nowNanos)) {
+      owners.addOwnedKey(flight.key, shard, nowNanos);
       handover.addKey(flight.key);
     }
     flight.fail(demand -> true, status, nowNanos);

@@ -21,9 +21,16 @@ final class OriginFlight {
   /** Whether another edge may be fetching the key, so the former owners are asked again. */
   boolean isContended;
 
-  /** Where the outstanding query went, or null if there is none. */
+  /** Where the outstanding query went last; null without a query or a route. */
   @Nullable Address nextHop;
 
+  /** The outstanding query, which is sent again when the route changes. */
+  @Nullable FillQuery query;
+
+  /** Until this time, an answer may still arrive over a former route. */
+  long formerRouteExpiryNanos = Long.MIN_VALUE;
+
+  int routeNumber;
   long queryId;
   long epoch;
   long fromTick;

@@ -12,10 +12,13 @@ import org.jspecify.annotations.Nullable;
 final class OwnerService {
   static final int MAX_PENDING_COUNT = 131_072;
 
-  /** An owner whose lease has this age gives its keys up. One that only lags is asked again. */
+  /** An owner whose lease has this age, and that gets no fills either, gives its keys up. */
   private static final long BROKEN_STREAM_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private static final long STREAM_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
+
+  /** An owner that resumes from a pause usually has its stream back within this time. */
+  private static final long LAPSED_STREAM_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
   private static final long QUERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -74,32 +77,46 @@ final class OwnerService {
     ShardStream stream = context.state().getStream(shard);
     boolean isExact = query.mode() == FillQuery.Mode.EXACT;
     Entry held = context.store().find(query.key(), query.tick(), isExact);
+    long waitNanos = nowNanos - peerQuery.arrivalNanos;
+    boolean isLapsed = !stream.isLeaseLive(nowNanos) && waitNanos > LAPSED_STREAM_TIMEOUT_NANOS;
+    boolean isJoined = stream.getReceivedTick() > 0;
     if (held != null) {
       answer(peerQuery, FillStatus.OK, held, nowNanos);
+    } else if (isLapsed
+        && stream.getLeaseAgeNanos(nowNanos) > BROKEN_STREAM_NANOS
+        && (!isJoined || router.isOriginFailing(shard, nowNanos))) {
+      answer(peerQuery, FillStatus.UNAVAILABLE, null, nowNanos);
     } else if (stream.getReceivedTick() >= query.tick()
-        || (peerQuery.target == FillMessage.Target.FORMER_OWNER
-            && context.store().getNewest(query.key()) == null)) {
-      Demand demand =
-          new Demand(
-              query.key(),
-              shard,
-              query.tick(),
-              isExact,
-              peerQuery.arrivalNanos + QUERY_TIMEOUT_NANOS);
-      Fetcher.Callback callback =
-          (status, entry, fetchedNanos) -> answer(peerQuery, status, entry, fetchedNanos);
-      switch (peerQuery.target) {
-        case OWNER -> router.forward(demand, callback, nowNanos);
-        case FORMER_OWNER ->
-            router.fetchAsFormerOwner(peerQuery.client.address(), demand, callback, nowNanos);
-        default -> router.fetchAsOwner(demand, callback, nowNanos);
-      }
-    } else if (nowNanos - peerQuery.arrivalNanos > STREAM_TIMEOUT_NANOS) {
-      boolean isBroken = stream.getLeaseAgeNanos(nowNanos) > BROKEN_STREAM_NANOS;
-      answer(peerQuery, isBroken ? FillStatus.UNAVAILABLE : FillStatus.TIMED_OUT, null, nowNanos);
+        || (isLapsed && isJoined)
+        || (context.store().getNewest(query.key()) == null
+            && (isJoined
+                ? stream.isLeaseLive(nowNanos)
+                : peerQuery.target == FillMessage.Target.FORMER_OWNER))) {
+      fetchEntry(peerQuery, nowNanos);
+    } else if (waitNanos > STREAM_TIMEOUT_NANOS) {
+      answer(peerQuery, FillStatus.TIMED_OUT, null, nowNanos);
     } else {
       // The stream may yet show that the held version is current, which saves a fill.
       earlyQueries.add(peerQuery);
+    }
+  }
+
+  private void fetchEntry(PeerQuery peerQuery, long nowNanos) {
+    FillQuery query = peerQuery.query;
+    Demand demand =
+        new Demand(
+            query.key(),
+            peerQuery.client.shard(),
+            query.tick(),
+            query.mode() == FillQuery.Mode.EXACT,
+            peerQuery.arrivalNanos + QUERY_TIMEOUT_NANOS);
+    Fetcher.Callback callback =
+        (status, entry, fetchedNanos) -> answer(peerQuery, status, entry, fetchedNanos);
+    switch (peerQuery.target) {
+      case OWNER -> router.forward(demand, callback, nowNanos);
+      case FORMER_OWNER ->
+          router.fetchAsFormerOwner(peerQuery.client.address(), demand, callback, nowNanos);
+      default -> router.fetchAsOwner(demand, callback, nowNanos);
     }
   }
 
@@ -109,12 +126,14 @@ final class OwnerService {
     FillQuery query = peerQuery.query;
     List<Entry> entries = entry == null ? List.of() : List.of(entry);
     FillStatus outcome = entry != null && entry.isHot() ? FillStatus.SUBSCRIBED : status;
-    if (peerQuery.target == FillMessage.Target.FORMER_OWNER && status != FillStatus.UNAVAILABLE) {
+    if (peerQuery.target == FillMessage.Target.FORMER_OWNER) {
       // The new owner needs every version, valid or not, to keep the origin from resending one.
       entries =
           context.store().listVersions(query.key(), query.tick() - SHARED_HISTORY_TICKS).reversed();
       boolean isBusy =
-          router.contendFor(peerQuery.client.address(), query.key(), peerQuery.client.shard());
+          status != FillStatus.UNAVAILABLE
+              && router.contendFor(
+                  peerQuery.client.address(), query.key(), peerQuery.client.shard());
       outcome = isBusy ? FillStatus.BUSY : FillStatus.OK;
     }
     if (entries.isEmpty()) {

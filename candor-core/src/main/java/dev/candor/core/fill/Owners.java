@@ -6,13 +6,13 @@ import dev.candor.core.node.MemberView;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.Rendezvous;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +21,10 @@ import org.jspecify.annotations.Nullable;
  * Assigns each key an owner in the region: a shard hashes to a small group of edges, and a key to
  * one of them. Edges may disagree for a moment, which costs a forwarded query and never a wrong
  * answer.
+ *
+ * <p>Nor does it cost a fill. Before an edge asks the origin, it asks every edge that may hold or
+ * be fetching the key, and each of those then asks it in turn. Only a {@link FillMessage.Exemption}
+ * between edges that agree on the group ends this.
  */
 final class Owners {
   /** Groups are sized so that an edge has about this many owners to talk to. */
@@ -40,9 +44,6 @@ final class Owners {
   /** Long enough for the handover of a large cache to drain. */
   private static final long FOREIGN_KEY_NANOS = TimeUnit.SECONDS.toNanos(15);
 
-  private static final long EXIT_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-  private static final long EXEMPTION_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
-
   /** Separates these rendezvous subjects from those of other duties. */
   private static final long SUBJECT_BASE = 1L << 40;
 
@@ -50,19 +51,17 @@ final class Owners {
     /** The group, followed by the spares that would enter it next. */
     List<Address> addresses = List.of();
 
-    List<Address> departed = List.of();
-    final Map<Address, Long> exemptUntilNanos = new HashMap<>(0);
+    /** Other edges that may hold or fetch keys of the shard, with their expiry times. */
+    final Map<Address, Long> formerOwners = new LinkedHashMap<>(0);
+
+    final Set<Address> exempt = new HashSet<>(0);
+    long groupDigest;
     long revision = -1;
-    long changedNanos;
     long handoverNanos = Long.MAX_VALUE;
     boolean hasOwnedKeys;
 
     /** When this edge last may have got a key that another edge owns. */
     long foreignKeyNanos = Stamps.NONE;
-
-    boolean isInTransition(long nowNanos) {
-      return nowNanos - changedNanos < TRANSITION_NANOS;
-    }
   }
 
   private final FillContext context;
@@ -87,17 +86,39 @@ final class Owners {
     this.groupSize = Math.clamp(OWNER_COUNT / context.topology().shardCount(), 2, 8);
   }
 
-  /** Returns the best owner that is neither silent nor {@code excluded}; possibly this edge. */
+  /**
+   * Returns the best owner that is neither unreachable nor {@code excluded}; possibly this edge.
+   */
   @Nullable Address selectOwner(String key, int shard, List<Address> excluded, long nowNanos) {
+    return selectBest(
+        key,
+        shard,
+        address ->
+            excluded.contains(address) || context.liveness().isUnreachable(address, nowNanos),
+        nowNanos);
+  }
+
+  /** As {@link #selectOwner}, but skips a paused edge too. */
+  @Nullable Address selectResponsiveOwner(
+      String key, int shard, List<Address> excluded, long nowNanos) {
+    return selectBest(
+        key,
+        shard,
+        address -> excluded.contains(address) || context.liveness().isSilent(address, nowNanos),
+        nowNanos);
+  }
+
+  private @Nullable Address selectBest(
+      String key, int shard, Predicate<Address> isSkipped, long nowNanos) {
     List<Address> candidates = getRanking(shard, nowNanos).addresses;
     while (!candidates.isEmpty()) {
       Address owner = selectInGroup(candidates, key);
-      if (!excluded.contains(owner) && !context.liveness().isSilent(owner, nowNanos)) {
+      if (!isSkipped.test(owner)) {
         return owner;
       }
       candidates = remove(candidates, owner);
     }
-    return excluded.contains(self) ? null : self;
+    return isSkipped.test(self) ? null : self;
   }
 
   /** Returns the edge that collapses this edge's queries for a hot key, or null for none. */
@@ -118,49 +139,40 @@ final class Owners {
   List<Address> listFormerOwners(String key, int shard, long nowNanos) {
     addOwnedKey(key, shard, nowNanos);
     Ranking ranking = getRanking(shard, nowNanos);
-    List<Address> others = remove(ranking.addresses, self);
-    Address successor = others.isEmpty() ? null : selectInGroup(others, key);
-    boolean isInTransition = ranking.isInTransition(nowNanos);
-    if (isInTransition) {
-      others.addAll(ranking.departed);
-    }
-
     boolean isPrimary = isPrimary(ranking, key);
-    others.removeIf(
-        address ->
-            (!isInTransition && !address.equals(successor) && !outranksSelf(address, key))
-                || address.equals(self)
-                || context.liveness().isGone(address, nowNanos)
-                || (isPrimary
-                    && nowNanos < ranking.exemptUntilNanos.getOrDefault(address, Long.MIN_VALUE)));
-    return others;
+    return Stream.concat(ranking.addresses.stream(), ranking.formerOwners.keySet().stream())
+        .filter(
+            address ->
+                !address.equals(self)
+                    && !(isPrimary && ranking.exempt.contains(address))
+                    && !context.liveness().isGone(address, nowNanos))
+        .distinct()
+        .toList();
   }
 
-  /** Returns false if this edge has handed over every key of {@code shard} that it does not own. */
-  boolean mayHoldForeignKeys(String key, int shard, long nowNanos) {
-    Ranking ranking = getRanking(shard, nowNanos);
-    return nowNanos - ranking.foreignKeyNanos < FOREIGN_KEY_NANOS || isPrimary(ranking, key);
+  /**
+   * Records that {@code peer} is about to fetch the keys of {@code request}, and returns this
+   * edge's exemption if that peer need not ask again.
+   */
+  FillMessage.@Nullable Exemption addContender(
+      Peer peer, FillMessage.Request request, long nowNanos) {
+    addClaimant(peer, request.shard(), nowNanos);
+    Ranking ranking = getRanking(request.shard(), nowNanos);
+    ranking.formerOwners.put(peer.address(), nowNanos + FOREIGN_KEY_NANOS);
+    if (request.queries().stream().anyMatch(query -> isPrimary(ranking, query.key()))) {
+      ranking.exempt.remove(peer.address());
+      return null;
+    }
+    return nowNanos - ranking.foreignKeyNanos < FOREIGN_KEY_NANOS
+        ? null
+        : new FillMessage.Exemption(request.shard(), ranking.groupDigest);
   }
 
-  /** Stops asking {@code address}, which holds no other owner's keys; in a transition, briefly. */
-  void exemptFormerOwner(Address address, int shard, long nowNanos) {
-    Ranking ranking = getRanking(shard, nowNanos);
-    ranking.exemptUntilNanos.put(
-        address, ranking.isInTransition(nowNanos) ? nowNanos + EXEMPTION_NANOS : Long.MAX_VALUE);
-  }
-
-  /** Returns whether this edge owns the key, and no other edge may hold or be fetching it. */
-  boolean isSoleOwner(String key, int shard, long nowNanos) {
-    Ranking ranking = getRanking(shard, nowNanos);
-    return !ranking.isInTransition(nowNanos)
-        && isPrimary(ranking, key)
-        && listFormerOwners(key, shard, nowNanos).isEmpty();
-  }
-
-  /** Asks {@code address} again, if it is about to fetch a key that this edge owns. */
-  void revokeExemption(Address address, String key, int shard, long nowNanos) {
-    if (isPrimary(key, shard, nowNanos) && !isSoleOwner(key, shard, nowNanos)) {
-      getRanking(shard, nowNanos).exemptUntilNanos.remove(address);
+  /** Stops asking {@code address} about this edge's keys, if both edges have the same group. */
+  void addExemption(Address address, FillMessage.Exemption exemption, long nowNanos) {
+    Ranking ranking = getRanking(exemption.shard(), nowNanos);
+    if (exemption.groupDigest() == ranking.groupDigest) {
+      ranking.exempt.add(address);
     }
   }
 
@@ -197,7 +209,7 @@ final class Owners {
   }
 
   /** Counts {@code peer}, which acts as an owner of {@code shard}, as a member for a while. */
-  void addClaimant(Peer peer, int shard, long nowNanos) {
+  private void addClaimant(Peer peer, int shard, long nowNanos) {
     if (!getRanking(shard, nowNanos).addresses.contains(peer.address())
         && !members.listLeavers(2 * TRANSITION_NANOS).contains(peer)
         && claimants.putIfAbsent(peer, nowNanos + TRANSITION_NANOS) == null) {
@@ -211,22 +223,12 @@ final class Owners {
     localRevision++;
   }
 
-  /** Expires claimants, and reports each departed owner that has stopped answering pings. */
-  void removeExpired(Consumer<Address> exitListener, long nowNanos) {
-    List<Address> exited = new ArrayList<>();
+  void removeExpired(long nowNanos) {
     for (Ranking ranking : rankings.values()) {
-      if (ranking.hasOwnedKeys && ranking.isInTransition(nowNanos)) {
-        // A leaver's exit is then noticed before a fill has to wait for it.
-        for (Address address : ranking.departed) {
-          context.clocks().watch(address, nowNanos);
-          if (context.clocks().getSilenceNanos(address, nowNanos) > EXIT_SILENCE_NANOS) {
-            ranking.departed = remove(ranking.departed, address);
-            exited.add(address);
-          }
-        }
+      if (!ranking.formerOwners.isEmpty()) {
+        ranking.formerOwners.values().removeIf(expiryNanos -> expiryNanos <= nowNanos);
       }
     }
-    exited.forEach(exitListener);
     if (claimants.values().removeIf(expiryNanos -> expiryNanos <= nowNanos)) {
       localRevision++;
     }
@@ -239,39 +241,39 @@ final class Owners {
       ranking.revision = revision;
       List<Address> addresses = rankMembers(shard, List.of());
       if (!addresses.equals(ranking.addresses)) {
-        boolean isInTransition = ranking.isInTransition(nowNanos);
-        List<Address> previous =
-            ranking.addresses.isEmpty() ? listLeavingOwners(shard) : ranking.addresses;
-        ranking.departed =
-            Stream.concat(
-                    previous.stream(), ranking.departed.stream().filter(address -> isInTransition))
-                .filter(address -> !addresses.contains(address))
-                .limit(groupSize)
-                .toList();
-        ranking.handoverNanos = nowNanos + HANDOVER_DELAY_NANOS;
-
-        if (ranking.hasOwnedKeys) {
-          ranking.foreignKeyNanos = nowNanos;
-        }
-        ranking.exemptUntilNanos.clear();
-        ranking.addresses = addresses;
-        ranking.changedNanos = nowNanos;
+        updateRanking(ranking, shard, addresses, nowNanos);
       }
     }
     return ranking;
   }
 
-  /** Lists the owners that began to leave just before this edge first ranked the shard. */
-  private List<Address> listLeavingOwners(int shard) {
-    return members.listLeavers(TRANSITION_NANOS).stream()
-        .filter(leaver -> rankMembers(shard, List.of(leaver)).contains(leaver.address()))
-        .map(Peer::address)
-        .toList();
+  private void updateRanking(Ranking ranking, int shard, List<Address> addresses, long nowNanos) {
+    // Only an owner keeps its ranking up to date. A removed edge may be leaving, or only paused.
+    List<Address> previous = new ArrayList<>(ranking.hasOwnedKeys ? ranking.addresses : List.of());
+    if (addresses.contains(self)) {
+      previous.addAll(rankMembers(shard, members.listRemoved(TRANSITION_NANOS)));
+    }
+    previous.forEach(address -> ranking.formerOwners.put(address, nowNanos + FOREIGN_KEY_NANOS));
+    ranking.addresses = addresses;
+
+    long groupDigest =
+        addresses.stream()
+            .limit(groupSize)
+            .mapToLong(address -> Rendezvous.computeWeight(address, SUBJECT_BASE))
+            .sum();
+    if (groupDigest != ranking.groupDigest) {
+      ranking.groupDigest = groupDigest;
+      ranking.exempt.clear();
+      ranking.handoverNanos = nowNanos + HANDOVER_DELAY_NANOS;
+      if (ranking.hasOwnedKeys) {
+        ranking.foreignKeyNanos = nowNanos;
+      }
+    }
   }
 
-  private List<Address> rankMembers(int shard, List<Peer> leavers) {
+  private List<Address> rankMembers(int shard, List<Peer> removed) {
     List<Peer> peers = new ArrayList<>(members.getMembers());
-    peers.addAll(leavers);
+    peers.addAll(removed);
     for (Peer claimant : claimants.keySet()) {
       if (peers.stream().noneMatch(peer -> peer.address().equals(claimant.address()))) {
         peers.add(claimant);

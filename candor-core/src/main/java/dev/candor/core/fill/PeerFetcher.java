@@ -85,14 +85,6 @@ final class PeerFetcher {
     return flight != null;
   }
 
-  /** Times out every query to {@code address} now. */
-  void cancelQueries(Address address, long nowNanos) {
-    flights.values().stream()
-        .filter(flight -> flight.key.address.equals(address))
-        .toList()
-        .forEach(flight -> complete(flight, FillStatus.TIMED_OUT, null, nowNanos));
-  }
-
   boolean isIdle() {
     return flights.isEmpty();
   }
@@ -117,7 +109,7 @@ final class PeerFetcher {
   private boolean isAbandoned(FlightKey key, long nowNanos) {
     return key.target == FillMessage.Target.FORMER_OWNER
         ? context.liveness().isGone(key.address, nowNanos)
-        : context.liveness().isSilent(key.address, nowNanos);
+        : context.liveness().isUnreachable(key.address, nowNanos);
   }
 
   /** An owner may have to ask the origin, whose round trip the lease's age estimates. */

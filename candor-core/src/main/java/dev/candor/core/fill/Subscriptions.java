@@ -31,11 +31,14 @@ final class Subscriptions {
   private static final class Subscription {
     final Inquiry inquiry;
     final long epoch;
+    AnswerOutbox.Client client;
+    long routeNumber;
     ShardReader.StoredVersion lastSent;
     long expiryNanos;
 
     Subscription(Inquiry inquiry, ShardReader.StoredVersion lastSent, long epoch) {
       this.inquiry = inquiry;
+      this.client = inquiry.client();
       this.lastSent = lastSent;
       this.epoch = epoch;
     }
@@ -93,6 +96,15 @@ final class Subscriptions {
     Subscription subscription = byQueryId.get(queryId);
     if (subscription != null) {
       subscription.expiryNanos = expiryNanos;
+    }
+  }
+
+  /** Sends later pushes to {@code client}, unless a newer redirect overtook {@code redirect}. */
+  void redirectPushes(FillQuery redirect, AnswerOutbox.Client client) {
+    Subscription subscription = byQueryId.get(redirect.id());
+    if (subscription != null && redirect.tick() > subscription.routeNumber) {
+      subscription.routeNumber = redirect.tick();
+      subscription.client = client;
     }
   }
 
@@ -163,7 +175,7 @@ final class Subscriptions {
       Subscription subscription, ShardReader.@Nullable Result result, int index, long nowNanos) {
     Inquiry inquiry = subscription.inquiry;
     if (result == null || result.seal().lineage().epoch() != subscription.epoch) {
-      outbox.addEmpty(inquiry.client(), inquiry.query().id(), FillStatus.UNAVAILABLE, nowNanos);
+      outbox.addEmpty(subscription.client, inquiry.query().id(), FillStatus.UNAVAILABLE, nowNanos);
       return false;
     }
     List<ShardReader.StoredVersion> versions = new ArrayList<>(result.versions().get(index));
@@ -182,7 +194,7 @@ final class Subscriptions {
             inquiry.query().id(), isContinued ? FillStatus.SUBSCRIBED : FillStatus.OK, fills);
     budget.byteCount += answer.estimateBytes();
     outbox.add(
-        inquiry.client(),
+        subscription.client,
         answer,
         new Position(result.seal().lineage(), result.seal().tick()),
         nowNanos);

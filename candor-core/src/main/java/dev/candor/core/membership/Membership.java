@@ -17,6 +17,7 @@ import dev.candor.core.node.Role;
 import dev.candor.core.node.StateMachine;
 import dev.candor.core.wire.Message;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
@@ -132,6 +133,18 @@ public final class Membership implements StateMachine, MemberView {
     return member != null && (member.status() != Status.ALIVE || detector.isIsolated());
   }
 
+  @Override
+  public long getSuspicionNanos(Address address) {
+    Member member = table.findRecord(address);
+    if (member == null || member.status() == Status.ALIVE) {
+      return 0;
+    }
+    return TimeUnit.MILLISECONDS.toNanos(clock.getMillis() - member.updatedMillis())
+        + (member.status() == Status.DEAD
+            ? Suspicions.MIN_TIMEOUT_ROUNDS * FailureDetector.ROUND_NANOS
+            : 0);
+  }
+
   /** Returns the number of members and tombstones held. */
   public int getRecordCount() {
     return table.getRecordCount();
@@ -139,9 +152,19 @@ public final class Membership implements StateMachine, MemberView {
 
   @Override
   public List<Peer> listLeavers(long ageNanos) {
+    return listRemovedWith(Set.of(Status.LEFT), ageNanos);
+  }
+
+  @Override
+  public List<Peer> listRemoved(long ageNanos) {
+    return listRemovedWith(Set.of(Status.LEFT, Status.DEAD), ageNanos);
+  }
+
+  private List<Peer> listRemovedWith(Set<Status> statuses, long ageNanos) {
     long sinceMillis = clock.getMillis() - TimeUnit.NANOSECONDS.toMillis(ageNanos);
     return table.listTombstones().stream()
-        .filter(member -> member.status() == Status.LEFT && member.updatedMillis() >= sinceMillis)
+        .filter(
+            member -> statuses.contains(member.status()) && member.updatedMillis() >= sinceMillis)
         .map(Member::peer)
         .toList();
   }

@@ -10,7 +10,7 @@ import java.util.Set;
 
 /** Lifeguard's suspicion timers: each independent reporter shortens the time left to refute. */
 final class Suspicions {
-  private static final int MIN_TIMEOUT_ROUNDS = 6;
+  static final int MIN_TIMEOUT_ROUNDS = 6;
   private static final int MAX_TIMEOUT_ROUNDS = 18;
   private static final int MAX_CONFIRMATION_COUNT = 2;
   private static final int REFUTATION_ROUNDS = 3;

@@ -18,6 +18,13 @@ public interface MemberView {
     return false;
   }
 
+  /**
+   * Returns a lower bound of the time since {@code address} was suspected or left; 0 if neither.
+   */
+  default long getSuspicionNanos(Address address) {
+    return 0;
+  }
+
   /** Returns whether this edge has a peer's view, or has found no peer through any seed. */
   default boolean isJoined() {
     return true;
@@ -25,6 +32,11 @@ public interface MemberView {
 
   /** Lists the edges that left gracefully within {@code ageNanos}, and so may still run. */
   default List<Peer> listLeavers(long ageNanos) {
+    return List.of();
+  }
+
+  /** Lists the edges that left or were declared dead within {@code ageNanos}. */
+  default List<Peer> listRemoved(long ageNanos) {
     return List.of();
   }
 }

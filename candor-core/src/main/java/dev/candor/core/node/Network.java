@@ -22,4 +22,12 @@ public interface Network {
   default boolean isRefusing(Address destination) {
     return false;
   }
+
+  /**
+   * Returns whether the destination's kernel acknowledges what is sent on the fill lane. It does so
+   * for a paused process, but not after a crash or across a partition. False if unknown.
+   */
+  default boolean isAcknowledging(Address destination) {
+    return false;
+  }
 }

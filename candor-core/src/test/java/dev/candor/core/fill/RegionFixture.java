@@ -20,7 +20,9 @@ import dev.candor.core.node.StateMachine;
 import dev.candor.core.node.Topology;
 import dev.candor.core.wire.Protocol;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -42,6 +44,10 @@ final class RegionFixture implements ShardReader, MemberView {
   final QueuedNetwork network = new QueuedNetwork();
   final List<Edge> edges = new ArrayList<>();
   final List<Peer> members = new ArrayList<>();
+  final List<Address> detours = new ArrayList<>();
+
+  /** The edges that get no deltas. */
+  final List<Edge> laggingEdges = new ArrayList<>();
 
   /** The result and reason of each fill that the origin sent. */
   final List<String> fillLog = new ArrayList<>();
@@ -55,6 +61,7 @@ final class RegionFixture implements ShardReader, MemberView {
           (region, key, version, result, reason) -> fillLog.add(result + " " + reason));
   private final PeerClocks originClocks = new PeerClocks(ORIGIN, network.connect(ORIGIN));
   private final List<Long> writeTicks = new ArrayList<>(List.of(1L));
+  private final Map<Peer, Long> removalNanos = new LinkedHashMap<>();
   private long tick = 1_000;
 
   RegionFixture(int edgeCount) {
@@ -75,7 +82,7 @@ final class RegionFixture implements ShardReader, MemberView {
     Topology topology = new Topology(List.of(List.of(ORIGIN.address())), List.of(), key -> 0);
     var environment =
         new EdgeFills.Environment(
-            peer, topology, network.connect(peer), clocks, this, shard -> List.of());
+            peer, topology, network.connect(peer), clocks, this, shard -> detours);
     EdgeFills fills = new EdgeFills(environment, state, cache, true, Set.of());
     DeltaReceiver receiver = new DeltaReceiver(state, fills.getStore(), 0);
     receiver.acceptChain(0, new EpochChain(0, List.of(new EpochChain.Link(8, 0, 0))), 0);
@@ -83,6 +90,12 @@ final class RegionFixture implements ShardReader, MemberView {
     members.add(peer);
     runTicks(1);
     return edges.getLast();
+  }
+
+  /** Declares {@code peer} dead, as membership does after 3 s of suspicion. */
+  void removeMember(Peer peer) {
+    members.remove(peer);
+    removalNanos.put(peer, getNowNanos());
   }
 
   Edge getOwner() {
@@ -132,7 +145,9 @@ final class RegionFixture implements ShardReader, MemberView {
     Delta delta =
         new Delta(0, LINEAGE, tick - TICK_MILLIS, tick, keyIds, Dependencies.NONE, nowNanos);
     service.onSealed(delta);
-    edges.forEach(edge -> edge.receiver.acceptDelta(delta, nowNanos));
+    edges.stream()
+        .filter(edge -> !laggingEdges.contains(edge))
+        .forEach(edge -> edge.receiver.acceptDelta(delta, nowNanos));
     List<QueuedNetwork.Envelope> envelopes;
     do {
       service.poll(nowNanos);
@@ -165,6 +180,19 @@ final class RegionFixture implements ShardReader, MemberView {
   @Override
   public long getRevision() {
     return 2L * edges.size() - members.size();
+  }
+
+  @Override
+  public List<Peer> listRemoved(long ageNanos) {
+    return removalNanos.keySet().stream()
+        .filter(peer -> getNowNanos() - removalNanos.get(peer) <= ageNanos)
+        .toList();
+  }
+
+  @Override
+  public long getSuspicionNanos(Address address) {
+    Long removedNanos = removalNanos.get(edges.get(address.port() - 1).peer);
+    return removedNanos == null ? 0 : getNowNanos() - removedNanos + TimeUnit.SECONDS.toNanos(3);
   }
 
   private List<StoredVersion> listVersions(Lookup lookup) {

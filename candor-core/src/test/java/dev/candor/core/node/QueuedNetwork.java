@@ -16,10 +16,16 @@ public final class QueuedNetwork {
 
   private final ArrayDeque<Envelope> envelopes = new ArrayDeque<>();
 
+  public final Set<Address> acknowledgingAddresses = new HashSet<>();
   public final Set<Address> refusingAddresses = new HashSet<>();
 
   public Network connect(Peer sender) {
     return new Network() {
+      @Override
+      public boolean isAcknowledging(Address destination) {
+        return acknowledgingAddresses.contains(destination);
+      }
+
       @Override
       public boolean isRefusing(Address destination) {
         return refusingAddresses.contains(destination);

@@ -115,6 +115,10 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
     return sendBuffer.isWritable();
   }
 
+  boolean isAcknowledged() {
+    return channel != null && Sockets.isAcknowledged(channel);
+  }
+
   boolean isClosed() {
     return state == State.CLOSED;
   }

@@ -112,6 +112,13 @@ final class Link {
     return refusalTicksLeft > 0;
   }
 
+  boolean isAcknowledging(Lane lane) {
+    Connection connection = findConnection(lane);
+    return connection != null
+        && connection.isAcknowledged()
+        && (path == null || path.getStreamWaitNanos() == 0);
+  }
+
   void delayNextDial(Duration delay) {
     nextDialNanos = System.nanoTime() + delay.toNanos();
   }

@@ -129,6 +129,11 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
     return links.getLink(destination).isRefusing();
   }
 
+  @Override
+  public boolean isAcknowledging(Address destination) {
+    return links.getLink(destination).isAcknowledging(Lane.FILL);
+  }
+
   /** Runs {@code task} on the mesh thread. A poll and a flush follow its batch. Thread-safe. */
   @Override
   public void execute(Runnable task) {

@@ -13,6 +13,7 @@ import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
 import java.net.InetSocketAddress;
 import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
@@ -98,6 +99,13 @@ final class Sockets {
         .option(ChannelOption.SO_REUSEADDR, true)
         .handler(createInitializer(initializer))
         .connect(address);
+  }
+
+  /** Returns whether {@code channel} is connected and not in a retransmission timeout. */
+  static boolean isAcknowledged(Channel channel) {
+    return channel.isActive()
+        && channel instanceof EpollSocketChannel socket
+        && socket.tcpInfo().retransmits() == 0;
   }
 
   /** Leaves the TCP buffer sizes unset, because setting them disables the kernel's autotuning. */

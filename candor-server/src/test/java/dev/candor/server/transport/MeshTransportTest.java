@@ -11,6 +11,8 @@ import dev.candor.core.wire.WireWriter;
 import dev.candor.server.security.Credentials;
 import dev.candor.server.security.TestAuthority;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
@@ -20,6 +22,8 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -122,6 +126,23 @@ class MeshTransportTest {
     waitUntil(isRefusing);
     edge.resendUntilReceived(mesh.startOrigin(originCredentials), Lane.FILL, 2);
     assertThat(isRefusing.getAsBoolean()).isFalse();
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void listenerThatNeverReadsIsAcknowledgingUntilItCloses() throws IOException {
+    startNodes(false);
+    BooleanSupplier isAcknowledging;
+    try (ServerSocket listener =
+        new ServerSocket(0, 8, InetAddress.ofLiteral(TestAuthority.HOST))) {
+      Address address = new Address(TestAuthority.HOST, listener.getLocalPort());
+      isAcknowledging =
+          () -> edge.transport.submit(_ -> edge.transport.isAcknowledging(address)).join();
+      assertThat(isAcknowledging.getAsBoolean()).isFalse();
+      edge.sendMessages(address, new TestMessage(Lane.FILL, 1, 0));
+      waitUntil(isAcknowledging);
+    }
+    waitUntil(() -> !isAcknowledging.getAsBoolean());
   }
 
   @Test

@@ -81,8 +81,17 @@ final class Endpoint implements Network {
     return destination != null
         && !destination.isRunning()
         && destination.machine.isPowered
-        && !network.isCut(host, destination)
-        && !network.isCut(destination, host);
+        && isConnected(destination);
+  }
+
+  @Override
+  public boolean isAcknowledging(Address address) {
+    Host destination = network.findHost(address);
+    return destination != null && destination.isRunning() && isConnected(destination);
+  }
+
+  private boolean isConnected(Host destination) {
+    return !network.isCut(host, destination) && !network.isCut(destination, host);
   }
 
   @Override
@@ -111,6 +120,7 @@ final class Endpoint implements Network {
     long bitsPerSecond = Long.MAX_VALUE;
     long limitEndNanos = Long.MAX_VALUE;
     long faultDelayNanos = 0;
+    long queueingNanos = 0;
     long duplicateDelayNanos = -1;
     for (SimulatedNetwork.ActiveFault active : network.findFaults(host, destination)) {
       switch (active.fault().effect()) {
@@ -122,6 +132,11 @@ final class Endpoint implements Network {
         }
         case LinkFault.Delay delay ->
             faultDelayNanos += delay.delayNanos() + random.nextLong(delay.jitterNanos() + 1);
+        case LinkFault.Queueing queueing -> {
+          if (queueing.lanes().contains(lane)) {
+            queueingNanos = Math.max(queueingNanos, queueing.delayNanos());
+          }
+        }
         case LinkFault.Duplication duplication -> {
           if (random.nextDouble() < duplication.probability()) {
             duplicateDelayNanos = random.nextLong(duplication.maxDelayNanos());
@@ -152,7 +167,10 @@ final class Endpoint implements Network {
                 HIGH_WATER_MARK_BYTES, Math.min(bitsPerSecond, geography.bitsPerSecond()));
 
     long arrivalNanos =
-        departureNanos + delayNanos + (long) (random.nextExponential() * MEAN_JITTER_NANOS);
+        departureNanos
+            + queueingNanos
+            + delayNanos
+            + (long) (random.nextExponential() * MEAN_JITTER_NANOS);
     if (lane != Lane.DATAGRAM) {
       arrivalNanos += 2 * delayNanos * drawExtraRoundTrips(packetCount, lossRate);
       arrivalNanos = Math.max(arrivalNanos, connection.lastArrivalNanos);

@@ -1,5 +1,7 @@
 package dev.candor.simulator.engine;
 
+import dev.candor.core.wire.Lane;
+import java.util.Set;
 import java.util.function.BiPredicate;
 
 /** A fault on every link whose sender and receiver satisfy {@code selector}. */
@@ -23,4 +25,7 @@ public record LinkFault(BiPredicate<Host, Host> selector, Effect effect) {
 
   /** Limits each lane of each link, so that its queue grows until the fault ends. */
   public record Bandwidth(long bitsPerSecond) implements Effect {}
+
+  /** Delays the messages of {@code lanes}. Unlike {@link Delay}, it never reorders a TCP lane. */
+  public record Queueing(Set<Lane> lanes, long delayNanos) implements Effect {}
 }

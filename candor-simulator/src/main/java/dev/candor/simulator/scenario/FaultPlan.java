@@ -54,6 +54,11 @@ final class FaultPlan {
         workload.setIntensity(0.03);
         scheduler.runFor(Promise.CONVERGENCE_NANOS - SECOND);
       }
+      case OVERLOAD -> {
+        new OverloadPlan(cluster, choices).runOverload(2 * durationNanos);
+        workload.setIntensity(0.03);
+        scheduler.runFor(Promise.CONVERGENCE_NANOS - SECOND);
+      }
       case OUTAGE -> {
         long outageNanos = Math.max(durationNanos, Promise.CONVERGENCE_NANOS + 3 * SECOND);
         for (int count = choices.drawInt(1, 2); count > 0; count--) {

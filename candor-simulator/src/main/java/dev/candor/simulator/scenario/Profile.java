@@ -11,9 +11,14 @@ public enum Profile {
   /** Graceful joins and leaves only, judged as strictly as {@link #NONE}. */
   CHURN(6),
   /** Overlapping faults of every kind. */
-  MIXED(34),
+  MIXED(30),
   /** Every machine stalls often, for up to 900 ms. That may refuse reads, but excuses no fill. */
   STALLS(6),
+  /**
+   * Groups of edges stall together for up to 6 s, and streams and links queue for up to 3 s. Leases
+   * lapse and membership removes running edges, but nothing is lost, so no fill is excused.
+   */
+  OVERLOAD(4),
   /** Late streams and late fills, which test the read rule. */
   LAG(16),
   /** Leader changes of replicated shards. */
@@ -42,7 +47,7 @@ public enum Profile {
   List<FaultKind> listFaultKinds() {
     return switch (this) {
       case NONE, CHURN -> List.of();
-      case STALLS -> List.of(FaultKind.PAUSE);
+      case STALLS, OVERLOAD -> List.of(FaultKind.PAUSE);
       case MIXED -> List.of(FaultKind.values());
       case LAG ->
           List.of(

@@ -69,7 +69,11 @@ public record Scenario(
         new Geography(choices.drawElement(List.of(0.1, 0.5, 1.0)), 250_000_000, 0),
         new EdgeSettings(broadcast, choices.drawChance(0.8)),
         // An eviction at a former owner permits a refetch, but the new owner cannot report it.
-        choices.drawChance(0.25) && drawnProfile != Profile.CHURN ? 3 : 1_000,
+        choices.drawChance(0.25)
+                && drawnProfile != Profile.CHURN
+                && drawnProfile != Profile.OVERLOAD
+            ? 3
+            : 1_000,
         CpuCosts.NONE);
   }
 }
