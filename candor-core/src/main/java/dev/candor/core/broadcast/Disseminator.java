@@ -117,7 +117,7 @@ public final class Disseminator implements StateMachine, DetourSource {
       Stripe stripe = getStripe(delta.shard());
       stripe.onDelta(sender, delta, nowNanos);
       ShardReceiver receiver = receivers.get(delta.shard());
-      receiver.acceptDelta(sender, delta, stripe.isGateway(), nowNanos);
+      receiver.acceptDelta(sender, delta, stripe, nowNanos);
       nextRequestNanos = Math.min(nextRequestNanos, receiver.getNextRequestNanos());
     }
   }

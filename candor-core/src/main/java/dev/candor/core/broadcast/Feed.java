@@ -2,22 +2,13 @@ package dev.candor.core.broadcast;
 
 import dev.candor.core.causal.EpochChain;
 import dev.candor.core.delta.Delta;
-import dev.candor.core.node.Address;
 import dev.candor.core.repair.DeltaHistory;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One shard's stream as a node offers it to subscribers: history, and the deltas not yet pushed.
- */
+/** One shard's stream as a node offers it to subscribers. */
 final class Feed {
-  /** A delta, and the edge that it came from, which does not get it back. */
-  record Pending(Delta delta, @Nullable Address source) {}
-
   final int shard;
   final DeltaHistory history;
-  final List<Pending> pending = new ArrayList<>();
   @Nullable EpochChain chain;
 
   /** The head of the history at the last flush: the tick of a subscriber that has kept up. */
@@ -48,7 +39,6 @@ final class Feed {
   }
 
   void finishFlush() {
-    pending.clear();
     flushedTick = history.getHeadTick();
     cachedAnswer = null;
   }

@@ -97,7 +97,7 @@ public final class Publisher implements StateMachine {
     if (!Objects.equals(chain, feed.chain)) {
       feed.chain = chain;
       feed.history.clear();
-      feed.finishFlush();
+      relay.startBundle();
     }
   }
 

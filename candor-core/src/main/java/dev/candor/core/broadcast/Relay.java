@@ -42,7 +42,7 @@ final class Relay implements StateMachine {
   private final Fragmenter fragmenter = new Fragmenter();
   private Push lastPush = Push.HEARTBEAT;
   private boolean hasBacklog;
-  private int pendingBytes;
+  private Bundle bundle;
   private long lastFlushNanos = Stamps.NONE;
   private long flushDeadlineNanos = Long.MAX_VALUE;
   private long channelDeadlineNanos = Long.MAX_VALUE;
@@ -58,6 +58,7 @@ final class Relay implements StateMachine {
         IntStream.range(firstShard, endShard)
             .mapToObj(shard -> new Feed(shard, HISTORY_BYTES / (endShard - firstShard)))
             .toList();
+    this.bundle = new Bundle(firstShard, feeds.size());
   }
 
   Feed getFeed(int shard) {
@@ -79,11 +80,9 @@ final class Relay implements StateMachine {
       feed.finishFlush();
       return;
     }
-    feed.pending.add(new Feed.Pending(delta, source));
     flushDeadlineNanos =
         Math.min(flushDeadlineNanos, lastFlushNanos + (isBundled ? settings.bundleNanos() : 0));
-    pendingBytes += delta.estimateWireBytes();
-    if (pendingBytes >= MAX_BUNDLE_BYTES) {
+    if (bundle.add(delta, source) >= MAX_BUNDLE_BYTES) {
       flush(nowNanos);
     }
   }
@@ -176,13 +175,18 @@ final class Relay implements StateMachine {
   private void flush(long nowNanos) {
     hasBacklog = false;
     for (Subscriber subscriber : subscribers.values()) {
-      hasBacklog |= subscriber.flush(this::internPush, nowNanos);
+      hasBacklog |= subscriber.flush(bundle, this::internPush, nowNanos);
     }
-    feeds.forEach(Feed::finishFlush);
-    pendingBytes = 0;
+    startBundle();
     lastFlushNanos = nowNanos;
     flushDeadlineNanos = hasBacklog ? nowNanos + RETRY_NANOS : Long.MAX_VALUE;
     pollChannels(nowNanos);
+  }
+
+  /** Discards the deltas that were not pushed. */
+  void startBundle() {
+    feeds.forEach(Feed::finishFlush);
+    bundle = new Bundle(firstShard, feeds.size());
   }
 
   private void pollChannels(long nowNanos) {

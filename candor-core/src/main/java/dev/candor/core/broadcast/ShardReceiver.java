@@ -62,6 +62,7 @@ final class ShardReceiver {
   private long nextBackfillNanos = Stamps.NONE;
   private long nextWitnessNanos = Stamps.NONE;
   private long forwardedStampNanos = Stamps.NONE;
+  private boolean hasHistory;
   private long requestCount;
   private long duplicateCount;
 
@@ -83,7 +84,7 @@ final class ShardReceiver {
   }
 
   /** Takes a delta whose stamp is on this node's clock. */
-  void acceptDelta(Peer sender, Delta delta, boolean isGateway, long nowNanos) {
+  void acceptDelta(Peer sender, Delta delta, Stripe stripe, long nowNanos) {
     int priority = sender.role() == Role.ORIGIN ? 2 : relay.isTreeLink(sender) ? 0 : 1;
     if (priority >= sourcePriority || nowNanos - sourceNanos > SOURCE_TIMEOUT_NANOS) {
       // Storing a reference, even an unchanged one, makes the collector scan this object.
@@ -100,10 +101,10 @@ final class ShardReceiver {
       originNanos = nowNanos;
     }
     boolean lacksChain =
-        offer(delta, sender.address(), isGateway, nowNanos) == DeltaSink.Outcome.UNKNOWN_EPOCH;
+        offer(delta, sender.address(), stripe, nowNanos) == DeltaSink.Outcome.UNKNOWN_EPOCH;
     Delta buffered = reorderBuffer.pollContiguous(sink.getReceivedTick(shard));
     for (; buffered != null; buffered = reorderBuffer.pollContiguous(sink.getReceivedTick(shard))) {
-      record(buffered, sink.acceptDelta(buffered, nowNanos), isGateway);
+      record(buffered, sink.acceptDelta(buffered, nowNanos), stripe);
       nextRequestNanos = Long.MAX_VALUE;
     }
     if (reorderBuffer.isEmpty() && !lacksChain) {
@@ -116,7 +117,7 @@ final class ShardReceiver {
     }
   }
 
-  private DeltaSink.Outcome offer(Delta delta, Address sender, boolean isGateway, long nowNanos) {
+  private DeltaSink.Outcome offer(Delta delta, Address sender, Stripe stripe, long nowNanos) {
     long previousTick = sink.getReceivedTick(shard);
     // A long gap that a current edge fetched for a subscriber must not replace its live deltas.
     boolean isBackfill =
@@ -125,7 +126,7 @@ final class ShardReceiver {
             && !context.isFarBehind(shard, nowNanos);
     DeltaSink.Outcome outcome =
         isBackfill ? DeltaSink.Outcome.DUPLICATE : sink.acceptDelta(delta, nowNanos);
-    record(delta, outcome, isGateway);
+    record(delta, outcome, stripe);
     boolean isNew =
         switch (outcome) {
           case JOINED -> true;
@@ -142,7 +143,9 @@ final class ShardReceiver {
       if (!Objects.equals(chain, feed.chain)) {
         feed.chain = chain;
       }
-      relay.forward(delta, sender, isGateway, nowNanos);
+      if (keepsHistory(stripe)) {
+        relay.forward(delta, sender, stripe.isGateway(), nowNanos);
+      }
     } else {
       duplicateCount++;
     }
@@ -154,14 +157,27 @@ final class ShardReceiver {
     return outcome;
   }
 
-  private void record(Delta delta, DeltaSink.Outcome outcome, boolean isGateway) {
+  /** A leaf keeps none. If it gains a subscriber that is behind, it asks upstream. */
+  private boolean keepsHistory(Stripe stripe) {
+    return stripe.isRelay() || feed.subscriberCount > 0;
+  }
+
+  private void record(Delta delta, DeltaSink.Outcome outcome, Stripe stripe) {
+    if (hasHistory && !keepsHistory(stripe)) {
+      feed.history.clear();
+      feed.finishFlush();
+    }
+    hasHistory = keepsHistory(stripe);
+    if (!hasHistory) {
+      return;
+    }
     if (outcome == DeltaSink.Outcome.JOINED) {
       feed.history.clear();
     } else if (outcome != DeltaSink.Outcome.ADVANCED
         || delta.toTick() < feed.history.getHeadTick()) {
       return;
     }
-    feed.history.append(delta, /* coarsens= */ isGateway);
+    feed.history.append(delta, /* coarsens= */ stripe.isGateway());
   }
 
   long getNextRequestNanos() {

@@ -47,7 +47,7 @@ final class Stripe {
   private final EdgeContext context;
   private final List<Integer> shards;
   private final RemoteContacts contacts = new RemoteContacts();
-  private TreePosition position = new TreePosition(0, 1, List.of(), List.of());
+  private TreePosition position = new TreePosition(0, 1, false, List.of(), List.of());
 
   /** One per shard while this edge acts as a gateway, and otherwise empty. */
   private List<OriginUpstream> origins = List.of();
@@ -79,6 +79,10 @@ final class Stripe {
         && seeds.stream().noneMatch(seed -> seed.host().equals(self.host()))) {
       earliestGatewayNanos = nowNanos + UNPREFERRED_DELAY_NANOS;
     }
+  }
+
+  boolean isRelay() {
+    return position.isRelay() || isGateway();
   }
 
   boolean isGateway() {

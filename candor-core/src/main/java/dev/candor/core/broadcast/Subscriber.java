@@ -104,12 +104,12 @@ final class Subscriber {
     /**
      * Answers a request that came before this node had the bulk delta, without awaiting a repeat.
      */
-    void resumeRequest(Address subscriber, long nowNanos) {
+    void resumeRequest(Address subscriber, Bundle bundle, long nowNanos) {
       if (requestCursor == null || nowNanos - requestNanos > REQUEST_LIFETIME_NANOS) {
         return;
       }
       long tick = requestCursor.tick();
-      for (Feed.Pending pending : feed.pending) {
+      for (Bundle.Pending pending : bundle.listPending(feed.shard)) {
         if (DeltaHistory.isBulk(pending.delta())
             && !subscriber.equals(pending.source())
             && tick < pending.delta().toTick()
@@ -194,21 +194,21 @@ final class Subscriber {
    * @param interner returns one instance for equal pushes, which the transport then encodes once
    * @return whether a backlog remains
    */
-  boolean flush(Function<Push, Push> interner, long nowNanos) {
+  boolean flush(Bundle bundle, Function<Push, Push> interner, long nowNanos) {
     boolean isWritable = channel.isWritable(Lane.LIVE);
     boolean hasBacklog = false;
     List<ShardChain> chains = new ArrayList<>();
     List<Delta> deltas = new ArrayList<>();
     for (Subscription subscription : subscriptions) {
       Feed feed = subscription.feed;
-      subscription.resumeRequest(peer.address(), nowNanos);
+      subscription.resumeRequest(peer.address(), bundle, nowNanos);
       long sentTick = 0;
       if (isWritable && subscription.backlogTick > 0) {
         sentTick = sendBacklog(subscription, nowNanos);
         isWritable = channel.isWritable(Lane.LIVE);
       }
       int previousCount = deltas.size();
-      for (Feed.Pending pending : feed.pending) {
+      for (Bundle.Pending pending : bundle.listPending(feed.shard)) {
         Delta delta = pending.delta();
         // A bulk delta is sent only on request: another upstream may be sending it already.
         if (delta.toTick() <= sentTick

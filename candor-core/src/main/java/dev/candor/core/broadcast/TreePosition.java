@@ -26,14 +26,17 @@ import java.util.stream.Stream;
  * @param rank the number of members that outrank this edge; when grouped, each host's first edge
  *     ranks before all others
  * @param depth 0 for a gateway
+ * @param isRelay whether this edge may be the parent or a fallback of another
  * @param gateways the stripe's gateways, by rank
  * @param parents the parent, then the fallbacks in the order in which to try them; for a gateway,
  *     the other gateways
  */
-record TreePosition(int rank, int depth, List<Address> gateways, List<Address> parents) {
+record TreePosition(
+    int rank, int depth, boolean isRelay, List<Address> gateways, List<Address> parents) {
   private static final long HOME_SUBJECT = 0x686f6d65L << 32;
   private static final long RANK_SUBJECT = 0x72616e6bL << 32;
   private static final int LEVEL_CANDIDATES = 3;
+  private static final int HOST_CANDIDATES = 2;
 
   /**
    * The edges after the gateways that replace them at once, and are every edge's last fallbacks.
@@ -94,10 +97,12 @@ record TreePosition(int rank, int depth, List<Address> gateways, List<Address> p
             settings);
     int localRank = local.indexOf(self);
     Stream<Address> localParents =
-        local.stream().limit(Math.min(localRank, 2)).map(Member::address);
+        local.stream().limit(Math.min(localRank, HOST_CANDIDATES)).map(Member::address);
     return new TreePosition(
         localRank == 0 ? first.rank : ranked.size() + ranked.indexOf(self),
         first.depth + Math.min(localRank, 1),
+        (localRank == 0 && first.isRelay)
+            || localRank < Math.min(HOST_CANDIDATES, local.size() - 1),
         first.gateways,
         Stream.concat(localParents, first.parents.stream()).toList());
   }
@@ -127,9 +132,13 @@ record TreePosition(int rank, int depth, List<Address> gateways, List<Address> p
                   ranked.stream().limit(Math.min(rank, settings.gatewayCount() + SUCCESSOR_COUNT)))
               .map(Member::address);
     }
+    int childCount =
+        Math.min((levelEnd - levelStart) * settings.fanout(), ranked.size() - levelEnd);
     return new TreePosition(
         rank,
         depth,
+        rank < settings.gatewayCount() + SUCCESSOR_COUNT
+            || rank - levelStart < countRelays(childCount, settings),
         gateways,
         parents.filter(address -> !address.equals(selfMember.address())).distinct().toList());
   }
@@ -141,17 +150,19 @@ record TreePosition(int rank, int depth, List<Address> gateways, List<Address> p
     return new Member(address, isHome ? weight : weight + Long.MIN_VALUE);
   }
 
+  /** Returns how many edges of a level relay to the {@code childCount} of the next. */
+  private static int countRelays(int childCount, BroadcastSettings settings) {
+    return childCount == 0
+        ? 0
+        : Math.max(LEVEL_CANDIDATES, Math.ceilDiv(childCount, settings.fanout()));
+  }
+
   /** Returns the parent of {@code self}, then that parent's successors on the ring. */
   private static Stream<Member> selectParents(
       Member self, List<Member> parents, List<Member> children, BroadcastSettings settings) {
-    // Edges whose home is another stripe relay here only if the fanout requires it.
-    long relayCount =
-        Math.max(
-            parents.stream().filter(parent -> parent.weight() >= 0).count(),
-            Math.max(settings.gatewayCount(), Math.ceilDiv(children.size(), settings.fanout())));
     List<Member> ring =
         parents.stream()
-            .limit(relayCount)
+            .limit(countRelays(children.size(), settings))
             .sorted(Comparator.comparingInt(Member::getRingPoint))
             .toList();
     int[] ringPoints = ring.stream().mapToInt(Member::getRingPoint).toArray();

@@ -2,6 +2,7 @@ package dev.candor.core.delta;
 
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
+import java.nio.IntBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -106,10 +107,10 @@ public final class KeySet {
     if (nonEmptySets.size() <= 1) {
       return nonEmptySets.isEmpty() ? EMPTY : nonEmptySets.getFirst();
     }
-    IntArrayList keyIds = new IntArrayList();
-    keyIds.ensureCapacity(nonEmptySets.stream().mapToInt(KeySet::size).sum());
-    nonEmptySets.forEach(set -> set.forEach(keyIds::addInt));
-    return ofUnsorted(keyIds.toIntArray());
+    IntBuffer keyIds = IntBuffer.allocate(nonEmptySets.stream().mapToInt(KeySet::size).sum());
+    nonEmptySets.forEach(
+        set -> set.forEachBatch((batch, idCount) -> keyIds.put(batch, 0, idCount)));
+    return ofUnsorted(keyIds.array());
   }
 
   /** Overwrites {@code keyIds}. */
@@ -121,8 +122,8 @@ public final class KeySet {
       }
       highestId = Math.max(highestId, keyId);
     }
-    // A bitmap sorts faster than comparisons do while it has at most 16 words per ID.
-    if (highestId / (16 * Long.SIZE) < keyIds.length) {
+    // A bitmap sorts faster than comparisons do while it has at most 3 words per ID.
+    if (highestId / (3 * Long.SIZE) < keyIds.length) {
       BitSet bitmap = new BitSet(highestId + 1);
       for (int keyId : keyIds) {
         bitmap.set(keyId);

@@ -23,6 +23,9 @@ final class KeySetEncoder {
   /** The codes that a membership test decodes, at most twice this. */
   static final int BLOCK_CODES = 256;
 
+  /** A code with this quotient fits in 63 bits together with 7 pending bits. */
+  private static final int MAX_INLINE_QUOTIENT = 55 - MAX_PARAMETER;
+
   private final WireWriter writer = new WireWriter();
   private long pendingBits;
   private int pendingBitCount;
@@ -85,17 +88,22 @@ final class KeySetEncoder {
     writer.writeVarLong(firstId);
     writer.writeVarLong(valueCount);
     for (int index = 0; index < valueCount; index++) {
-      writeBits(0, values[index] >>> parameter);
-      writeBits((values[index] & ((1L << parameter) - 1)) << 1 | 1, parameter + 1);
+      int quotient = values[index] >>> parameter;
+      for (; quotient > MAX_INLINE_QUOTIENT; quotient -= MAX_INLINE_QUOTIENT) {
+        writeBits(0, MAX_INLINE_QUOTIENT);
+      }
+      long remainder = values[index] & ((1L << parameter) - 1);
+      writeBits((remainder << 1 | 1) << quotient, quotient + 1 + parameter);
     }
     writeBits(0, -pendingBitCount & (Byte.SIZE - 1));
   }
 
   private void writeBits(long bits, int bitCount) {
     pendingBits |= bits << pendingBitCount;
-    for (pendingBitCount += bitCount; pendingBitCount >= Byte.SIZE; pendingBitCount -= Byte.SIZE) {
-      writer.writeByte((int) pendingBits);
-      pendingBits >>>= Byte.SIZE;
-    }
+    pendingBitCount += bitCount;
+    int byteCount = pendingBitCount >>> 3;
+    writer.writeLowBytes(pendingBits, byteCount);
+    pendingBits >>>= Byte.SIZE * byteCount;
+    pendingBitCount &= 7;
   }
 }

@@ -9,25 +9,32 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A queue of deltas that keeps runs of small ones in their wire encoding. As objects, a second of
  * the whole stream is 40,000 survivors that every young collection copies (journal/mesh-tuning.md).
- * Stamps are rounded down, as on the wire.
+ * Their buffers are reused for the same reason. Stamps are rounded down, as on the wire.
  */
 final class DeltaLog {
   private static final int SEGMENT_DELTA_COUNT = 32;
 
   /** Consecutive deltas that are removed together. */
   private record Segment(
-      long fromTick, long toTick, int deltaCount, int heapBytes, Supplier<List<Delta>> deltas) {}
+      long fromTick,
+      long toTick,
+      int deltaCount,
+      int heapBytes,
+      Supplier<List<Delta>> deltas,
+      @Nullable WireWriter buffer) {}
 
   private final ArrayDeque<Segment> segments = new ArrayDeque<>();
   private final boolean encodesDeltas;
 
   /** The deltas after the last segment. */
-  private final WireWriter tail = new WireWriter();
+  private WireWriter tail = new WireWriter();
 
+  private @Nullable WireWriter spareBuffer;
   private int tailDeltaCount;
   private long tailFromTick;
   private long tailToTick;
@@ -49,7 +56,8 @@ final class DeltaLog {
               delta.toTick(),
               1,
               delta.estimateHeapBytes(),
-              () -> List.of(delta)));
+              () -> List.of(delta),
+              null));
       return;
     }
     tailFromTick = tailDeltaCount == 0 ? delta.fromTick() : tailFromTick;
@@ -91,7 +99,10 @@ final class DeltaLog {
     return true;
   }
 
-  /** Removes segments with at least {@code deltaCount} deltas; the result decodes them. */
+  /**
+   * Removes segments with at least {@code deltaCount} deltas; the result decodes them until the
+   * next {@link #add}.
+   */
   Supplier<List<Delta>> removeOldest(int deltaCount) {
     List<Segment> removed = new ArrayList<>();
     int remainingCount = Math.max(0, segmentDeltaCount - deltaCount);
@@ -103,7 +114,7 @@ final class DeltaLog {
 
   /** Returns the deltas that end after {@code tick}, oldest first, decoding them on demand. */
   Stream<Delta> streamSince(long tick) {
-    Supplier<List<Delta>> tailDeltas = () -> decodeDeltas(tail.toByteArray());
+    Supplier<List<Delta>> tailDeltas = () -> decodeDeltas(tail);
     return Stream.concat(
             segments.stream().filter(segment -> segment.toTick > tick).map(Segment::deltas),
             Stream.of(tailDeltas))
@@ -121,10 +132,17 @@ final class DeltaLog {
 
   private void closeTail() {
     if (tailDeltaCount > 0) {
-      byte[] bytes = tail.toByteArray();
+      WireWriter buffer = tail;
       addSegment(
           new Segment(
-              tailFromTick, tailToTick, tailDeltaCount, bytes.length, () -> decodeDeltas(bytes)));
+              tailFromTick,
+              tailToTick,
+              tailDeltaCount,
+              buffer.size(),
+              () -> decodeDeltas(buffer),
+              buffer));
+      tail = spareBuffer == null ? new WireWriter(buffer.size() * 9 / 8) : spareBuffer;
+      spareBuffer = null;
       tail.clear();
       tailDeltaCount = 0;
     }
@@ -140,12 +158,13 @@ final class DeltaLog {
     Segment segment = segments.removeFirst();
     segmentDeltaCount -= segment.deltaCount;
     segmentBytes -= segment.heapBytes;
+    spareBuffer = segment.buffer;
     return segment;
   }
 
-  private static List<Delta> decodeDeltas(byte[] bytes) {
+  private static List<Delta> decodeDeltas(WireWriter buffer) {
     List<Delta> deltas = new ArrayList<>();
-    WireReader reader = new WireReader(bytes);
+    WireReader reader = new WireReader(buffer.getBuffer(), 0, buffer.size());
     while (reader.getRemainingBytes() > 0) {
       deltas.addAll(DeltaCodec.decode(reader));
     }

@@ -72,7 +72,7 @@ public final class ReorderBuffer {
   }
 
   public boolean isEmpty() {
-    return deltasByFromTick.isEmpty();
+    return retainedBytes == 0;
   }
 
   /** Returns the end of the gap. The buffer must not be empty. */

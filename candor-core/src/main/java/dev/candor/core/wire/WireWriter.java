@@ -1,5 +1,8 @@
 package dev.candor.core.wire;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -7,8 +10,19 @@ import java.util.function.BiConsumer;
 
 /** A growable, reusable buffer that writes the primitives of the wire format. */
 public final class WireWriter {
-  private byte[] buffer = new byte[256];
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private byte[] buffer;
   private int size;
+
+  public WireWriter() {
+    this(256);
+  }
+
+  public WireWriter(int initialCapacity) {
+    buffer = new byte[initialCapacity];
+  }
 
   public void writeByte(int value) {
     reserve(1);
@@ -27,15 +41,19 @@ public final class WireWriter {
 
   /** Writes 4 bytes, little-endian. */
   public void writeInt(int value) {
-    for (int shift = 0; shift < Integer.SIZE; shift += Byte.SIZE) {
-      writeByte(value >>> shift);
-    }
+    writeLowBytes(value, Integer.BYTES);
   }
 
   /** Writes 8 bytes, little-endian. */
   public void writeLong(long value) {
-    writeInt((int) value);
-    writeInt((int) (value >>> Integer.SIZE));
+    writeLowBytes(value, Long.BYTES);
+  }
+
+  /** Writes the lowest {@code byteCount} bytes of {@code value}, little-endian, with one store. */
+  public void writeLowBytes(long value, int byteCount) {
+    reserve(Long.BYTES);
+    LONGS.set(buffer, size, value);
+    size += byteCount;
   }
 
   /** Writes a non-negative value as LEB128. */
