@@ -38,6 +38,17 @@ record MembershipTest(long seed) {
   }
 
   @Test
+  void edgeWaitsForABusySeedInsteadOfServingAlone() {
+    MembershipRegion region = new MembershipRegion(seed, 2, 1);
+    region.startEdge(region.hosts.getFirst());
+    region.hosts.getFirst().pauseFor(3 * SECOND);
+    region.startEdge(region.hosts.getLast());
+    region.scheduler.runFor(2 * SECOND);
+    assertThat(region.running.get(region.hosts.getLast()).isJoined()).isFalse();
+    region.assertConvergesWithin(2 * SECOND);
+  }
+
+  @Test
   void edgeWithUnreachableSeedsJoinsAloneAndMergesLater() {
     MembershipRegion region = new MembershipRegion(seed, 3, 2);
     region.startEdge(region.hosts.getLast());

@@ -38,15 +38,22 @@ public final class Supervisor implements AutoCloseable {
 
   /**
    * Starts every process, a few per processor at a time, so that those already up are not starved.
+   * The first process of several edges has seeds, so later ones start after it: edges that find no
+   * seed all become gateways.
    */
   public void startAll() throws IOException {
     Semaphore permits = new Semaphore(2 * Runtime.getRuntime().availableProcessors());
+    boolean hasStartedSeeds = false;
     for (ProcessSpec spec : specs) {
       permits.acquireUninterruptibly();
       requireAlive(getProcesses());
-      var _ =
+      CompletableFuture<Void> listening =
           sendRequest(startProcess(spec), SupervisorChannel.RELOAD_LINKS, "")
               .thenRun(permits::release);
+      if (!hasStartedSeeds && spec.nodeNames().size() > 1) {
+        listening.join();
+        hasStartedSeeds = true;
+      }
     }
   }
 

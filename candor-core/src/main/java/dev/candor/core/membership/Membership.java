@@ -62,7 +62,7 @@ public final class Membership implements StateMachine, MemberView {
     table = new MemberTable(self.address());
     detector = new FailureDetector(self.address(), this::sendBody);
     updater = new ViewUpdater(self, table, clock, detector);
-    discovery = new SeedDiscovery(self, seeds, this::sendBody, random);
+    discovery = new SeedDiscovery(self, seeds, this::sendBody, network::isRefusing, random);
   }
 
   @Override

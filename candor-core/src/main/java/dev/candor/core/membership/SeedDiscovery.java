@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -27,13 +28,14 @@ final class SeedDiscovery {
   private static final long MAX_JOIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
   private static final long ANSWER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
 
-  /** The wait for a state from a region that is known to have other edges. */
+  /** The wait for a state while the region may have other edges. */
   private static final long STATE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(6);
 
   private static final int MAX_REGION_COUNT = 1_024;
 
   private final List<Address> seeds;
   private final BiConsumer<Address, Body> output;
+  private final Predicate<Address> isRefusing;
   private final RandomGenerator random;
   private final Map<String, LinkedHashMap<Address, Long>> callersByRegion = new HashMap<>();
   private int attemptCount;
@@ -48,7 +50,11 @@ final class SeedDiscovery {
   private long deadlineNanos = Long.MIN_VALUE;
 
   SeedDiscovery(
-      Peer self, List<Address> seeds, BiConsumer<Address, Body> output, RandomGenerator random) {
+      Peer self,
+      List<Address> seeds,
+      BiConsumer<Address, Body> output,
+      Predicate<Address> isRefusing,
+      RandomGenerator random) {
     // A region's edges try the seeds in one order, so that they meet at the first that answers.
     long subject = self.region().hashCode();
     this.seeds =
@@ -58,6 +64,7 @@ final class SeedDiscovery {
             .toList();
     isFounder = seeds.contains(self.address());
     this.output = output;
+    this.isRefusing = isRefusing;
     this.random = random;
   }
 
@@ -113,7 +120,8 @@ final class SeedDiscovery {
     for (int index = 0; index < Math.min(JOIN_FANOUT, seeds.size()); index++) {
       output.accept(seeds.get((attemptCount - JOIN_FANOUT + index) % seeds.size()), new Discover());
     }
-    if (attemptCount >= seeds.size()) {
+    // A silent seed may only be busy, and an edge that serves alone subscribes to every origin.
+    if (attemptCount >= seeds.size() && seeds.stream().allMatch(isRefusing)) {
       recordAnswer(false);
     }
   }
