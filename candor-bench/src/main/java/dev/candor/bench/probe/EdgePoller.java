@@ -7,8 +7,10 @@ import dev.candor.bench.http.Exchange;
 import dev.candor.bench.http.Response;
 import dev.candor.bench.summary.ProbeSample;
 import java.util.Arrays;
-import java.util.NavigableSet;
-import java.util.TreeSet;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -17,9 +19,10 @@ import java.util.function.Consumer;
  * instant at which the invalidation can arrive.
  *
  * <p>The result is an upper bound. The stale period ends when the first of the final run of polls
- * that returned the new value was sent, and not before any other response has arrived. A refusal or
- * a timeout extends the period like a stale response. A key that was not a hit before the write, or
- * whose new value never arrives, is {@link ProbeSample#UNMEASURED}.
+ * that returned the new value or a refusal was sent, and not before any other response has arrived.
+ * Polling continues until the new value arrives, so an old value after a refusal extends the
+ * period, as does a timeout or another error. A key that was not a hit before the write, or whose
+ * new value never arrives, is {@link ProbeSample#UNMEASURED}.
  */
 public final class EdgePoller {
   /** How long before its write a probe's key is first read; it allows one refused read. */
@@ -70,7 +73,12 @@ public final class EdgePoller {
     private final Probe probe;
     private final long delayNanos;
     private final Runnable onFinished;
-    private final NavigableSet<Long> freshSentNanos = new TreeSet<>();
+
+    /** The send time of each poll that served no old value, and whether it was refused. */
+    private final NavigableMap<Long, Boolean> isRefusedBySentNanos = new TreeMap<>();
+
+    private long lastFreshSentNanos;
+    private int refusalCount;
     private long lastStaleSentNanos;
     private long lastStaleReceivedNanos;
     private long visibleNanos = Long.MAX_VALUE;
@@ -97,7 +105,7 @@ public final class EdgePoller {
                     Math.max(confirmationNanos, nowNanos + RETRY_NANOS),
                     Measurement.this::cacheKey);
               } else {
-                finish(ProbeSample.UNMEASURED, ProbeSample.UNMEASURED, nowNanos);
+                finish(ProbeSample.UNMEASURED, ProbeSample.UNMEASURED, false, nowNanos);
               }
             }
           });
@@ -126,7 +134,7 @@ public final class EdgePoller {
           new Exchange(probe.key()) {
             @Override
             protected void onResponse(Response response, long nowNanos) {
-              onPollResponse(isFresh(response), getSentNanos(), nowNanos);
+              onPollResponse(response, getSentNanos(), nowNanos);
             }
           });
       scheduleNextPoll();
@@ -140,33 +148,40 @@ public final class EdgePoller {
       if (elapsedNanos < TIMEOUT_NANOS) {
         schedulePoll(lastPollNanos + intervalNanos);
       } else if (inFlightCount == 0) {
-        finish(ProbeSample.UNMEASURED, ProbeSample.UNMEASURED, scheduler.getNanos());
+        finish(ProbeSample.UNMEASURED, ProbeSample.UNMEASURED, false, scheduler.getNanos());
       }
     }
 
-    private void onPollResponse(boolean isFresh, long sentNanos, long nowNanos) {
+    private void onPollResponse(Response response, long sentNanos, long nowNanos) {
       inFlightCount--;
       timerGeneration++;
-      if (isFresh) {
-        freshSentNanos.add(sentNanos);
+      if (isFresh(response)) {
+        isRefusedBySentNanos.put(sentNanos, false);
+        lastFreshSentNanos = Math.max(lastFreshSentNanos, sentNanos);
         visibleNanos = Math.min(visibleNanos, nowNanos);
+      } else if (response.status() == 503) {
+        isRefusedBySentNanos.put(sentNanos, true);
+        refusalCount++;
       } else {
         lastStaleSentNanos = Math.max(lastStaleSentNanos, sentNanos);
         lastStaleReceivedNanos = nowNanos;
       }
-      Long firstFreshNanos = freshSentNanos.higher(lastStaleSentNanos);
-      if (firstFreshNanos == null) {
+      if (lastFreshSentNanos <= lastStaleSentNanos) {
         scheduleNextPoll();
       } else if (inFlightCount == 0) {
-        long staleEndNanos = Math.max(firstFreshNanos, lastStaleReceivedNanos);
+        Map.Entry<Long, Boolean> firstPoll =
+            Objects.requireNonNull(isRefusedBySentNanos.higherEntry(lastStaleSentNanos));
+        long staleEndNanos = Math.max(firstPoll.getKey(), lastStaleReceivedNanos);
         finish(
             probe.toMicros(staleEndNanos),
             probe.toMicros(Math.max(visibleNanos, staleEndNanos)),
+            firstPoll.getValue(),
             nowNanos);
       }
     }
 
-    private void finish(int staleEndMicros, int visibleMicros, long nowNanos) {
+    private void finish(
+        int staleEndMicros, int visibleMicros, boolean isEndedByRefusal, long nowNanos) {
       if (connectivity.isConnected(probe.writeNanos() - LEAD_NANOS, nowNanos)) {
         samples.accept(
             new ProbeSample(
@@ -174,7 +189,9 @@ public final class EdgePoller {
                 probe.index(),
                 Math.toIntExact(delayNanos / 1000),
                 staleEndMicros,
-                visibleMicros));
+                visibleMicros,
+                refusalCount,
+                isEndedByRefusal));
       }
       onFinished.run();
     }

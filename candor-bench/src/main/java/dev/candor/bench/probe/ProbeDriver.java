@@ -6,6 +6,7 @@ import dev.candor.bench.http.ClientLoop;
 import dev.candor.bench.http.Endpoint;
 import dev.candor.bench.http.Exchange;
 import dev.candor.bench.http.Response;
+import dev.candor.bench.summary.Count;
 import dev.candor.bench.summary.Latency;
 import dev.candor.bench.workload.ClientThread;
 import dev.candor.bench.workload.KeySpace;
@@ -105,6 +106,12 @@ public final class ProbeDriver {
                         sample -> {
                           if (sample.probeIndex() >= 0) {
                             thread.summary().addProbeSample(sample);
+                            thread.summary().addCount(Count.POLLS_REFUSED, sample.refusalCount());
+                            thread
+                                .summary()
+                                .addCount(
+                                    Count.PAIRS_ENDED_BY_REFUSAL,
+                                    sample.isEndedByRefusal() ? 1 : 0);
                           }
                         }))
             .toList();

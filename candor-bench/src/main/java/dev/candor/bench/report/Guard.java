@@ -46,7 +46,9 @@ public record Guard(String name, double value, String limit, boolean passed) {
               getPercent(summary, Count.STORM_KEYS_ACKNOWLEDGED, Count.STORM_KEYS_SCHEDULED), 100));
     }
     long connectedReadCount =
-        summary.getCount(Count.READS_SCHEDULED) - summary.getCount(Count.DISCONNECTED_READS);
+        summary.getCount(Count.READS_SCHEDULED)
+            - summary.getCount(Count.DISCONNECTED_READS)
+            + summary.getCount(Count.POLLS_REFUSED);
     guards.add(
         requireAtLeast(
             "connected reads served, %",

@@ -74,6 +74,11 @@ public final class TextReport {
       report.findLatency(latency).ifPresent(row -> rows.put(latency.getLabel(), row));
     }
     text.format("%s", Distribution.formatTable(rows));
+    if (report.getCount(Count.POLLS_REFUSED) > 0) {
+      text.format(
+          "%,d pairs of a write and an edge stopped being stale by a refusal; %,d refused polls count as unserved reads.%n",
+          report.getCount(Count.PAIRS_ENDED_BY_REFUSAL), report.getCount(Count.POLLS_REFUSED));
+    }
     if (windows.unmeasuredWriteCount() > 0) {
       text.format(
           "%d probe writes were not measured at every connected edge and count as infinite.%n",

@@ -16,6 +16,10 @@ public enum Count {
   /** Connected reads of a stable key that the same edge had served before. */
   REPEAT_READS,
   REPEAT_READS_HIT,
+  /** Probe polls that a connected edge answered with 503. Served polls count as no read. */
+  POLLS_REFUSED,
+  /** Pairs of a probe write and an edge whose stale period ended with a refusal. */
+  PAIRS_ENDED_BY_REFUSAL,
   STORM_KEYS_SCHEDULED,
   STORM_KEYS_ACKNOWLEDGED,
   /** Stable keys read before a partition and next after its heal. */

@@ -37,10 +37,37 @@ class EdgePollerTest {
   }
 
   @Test
-  void refusalsDoNotEndTheStalePeriod() {
+  void refusalEndsTheStalePeriodButIsCountedAndDelaysVisibility() {
     ProbeSample sample =
         measureProbe(millis -> millis < 55 ? OLD_HIT : millis < 80 ? REFUSAL : NEW_MISS).getFirst();
+    assertThat(sample.staleEndMicros()).isBetween(55_000, 57_000);
+    assertThat(sample.visibleMicros()).isBetween(180_000, 182_000);
+    assertThat(sample.refusalCount()).isEqualTo(12);
+    assertThat(sample.isEndedByRefusal()).isTrue();
+  }
+
+  @Test
+  void oldValueAfterARefusalExtendsTheStalePeriod() {
+    ProbeSample sample =
+        measureProbe(
+                millis -> millis >= 90 ? NEW_MISS : millis >= 55 && millis < 80 ? REFUSAL : OLD_HIT)
+            .getFirst();
+    assertThat(sample.staleEndMicros()).isBetween(90_000, 92_000);
+    assertThat(sample.isEndedByRefusal()).isFalse();
+  }
+
+  @Test
+  void failedPollDoesNotEndTheStalePeriod() {
+    Reply failure = new Reply(Response.FAILED, MILLISECOND / 10);
+    ProbeSample sample =
+        measureProbe(millis -> millis < 55 ? OLD_HIT : millis < 80 ? failure : NEW_MISS).getFirst();
     assertThat(sample.staleEndMicros()).isBetween(80_000, 82_000);
+  }
+
+  @Test
+  void edgeThatOnlyRefusesIsUnmeasured() {
+    assertThat(measureProbe(millis -> millis < 55 ? OLD_HIT : REFUSAL).getFirst().staleEndMicros())
+        .isEqualTo(ProbeSample.UNMEASURED);
   }
 
   @Test

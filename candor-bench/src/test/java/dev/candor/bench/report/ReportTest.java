@@ -61,6 +61,15 @@ class ReportTest {
   }
 
   @Test
+  void refusedPollsFailTheAvailabilityGuard() {
+    summary.addCount(Count.READS_SCHEDULED, 1000);
+    summary.addCount(Count.READS_SERVED, 1000);
+    assertThat(getFailedGuards()).doesNotContain("connected reads served, %");
+    summary.addCount(Count.POLLS_REFUSED, 2);
+    assertThat(getFailedGuards()).contains("connected reads served, %");
+  }
+
+  @Test
   void oneEdgeThatHealsLaterThanPromisedFailsTheHealGuard() {
     summary.recordLatency(Latency.HEAL_TO_SERVING, 9_000_000_000L);
     assertThat(getFailedGuards()).doesNotContain("slowest heal, ms");
