@@ -71,6 +71,11 @@ public final class KeySet {
         }
         index.add(decoder.getRunStart(), offset);
       }
+      BitmapBlock bitmap = decoder.getBitmap();
+      if (bitmap != null) {
+        idCount += bitmap.countIds();
+        continue;
+      }
       if (decoder.isSparseBlock()) {
         if (laterBlockIds == null) {
           laterBlockIds = new int[KeySetEncoder.BLOCK_CODES];
@@ -195,6 +200,10 @@ public final class KeySet {
     }
     KeySetDecoder decoder = new KeySetDecoder(bytes, offset);
     boolean hasRun = decoder.nextBlock();
+    BitmapBlock bitmap = decoder.getBitmap();
+    if (bitmap != null) {
+      return bitmap.contains(keyId);
+    }
     while (hasRun && decoder.getRunEnd() <= keyId) {
       hasRun = decoder.nextRun();
     }
@@ -245,6 +254,11 @@ public final class KeySet {
     while (decoder.nextBlock()) {
       if (decoder.isSparseBlock()) {
         action.accept(batch, decoder.readSparseBlock(batch));
+        continue;
+      }
+      BitmapBlock bitmap = decoder.getBitmap();
+      if (bitmap != null) {
+        bitmap.forEachBatch(batch, action);
         continue;
       }
       int idCount = 0;

@@ -5,13 +5,14 @@ import dev.candor.core.wire.WireReader;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Iterates over the output of {@link KeySetEncoder} as ascending, possibly empty runs of IDs. Any
- * other input throws {@link MalformedMessageException}.
+ * Iterates over the output of {@link KeySetEncoder} as bitmaps and ascending, possibly empty runs
+ * of IDs. Any other input throws {@link MalformedMessageException}.
  */
 final class KeySetDecoder {
-  private static final VarHandle LONGS =
+  static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   /** The bits that one load yields at any bit offset. */
@@ -24,6 +25,7 @@ final class KeySetDecoder {
   private int remainingCodes;
   private int runStart;
   private int runEnd;
+  private @Nullable BitmapBlock bitmap;
 
   KeySetDecoder(byte[] bytes, int blockOffset) {
     this.bytes = bytes;
@@ -43,12 +45,20 @@ final class KeySetDecoder {
     bitOffset = (bytes.length - header.getRemainingBytes()) * Byte.SIZE;
     codesRuns = (mode & KeySetEncoder.RUNS_FLAG) != 0;
     parameter = mode & ~KeySetEncoder.RUNS_FLAG;
-    if (parameter > KeySetEncoder.MAX_PARAMETER
+    boolean isBitmap = mode == KeySetEncoder.BITMAP_MODE;
+    if ((parameter > KeySetEncoder.MAX_PARAMETER && !isBitmap)
         || firstId < runEnd
         || (codesRuns && remainingCodes == 0)) {
       throw new MalformedMessageException("invalid key set block header at offset " + offset);
     }
     runStart = firstId;
+    bitmap = isBitmap ? new BitmapBlock(bytes, getOffset(), remainingCodes, firstId) : null;
+    if (bitmap != null) {
+      runEnd = (int) bitmap.getEndId();
+      bitOffset += remainingCodes * Long.SIZE;
+      remainingCodes = 0;
+      return true;
+    }
     runEnd = codesRuns ? firstId - 1 : firstId + 1;
     return !codesRuns || nextRun();
   }
@@ -70,7 +80,7 @@ final class KeySetDecoder {
 
   /** Returns whether the current block lists single IDs, and no more than the encoder writes. */
   boolean isSparseBlock() {
-    return !codesRuns && remainingCodes < KeySetEncoder.BLOCK_CODES;
+    return bitmap == null && !codesRuns && remainingCodes < KeySetEncoder.BLOCK_CODES;
   }
 
   /** Returns how many IDs {@link #readSparseBlock} yields. */
@@ -113,6 +123,11 @@ final class KeySetDecoder {
     runStart = (int) keyId;
     runEnd = runStart + 1;
     return idCount;
+  }
+
+  /** Returns the current block if it is a bitmap, which has no runs. */
+  @Nullable BitmapBlock getBitmap() {
+    return bitmap;
   }
 
   int getRunStart() {

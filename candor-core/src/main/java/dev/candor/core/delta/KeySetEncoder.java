@@ -11,12 +11,16 @@ import dev.candor.core.wire.WireWriter;
  * code  = (value >> parameter) zero bits, a one bit, the low parameter bits of value
  * </pre>
  *
- * <p>A sparse block codes the number of absent IDs before each further ID. With parameter 0 that is
- * a bitmap. A block of runs codes the length of each run of present IDs, and one absent ID follows
- * each run. One decoder thus stays near the entropy at every density.
+ * <p>A sparse block codes the number of absent IDs before each further ID. A block of runs codes
+ * the length of each run of present IDs, and one absent ID follows each run. Both stay near the
+ * entropy.
+ *
+ * <p>At densities from 1/5 to 4/5, a block has the mode BITMAP_MODE, and 64-bit words in place of
+ * codes. It is at most 39% above the entropy, and is validated a word at a time (journal/heal.md).
  */
 final class KeySetEncoder {
   static final int RUNS_FLAG = 0x20;
+  static final int BITMAP_MODE = 0x40;
   static final int MAX_PARAMETER = 30;
   static final int MAX_RUN_LENGTH = 16_384;
 
@@ -37,7 +41,13 @@ final class KeySetEncoder {
     int[] values = new int[Math.min(2 * BLOCK_CODES, idCount)];
     int start = 0;
     while (start < idCount) {
-      int end = findDenseEnd(sortedIds, start, idCount);
+      int end = findBitmapEnd(sortedIds, start, idCount);
+      if (end > start) {
+        encoder.writeBitmap(sortedIds, start, end);
+        start = end;
+        continue;
+      }
+      end = findDenseEnd(sortedIds, start, idCount);
       int valueCount = 0;
       if (end > start) {
         values[valueCount++] = 1;
@@ -58,6 +68,37 @@ final class KeySetEncoder {
       start = end;
     }
     return encoder.writer.toByteArray();
+  }
+
+  /** Returns the end of a bitmap block at {@code start}, or {@code start} at other densities. */
+  private static int findBitmapEnd(int[] sortedIds, int start, int idCount) {
+    int end = start;
+    while (idCount - end >= BLOCK_CODES && end - start < MAX_RUN_LENGTH) {
+      int bitCount = sortedIds[end + BLOCK_CODES - 1] - sortedIds[Math.max(start, end - 1)];
+      if (bitCount > 5 * BLOCK_CODES || bitCount < 5 * BLOCK_CODES / 4) {
+        break;
+      }
+      end += BLOCK_CODES;
+    }
+    return end;
+  }
+
+  private void writeBitmap(int[] sortedIds, int start, int end) {
+    long[] words = new long[(sortedIds[end - 1] - sortedIds[start]) / Long.SIZE + 1];
+    for (int index = start; index < end; index++) {
+      int bitIndex = sortedIds[index] - sortedIds[start];
+      words[bitIndex / Long.SIZE] |= 1L << bitIndex;
+    }
+    writeHeader(BITMAP_MODE, sortedIds[start], words.length);
+    for (long word : words) {
+      writer.writeLowBytes(word, Long.BYTES);
+    }
+  }
+
+  private void writeHeader(int mode, int firstId, int elementCount) {
+    writer.writeByte(mode);
+    writer.writeVarLong(firstId);
+    writer.writeVarLong(elementCount);
   }
 
   /** Returns the end of a block of runs at {@code start}, or {@code start} below density 2/3. */
@@ -84,9 +125,7 @@ final class KeySetEncoder {
     // floor(log2(mean + 1/2)) is near the optimum for geometrically distributed values.
     long mean = Math.max(1, (sum + valueCount / 2) / Math.max(1, valueCount));
     int parameter = Long.SIZE - 1 - Long.numberOfLeadingZeros(mean);
-    writer.writeByte(flags | parameter);
-    writer.writeVarLong(firstId);
-    writer.writeVarLong(valueCount);
+    writeHeader(flags | parameter, firstId, valueCount);
     for (int index = 0; index < valueCount; index++) {
       int quotient = values[index] >>> parameter;
       for (; quotient > MAX_INLINE_QUOTIENT; quotient -= MAX_INLINE_QUOTIENT) {

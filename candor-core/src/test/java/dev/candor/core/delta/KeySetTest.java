@@ -74,7 +74,7 @@ class KeySetTest {
     "0.001, 1.04",
     "0.04, 1.06",
     "0.3, 1.15",
-    "0.5, 1.13",
+    "0.5, 1.01",
     "0.7, 1.15",
     "0.976, 1.06"
   })
@@ -94,6 +94,22 @@ class KeySetTest {
   @Test
   void negativeIdIsRejected() {
     assertThatThrownBy(() -> KeySet.of(3, -1)).hasMessageContaining("key ID -1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "0, 3", "2147483600, 2"})
+  void emptyTruncatedOrOverflowingBitmapIsMalformed(int firstId, int declaredWordCount) {
+    WireWriter block = new WireWriter();
+    block.writeByte(KeySetEncoder.BITMAP_MODE);
+    block.writeVarLong(firstId);
+    block.writeVarLong(declaredWordCount);
+    block.writeLong(-1);
+    block.writeLong(-1);
+    WireWriter message = new WireWriter();
+    message.writeBytes(block.toByteArray());
+    assertThatThrownBy(() -> KeySet.decode(new WireReader(message.toByteArray())))
+        .isInstanceOf(MalformedMessageException.class)
+        .hasMessageContaining("bitmap of " + declaredWordCount + " words");
   }
 
   @Test
