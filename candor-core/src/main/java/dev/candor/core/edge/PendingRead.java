@@ -70,6 +70,7 @@ final class PendingRead {
   private final List<Version> after;
   private final List<Input> inputs = new ArrayList<>(1);
   private final long deadlineNanos;
+  private PendingRead firstAttempt = this;
   private Phase phase = Phase.CHOOSE_TICKS;
   private ReadResult.Source source = ReadResult.Source.HIT;
   private ReadResult.Cause cause = ReadResult.Cause.TIMEOUT;
@@ -87,6 +88,19 @@ final class PendingRead {
       int shard = context.topology.getShard(key);
       inputs.add(new Input(key, shard, state.getStream(shard)));
     }
+  }
+
+  /** Creates a further attempt at this read, which chooses its own ticks. */
+  PendingRead createAttempt() {
+    List<String> keys = inputs.stream().map(input -> input.key).toList();
+    PendingRead attempt = new PendingRead(context, new ReadRequest(keys, after), deadlineNanos);
+    attempt.firstAttempt = this;
+    attempt.source = ReadResult.Source.MISS;
+    return attempt;
+  }
+
+  PendingRead getFirstAttempt() {
+    return firstAttempt;
   }
 
   long getDeadlineNanos() {

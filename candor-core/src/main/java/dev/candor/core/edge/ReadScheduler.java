@@ -21,6 +21,18 @@ final class ReadScheduler {
   /** Spaces out scans of a long list, so that they take a bounded share of the mesh thread. */
   private static final long SCAN_DELAY_PER_READ_NANOS = 500;
 
+  /**
+   * While a snapshot waits for one late fill, its versions of frequently written keys go stale, and
+   * their next fills may be late in turn. Overlapping attempts at later ticks keep fresh versions
+   * ready (journal/one-refetch.md).
+   */
+  private static final long HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** A longer queue indicates overload, which further attempts would increase. */
+  private static final int MAX_HEDGED_KEY_COUNT = MAX_WAITING_KEY_COUNT / 8;
+
+  private record Hedge(PendingRead read, long dueNanos) {}
+
   private record Waiter(Consumer<ReadResult> callback, int keyCount) {}
 
   private final PendingRead.Context context;
@@ -30,6 +42,7 @@ final class ReadScheduler {
 
   private final ArrayDeque<PendingRead> fetchedReads = new ArrayDeque<>();
   private final ArrayDeque<PendingRead> blockedReads = new ArrayDeque<>();
+  private final ArrayDeque<Hedge> hedges = new ArrayDeque<>();
   private int waitingKeyCount;
   private long scannedRevision;
   private long scannedNanos = Stamps.NONE;
@@ -54,6 +67,9 @@ final class ReadScheduler {
     waiters.put(read, new Waiter(callback, keyCount));
     waitingKeyCount += keyCount;
     advance(read, nowNanos);
+    if (keyCount > 1 && waiters.containsKey(read)) {
+      hedges.add(new Hedge(read, nowNanos + HEDGE_DELAY_NANOS));
+    }
   }
 
   void advanceReads(long nowNanos) {
@@ -67,6 +83,7 @@ final class ReadScheduler {
         advance(blockedReads.removeFirst(), nowNanos);
       }
     }
+    startDueHedges(nowNanos);
     while (nowNanos >= getExpiryNanos()) {
       PendingRead read = waiters.sequencedKeySet().getFirst();
       complete(read, read.createRefusal());
@@ -75,7 +92,25 @@ final class ReadScheduler {
 
   /** Returns the time by which {@link #advanceReads} must run again. */
   long getDeadlineNanos(long nowNanos) {
-    return fetchedReads.isEmpty() ? Math.min(getScanNanos(), getExpiryNanos()) : nowNanos;
+    return fetchedReads.isEmpty()
+        ? Math.min(getHedgeNanos(), Math.min(getScanNanos(), getExpiryNanos()))
+        : nowNanos;
+  }
+
+  private void startDueHedges(long nowNanos) {
+    while (nowNanos >= getHedgeNanos()) {
+      PendingRead read = hedges.removeFirst().read;
+      if (waiters.containsKey(read) && nowNanos < read.getDeadlineNanos()) {
+        hedges.add(new Hedge(read, nowNanos + HEDGE_DELAY_NANOS));
+        if (read.isFetching() && waitingKeyCount <= MAX_HEDGED_KEY_COUNT) {
+          advance(read.createAttempt(), nowNanos);
+        }
+      }
+    }
+  }
+
+  private long getHedgeNanos() {
+    return hedges.isEmpty() ? Long.MAX_VALUE : hedges.getFirst().dueNanos;
   }
 
   private long getScanNanos() {
@@ -95,12 +130,12 @@ final class ReadScheduler {
   }
 
   private void advance(PendingRead read, long nowNanos) {
-    if (!waiters.containsKey(read)) {
+    if (!waiters.containsKey(read.getFirstAttempt())) {
       return;
     }
     ReadResult result = read.advance(nowNanos);
     if (result != null) {
-      complete(read, result);
+      complete(read.getFirstAttempt(), result);
     } else if (!read.isFetching()) {
       blockedReads.add(read);
     }

@@ -205,6 +205,22 @@ class ReadRuleTest {
   }
 
   @Test
+  void snapshotRefreshesAChangingKeyWhileAnotherFillIsLate() {
+    List<Object> read = edge.startRead(PRICE, BALANCE);
+    edge.advanceMillis(340);
+    edge.receiveDelta(0, 100, 440, 7);
+    edge.receiveDelta(1, 100, 440);
+    edge.advanceMillis(200);
+    edge.receiveDelta(0, 440, 640, 7);
+    edge.receiveFill(PRICE, 7, 440, 639);
+    edge.advanceMillis(400);
+    assertThat(read).isEmpty();
+
+    edge.receiveFill(BALANCE, 1, 60, 440);
+    assertThat(read).containsExactly(440L, 60L);
+  }
+
+  @Test
   void chainThatLacksAKnownWriteIsRefused() {
     var rolledBack =
         new EpochChain(0, List.of(EdgeFixture.FIRST_LINK, new EpochChain.Link(16, 200, 4)));

@@ -1,6 +1,8 @@
 package dev.candor.simulator.hotkeys;
 
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import picocli.CommandLine.Option;
 
 /** The parameters of a hot-key measurement in one region, 200 ms of round trip from its origins. */
@@ -34,6 +36,19 @@ public final class HotKeyOptions {
 
   @Option(names = "--loss-percent", paramLabel = "X", description = "Packet loss between sites.")
   public double lossPercent;
+
+  @Option(
+      names = "--large-percent",
+      paramLabel = "X",
+      description = "Share of values that have 1 to 50 KB, not 150 B.")
+  public double largeValuePercent;
+
+  @Option(
+      names = "--broadcast",
+      paramLabel = "NAME=VALUE",
+      split = ",",
+      description = "Broadcast settings.")
+  public Map<String, String> broadcastSettings = new LinkedHashMap<>();
 
   @Option(names = "--no-push", description = "Refetch every version on demand.")
   public boolean isPushDisabled;

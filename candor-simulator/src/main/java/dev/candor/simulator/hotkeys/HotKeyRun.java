@@ -58,7 +58,8 @@ public final class HotKeyRun {
             new ClusterSpec.Origins(
                 options.shardCount, 1, 1, OriginSettings.DEFAULT_TICK_MILLIS, 2 * MILLISECOND),
             new Geography(DISTANCE_SCALE, 1_000_000_000, options.lossPercent / 100),
-            new EdgeSettings(BroadcastSettings.DEFAULT, !options.isPushDisabled),
+            new EdgeSettings(
+                BroadcastSettings.parse(options.broadcastSettings), !options.isPushDisabled),
             Integer.MAX_VALUE,
             CpuCosts.DEFAULT);
     cluster = new Cluster(spec, random.split());
@@ -115,12 +116,18 @@ public final class HotKeyRun {
     cluster
         .getShardOf(key)
         .writeKeys(
-            new WriteRequest(List.of(new Change(key, "", BODY)), after),
+            new WriteRequest(List.of(new Change(key, "", drawBody())), after),
             result -> {
               if (result instanceof WriteResult.Written(Version version)) {
                 latestWrite = List.of(version);
               }
             });
+  }
+
+  private byte[] drawBody() {
+    return options.largeValuePercent > 0 && random.nextDouble(100) < options.largeValuePercent
+        ? new byte[(int) (1_000 * StrictMath.pow(50, random.nextDouble()))]
+        : BODY;
   }
 
   private void readKeys() {
