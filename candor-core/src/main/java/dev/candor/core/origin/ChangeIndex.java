@@ -37,7 +37,19 @@ final class ChangeIndex {
   /** The length of an earlier epoch's log is unknown, so a checkpoint is due soon. */
   private long logWeight = CHECKPOINT_WEIGHT - 100 * RECORD_WEIGHT;
 
-  /** Returns the IDs whose last change is after {@code fromTick}. */
+  private final EpochChanges epochChanges;
+
+  ChangeIndex(long epochStartTick) {
+    epochChanges = new EpochChanges(epochStartTick);
+  }
+
+  /** Returns at least the IDs that changed after {@code fromTick}. Thread-safe. */
+  BitSet findChangedIds(StoreView view, long fromTick) {
+    BitSet keyIds = epochChanges.findChangedIds(fromTick);
+    return keyIds != null ? keyIds : loadChangedIds(view, fromTick);
+  }
+
+  /** Returns the IDs whose last stored change is after {@code fromTick}. */
   static BitSet loadChangedIds(StoreView view, long fromTick) {
     BitSet keyIds = new BitSet();
     scanLog(
@@ -75,6 +87,7 @@ final class ChangeIndex {
       startCheckpoint(view);
     }
     if (keyIds.length > 0) {
+      epochChanges.recordChanges(tick, keyIds);
       ByteBuffer encoded = ByteBuffer.allocate(keyIds.length * Integer.BYTES);
       encoded.asIntBuffer().put(keyIds);
       mutations.put(StoreKeys.forChangeLog(tick), encoded.array());

@@ -56,7 +56,10 @@ record EpochStart(EpochChain chain, ShardMetadata metadata, Delta firstDelta) {
 
     Lineage lineage = new Lineage(incarnation, plan.epoch, metadata.writeCount);
     ShardReader.Seal seal = new ShardReader.Seal(lineage, startTick, Stamps.NONE);
-    DeltaLoader loader = new DeltaLoader(plan.shard, plan.shardCount, seal, metadata.lastWriteTick);
-    return new EpochStart(chain, metadata, loader.load(view, metadata.publishedTick));
+    GapDeltaFactory factory =
+        new GapDeltaFactory(plan.shard, plan.shardCount, seal, metadata.lastWriteTick);
+    long fromTick = metadata.publishedTick;
+    return new EpochStart(
+        chain, metadata, factory.createDelta(fromTick, ChangeIndex.loadChangedIds(view, fromTick)));
   }
 }

@@ -34,7 +34,7 @@ final class Sequencer {
   private final WriteQueue queue;
   private final SnapshotHistory history;
   private final KeyIndex keyIndex;
-  private final ChangeIndex changeIndex = new ChangeIndex();
+  private final ChangeIndex changeIndex;
   private ShardMetadata metadata;
   private Lineage lineage;
   private long sealedTick;
@@ -58,6 +58,7 @@ final class Sequencer {
     dependencies = new DependencyChecker(context.topology(), context.network(), context.clock());
     queue = new WriteQueue(context.clock(), dependencies);
     keyIndex = context.keyIndexFactory().get();
+    changeIndex = new ChangeIndex(start.firstDelta().toTick());
     history = new SnapshotHistory(storage);
   }
 
@@ -136,11 +137,13 @@ final class Sequencer {
 
   void loadChangesSince(long fromTick, Consumer<@Nullable Delta> callback, long nowNanos) {
     int shardCount = context.topology().shardCount();
-    DeltaLoader loader =
-        new DeltaLoader(context.shard(), shardCount, getSeal(nowNanos), metadata.lastWriteTick);
+    GapDeltaFactory factory =
+        new GapDeltaFactory(context.shard(), shardCount, getSeal(nowNanos), metadata.lastWriteTick);
     history.<Delta>read(
         Storage.ReadKind.SCAN,
-        entries -> loader.load(entries.getLast().snapshot, fromTick),
+        entries ->
+            factory.createDelta(
+                fromTick, changeIndex.findChangedIds(entries.getLast().snapshot, fromTick)),
         delta -> callback.accept(isClosed ? null : delta),
         nowNanos);
   }

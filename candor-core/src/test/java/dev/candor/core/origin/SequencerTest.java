@@ -236,6 +236,8 @@ class SequencerTest {
         leadership.getSequencer().loadChangesSince(fromTick, loaded::add, nowNanos);
         storage.completeReads();
         assertThat(loaded).map(Delta::keyIds).containsExactly(KeySet.union(published));
+        assertThat(KeySet.of(ChangeIndex.loadChangedIds(storage.store.openSnapshot(), fromTick)))
+            .isEqualTo(KeySet.union(published));
       }
     }
     assertThat(storage.store.openSnapshot().get(StoreKeys.forCheckpointTick())).isNotNull();

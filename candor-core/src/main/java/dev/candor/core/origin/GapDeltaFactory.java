@@ -5,10 +5,11 @@ import dev.candor.core.delta.Dependencies;
 import dev.candor.core.delta.KeySet;
 import dev.candor.core.fill.ShardReader;
 import java.util.Arrays;
+import java.util.BitSet;
 
-/** Computes deltas that end at {@code seal} from the store, off the mesh thread. */
-record DeltaLoader(int shard, int shardCount, ShardReader.Seal seal, long lastWriteTick) {
-  Delta load(StoreView view, long fromTick) {
+/** Computes deltas that end at {@code seal}, off the mesh thread. */
+record GapDeltaFactory(int shard, int shardCount, ShardReader.Seal seal, long lastWriteTick) {
+  Delta createDelta(long fromTick, BitSet changedIds) {
     // Dependencies are not stored. By Lamport's rule none is above the tick of the last write.
     long[] dependencyTicks = new long[shardCount];
     if (lastWriteTick > fromTick) {
@@ -20,7 +21,7 @@ record DeltaLoader(int shard, int shardCount, ShardReader.Seal seal, long lastWr
         seal.lineage(),
         Math.min(fromTick, seal.tick()),
         seal.tick(),
-        KeySet.of(ChangeIndex.loadChangedIds(view, fromTick)),
+        KeySet.of(changedIds),
         Dependencies.of(dependencyTicks),
         seal.stampNanos());
   }
