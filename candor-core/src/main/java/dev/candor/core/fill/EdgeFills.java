@@ -35,6 +35,7 @@ public final class EdgeFills implements StateMachine {
   private final AnswerOutbox answers;
   private final OwnerService service;
   private final HandoverSender handover;
+  private final OriginConnector connector;
   private long nextCheckNanos = Stamps.NONE;
 
   /** What an edge knows of the nodes around it. */
@@ -72,6 +73,7 @@ public final class EdgeFills implements StateMachine {
     router = new FillRouter(context, owners, peers, this::getOrigin);
     answers = new AnswerOutbox(network);
     service = new OwnerService(context, router, answers);
+    connector = new OriginConnector(context);
     handover = new HandoverSender(context, owners);
   }
 
@@ -138,6 +140,9 @@ public final class EdgeFills implements StateMachine {
       context.liveness().updateSilences(nowNanos);
       owners.removeExpired(nowNanos);
       for (int shard = 0; shard < context.topology().shardCount(); shard++) {
+        if (owners.isCandidate(shard)) {
+          connector.keepConnected(shard, nowNanos);
+        }
         if (owners.hasOwnedKeys(shard) && owners.pollHandover(shard, nowNanos)) {
           handover.addShard(shard);
         }

@@ -60,6 +60,9 @@ final class Owners {
     long handoverNanos = Long.MAX_VALUE;
     boolean hasOwnedKeys;
 
+    /** Whether this edge is among {@link #addresses}, or will be once it is eligible. */
+    boolean isCandidate;
+
     /** When this edge last may have got a key that another edge owns. */
     long foreignKeyNanos = Stamps.NONE;
   }
@@ -200,6 +203,12 @@ final class Owners {
     return ranking != null && ranking.hasOwnedKeys;
   }
 
+  /** Returns whether {@code shard} is read, and this edge owns keys of it or soon may. */
+  boolean isCandidate(int shard) {
+    Ranking ranking = rankings.get(shard);
+    return ranking != null && ranking.isCandidate;
+  }
+
   boolean isPrimary(String key, int shard, long nowNanos) {
     return isPrimary(getRanking(shard, nowNanos), key);
   }
@@ -255,6 +264,10 @@ final class Owners {
     }
     previous.forEach(address -> ranking.formerOwners.put(address, nowNanos + FOREIGN_KEY_NANOS));
     ranking.addresses = addresses;
+    ranking.isCandidate =
+        addresses.contains(self)
+            || (!members.getMembers().contains(context.self())
+                && rankMembers(shard, List.of(context.self())).contains(self));
 
     long groupDigest =
         addresses.stream()

@@ -96,7 +96,8 @@ final class PeerFetcher {
       if (ageNanos < MIN_OVERDUE_NANOS) {
         break;
       }
-      if (ageNanos >= getOverdueNanos(flight.key, nowNanos)) {
+      if (ageNanos >= getOverdueNanos(flight.key, nowNanos)
+          || context.network().isRefusing(flight.key.address)) {
         context.liveness().pingPeer(flight.key.address, nowNanos);
       }
       if (ageNanos > TIMEOUT_NANOS || isAbandoned(flight.key, nowNanos)) {
