@@ -11,7 +11,12 @@ final class DatagramBufferAllocator extends DefaultMaxMessagesRecvByteBufAllocat
   static final int SLOT_BYTES = 1_536;
 
   private static final int SLOT_COUNT = 8;
-  private static final int MAX_PACKETS_PER_ITERATION = 128;
+
+  /**
+   * About half of the socket's buffer. Each TCP connection may read 1 MiB in an iteration, and a
+   * smaller share would overflow the one socket that has no flow control (journal/heal.md).
+   */
+  private static final int MAX_PACKETS_PER_ITERATION = 2_048;
 
   DatagramBufferAllocator() {
     super(MAX_PACKETS_PER_ITERATION);
