@@ -3,7 +3,6 @@ package dev.candor.server.origin;
 import dev.candor.client.Version;
 import dev.candor.core.fill.ShardReader;
 import dev.candor.core.fill.Value;
-import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.StateMachine;
 import dev.candor.core.origin.OriginNode;
@@ -13,7 +12,6 @@ import dev.candor.core.origin.WriteRequest;
 import dev.candor.core.origin.WriteResult;
 import dev.candor.core.wire.Message;
 import dev.candor.server.admin.NodeContext;
-import dev.candor.server.config.NodeConfig;
 import dev.candor.server.http.Problem;
 import dev.candor.server.metrics.Meters;
 import dev.candor.server.postgres.PostgresSource;
@@ -21,7 +19,6 @@ import dev.candor.server.postgres.ShardLeader;
 import dev.candor.server.store.CommitLog;
 import dev.candor.server.store.ShardStore;
 import dev.candor.server.store.StorageThreads;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -51,6 +48,7 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
   private final StorageThreads threads;
   private final OriginMetrics metrics;
   private final @Nullable PostgresSource source;
+  private final ShardProblems problems;
   private @Nullable CommitLog currentLog;
   private volatile OriginStatus status;
 
@@ -79,6 +77,7 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
     this.threads = threads;
     this.metrics = metrics;
     this.source = source;
+    problems = new ShardProblems(context.config(), source);
     status = node.getStatus();
   }
 
@@ -101,7 +100,7 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
           ShardOutcome outcome =
               result instanceof WriteResult.Written(Version version)
                   ? new ShardOutcome.Written(version)
-                  : new ShardOutcome.Failed(describeFailure(result));
+                  : new ShardOutcome.Failed(problems.describeFailure(result, status));
           pendingResponses
               .computeIfAbsent(executor, _ -> new ArrayList<>())
               .add(() -> callback.accept(outcome));
@@ -193,60 +192,11 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
 
   /** Explains why this replica does not serve. */
   Problem describeUnavailability() {
-    OriginStatus current = status;
-    if (current.rollback() != null) {
-      return Problem.createRefusal("rolled_back", describeRollback(current.rollback()));
-    }
-    if (source != null && source.isLagging()) {
-      return source.describeUnavailability();
-    }
-    return current.state() == OriginStatus.State.STARTING
-        ? Problem.createRefusal("starting", "shard " + getShard() + " is starting")
-        : Problem.createRefusal(
-            "no_leader", "shard " + getShard() + " has no leader that can prove its quorum");
+    return problems.describeUnavailability(status);
   }
 
-  /** Explains a result other than {@link WriteResult.Written}. */
-  private Problem describeFailure(WriteResult result) {
-    if (!(result instanceof WriteResult.Refused refused)) {
-      return createIndeterminate("its commit timed out, or the shard's leader changed");
-    }
-    WriteResult.Cause cause = refused.cause();
-    String label = Meters.formatLabel(cause);
-    return switch (cause) {
-      case NOT_SERVING -> describeUnavailability();
-      case PRECONDITION_FAILED ->
-          new Problem(HttpResponseStatus.PRECONDITION_FAILED, label, cause.getDescription());
-      case UNKNOWN_DEPENDENCY -> Problem.createBadRequest(label, cause.getDescription());
-      case UNCONFIRMED_DEPENDENCY, OVERLOADED ->
-          Problem.createRefusal(label, cause.getDescription());
-    };
-  }
-
-  static Problem createIndeterminate(String reason) {
-    return new Problem(
-        HttpResponseStatus.GATEWAY_TIMEOUT,
-        "outcome_unknown",
-        "the write may or may not take effect: " + reason);
-  }
-
-  String describeRollback(OriginStatus.Rollback rollback) {
-    long seenCount = rollback.witness().lineage().writeCount();
-    long missingCount = seenCount - rollback.storedWriteCount();
-
-    NodeConfig config = context.config();
-    Address admin =
-        new Address(config.getAdvertisedAddress().host(), config.getAdminBindAddress().getPort());
-    return ("the store of shard %d is older than the mesh: %s has seen %d writes, up to tick %d,"
-            + " and the store lacks %s. Restart the origin on the current data directory, or accept"
-            + " the loss with: candor store accept-loss --url %s")
-        .formatted(
-            getShard(),
-            rollback.peerName(),
-            seenCount,
-            rollback.witness().tick(),
-            missingCount > 0 ? "at least " + missingCount + " of them" : "the epoch of that tick",
-            (config.security().isEnabled() ? "https://" : "http://") + admin);
+  ShardProblems getProblems() {
+    return problems;
   }
 
   @Override
@@ -288,7 +238,8 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
     OriginStatus current = node.getStatus();
     if (current.state() != status.state()) {
       if (current.rollback() != null) {
-        LOGGER.error("Refusing all requests, because {}", describeRollback(current.rollback()));
+        LOGGER.error(
+            "Refusing all requests, because {}", problems.describeRollback(current.rollback()));
       } else {
         LOGGER.info("Shard {} is {}", getShard(), Meters.formatLabel(current.state()));
       }

@@ -115,7 +115,7 @@ final class OriginForwarder implements AutoCloseable {
     return new ShardOutcome.Failed(
         cause instanceof ConnectException || cause instanceof HttpConnectTimeoutException
             ? Problem.createRefusal("shard_unreachable", "cannot connect to " + url.getAuthority())
-            : LocalShard.createIndeterminate(url.getAuthority() + " did not answer: " + cause));
+            : ShardProblems.createIndeterminate(url.getAuthority() + " did not answer: " + cause));
   }
 
   /** Creating the client loads the JDK's TLS classes, which must not delay the node's start. */

@@ -140,7 +140,7 @@ public final class OriginServer implements ManagedNode {
     String problem =
         status.rollback() == null
             ? store.getFailure()
-            : localShard.describeRollback(status.rollback());
+            : localShard.getProblems().describeRollback(status.rollback());
     PostgresSource source = localShard.getSource();
     if (source != null) {
       details.put("postgres", source.getDetails());

@@ -1,0 +1,79 @@
+package dev.candor.server.origin;
+
+import dev.candor.core.node.Address;
+import dev.candor.core.origin.OriginStatus;
+import dev.candor.core.origin.WriteResult;
+import dev.candor.server.config.NodeConfig;
+import dev.candor.server.http.Problem;
+import dev.candor.server.metrics.Meters;
+import dev.candor.server.postgres.PostgresSource;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the errors with which one replica of a shard answers clients and operators. */
+final class ShardProblems {
+  private final NodeConfig config;
+  private final int shard;
+  private final @Nullable PostgresSource source;
+
+  ShardProblems(NodeConfig config, @Nullable PostgresSource source) {
+    this.config = config;
+    this.shard = config.origin().shard();
+    this.source = source;
+  }
+
+  /** Explains why this replica does not serve. */
+  Problem describeUnavailability(OriginStatus status) {
+    if (status.rollback() != null) {
+      return Problem.createRefusal("rolled_back", describeRollback(status.rollback()));
+    }
+    if (source != null && source.isLagging()) {
+      return source.describeUnavailability();
+    }
+    return status.state() == OriginStatus.State.STARTING
+        ? Problem.createRefusal("starting", "shard " + shard + " is starting")
+        : Problem.createRefusal(
+            "no_leader", "shard " + shard + " has no leader that can prove its quorum");
+  }
+
+  /** Explains a result other than {@link WriteResult.Written}. */
+  Problem describeFailure(WriteResult result, OriginStatus status) {
+    if (!(result instanceof WriteResult.Refused refused)) {
+      return createIndeterminate("its commit timed out, or the shard's leader changed");
+    }
+    WriteResult.Cause cause = refused.cause();
+    String label = Meters.formatLabel(cause);
+    return switch (cause) {
+      case NOT_SERVING -> describeUnavailability(status);
+      case PRECONDITION_FAILED ->
+          new Problem(HttpResponseStatus.PRECONDITION_FAILED, label, cause.getDescription());
+      case UNKNOWN_DEPENDENCY -> Problem.createBadRequest(label, cause.getDescription());
+      case UNCONFIRMED_DEPENDENCY, OVERLOADED ->
+          Problem.createRefusal(label, cause.getDescription());
+    };
+  }
+
+  static Problem createIndeterminate(String reason) {
+    return new Problem(
+        HttpResponseStatus.GATEWAY_TIMEOUT,
+        "outcome_unknown",
+        "the write may or may not take effect: " + reason);
+  }
+
+  String describeRollback(OriginStatus.Rollback rollback) {
+    long seenCount = rollback.witness().lineage().writeCount();
+    long missingCount = seenCount - rollback.storedWriteCount();
+    Address admin =
+        new Address(config.getAdvertisedAddress().host(), config.getAdminBindAddress().getPort());
+    return ("the store of shard %d is older than the mesh: %s has seen %d writes, up to tick %d,"
+            + " and the store lacks %s. Restart the origin on the current data directory, or accept"
+            + " the loss with: candor store accept-loss --url %s")
+        .formatted(
+            shard,
+            rollback.peerName(),
+            seenCount,
+            rollback.witness().tick(),
+            missingCount > 0 ? "at least " + missingCount + " of them" : "the epoch of that tick",
+            (config.security().isEnabled() ? "https://" : "http://") + admin);
+  }
+}
