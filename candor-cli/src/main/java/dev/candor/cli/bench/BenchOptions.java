@@ -13,7 +13,6 @@ import dev.candor.bench.worker.Collector;
 import dev.candor.bench.workload.ArrivalProcess;
 import dev.candor.bench.workload.Workload;
 import dev.candor.core.node.Address;
-import dev.candor.server.admin.Json;
 import dev.candor.server.config.Ports;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -34,18 +33,7 @@ import picocli.CommandLine.Option;
 final class BenchOptions {
 
   @Mixin TargetOptions target = new TargetOptions();
-
-  @Option(
-      names = "--keys",
-      paramLabel = "N",
-      description = "Keys, which are stored first if they are missing (default: 100000).")
-  int keyCount = 100_000;
-
-  @Option(
-      names = "--writes",
-      paramLabel = "N",
-      description = "Writes a second over all workers (default: 2000).")
-  double writesPerSecond = 2000;
+  @Mixin LoadOptions load = new LoadOptions();
 
   @Option(
       names = "--reads",
@@ -63,12 +51,6 @@ final class BenchOptions {
       names = "--uniform-writes",
       description = "Write all keys equally often: the worst case for bandwidth and CPU.")
   boolean hasUniformWrites;
-
-  @Option(
-      names = "--warm-up",
-      paramLabel = "DURATION",
-      description = "Load before the measurement (default: 10s).")
-  Duration warmUp = Duration.ofSeconds(10);
 
   @Option(
       names = "--seed",
@@ -145,26 +127,15 @@ final class BenchOptions {
   @Option(names = "--json", description = "Print the report as JSON.")
   boolean printsJson;
 
-  @Option(
-      names = "--output",
-      paramLabel = "FILE",
-      description = "Also write the JSON report to FILE.")
-  @Nullable Path outputFile;
-
   /** Runs {@code scenario}, prints its report, and returns 1 if a promise was violated. */
   int runAndPrint(Scenario scenario) throws IOException, InterruptedException {
-    if (outputFile != null) {
-      Files.createDirectories(Objects.requireNonNull(outputFile.toAbsolutePath().getParent()));
-    }
+    load.createOutputDirectory();
     Report report = runScenario(scenario).orElse(null);
     if (report == null) {
       return 0;
     }
-    String json = Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(report) + "\n";
+    String json = load.saveReport(report);
     System.out.print(printsJson ? json : TextReport.formatReport(report));
-    if (outputFile != null) {
-      Files.writeString(outputFile, json);
-    }
     return report.verdict().violationCount() == 0 ? 0 : 1;
   }
 
@@ -177,9 +148,9 @@ final class BenchOptions {
             : Assignment.selectByIndex(cluster, workerIndex, workerCount);
     Workload workload =
         new Workload(
-            keyCount,
-            writesPerSecond,
-            Objects.requireNonNullElse(readsPerSecond, writesPerSecond),
+            load.keyCount,
+            load.writesPerSecond,
+            Objects.requireNonNullElse(readsPerSecond, load.writesPerSecond),
             zipfExponent,
             hasUniformWrites);
     Path directory = createHistoryDirectory();
@@ -187,7 +158,7 @@ final class BenchOptions {
       RunOptions options =
           new RunOptions(
               workload,
-              new RunOptions.Timing(seed, warmUp, workerTimeout),
+              new RunOptions.Timing(seed, load.warmUp, workerTimeout),
               new RunOptions.Probing(
                   probeCount,
                   Objects.requireNonNullElse(

@@ -77,8 +77,8 @@ public final class DemoCommand implements Callable<Integer> {
   private static BenchOptions createOptions(Path directory) {
     BenchOptions options = new BenchOptions();
     options.target.path = directory;
-    options.keyCount = 5000;
-    options.writesPerSecond = 200;
+    options.load.keyCount = 5000;
+    options.load.writesPerSecond = 200;
     options.readsPerSecond = 600.0;
     options.probeCount = 100;
     return options;

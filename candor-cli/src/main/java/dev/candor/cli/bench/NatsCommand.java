@@ -7,7 +7,6 @@ import dev.candor.bench.report.Distribution;
 import dev.candor.bench.scenario.Scenario;
 import dev.candor.bench.scenario.SteadyScenario;
 import dev.candor.bench.scenario.StormScenario;
-import dev.candor.server.admin.Json;
 import dev.candor.server.config.ConfigException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -17,7 +16,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -35,26 +33,13 @@ final class NatsCommand implements Callable<Integer> {
       description = "The directory of this machine's 'fleet up'.")
   Path dataDirectory = Path.of("");
 
-  @Option(names = "--keys", paramLabel = "N", description = "Keys (default: 100000).")
-  int keyCount = 100_000;
-
-  @Option(
-      names = "--writes",
-      paramLabel = "N",
-      description = "Changed keys a second over all shards (default: 2000).")
-  int writesPerSecond = 2000;
+  @Mixin LoadOptions load = new LoadOptions();
 
   @Option(
       names = "--tick",
       paramLabel = "DURATION",
       description = "Time between a shard's batches (default: 10ms).")
   Duration tick = Duration.ofMillis(10);
-
-  @Option(
-      names = "--warm-up",
-      paramLabel = "DURATION",
-      description = "Load before the measurement (default: 10s).")
-  Duration warmUp = Duration.ofSeconds(10);
 
   @Option(
       names = "--duration",
@@ -82,12 +67,6 @@ final class NatsCommand implements Callable<Integer> {
       description = "Each region's server takes 2 ports from this one on (default: 4222).")
   int firstPort = 4222;
 
-  @Option(
-      names = "--output",
-      paramLabel = "FILE",
-      description = "Also write the JSON report to FILE.")
-  @Nullable Path outputFile;
-
   @Override
   public Integer call() throws IOException, InterruptedException {
     NatsBenchmark.Settings settings = createSettings();
@@ -100,6 +79,7 @@ final class NatsCommand implements Callable<Integer> {
               + " is not from 'candor fleet up': the links of a local cluster do not apply to NATS");
     }
 
+    load.createOutputDirectory();
     Assignment assignment = Assignment.selectByHost(cluster, fleet.hosts(), fleet.ownHost());
     Optional<NatsBenchmark.Report> report =
         new NatsBenchmark(cluster, assignment, settings)
@@ -114,9 +94,9 @@ final class NatsCommand implements Callable<Integer> {
   }
 
   private NatsBenchmark.Settings createSettings() {
-    ConfigException.requireRange(keyCount, 1, Integer.MAX_VALUE, "--keys");
-    ConfigException.requireRange(writesPerSecond, 1, 10_000_000, "--writes");
-    ConfigException.requireRange(stormKeyCount, 0, keyCount, "--storm-keys");
+    ConfigException.requireRange(load.keyCount, 1, Integer.MAX_VALUE, "--keys");
+    ConfigException.requireRange((int) load.writesPerSecond, 1, 10_000_000, "--writes");
+    ConfigException.requireRange(stormKeyCount, 0, load.keyCount, "--storm-keys");
     ConfigException.require(tick.toMillis() >= 1, "--tick", "must be at least 1ms");
     Scenario scenario =
         stormKeyCount == 0
@@ -124,7 +104,7 @@ final class NatsCommand implements Callable<Integer> {
             : new StormScenario(
                 stormKeyCount, ScenarioCommands.STORM_SPREAD, stormKeyCount, rounds.toRounds());
     return new NatsBenchmark.Settings(
-        scenario, keyCount, writesPerSecond, tick, warmUp, program, firstPort);
+        scenario, load.keyCount, load.writesPerSecond, tick, load.warmUp, program, firstPort);
   }
 
   private void printReport(NatsBenchmark.Report report) throws IOException {
@@ -132,8 +112,6 @@ final class NatsCommand implements Callable<Integer> {
         Map.of("stale window", report.windows().staleWindow(), "excess", report.windows().excess());
     System.out.print(Distribution.formatTable(new TreeMap<>(rows)));
     System.out.printf("bytes per invalidation, without TLS: %.1f%n", report.bytesPerInvalidation());
-    if (outputFile != null) {
-      Json.MAPPER.writeValue(outputFile.toFile(), report);
-    }
+    load.saveReport(report);
   }
 }
