@@ -9,6 +9,7 @@ import dev.candor.core.node.Address;
 import dev.candor.core.node.MemberView;
 import dev.candor.core.node.Network;
 import dev.candor.core.node.Peer;
+import dev.candor.core.node.Role;
 import dev.candor.core.node.StateMachine;
 import dev.candor.core.node.Topology;
 import dev.candor.core.repair.RepairMessage;
@@ -34,6 +35,7 @@ public final class Disseminator implements StateMachine, DetourSource {
   private final EdgeContext context;
   private final Relay relay;
   private final SilenceTimeout silenceTimeout;
+  private final OverloadDetector overloadDetector;
   private final Reassembler reassembler = new Reassembler();
   private final List<Stripe> stripes = new ArrayList<>();
   private final List<ShardReceiver> receivers = new ArrayList<>();
@@ -64,6 +66,7 @@ public final class Disseminator implements StateMachine, DetourSource {
             sink,
             settings);
     relay = new Relay(self, network, settings, 0, topology.shardCount());
+    overloadDetector = new OverloadDetector(topology.shardCount());
     silenceTimeout = new SilenceTimeout(settings.silenceNanos());
     for (int stripe = 0; stripe < context.getStripeCount(); stripe++) {
       stripes.add(new Stripe(stripe, context, silenceTimeout));
@@ -114,6 +117,8 @@ public final class Disseminator implements StateMachine, DetourSource {
         continue;
       }
       Delta delta = remote.withStamp(context.clocks().translate(sender, remote.stampNanos()));
+      overloadDetector.recordDelta(
+          delta.shard(), delta.stampNanos(), sender.role() == Role.ORIGIN, nowNanos);
       Stripe stripe = getStripe(delta.shard());
       stripe.onDelta(sender, delta, nowNanos);
       ShardReceiver receiver = receivers.get(delta.shard());
@@ -172,10 +177,15 @@ public final class Disseminator implements StateMachine, DetourSource {
   }
 
   private void maintain(long nowNanos) {
+    if (overloadDetector.checkOverload(nowNanos)
+        && stripes.stream().anyMatch(Stripe::isRelayOrPreferred)) {
+      members.setOverloaded(true);
+    } else if (overloadDetector.hasRecovered(nowNanos)) {
+      members.setOverloaded(false);
+    }
     if (members.getRevision() != memberRevision && members.isJoined()) {
       memberRevision = members.getRevision();
-      stripes.forEach(
-          stripe -> stripe.setMembers(self.address(), members.getMembers(), seeds, nowNanos));
+      stripes.forEach(stripe -> stripe.setMembers(self.address(), members, seeds, nowNanos));
     }
     boolean renews = nowNanos >= nextRenewalNanos;
     if (renews) {

@@ -3,6 +3,7 @@ package dev.candor.core.broadcast;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Address;
+import dev.candor.core.node.MemberView;
 import dev.candor.core.node.Peer;
 import dev.candor.core.repair.DeltaHistory;
 import dev.candor.core.repair.RepairMessage;
@@ -68,10 +69,16 @@ final class Stripe {
     this.tree = new TreeUpstream(context, shards, timeout);
   }
 
-  void setMembers(Address self, List<Peer> members, List<Address> seeds, long nowNanos) {
+  void setMembers(Address self, MemberView members, List<Address> seeds, long nowNanos) {
     position =
         TreePosition.compute(
-            self, members, index, context.getStripeCount(), context.settings(), seeds);
+            self,
+            members.getMembers(),
+            members.getDemoted(),
+            index,
+            context.getStripeCount(),
+            context.settings(),
+            seeds);
     tree.setPosition(position, nowNanos);
     if (earliestGatewayNanos == Stamps.NONE
         && context.settings().prefersSeeds()
@@ -79,6 +86,11 @@ final class Stripe {
         && seeds.stream().noneMatch(seed -> seed.host().equals(self.host()))) {
       earliestGatewayNanos = nowNanos + UNPREFERRED_DELAY_NANOS;
     }
+  }
+
+  /** Returns whether this edge relays, or is the first choice when a relay resigns. */
+  boolean isRelayOrPreferred() {
+    return isRelay() || (context.settings().prefersSeeds() && earliestGatewayNanos == Stamps.NONE);
   }
 
   boolean isRelay() {

@@ -50,9 +50,11 @@ record TreePosition(
     }
   }
 
+  /** Computes the position of {@code self}. The {@code demoted} members rank last. */
   static TreePosition compute(
       Address self,
       List<Peer> members,
+      Set<Address> demoted,
       int stripe,
       int stripeCount,
       BroadcastSettings settings,
@@ -67,8 +69,8 @@ record TreePosition(
                 members.stream().map(Peer::address).filter(address -> !address.equals(self)))
             .map(address -> createMember(address, stripe, stripeCount))
             .sorted(
-                Comparator.comparing(
-                        (Member member) -> preferredHosts.contains(member.address().host()))
+                Comparator.comparing((Member member) -> !demoted.contains(member.address()))
+                    .thenComparing(member -> preferredHosts.contains(member.address().host()))
                     .thenComparingLong(Member::weight)
                     .reversed())
             .toList();

@@ -165,6 +165,7 @@ public final class EdgeNode implements StateMachine {
   @Override
   public long poll(long nowNanos) {
     if (!membership.isEligible()
+        && !membership.hasResigned()
         && eligibilityTimer.recordPoll(
             countLiveLeases(nowNanos) == topology.shardCount(), nowNanos)) {
       membership.setEligible(true);

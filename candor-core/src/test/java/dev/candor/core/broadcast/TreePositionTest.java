@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -32,6 +33,7 @@ class TreePositionTest {
                     TreePosition.compute(
                         member.address(),
                         members,
+                        Set.of(),
                         stripe,
                         4,
                         BroadcastSettings.DEFAULT,
@@ -87,7 +89,7 @@ class TreePositionTest {
         member ->
             tree.put(
                 member.address(),
-                TreePosition.compute(member.address(), members, 0, 2, settings, seeds)));
+                TreePosition.compute(member.address(), members, Set.of(), 0, 2, settings, seeds)));
     return tree;
   }
 

@@ -34,6 +34,7 @@ public final class Host {
   private @Nullable StateMachine node;
   private Runnable batchListener = () -> {};
   private int pauseCount;
+  private int slowdown = 1;
   private int connectionCount;
   private long wakeUpNanos = Long.MAX_VALUE;
 
@@ -142,6 +143,11 @@ public final class Host {
         });
   }
 
+  /** Multiplies the time that each further piece of work takes, as a starved core does. */
+  public void setSlowdown(int factor) {
+    slowdown = factor;
+  }
+
   /** Stops an unpaused node together with its monotonic clock. */
   public void suspendFor(long durationNanos) {
     long monotonicNanos = hostClock.readMonotonicNanos();
@@ -217,7 +223,7 @@ public final class Host {
   }
 
   private void chargeCpu(long durationNanos) {
-    machine.busyUntilNanos = getCompletionNanos() + durationNanos;
+    machine.busyUntilNanos = getCompletionNanos() + slowdown * durationNanos;
     cpuNanos += durationNanos;
   }
 

@@ -46,7 +46,14 @@ final class OverlayEdge implements StateMachine, Invalidator {
         new Membership(self, topology.seeds(), network, new SplittableRandom(self.bootId()));
     sink = new DeltaReceiver(new CausalState(topology.shardCount(), 0), this, 0);
     disseminator =
-        new Disseminator(self, topology, network, clocks, membership, sink, fleet.spec.settings());
+        new Disseminator(
+            self,
+            topology,
+            network,
+            clocks,
+            membership.createTreeView(),
+            sink,
+            fleet.spec.settings());
   }
 
   /** Returns the age of the oldest lease. */

@@ -63,6 +63,11 @@ final class OverlayFleet {
         () -> 70 * MILLISECOND, () -> edges.forEach(OverlayEdge::verifyStamps));
   }
 
+  /** Runs until edges no longer attribute their stalls to a cold JVM. */
+  void runPastStartup() {
+    scheduler.runFor(28 * SECOND);
+  }
+
   Host addEdgeHost(int regionIndex) {
     return network.addHost(
         "edge-" + edgeHostCount++,
@@ -109,6 +114,22 @@ final class OverlayFleet {
         durationNanos);
   }
 
+  /** Makes {@code edge} work {@code factor} times slower for {@code durationNanos}. */
+  void slowDown(OverlayEdge edge, int factor, long durationNanos) {
+    exclude(edge);
+    edge.host.setSlowdown(factor);
+    scheduler.scheduleAfter(durationNanos, () -> edge.host.setSlowdown(1));
+  }
+
+  /** Lets {@code edge} run for only 100 ms between pauses, like a JVM that is short of heap. */
+  void pauseRepeatedly(OverlayEdge edge, long pauseNanos, long durationNanos) {
+    exclude(edge);
+    long periodNanos = pauseNanos + 100 * MILLISECOND;
+    for (long delayNanos = 0; delayNanos + pauseNanos <= durationNanos; delayNanos += periodNanos) {
+      scheduler.scheduleAfter(delayNanos, () -> edge.host.pauseFor(pauseNanos));
+    }
+  }
+
   /** Leaves an edge that a fault disconnects out of the excess and the lease age. */
   void exclude(OverlayEdge edge) {
     excludedHosts.add(edge.host);
@@ -124,6 +145,16 @@ final class OverlayFleet {
 
   List<OverlayEdge> listEdges(int regionIndex) {
     return edges.stream().filter(edge -> edge.host.getRegionIndex() == regionIndex).toList();
+  }
+
+  /** Returns the edges of {@code regionIndex} that are within {@code maxDepth} in any tree. */
+  List<OverlayEdge> listTopEdges(int regionIndex, int maxDepth) {
+    return listEdges(regionIndex).stream()
+        .filter(
+            edge ->
+                edge.disseminator.getStatus().stripes().stream()
+                    .anyMatch(stripe -> stripe.depth() <= maxDepth))
+        .toList();
   }
 
   /** Returns the edges of {@code regionIndex} at {@code depth} in the tree of stripe 0. */

@@ -7,6 +7,7 @@ import dev.candor.core.broadcast.BroadcastStatus;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.wire.TrafficKind;
 import java.util.Arrays;
+import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,8 @@ import org.HdrHistogram.Histogram;
  *
  * @param bytesPerInvalidation received by the mean edge, with all protocols and packet headers
  * @param maxLeaseAgeMillis over the measured edges that have joined every stream
+ * @param lapsedPercent the time for which the mean measured edge lacked a lease
+ * @param maxOriginSubscribers of any one origin at any time
  * @param recoveryMillis the time until every edge held every lease for good
  */
 record OverlayReport(
@@ -25,6 +28,8 @@ record OverlayReport(
     double excessP99Millis,
     double excessMaxMillis,
     long maxLeaseAgeMillis,
+    double lapsedPercent,
+    int maxOriginSubscribers,
     long recoveryMillis,
     double bytesPerInvalidation,
     long messagesPerEdgeSecond,
@@ -66,6 +71,8 @@ record OverlayReport(
     long startNanos = fleet.scheduler.getNowNanos();
     long maxLeaseAgeNanos = 0;
     long recoveryNanos = 0;
+    int maxOriginSubscribers = 0;
+    IntSummaryStatistics lapses = new IntSummaryStatistics();
     for (long elapsedNanos = 0; elapsedNanos < durationNanos; ) {
       fleet.scheduler.runFor(10 * MILLISECOND);
       elapsedNanos += 10 * MILLISECOND;
@@ -74,7 +81,11 @@ record OverlayReport(
         recoveryNanos = ageNanos < Stamps.LEASE_NANOS ? recoveryNanos : elapsedNanos;
         if (fleet.isMeasured(edge.host) && ageNanos < -Stamps.NONE) {
           maxLeaseAgeNanos = Math.max(maxLeaseAgeNanos, ageNanos);
+          lapses.accept(ageNanos < Stamps.LEASE_NANOS ? 0 : 1);
         }
+      }
+      for (SyntheticShard shard : fleet.shards) {
+        maxOriginSubscribers = Math.max(maxOriginSubscribers, shard.getSubscriberCount());
       }
     }
     startCounters.keySet().retainAll(Set.copyOf(fleet.edges));
@@ -96,6 +107,8 @@ record OverlayReport(
         toMillis(excess.getValueAtPercentile(99)),
         toMillis(excess.getMaxValue()),
         maxLeaseAgeNanos / MILLISECOND,
+        Math.round(1_000 * lapses.getAverage()) / 10.0,
+        maxOriginSubscribers,
         recoveryNanos / MILLISECOND,
         Math.round(
                 100

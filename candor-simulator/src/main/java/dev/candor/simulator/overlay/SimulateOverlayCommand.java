@@ -28,7 +28,7 @@ public final class SimulateOverlayCommand implements Runnable {
   @Option(
       names = "--scenario",
       description =
-          "steady, kill-gateway, kill-relay, storm, heal or churn. Faults hit the last region.")
+          "steady, kill-gateway, kill-relay, slow, pauses, storm, heal or churn. Faults hit the last region.")
   private String scenario = "steady";
 
   @Option(names = "--regions", description = "Regions, on eight sites around the world.")
@@ -66,6 +66,15 @@ public final class SimulateOverlayCommand implements Runnable {
 
   @Option(names = "--missed-writes", description = "Writes that the healed region has missed.")
   private int missedWriteCount = 300_000_000;
+
+  @Option(names = "--slow-levels", description = "Top levels of the trees that are slow or pause.")
+  private int slowLevelCount = 1;
+
+  @Option(names = "--slowdown", description = "Factor on the CPU time of a slow edge.")
+  private int slowdown = 30;
+
+  @Option(names = "--pause-ms", description = "Length of pauses, which are 100 ms apart.")
+  private int pauseMillis = 1_500;
 
   @Option(names = "--seconds", description = "Simulated time to measure.")
   private int durationSeconds = 3;
@@ -140,6 +149,17 @@ public final class SimulateOverlayCommand implements Runnable {
                           fleet
                               .listLevel(region, scenario.equals("kill-gateway") ? 0 : 1)
                               .getFirst()));
+      case "slow", "pauses" ->
+          fleet -> {
+            fleet.runPastStartup();
+            for (OverlayEdge edge : fleet.listTopEdges(region, slowLevelCount - 1)) {
+              if (scenario.equals("slow")) {
+                fleet.slowDown(edge, slowdown, durationSeconds * SECOND);
+              } else {
+                fleet.pauseRepeatedly(edge, pauseMillis * MILLISECOND, durationSeconds * SECOND);
+              }
+            }
+          };
       case "storm" ->
           fleet ->
               fleet.shards.forEach(

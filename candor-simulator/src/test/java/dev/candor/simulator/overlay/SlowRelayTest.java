@@ -1,0 +1,90 @@
+package dev.candor.simulator.overlay;
+
+import static dev.candor.simulator.engine.Scheduler.MILLISECOND;
+import static dev.candor.simulator.engine.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.candor.core.broadcast.BroadcastSettings;
+import dev.candor.simulator.engine.Geography;
+import dev.candor.simulator.engine.LinkFault;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Gateways and relays that are too slow for the stream, but never silent for good. */
+class SlowRelayTest {
+  private static final int EDGE_COUNT = 40;
+
+  /** The gateways, their successors, and the successors of those during a handover. */
+  private static final int MAX_ORIGIN_SUBSCRIBERS = 6;
+
+  private final OverlayFleet fleet = startFleet();
+
+  private static OverlayFleet startFleet() {
+    BroadcastSettings settings = BroadcastSettings.DEFAULT.with("stripes", "1");
+    Geography geography = new Geography(1, 250_000_000, 0);
+    OverlayFleet fleet =
+        new OverlayFleet(
+            new OverlaySpec(1, EDGE_COUNT, 2, 200_000, 2_000, 20, geography, settings, 10), 1);
+    fleet.runPastStartup();
+    return fleet;
+  }
+
+  @Test
+  void regionServesWhileAllTopRelaysPauseRepeatedly() {
+    List<OverlayEdge> slowEdges = fleet.listTopEdges(0, 1);
+    slowEdges.forEach(edge -> fleet.pauseRepeatedly(edge, 1_500 * MILLISECOND, 15 * SECOND));
+
+    assertHealthyEdgesServeAfter(6 * SECOND);
+    assertThat(fleet.edges).filteredOn(edge -> edge.membership.hasResigned()).isSubsetOf(slowEdges);
+
+    // They catch up, and take their duties back without a lapse anywhere.
+    fleet.scheduler.runFor(5 * SECOND);
+    assertThat(OverlayReport.measure(fleet, 60 * SECOND).recoveryMillis()).isZero();
+    assertThat(fleet.listTopEdges(0, 1)).isEqualTo(slowEdges);
+  }
+
+  @Test
+  void regionServesWhileBothGatewaysHaveABacklog() {
+    for (OverlayEdge gateway : fleet.listTopEdges(0, 0)) {
+      fleet.exclude(gateway);
+      fleet.network.injectFault(
+          new LinkFault(
+              (_, to) -> to.equals(gateway.host), new LinkFault.Delay(1_200 * MILLISECOND, 0)),
+          15 * SECOND);
+    }
+
+    assertHealthyEdgesServeAfter(6 * SECOND);
+  }
+
+  @Test
+  void starvedGatewaysKeepBoundedStateAndCatchUp() {
+    fleet.listTopEdges(0, 0).forEach(gateway -> fleet.slowDown(gateway, 500, 20 * SECOND));
+
+    // Each measurement runs for one more second.
+    for (int round = 0; round < 10; round++) {
+      assertThat(OverlayReport.measure(fleet, SECOND).maxRetainedBytes()).isLessThan(1 << 20);
+    }
+    assertThat(OverlayReport.measure(fleet, 12 * SECOND).recoveryMillis()).isLessThan(10_000);
+  }
+
+  @Test
+  void overloadedRegionKeepsHalfOfItsEdgesEligible() {
+    fleet.edges.forEach(edge -> fleet.pauseRepeatedly(edge, 800 * MILLISECOND, 15 * SECOND));
+
+    OverlayReport report = OverlayReport.measure(fleet, 18 * SECOND);
+
+    assertThat(report.maxOriginSubscribers()).isLessThanOrEqualTo(MAX_ORIGIN_SUBSCRIBERS);
+    assertThat(report.recoveryMillis()).isLessThan(17_000);
+    assertThat(fleet.edges)
+        .filteredOn(edge -> edge.membership.isEligible())
+        .hasSizeGreaterThanOrEqualTo(EDGE_COUNT / 2);
+  }
+
+  private void assertHealthyEdgesServeAfter(long timeoutNanos) {
+    assertThat(OverlayReport.measure(fleet, timeoutNanos - SECOND).maxOriginSubscribers())
+        .isLessThanOrEqualTo(MAX_ORIGIN_SUBSCRIBERS);
+    OverlayReport report = OverlayReport.measure(fleet, 6 * SECOND);
+    assertThat(report.lapsedPercent()).isZero();
+    assertThat(report.excessMaxMillis()).isLessThan(100);
+  }
+}
