@@ -52,6 +52,10 @@ final class OriginFetcher {
   private final Map<String, OriginFlight> flights = new LinkedHashMap<>();
   private final Long2ObjectHashMap<OriginFlight> byQueryId = new Long2ObjectHashMap<>();
   private long progressNanos;
+  private long checkedNanos;
+
+  /** A clock that stops while this edge is paused, and so reads no answers. */
+  private long runningNanos;
 
   /** When the first query since the last installed answer was sent. */
   private long unfilledSinceNanos = Long.MAX_VALUE;
@@ -121,7 +125,7 @@ final class OriginFetcher {
           isInHistory ? context.install(flight.key, answer, flight.held, true, nowNanos) : null;
       if (newest != null) {
         onVersions(flight, answer, newest, nowNanos);
-      } else if (nowNanos >= flight.formerRouteExpiryNanos) {
+      } else if (runningNanos >= flight.formerRouteExpiryNanos) {
         onUnusableAnswer(flight, sender, answer);
       }
     }
@@ -152,6 +156,8 @@ final class OriginFetcher {
 
   /** Expires waiters, follows a new leader or route, renews subscriptions and retries queries. */
   void checkTimeouts(long nowNanos) {
+    runningNanos += Math.clamp(nowNanos - checkedNanos, 0, PeerLiveness.MAX_UPDATE_INTERVAL_NANOS);
+    checkedNanos = nowNanos;
     route.update(byQueryId.isEmpty() ? 0 : nowNanos - progressNanos, nowNanos);
     Address nextHop = route.getNextHop();
     flights.values().stream()
@@ -160,20 +166,20 @@ final class OriginFetcher {
                 flight.query != null
                     && (flight.epoch != getEpoch() || !Objects.equals(flight.nextHop, nextHop)))
         .sorted((left, right) -> Long.signum(left.queryId - right.queryId))
-        .forEachOrdered(flight -> rerouteQuery(flight, nextHop, nowNanos));
+        .forEachOrdered(flight -> rerouteQuery(flight, nextHop));
     for (OriginFlight flight : List.copyOf(flights.values())) {
       flight.fail(demand -> demand.deadlineNanos() <= nowNanos, FillStatus.TIMED_OUT, nowNanos);
       if (flight.nextHop != null) {
         maintainQuery(flight, flight.nextHop, nowNanos);
       } else if (flight.query == null && flight.formerOwnerCount == 0) {
         resume(flight, nowNanos);
-      } else if (flight.query != null && nowNanos >= flight.formerRouteExpiryNanos) {
+      } else if (flight.query != null && runningNanos >= flight.formerRouteExpiryNanos) {
         abandonQuery(flight);
       }
     }
   }
 
-  private void rerouteQuery(OriginFlight flight, @Nullable Address nextHop, long nowNanos) {
+  private void rerouteQuery(OriginFlight flight, @Nullable Address nextHop) {
     if (flight.epoch != getEpoch()) {
       abandonQuery(flight);
       return;
@@ -183,7 +189,8 @@ final class OriginFetcher {
       flight.formerRouteExpiryNanos =
           Math.max(
               flight.formerRouteExpiryNanos,
-              nowNanos + (wasDirect ? DIRECT_ANSWER_TIMEOUT_NANOS : DETOUR_ANSWER_TIMEOUT_NANOS));
+              runningNanos
+                  + (wasDirect ? DIRECT_ANSWER_TIMEOUT_NANOS : DETOUR_ANSWER_TIMEOUT_NANOS));
     }
     flight.nextHop = nextHop;
     FillQuery query = Objects.requireNonNull(flight.query);
@@ -326,7 +333,7 @@ final class OriginFetcher {
       // Pushes are not ordered with barriers, so a subscription may miss one.
       if (sender.equals(flight.nextHop)
           && FillQuery.isLaterId(barrierId, flight.queryId)
-          && nowNanos >= flight.formerRouteExpiryNanos
+          && runningNanos >= flight.formerRouteExpiryNanos
           && (!flight.isSubscribed || (isCounted && ++flight.missedBarrierCount > 2))) {
         abandonQuery(flight);
       }

@@ -27,7 +27,7 @@ final class OriginFlight {
   /** The outstanding query, which is sent again when the route changes. */
   @Nullable FillQuery query;
 
-  /** Until this time, an answer may still arrive over a former route. */
+  /** Until this running time of the fetcher, an answer may still arrive over a former route. */
   long formerRouteExpiryNanos = Long.MIN_VALUE;
 
   int routeNumber;

@@ -264,6 +264,8 @@ final class Owners {
     }
     previous.forEach(address -> ranking.formerOwners.put(address, nowNanos + FOREIGN_KEY_NANOS));
     ranking.addresses = addresses;
+    ranking.exempt.removeIf(
+        address -> !addresses.contains(address) && !ranking.formerOwners.containsKey(address));
     ranking.isCandidate =
         addresses.contains(self)
             || (!members.getMembers().contains(context.self())

@@ -32,7 +32,7 @@ final class PeerLiveness {
   private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(15);
 
   /** A longer time between two updates is this edge's own pause, not a peer's silence. */
-  private static final long MAX_UPDATE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  static final long MAX_UPDATE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private static final class Ping {
     long sentNanos = Stamps.NONE;

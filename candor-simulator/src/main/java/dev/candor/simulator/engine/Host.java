@@ -4,6 +4,7 @@ import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.StateMachine;
+import dev.candor.core.wire.Lane;
 import dev.candor.core.wire.Message;
 import dev.candor.core.wire.TrafficKind;
 import java.util.ArrayDeque;
@@ -33,6 +34,7 @@ public final class Host {
   private LeaseClock leaseClock;
   private @Nullable StateMachine node;
   private Runnable batchListener = () -> {};
+  private boolean keepsFills;
   private int pauseCount;
   private int slowdown = 1;
   private int connectionCount;
@@ -148,6 +150,11 @@ public final class Host {
     slowdown = factor;
   }
 
+  /** Exempts the fill lane from the inbox limit, as TCP's flow control does for a small backlog. */
+  public void keepFillsWhenFull() {
+    keepsFills = true;
+  }
+
   /** Stops an unpaused node together with its monotonic clock. */
   public void suspendFor(long durationNanos) {
     long monotonicNanos = hostClock.readMonotonicNanos();
@@ -197,7 +204,8 @@ public final class Host {
 
   void receiveMessage(Peer sender, Message message, int byteCount) {
     StateMachine receiver = node;
-    if (receiver != null && inbox.size() < MAX_INBOX_SIZE) {
+    if (receiver != null
+        && (inbox.size() < MAX_INBOX_SIZE || (keepsFills && message.lane() == Lane.FILL))) {
       getByteCounter(message.trafficKind()).addAndGet(byteCount);
       receivedMessageCount++;
       executeTask(

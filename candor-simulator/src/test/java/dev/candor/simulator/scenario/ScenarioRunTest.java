@@ -21,6 +21,7 @@ class ScenarioRunTest {
     "STALLS, 142",
     "OVERLOAD, 76",
     "OVERLOAD, 165",
+    "OVERLOAD, 389",
     "OVERLOAD, 407",
     "FAILOVER, 1",
     "OUTAGE, 1",
