@@ -2,7 +2,7 @@
 
 The promise is easy in a stable region: one owner per key and one flight per key. All the work was in
 owner changes and in counting the exceptions. The simulator's `churn` profile records no fault, so the
-checker excuses nothing there. All figures are simulated.
+checker excuses nothing there. Figures are simulated unless they name real processes.
 
 ## Owner changes
 
@@ -31,6 +31,75 @@ with no fault injected. The `stalls` profile pauses every node for 100 to 900 ms
 
 The price is availability. When an owner's machine vanishes without a reset, misses on its keys are refused for
 a few seconds, until membership suspects it.
+
+## Overloaded owners
+
+A fleet of 10,111 edges repeated 3,319 sampled fills with no injected fault, and an overloaded storm 3. The reports keep
+up to five samples each: 5 have the reason `retry` and 12 `owner_changed`. The `stalls` profile had missed both kinds,
+because its pauses end before any timeout. The `overload` profile pauses groups of edges for up to 6 s and delays links
+for up to 3 s. It produced both reasons, and failed 85 of 100 seeds. The fleet left no message traces, so the causes below
+come from the code and the simulator; their shares on the fleet are unknown.
+
+| Reason | Cause | Change |
+| --- | --- | --- |
+| `retry` | A slow link to the origin looked cut, so the owner asked again through a detour, and both queries were answered. The fleet's samples are from the start of its first load, when the owners probably had no connections yet | A query keeps its ID on every route, and the origin executes the first copy. A subscription moves to the new route |
+| `owner_changed` | A pause of 3 s counted as a crash | A kernel acknowledges for a paused process (`TCP_INFO`), and such an owner gets 8 s |
+| `owner_changed` | An owner that membership removed was dropped after 200 ms of silence | It is asked until it is gone by the same rules |
+| `owner_changed` | Two edges with different views exempted each other, and a stand-in skipped lower-ranked edges | An exemption names the group. A stand-in asks the whole ranking, and is asked in turn |
+| `owner_changed` | An owner without a stream gave up its keys and kept its copies | It goes on fetching. If that fails too, it passes the copies on |
+| `owner_changed` | After a pause, old snapshot queries fetched versions whose pins (2 s) had expired but that the origin still kept (3 s) | The origin sends no version that was replaced over 1 s ago |
+
+The changes were measured together; `SlowOwnerTest` isolates most of them.
+
+| Build | Failing `overload` seeds |
+| --- | --- |
+| Before | 85 of 100 |
+| The first five changes | 2 of 200 |
+| Redirects are numbered, since a late copy moved a subscription back to a paused detour; an unusable push cancels the subscription before the next query | 1 of 600 |
+| The last change; a suspicion counts only while this edge runs, since its refutation may be unread | 1 of 1,000 |
+| The wait for a former route also counts only running time | 0 of 600 new seeds |
+
+With 64 shards, 3 of 24 seeds failed because the simulator dropped fills from the full inbox of a paused edge. TCP does not
+drop part of a stream, so that profile now keeps them (0 of 40). It does not model the transport, which closes a silent
+connection after 3 s and discards what the kernel has not taken. A paused owner with a large backlog can so lose answers.
+
+On 12 real edges with 1,000 reads/s, four pauses of 2 to 6 s that the checker was not told of caused 1,384 repeats in 56,543
+fills before, and none in 62,962 after. Refused reads rose from 3,258 to 4,006. That is one run each, on a busy machine.
+
+No timeout is right for every pause. Reads must be served 10 s after a fault, so a longer pause is a crash.
+
+### Serving a paused owner's keys
+
+We considered letting a stand-in ask the origin at once, which would send a body only if the region has not had it. That
+keeps one body per version, and would serve most misses. But a declined query is a second request for the key, which the
+promise also forbids, and leaving it out of the fill log would only hide it. We did not build it. Misses behind a paused
+owner still wait.
+
+The excess of 2 s behind a paused gateway came from the probe, which counted a 503 as stale until it arrived. It now ends the
+stale period when the refused poll was sent, and counts that poll as an unserved read. On 10 real edges the excess p99 went
+from 2,049 to 71 ms, while the time until the value is visible stayed at 2.3 to 2.5 s. This is a change of the measurement,
+not a gain, and both runs fail the guards for served reads and write latency.
+
+## Refusals after an outage
+
+Killing 5% of a 704-edge fleet's processes gave 3 sampled refusals more than 10 s later. Our first guess was a dead owner. But
+that run had 13 timeouts in all, the steady run before it 14, and the slowest served snapshot took the whole deadline. The
+simulator shows such refusals with packet loss alone. While a snapshot waited for one retransmitted fill, its frequently
+written keys went stale; it started again, and their fills could be late in turn. Attempts now overlap.
+
+| A further attempt | Refused | Snapshot p99 | p99.9 | Bodies/s |
+| --- | --- | --- | --- | --- |
+| Never | 12 | 1,261 ms | 1,800 ms | 3,551 |
+| Every 500 ms (chosen) | 0 | 933 ms | 1,206 ms | 3,695 |
+| Every 350 ms | 0 | 880 ms | 1,220 ms | 4,020 |
+| Every 250 ms | 0 | 804 ms | 1,116 ms | 4,104 |
+
+```sh
+candor simulate hot-keys --edges 6 --shards 32 --keys 500000 --zipf --write-rate 20000 --read-rate 1400 --duration 50s --large-percent 0.2 --loss-percent 4
+```
+
+The simulator charges one round trip for a loss, and needs 3% of loss to show the fleet's tail. On 12 real edges with 4% loss,
+`bench outage` had 1 refusal and a slowest snapshot of 1,761 ms before, and none and 1,109 ms after (one run each).
 
 ## Counting repeats
 
