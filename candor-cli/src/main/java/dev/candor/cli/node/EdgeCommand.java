@@ -76,7 +76,7 @@ public final class EdgeCommand implements Callable<Integer> {
       }
       configs.add(loader.load());
     }
-    options.runNodes(configs, EdgeServer::start);
+    options.runNodes(configs, options.isFirstStart ? EdgeServer::startEligible : EdgeServer::start);
     return 0;
   }
 

@@ -86,6 +86,7 @@ public final class ScratchCluster implements AutoCloseable {
     NodeConfig config = (secure ? loader.addFile(credentials.getConfigFile(role)) : loader).load();
     resources.push(
         NodeHost.start(
-            List.of(config), role == Role.ORIGIN ? OriginServer::start : EdgeServer::start));
+            List.of(config),
+            role == Role.ORIGIN ? OriginServer::start : EdgeServer::startEligible));
   }
 }

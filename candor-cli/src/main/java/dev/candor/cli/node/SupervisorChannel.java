@@ -15,7 +15,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -145,9 +144,6 @@ public final class SupervisorChannel {
                 expectedMemberCount,
                 report.countServingShards(),
                 report.shards().size());
-      }
-      if (expectedMemberCount > 0 && Objects.equals(report.details().get("eligible"), false)) {
-        return report.name() + " is not yet eligible for duties";
       }
     }
     return OK;

@@ -43,6 +43,9 @@ public final class Membership implements StateMachine, MemberView {
   /** How long after it was last alone an edge accepts a state without checking its age. */
   private static final int JOINING_ROUNDS = 10;
 
+  /** A view of mostly joining edges may be seeds that restarted together, without their region. */
+  private static final int SETTLING_ROUNDS = 3;
+
   private final Peer self;
   private final Network network;
   private final RegionClock clock = new RegionClock();
@@ -54,6 +57,7 @@ public final class Membership implements StateMachine, MemberView {
   private long nextGossipNanos = Stamps.NONE;
   private long nextStateNanos = Stamps.NONE;
   private int joiningRoundsLeft = JOINING_ROUNDS;
+  private int settlingRoundsLeft = SETTLING_ROUNDS;
   private boolean hasReceivedState;
   private boolean hasLeft;
   private boolean hasResigned;
@@ -72,7 +76,7 @@ public final class Membership implements StateMachine, MemberView {
   public List<Peer> getMembers() {
     List<Peer> eligible = table.getEligibleMembers();
     // The last eligible edge hands over to the joining ones, which its departure makes eligible.
-    return eligible.isEmpty() || (hasLeft && eligible.equals(List.of(self)))
+    return !hasEligiblePercent(25) || (hasLeft && eligible.equals(List.of(self)))
         ? table.getMembers()
         : eligible;
   }
@@ -90,7 +94,9 @@ public final class Membership implements StateMachine, MemberView {
     return new MemberView() {
       @Override
       public List<Peer> getMembers() {
-        return isEligible() ? table.getEligibleMembers() : table.getMembers();
+        return isEligible() && hasEligiblePercent(25)
+            ? table.getEligibleMembers()
+            : table.getMembers();
       }
 
       @Override
@@ -100,7 +106,7 @@ public final class Membership implements StateMachine, MemberView {
 
       @Override
       public boolean isJoined() {
-        return Membership.this.isJoined();
+        return isSettled();
       }
 
       @Override
@@ -256,9 +262,7 @@ public final class Membership implements StateMachine, MemberView {
     if (nowNanos >= nextRoundNanos) {
       runRound(nowNanos);
     }
-    if (!isEligible()
-        && isJoined()
-        && (hasResigned ? 4 : 2) * table.getEligibleMembers().size() < table.getLiveCount()) {
+    if (!isEligible() && isSettled() && !hasEligiblePercent(hasResigned ? 25 : 50)) {
       setEligible(true);
     }
     if (updater.hasPendingGossip() && nowNanos >= nextGossipNanos) {
@@ -329,6 +333,9 @@ public final class Membership implements StateMachine, MemberView {
       updater.reportStatus(address, Status.SUSPECT);
     }
     updater.runRound();
+    if (hasReceivedState && settlingRoundsLeft > 0) {
+      settlingRoundsLeft--;
+    }
     joiningRoundsLeft =
         table.getLiveCount() == 1 ? JOINING_ROUNDS : Math.max(0, joiningRoundsLeft - 1);
   }
@@ -352,6 +359,17 @@ public final class Membership implements StateMachine, MemberView {
       }
       sendState(address, true);
     }
+  }
+
+  /** Returns whether this edge may act on its view. In a small view, most edges are gateways. */
+  private boolean isSettled() {
+    return discovery.isExhausted()
+        || (hasReceivedState
+            && (isEligible() || hasEligiblePercent(50) || settlingRoundsLeft == 0));
+  }
+
+  private boolean hasEligiblePercent(int minPercent) {
+    return 100 * table.getEligibleMembers().size() >= minPercent * table.getLiveCount();
   }
 
   private boolean isMember(Address address) {

@@ -61,6 +61,15 @@ public final class EdgeServer implements ManagedNode {
     return new EdgeServer(context);
   }
 
+  /**
+   * Starts an edge that takes duties at once, for a cluster that starts as a whole without load.
+   */
+  public static EdgeServer startEligible(NodeContext context) {
+    EdgeServer server = new EdgeServer(context);
+    server.node.getMembership().setEligible(true);
+    return server;
+  }
+
   @Override
   public StateMachine getStateMachine() {
     return node;

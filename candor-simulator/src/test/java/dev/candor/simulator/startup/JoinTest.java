@@ -4,6 +4,7 @@ import static dev.candor.simulator.engine.Scheduler.MILLISECOND;
 import static dev.candor.simulator.engine.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.candor.core.broadcast.BroadcastStatus;
 import dev.candor.core.edge.EdgeSettings;
 import dev.candor.core.edge.ReadRequest;
 import dev.candor.core.edge.ReadResult;
@@ -86,6 +87,27 @@ class JoinTest {
     assertThat(listMembers(seed)).doesNotContain(joiner.getHost().getPeer());
     scheduler.runFor(16 * SECOND);
     assertThat(listMembers(seed)).contains(joiner.getHost().getPeer());
+  }
+
+  @Test
+  void seedsThatRestartTogetherAddNoGateway() {
+    cluster.startEdges();
+    scheduler.runFor(5 * SECOND);
+    List<SimulatedEdge> restarted = cluster.getEdges().subList(0, EDGE_COUNT / 2 - 1);
+    long expectedCount = countGateways(restarted);
+    restarted.forEach(SimulatedEdge::killNode);
+    scheduler.runFor(12 * SECOND);
+    restarted.forEach(SimulatedEdge::startNode);
+    assertThat(scheduler.runUntil(() -> countGateways(restarted) > expectedCount, 5 * SECOND))
+        .isFalse();
+    assertThat(cluster.isReady()).isTrue();
+  }
+
+  private static long countGateways(List<SimulatedEdge> edges) {
+    return edges.stream()
+        .flatMap(edge -> edge.getNode().getDisseminator().getStatus().stripes().stream())
+        .filter(BroadcastStatus.Stripe::isGateway)
+        .count();
   }
 
   private SimulatedEdge startJoiner() {
