@@ -59,6 +59,9 @@ The changes were measured together; `SlowOwnerTest` isolates most of them.
 | The last change; a suspicion counts only while this edge runs, since its refutation may be unread | 1 of 1,000 |
 | The wait for a former route also counts only running time | 0 of 600 new seeds |
 
+Runs of 80 s, in which overloaded edges resign, found one more cause in 80 seeds: an edge that was addressed as the owner but was
+outside its own ranking did not ask the removed owners.
+
 With 64 shards, 3 of 24 seeds failed because the simulator dropped fills from the full inbox of a paused edge. TCP does not
 drop part of a stream, so that profile now keeps them (0 of 40). It does not model the transport, which closes a silent
 connection after 3 s and discards what the kernel has not taken. A paused owner with a large backlog can so lose answers.

@@ -259,9 +259,7 @@ final class Owners {
   private void updateRanking(Ranking ranking, int shard, List<Address> addresses, long nowNanos) {
     // Only an owner keeps its ranking up to date. A removed edge may be leaving, or only paused.
     List<Address> previous = new ArrayList<>(ranking.hasOwnedKeys ? ranking.addresses : List.of());
-    if (addresses.contains(self)) {
-      previous.addAll(rankMembers(shard, members.listRemoved(TRANSITION_NANOS)));
-    }
+    previous.addAll(rankMembers(shard, members.listRemoved(TRANSITION_NANOS)));
     previous.forEach(address -> ranking.formerOwners.put(address, nowNanos + FOREIGN_KEY_NANOS));
     ranking.addresses = addresses;
     ranking.exempt.removeIf(

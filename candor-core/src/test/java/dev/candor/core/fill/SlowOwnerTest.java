@@ -124,6 +124,34 @@ class SlowOwnerTest {
     assertThat(region.fillLog).filteredOn(line -> line.startsWith("VALUE")).hasSize(2);
   }
 
+  @Test
+  void edgeOutsideItsOwnRankingAsksARemovedOwner() {
+    RegionFixture large = new RegionFixture(40);
+    RegionFixture.Edge formerOwner = large.getOwner();
+    large.startFetch(formerOwner, KEY);
+    large.runTicks(1);
+    large.removeMember(formerOwner.peer());
+    var query =
+        new FillQuery(
+            1,
+            FillQuery.Mode.LATEST,
+            KEY,
+            large.getSeal().tick(),
+            List.of(),
+            FillReason.FIRST_READ);
+    var request =
+        new FillMessage.Request(
+            0, FillMessage.Target.FINAL_OWNER, "region", 0, null, List.of(query));
+    large
+        .edges
+        .getLast()
+        .fills()
+        .onMessage(large.getNonOwner().peer(), request, large.getSeal().stampNanos());
+    large.runTicks(10);
+    assertThat(large.edges.getLast().fills().getStore().getNewest(KEY)).isNotNull();
+    assertThat(large.fillLog).containsExactly("VALUE FIRST_READ");
+  }
+
   private void fillOwner() {
     region.startFetch(owner, KEY);
     region.runTicks(1);
