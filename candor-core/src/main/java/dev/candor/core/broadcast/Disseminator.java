@@ -176,16 +176,22 @@ public final class Disseminator implements StateMachine, DetourSource {
     return deadlineNanos;
   }
 
-  private void maintain(long nowNanos) {
-    if (overloadDetector.checkOverload(nowNanos)
-        && stripes.stream().anyMatch(Stripe::isRelayOrPreferred)) {
-      members.setOverloaded(true);
-    } else if (overloadDetector.hasRecovered(nowNanos)) {
-      members.setOverloaded(false);
-    }
+  private void updatePositions(long nowNanos) {
     if (members.getRevision() != memberRevision && members.isJoined()) {
       memberRevision = members.getRevision();
       stripes.forEach(stripe -> stripe.setMembers(self.address(), members, seeds, nowNanos));
+    }
+  }
+
+  private void maintain(long nowNanos) {
+    // A duty that this edge gained during a stall must not last through the next one.
+    updatePositions(nowNanos);
+    if (overloadDetector.checkOverload(nowNanos)
+        && stripes.stream().anyMatch(Stripe::isRelayOrPreferred)) {
+      members.setOverloaded(true);
+      updatePositions(nowNanos);
+    } else if (overloadDetector.hasRecovered(nowNanos)) {
+      members.setOverloaded(false);
     }
     boolean renews = nowNanos >= nextRenewalNanos;
     if (renews) {
