@@ -91,7 +91,7 @@ The default test still failed twice on two cores that other work shared. Once, 5
 The other time, the handover's election returned the departing leader, which does not try again, and the remaining replicas
 needed 8 s to elect another. The cause of that delay is unknown.
 
-Not tried: letting an edge own keys only once it holds its leases, which needs a further membership state.
+An edge now also owns keys only once it holds its leases: see [joins.md](joins.md).
 
 ## Default heaps
 
