@@ -92,7 +92,9 @@ public final class ProbeDriver {
   }
 
   /** Schedules the polls of {@code edges}; every edge of the plan must be passed exactly once. */
-  public void startPollers(ClientThread thread, List<Edge> edges) {
+  public void startPollers(ClientThread thread, List<Edge> edges, int connectionsPerEdge) {
+    // Reads use up to half of the open-file limit, so polls stay within a quarter.
+    int connectionCount = Math.clamp(connectionsPerEdge / 2, 1, MAX_CONNECTIONS);
     List<EdgePoller> pollers =
         edges.stream()
             .map(
@@ -100,7 +102,7 @@ public final class ProbeDriver {
                     new EdgePoller(
                         plan.assignment().workerIndex(),
                         thread.loop(),
-                        thread.loop().createEndpoint(edge.node().url(), MAX_CONNECTIONS),
+                        thread.loop().createEndpoint(edge.node().url(), connectionCount),
                         edge.connectivity(),
                         pollIntervalNanos,
                         sample -> {

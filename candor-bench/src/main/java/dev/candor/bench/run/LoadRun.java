@@ -107,7 +107,7 @@ final class LoadRun implements AutoCloseable {
     }
     for (List<Edge> edges :
         splitAmongThreads(plan.edges(), plan.edges().size() / POLLED_EDGES_PER_THREAD)) {
-      probes.startPollers(createThread("bench-poll"), edges);
+      probes.startPollers(createThread("bench-poll"), edges, options.connectionsPerEdge());
     }
     probes.startWriter(createThread("bench-probe"));
   }
