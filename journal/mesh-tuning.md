@@ -48,3 +48,16 @@ their removal 9%, and was reverted.
 
 Ten edges pinned to one core, with empty caches, one stripe, 15 ms bundles and 500 ms renewals, used 43% of it.
 One of them was the gateway. `group_by_host` lets such a host receive 7 Mbit/s instead of 70.
+
+## On a quiet machine
+
+[stream-cost.md](stream-cost.md#the-cost-per-delta) cut the work per delta, which saves 27% when 25 edges share a process.
+A leaf with its own process and a million objects gained nothing measurable, so the target is still missed.
+`candor bench stream --edges 14 --separate-edges 4`, alternately, in % of a core:
+
+| Commit | Leaves | Gateways |
+| --- | --- | --- |
+| `cac0089`, before | 6.4 to 8.9 | 14 to 19 |
+| `7916701`, after | 6.5 to 9.0 | |
+
+Those changes left alone the wake-ups, the residency filter and the index, which the roofline above is made of.

@@ -28,6 +28,10 @@ what a seed does, so we wrote the two direct tests above.
 Three mutants pass 60 seeds. Each needs a rare coincidence, so a passing sweep is weak evidence for those
 rules, and their unit tests are the guard.
 
+After the receipts and constraints moved into shared arrays ([stream-cost.md](stream-cost.md)), we repeated four mutations in that code
+with the unit tests only: direct dependencies, the floor on joining, the unchecked fill and the renewed lease. We added two: dropping a dependency once it is
+received, and taking an expired receipt for an unchanged key. The tests detected all six.
+
 ## What the sweeps found in the real code
 
 Thousands of seeds missed a wrong answer: with three or more entries under one key ID, a delta skipped some of
