@@ -64,8 +64,19 @@ public final class ClientLoop implements Scheduler, Executor, AutoCloseable {
 
   /** Creates a pool of at most {@code maxConnections} connections, opened on demand. */
   public Endpoint createEndpoint(URI url, int maxConnections) {
+    return createPool(url, maxConnections);
+  }
+
+  private ConnectionPool createPool(URI url, int maxConnections) {
     ConnectionPool pool = new ConnectionPool(this, url, maxConnections, credentials.token());
     pools.add(pool);
+    return pool;
+  }
+
+  /** Creates a pool whose requests wait in the client while all its connections are busy. */
+  public Endpoint createUnpipelinedEndpoint(URI url, int maxConnections) {
+    ConnectionPool pool = createPool(url, maxConnections);
+    pool.disablePipelining();
     return pool;
   }
 

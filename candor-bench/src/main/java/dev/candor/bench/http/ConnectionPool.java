@@ -28,6 +28,7 @@ public final class ConnectionPool implements Endpoint {
   private final ArrayDeque<Exchange> queued = new ArrayDeque<>();
   private int connectingCount;
   private int nextIndex;
+  private boolean isPipelined = true;
 
   ConnectionPool(ClientLoop loop, URI url, int maxConnections, @Nullable String token) {
     this.loop = loop;
@@ -37,6 +38,11 @@ public final class ConnectionPool implements Endpoint {
     fixedHeaders =
         (" HTTP/1.1\r\nHost: " + url.getAuthority() + authorization)
             .getBytes(StandardCharsets.US_ASCII);
+  }
+
+  /** Makes a request wait for an idle connection, so that the server reads it when it is sent. */
+  void disablePipelining() {
+    isPipelined = false;
   }
 
   @Override
@@ -53,7 +59,7 @@ public final class ConnectionPool implements Endpoint {
     while (!queued.isEmpty() && !idle.isEmpty()) {
       idle.pop().send(queued.remove(), fixedHeaders);
     }
-    while (!queued.isEmpty() && connections.size() == maxConnections) {
+    while (isPipelined && !queued.isEmpty() && connections.size() == maxConnections) {
       nextIndex = (nextIndex + 1) % maxConnections;
       Connection connection = connections.get(nextIndex);
       if (connection.getInFlightCount() < MAX_QUEUED_REQUESTS) {

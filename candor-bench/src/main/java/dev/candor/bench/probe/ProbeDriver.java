@@ -20,8 +20,6 @@ import java.util.concurrent.TimeUnit;
 
 /** Writes the probes of one worker's shards, and polls all probes at that worker's edges. */
 public final class ProbeDriver {
-  /** High enough that a poll is never pipelined behind another probe's miss. */
-  private static final int MAX_CONNECTIONS = 1024;
 
   private final RunPlan plan;
   private final List<Probe> probes;
@@ -94,7 +92,8 @@ public final class ProbeDriver {
   /** Schedules the polls of {@code edges}; every edge of the plan must be passed exactly once. */
   public void startPollers(ClientThread thread, List<Edge> edges, int connectionsPerEdge) {
     // Reads use up to half of the open-file limit, so polls stay within a quarter.
-    int connectionCount = Math.clamp(connectionsPerEdge / 2, 1, MAX_CONNECTIONS);
+    int connectionCount = Math.max(1, connectionsPerEdge / 2);
+    // A poll behind a miss would be read later than it was sent, and understate the window.
     List<EdgePoller> pollers =
         edges.stream()
             .map(
@@ -102,7 +101,7 @@ public final class ProbeDriver {
                     new EdgePoller(
                         plan.assignment().workerIndex(),
                         thread.loop(),
-                        thread.loop().createEndpoint(edge.node().url(), connectionCount),
+                        thread.loop().createUnpipelinedEndpoint(edge.node().url(), connectionCount),
                         edge.connectivity(),
                         pollIntervalNanos,
                         sample -> {
