@@ -15,7 +15,7 @@ fallbacks are equally slow: each late push restarts an orphan's wait to become a
 ## Results
 
 Simulated, one seed, dissemination only: two regions of 60 edges, 16 shards, 32,000 writes a second, and a fault of 30 s in
-one region. `candor simulate-overlay --scenario slow` and `--scenario pauses` inject the first two kinds of fault; the figures are from a
+one region. `candor simulate overlay --scenario slow` and `--scenario pauses` inject the first two kinds of fault; the figures are from a
 scratch driver of the same classes. They give the share of those 30 s in which a healthy edge lacked a lease.
 
 | Fault | Edges affected | Before | After | Healthy edges serve after |

@@ -7,7 +7,7 @@ stripe also costs every edge 100 wake-ups a second, all day (mesh-tuning.md).
 Simulated: 100 edges, 64 shards, 250 Mbit/s per machine, one seed. Excess p99 in ms:
 
 ```sh
-candor simulate-overlay --regions 1 --edges-per-region 100 --seconds 2 --mbit 250 \
+candor simulate overlay --regions 1 --edges-per-region 100 --seconds 2 --mbit 250 \
   --scenario storm --storm-ticks 90 --broadcast stripes=2
 ```
 

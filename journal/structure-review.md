@@ -28,7 +28,7 @@ a read into memory that Netty has freed. The tests now share one loop. The defec
 
 ## Left as it is
 
-- **Five simulations** share one scheduler and network. `simulate-overlay` and `simulate window` each have a synthetic origin.
+- **Five simulations** share one scheduler and network. `simulate overlay` and `simulate window` each have a synthetic origin.
   Merging them would change what every recorded seed produces. The former should also become a subcommand of `simulate`.
 - **Four launchers** build node arguments: `cluster up`, `fleet up`, `bench stream` and `bench serving`. The first three share the
   supervisor. The last pins processes to cores and starts other servers, and has its own certificates.

@@ -17,7 +17,6 @@ import dev.candor.cli.request.PutCommand;
 import dev.candor.cli.request.StatusCommand;
 import dev.candor.cli.store.StoreCommand;
 import dev.candor.simulator.SimulateCommand;
-import dev.candor.simulator.overlay.SimulateOverlayCommand;
 import java.util.List;
 import java.util.function.Supplier;
 import picocli.CommandLine;
@@ -55,7 +54,6 @@ public final class Main {
           new Subcommand("fleet", () -> new FleetCommand()),
           new Subcommand("check", () -> new CheckCommand()),
           new Subcommand("simulate", () -> new SimulateCommand()),
-          new Subcommand("simulate-overlay", () -> new SimulateOverlayCommand()),
           new Subcommand("aot-cache", () -> new AotCacheCommand()));
 
   private record Subcommand(String name, Supplier<Object> factory) {}

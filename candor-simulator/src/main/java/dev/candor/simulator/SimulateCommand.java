@@ -2,6 +2,7 @@ package dev.candor.simulator;
 
 import dev.candor.checker.HistoryWriter;
 import dev.candor.core.node.Topology;
+import dev.candor.simulator.overlay.OverlayCommand;
 import dev.candor.simulator.scenario.Profile;
 import dev.candor.simulator.scenario.Scenario;
 import dev.candor.simulator.scenario.ScenarioReport;
@@ -20,7 +21,12 @@ import picocli.CommandLine.Option;
 @Command(
     name = "simulate",
     sortOptions = false,
-    subcommands = {WindowCommand.class, StartupCommand.class, HotKeysCommand.class},
+    subcommands = {
+      WindowCommand.class,
+      StartupCommand.class,
+      HotKeysCommand.class,
+      OverlayCommand.class
+    },
     description = {
       "Check every promise on a simulated cluster under faults.",
       "The seed draws whatever is not given. Exits with 1 on a violation."

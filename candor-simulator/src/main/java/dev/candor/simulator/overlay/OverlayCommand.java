@@ -17,12 +17,12 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
-/** {@code candor simulate-overlay}. */
+/** {@code candor simulate overlay}. */
 @Command(
-    name = "simulate-overlay",
+    name = "overlay",
     description = "Simulate dissemination alone, to compare broadcast settings at full load.",
     showDefaultValues = true)
-public final class SimulateOverlayCommand implements Runnable {
+public final class OverlayCommand implements Runnable {
   @Spec private @Nullable CommandSpec command;
 
   @Option(
