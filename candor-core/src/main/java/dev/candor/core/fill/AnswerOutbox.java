@@ -72,11 +72,11 @@ final class AnswerOutbox {
     if (backlogs.isEmpty()) {
       return Long.MAX_VALUE;
     }
-    backlogs.entrySet().removeIf(entry -> drain(entry.getKey(), entry.getValue(), nowNanos));
+    backlogs.entrySet().removeIf(entry -> drainBacklog(entry.getKey(), entry.getValue(), nowNanos));
     return backlogs.isEmpty() ? Long.MAX_VALUE : nowNanos + RETRY_NANOS;
   }
 
-  private boolean drain(Client client, Backlog backlog, long nowNanos) {
+  private boolean drainBacklog(Client client, Backlog backlog, long nowNanos) {
     while (!backlog.answers.isEmpty() && network.isWritable(client.address, Lane.FILL)) {
       List<FillAnswer> batch = new ArrayList<>();
       long remainingLimit = backlog.byteCount - MAX_BATCH_BYTES;

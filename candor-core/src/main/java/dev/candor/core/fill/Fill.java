@@ -5,6 +5,7 @@ import dev.candor.core.cache.Entry;
 import dev.candor.core.cache.EntryStore;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public record Fill(ShardReader.StoredVersion stored, boolean isBodyOmitted) {
   private static final int OVERHEAD_BYTES = 48;
 
+  /** Keeps an answer below the message limit. Versions in the middle of a range are left out. */
+  private static final int MAX_ANSWER_BYTES = 4 << 20;
+
   /** Creates the fill for a receiver that holds {@code heldVersions}. */
   static Fill create(ShardReader.StoredVersion stored, List<Version> heldVersions) {
     Version version = stored.value().version();
@@ -26,12 +30,24 @@ public record Fill(ShardReader.StoredVersion stored, boolean isBodyOmitted) {
     return new Fill(replaceValue(stored, new Value(version, "", null)), true);
   }
 
-  /** Creates the fill that passes on an edge's own entry. */
-  static Fill create(Entry entry, EntryStore store, List<Version> heldVersions) {
-    return create(
-        new ShardReader.StoredVersion(
-            entry.getKeyId(), entry.getValue(), store.getCurrentThrough(entry)),
-        heldVersions);
+  /** Creates the fills of one answer. */
+  static List<Fill> createFills(
+      List<ShardReader.StoredVersion> versions, List<Version> heldVersions) {
+    List<Fill> fills = new ArrayList<>(versions.size());
+    int byteCount = 0;
+    for (int index = 0; index < versions.size(); index++) {
+      if (byteCount < MAX_ANSWER_BYTES || index == versions.size() - 1) {
+        fills.add(create(versions.get(index), heldVersions));
+        byteCount += fills.getLast().estimateBytes();
+      }
+    }
+    return fills;
+  }
+
+  /** Returns an edge's own entry in the form in which it is passed on. */
+  static ShardReader.StoredVersion toStoredVersion(Entry entry, EntryStore store) {
+    return new ShardReader.StoredVersion(
+        entry.getKeyId(), entry.getValue(), store.getCurrentThrough(entry));
   }
 
   /** Returns the version with its body, or null if that was omitted and is not in {@code held}. */

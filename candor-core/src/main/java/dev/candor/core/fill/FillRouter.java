@@ -27,12 +27,12 @@ final class FillRouter implements Fetcher {
 
   @Override
   public void fetch(Demand demand, Callback callback, long nowNanos) {
-    route(demand, FillMessage.Target.OWNER, List.of(), callback, nowNanos);
+    routeDemand(demand, FillMessage.Target.OWNER, List.of(), callback, nowNanos);
   }
 
   /** Passes on another edge's demand. The next edge may not pass it on again. */
   void forward(Demand demand, Callback callback, long nowNanos) {
-    route(demand, FillMessage.Target.FINAL_OWNER, List.of(), callback, nowNanos);
+    routeDemand(demand, FillMessage.Target.FINAL_OWNER, List.of(), callback, nowNanos);
   }
 
   /** Fetches as the region's owner of the key. */
@@ -122,7 +122,7 @@ final class FillRouter implements Fetcher {
         nowNanos);
   }
 
-  private void route(
+  private void routeDemand(
       Demand demand,
       FillMessage.Target target,
       List<Address> excluded,
@@ -144,9 +144,9 @@ final class FillRouter implements Fetcher {
           } else if (answeredNanos >= demand.deadlineNanos()) {
             callback.onFetched(FillStatus.TIMED_OUT, null, answeredNanos);
           } else if (entry != null || status == FillStatus.TIMED_OUT) {
-            route(demand, target, excluded, callback, answeredNanos);
+            routeDemand(demand, target, excluded, callback, answeredNanos);
           } else if (status == FillStatus.UNAVAILABLE && target == FillMessage.Target.OWNER) {
-            route(
+            routeDemand(
                 demand,
                 target,
                 Stream.concat(excluded.stream(), Stream.of(address)).toList(),

@@ -2,7 +2,7 @@ package dev.candor.core.fill;
 
 import dev.candor.core.causal.Position;
 import dev.candor.core.delta.Delta;
-import dev.candor.core.fill.OriginResponder.Inquiry;
+import dev.candor.core.fill.OriginResponder.ClientQuery;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Network;
 import dev.candor.core.node.Peer;
@@ -39,7 +39,7 @@ public final class FillService implements StateMachine {
   private static final long MAX_HISTORY_TICKS = 1_000;
 
   private static final class OwnerQueue {
-    final ArrayDeque<Inquiry> inquiries = new ArrayDeque<>();
+    final ArrayDeque<ClientQuery> queries = new ArrayDeque<>();
     long epoch;
     boolean isReading;
   }
@@ -82,23 +82,23 @@ public final class FillService implements StateMachine {
       } else if (query.mode() == FillQuery.Mode.CANCEL) {
         subscriptions.setExpiry(query.id(), nowNanos);
       } else if (query.mode() == FillQuery.Mode.BARRIER || duplicates.addQuery(owner, query.id())) {
-        enqueueInquiry(queue, new Inquiry(client, request.region(), query, nowNanos));
+        enqueueQuery(queue, new ClientQuery(client, request.region(), query, nowNanos));
       }
     }
   }
 
-  private void enqueueInquiry(OwnerQueue queue, Inquiry inquiry) {
-    if (queuedByRegion.getOrDefault(inquiry.region(), 0) >= MAX_QUEUED_PER_REGION) {
-      answerEmpty(inquiry, FillStatus.OVERLOADED, inquiry.arrivalNanos());
+  private void enqueueQuery(OwnerQueue queue, ClientQuery clientQuery) {
+    if (queuedByRegion.getOrDefault(clientQuery.region(), 0) >= MAX_QUEUED_PER_REGION) {
+      answerEmpty(clientQuery, FillStatus.OVERLOADED, clientQuery.arrivalNanos());
     } else {
-      queuedByRegion.merge(inquiry.region(), 1, Integer::sum);
-      queue.inquiries.add(inquiry);
+      queuedByRegion.merge(clientQuery.region(), 1, Integer::sum);
+      queue.queries.add(clientQuery);
     }
   }
 
   @Override
   public long poll(long nowNanos) {
-    queues.entrySet().removeIf(entry -> drain(entry.getKey(), entry.getValue(), nowNanos));
+    queues.entrySet().removeIf(entry -> drainQueue(entry.getKey(), entry.getValue(), nowNanos));
     subscriptions.pushChanges(nowNanos);
     long deadlineNanos = outbox.flush(nowNanos);
     for (Map.Entry<AnswerOutbox.Client, OwnerQueue> entry : queues.entrySet()) {
@@ -110,81 +110,82 @@ public final class FillService implements StateMachine {
   }
 
   /** Starts the queue's next read if it can, and returns whether the queue is idle. */
-  private boolean drain(AnswerOutbox.Client client, OwnerQueue queue, long nowNanos) {
-    while (!queue.isReading && !queue.inquiries.isEmpty() && !outbox.isCongested(client)) {
-      List<Inquiry> batch = takeBatch(queue, nowNanos);
+  private boolean drainQueue(AnswerOutbox.Client client, OwnerQueue queue, long nowNanos) {
+    while (!queue.isReading && !queue.queries.isEmpty() && !outbox.isCongested(client)) {
+      List<ClientQuery> batch = takeBatch(queue, nowNanos);
       if (!batch.isEmpty()) {
         queue.isReading = true;
         reader.read(
-            batch.stream().map(inquiry -> createLookup(inquiry.query())).toList(),
+            batch.stream().map(clientQuery -> createLookup(clientQuery.query())).toList(),
             result -> {
               queue.isReading = false;
               int answeredCount = result == null ? batch.size() : result.versions().size();
               answerBatch(batch.subList(0, answeredCount), result, nowNanos);
-              for (Inquiry inquiry : batch.subList(answeredCount, batch.size()).reversed()) {
-                queuedByRegion.merge(inquiry.region(), 1, Integer::sum);
-                queue.inquiries.addFirst(inquiry);
+              for (ClientQuery clientQuery :
+                  batch.subList(answeredCount, batch.size()).reversed()) {
+                queuedByRegion.merge(clientQuery.region(), 1, Integer::sum);
+                queue.queries.addFirst(clientQuery);
               }
             });
       }
     }
-    return !queue.isReading && queue.inquiries.isEmpty();
+    return !queue.isReading && queue.queries.isEmpty();
   }
 
-  private List<Inquiry> takeBatch(OwnerQueue queue, long nowNanos) {
+  private List<ClientQuery> takeBatch(OwnerQueue queue, long nowNanos) {
     ShardReader.Seal seal = reader.getSeal();
-    List<Inquiry> batch = new ArrayList<>();
-    while (!queue.inquiries.isEmpty() && batch.size() < MAX_READ_SIZE) {
-      Inquiry inquiry = queue.inquiries.getFirst();
-      boolean isBarrier = inquiry.query().mode() == FillQuery.Mode.BARRIER;
+    List<ClientQuery> batch = new ArrayList<>();
+    while (!queue.queries.isEmpty() && batch.size() < MAX_READ_SIZE) {
+      ClientQuery clientQuery = queue.queries.getFirst();
+      boolean isBarrier = clientQuery.query().mode() == FillQuery.Mode.BARRIER;
       if (isBarrier && !batch.isEmpty()) {
         break;
       }
-      queue.inquiries.removeFirst();
+      queue.queries.removeFirst();
       queuedByRegion.computeIfPresent(
-          inquiry.region(), (region, count) -> count == 1 ? null : count - 1);
+          clientQuery.region(), (region, count) -> count == 1 ? null : count - 1);
       if (isBarrier) {
-        answerEmpty(inquiry, FillStatus.OK, nowNanos);
+        answerEmpty(clientQuery, FillStatus.OK, nowNanos);
       } else if (seal == null || seal.lineage().epoch() != queue.epoch) {
-        answerEmpty(inquiry, FillStatus.UNAVAILABLE, nowNanos);
-      } else if (nowNanos - inquiry.arrivalNanos() > QUEUE_TIMEOUT_NANOS) {
-        answerEmpty(inquiry, FillStatus.OVERLOADED, nowNanos);
+        answerEmpty(clientQuery, FillStatus.UNAVAILABLE, nowNanos);
+      } else if (nowNanos - clientQuery.arrivalNanos() > QUEUE_TIMEOUT_NANOS) {
+        answerEmpty(clientQuery, FillStatus.OVERLOADED, nowNanos);
       } else {
-        batch.add(inquiry);
+        batch.add(clientQuery);
       }
     }
     return batch;
   }
 
   private void answerBatch(
-      List<Inquiry> batch, ShardReader.@Nullable Result result, long nowNanos) {
+      List<ClientQuery> batch, ShardReader.@Nullable Result result, long nowNanos) {
     if (result == null) {
-      batch.forEach(inquiry -> answerEmpty(inquiry, FillStatus.UNAVAILABLE, nowNanos));
+      batch.forEach(clientQuery -> answerEmpty(clientQuery, FillStatus.UNAVAILABLE, nowNanos));
       return;
     }
     Position position = new Position(result.seal().lineage(), result.seal().tick());
     List<Map.Entry<AnswerOutbox.Client, FillAnswer>> answers = new ArrayList<>();
     for (int index = 0; index < batch.size(); index++) {
-      Inquiry inquiry = batch.get(index);
+      ClientQuery clientQuery = batch.get(index);
       List<ShardReader.StoredVersion> versions = result.versions().get(index);
       boolean isSubscribed =
-          inquiry.query().mode() == FillQuery.Mode.SUBSCRIBE
+          clientQuery.query().mode() == FillQuery.Mode.SUBSCRIBE
               && subscriptions.add(
-                  inquiry, versions.getLast(), position.lineage().epoch(), nowNanos);
+                  clientQuery, versions.getLast(), position.lineage().epoch(), nowNanos);
       FillAnswer answer =
           new FillAnswer(
-              inquiry.query().id(),
+              clientQuery.query().id(),
               isSubscribed ? FillStatus.SUBSCRIBED : FillStatus.OK,
-              responder.createReply(inquiry, versions));
-      answers.add(Map.entry(inquiry.client(), answer));
+              responder.createReply(clientQuery, versions));
+      answers.add(Map.entry(clientQuery.client(), answer));
     }
     // A batch has no barrier, so its small answers may overtake the large ones.
     answers.sort(Map.Entry.comparingByValue(Comparator.comparing(FillAnswer::isLarge)));
     answers.forEach(entry -> outbox.add(entry.getKey(), entry.getValue(), position, nowNanos));
   }
 
-  private void answerEmpty(Inquiry inquiry, FillStatus status, long nowNanos) {
-    outbox.addEmpty(inquiry.client(), inquiry.query().id(), status, nowNanos);
+  private void answerEmpty(ClientQuery clientQuery, FillStatus status, long nowNanos) {
+    outbox.addEmpty(clientQuery.client(), clientQuery.query().id(), status, nowNanos);
   }
 
   private ShardReader.Lookup createLookup(FillQuery query) {

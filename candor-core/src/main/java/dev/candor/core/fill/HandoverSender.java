@@ -44,7 +44,7 @@ final class HandoverSender {
           return;
         }
         Position position = context.state().getStream(shard).getWitness();
-        Fill fill = Fill.create(entry, context.store(), List.of());
+        Fill fill = Fill.create(Fill.toStoredVersion(entry, context.store()), List.of());
         context
             .network()
             .send(successor, new FillMessage.Handover(shard, position, entry.getKey(), fill));

@@ -99,7 +99,7 @@ final class OriginFetcher {
     flight.completeCovered(context.store(), nowNanos);
     Address nextHop = route.getNextHop();
     if (nextHop == null || flight.waiters.isEmpty()) {
-      end(flight, FillStatus.UNAVAILABLE, nowNanos);
+      endFlight(flight, FillStatus.UNAVAILABLE, nowNanos);
     } else {
       sendQuery(flight, nextHop, nowNanos);
     }
@@ -117,7 +117,7 @@ final class OriginFetcher {
         onBarrier(sender, answer.queryId(), nowNanos);
       }
     } else if (answer.status() == FillStatus.OVERLOADED) {
-      end(flight, FillStatus.OVERLOADED, nowNanos);
+      endFlight(flight, FillStatus.OVERLOADED, nowNanos);
     } else if (answer.fills().isEmpty()) {
       detachQuery(flight);
     } else {
@@ -195,15 +195,9 @@ final class OriginFetcher {
     flight.nextHop = nextHop;
     FillQuery query = Objects.requireNonNull(flight.query);
     if (nextHop != null) {
-      context.queries().add(nextHop, shard, FillMessage.Target.ORIGIN, query);
+      enqueueQuery(nextHop, query);
       if (query.mode() == FillQuery.Mode.SUBSCRIBE) {
-        context
-            .queries()
-            .add(
-                nextHop,
-                shard,
-                FillMessage.Target.ORIGIN,
-                FillQuery.createRedirect(query.id(), ++flight.routeNumber));
+        enqueueQuery(nextHop, FillQuery.createRedirect(query.id(), ++flight.routeNumber));
       }
     }
   }
@@ -240,7 +234,7 @@ final class OriginFetcher {
             isLatest ? 0 : flight.fromTick,
             flight.held.stream().map(Entry::getVersion).toList(),
             getReason(flight));
-    context.queries().add(nextHop, shard, FillMessage.Target.ORIGIN, flight.query);
+    enqueueQuery(nextHop, flight.query);
   }
 
   private long getInvalidNanos(String key) {
@@ -341,9 +335,11 @@ final class OriginFetcher {
   }
 
   private void sendControl(Address nextHop, long queryId, FillQuery.Mode mode) {
-    context
-        .queries()
-        .add(nextHop, shard, FillMessage.Target.ORIGIN, FillQuery.createControl(queryId, mode));
+    enqueueQuery(nextHop, FillQuery.createControl(queryId, mode));
+  }
+
+  private void enqueueQuery(Address nextHop, FillQuery query) {
+    context.queries().add(nextHop, shard, FillMessage.Target.ORIGIN, query);
   }
 
   /** Gives up on a query that the origin may have answered. */
@@ -359,7 +355,7 @@ final class OriginFetcher {
     flight.isSubscribed = false;
   }
 
-  private void end(OriginFlight flight, FillStatus status, long nowNanos) {
+  private void endFlight(OriginFlight flight, FillStatus status, long nowNanos) {
     detachQuery(flight);
     flights.remove(flight.key);
     if (!owners.isPrimary(flight.key, shard, nowNanos)) {

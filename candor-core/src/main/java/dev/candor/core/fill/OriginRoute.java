@@ -50,12 +50,12 @@ final class OriginRoute {
   void update(long unansweredNanos, long nowNanos) {
     Address leader = context.getLeader(shard);
     ShardStream stream = context.state().getStream(shard);
-    boolean isInDoubt = isCut || unansweredNanos >= OVERDUE_NANOS;
-    if (isInDoubt) {
+    boolean needsPing = isCut || unansweredNanos >= OVERDUE_NANOS;
+    if (needsPing) {
       context.clocks().watch(leader, nowNanos);
     }
     boolean isSuspect =
-        isInDoubt
+        needsPing
             && stream.getSilenceNanos(nowNanos) < SILENCE_MARGIN_NANOS / 2
             && context.clocks().getSilenceNanos(leader, nowNanos)
                 > stream.getLeaseAgeNanos(nowNanos) + SILENCE_MARGIN_NANOS;

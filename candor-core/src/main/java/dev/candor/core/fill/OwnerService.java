@@ -50,7 +50,7 @@ final class OwnerService {
         outbox.addEmpty(client, query.id(), FillStatus.OVERLOADED, nowNanos);
       } else {
         pendingCount++;
-        process(new PeerQuery(client, request.target(), query, nowNanos), nowNanos);
+        processQuery(new PeerQuery(client, request.target(), query, nowNanos), nowNanos);
       }
     }
   }
@@ -66,12 +66,12 @@ final class OwnerService {
     if (isDue || scannedRevision != context.state().getRevision()) {
       scannedRevision = context.state().getRevision();
       for (int remaining = earlyQueries.size(); remaining > 0; remaining--) {
-        process(earlyQueries.removeFirst(), nowNanos);
+        processQuery(earlyQueries.removeFirst(), nowNanos);
       }
     }
   }
 
-  private void process(PeerQuery peerQuery, long nowNanos) {
+  private void processQuery(PeerQuery peerQuery, long nowNanos) {
     FillQuery query = peerQuery.query;
     int shard = peerQuery.client.shard();
     ShardStream stream = context.state().getStream(shard);
@@ -81,11 +81,11 @@ final class OwnerService {
     boolean isLapsed = !stream.isLeaseLive(nowNanos) && waitNanos > LAPSED_STREAM_TIMEOUT_NANOS;
     boolean isJoined = stream.getReceivedTick() > 0;
     if (held != null) {
-      answer(peerQuery, FillStatus.OK, held, nowNanos);
+      answerQuery(peerQuery, FillStatus.OK, held, nowNanos);
     } else if (isLapsed
         && stream.getLeaseAgeNanos(nowNanos) > BROKEN_STREAM_NANOS
         && (!isJoined || router.isOriginFailing(shard, nowNanos))) {
-      answer(peerQuery, FillStatus.UNAVAILABLE, null, nowNanos);
+      answerQuery(peerQuery, FillStatus.UNAVAILABLE, null, nowNanos);
     } else if (stream.getReceivedTick() >= query.tick()
         || (isLapsed && isJoined)
         || (context.store().getNewest(query.key()) == null
@@ -94,7 +94,7 @@ final class OwnerService {
                 : peerQuery.target == FillMessage.Target.FORMER_OWNER))) {
       fetchEntry(peerQuery, nowNanos);
     } else if (waitNanos > STREAM_TIMEOUT_NANOS) {
-      answer(peerQuery, FillStatus.TIMED_OUT, null, nowNanos);
+      answerQuery(peerQuery, FillStatus.TIMED_OUT, null, nowNanos);
     } else {
       // The stream may yet show that the held version is current, which saves a fill.
       earlyQueries.add(peerQuery);
@@ -111,7 +111,7 @@ final class OwnerService {
             query.mode() == FillQuery.Mode.EXACT,
             peerQuery.arrivalNanos + QUERY_TIMEOUT_NANOS);
     Fetcher.Callback callback =
-        (status, entry, fetchedNanos) -> answer(peerQuery, status, entry, fetchedNanos);
+        (status, entry, fetchedNanos) -> answerQuery(peerQuery, status, entry, fetchedNanos);
     switch (peerQuery.target) {
       case OWNER -> router.forward(demand, callback, nowNanos);
       case FORMER_OWNER ->
@@ -120,7 +120,7 @@ final class OwnerService {
     }
   }
 
-  private void answer(
+  private void answerQuery(
       PeerQuery peerQuery, FillStatus status, @Nullable Entry entry, long nowNanos) {
     pendingCount--;
     FillQuery query = peerQuery.query;
@@ -141,10 +141,8 @@ final class OwnerService {
       return;
     }
     List<Fill> fills =
-        OriginResponder.createFills(
-            entries.stream()
-                .map(held -> Fill.create(held, context.store(), List.of()).stored())
-                .toList(),
+        Fill.createFills(
+            entries.stream().map(held -> Fill.toStoredVersion(held, context.store())).toList(),
             query.heldVersions());
     outbox.add(
         peerQuery.client,

@@ -119,14 +119,14 @@ final class Owners {
       if (!isSkipped.test(owner)) {
         return owner;
       }
-      candidates = remove(candidates, owner);
+      candidates = copyWithout(candidates, owner);
     }
     return isSkipped.test(self) ? null : self;
   }
 
   /** Returns the edge that collapses this edge's queries for a hot key, or null for none. */
   @Nullable Address selectRelay(String key, long nowNanos) {
-    List<Peer> peers = selectEligible(members.getMembers());
+    List<Peer> peers = selectPreferred(members.getMembers());
     if (peers.size() <= 2 * RELAY_BLOCK_SIZE) {
       return null;
     }
@@ -296,13 +296,13 @@ final class Owners {
       peers.removeIf(peer -> peer.address().equals(self));
     }
     return Rendezvous.selectTop(
-            selectEligible(peers), SUBJECT_BASE + shard, groupSize + SPARE_COUNT)
+            selectPreferred(peers), SUBJECT_BASE + shard, groupSize + SPARE_COUNT)
         .stream()
         .map(Peer::address)
         .toList();
   }
 
-  private List<Peer> selectEligible(List<Peer> peers) {
+  private List<Peer> selectPreferred(List<Peer> peers) {
     if (preferredOwners.isEmpty()) {
       return peers;
     }
@@ -329,7 +329,7 @@ final class Owners {
     return Rendezvous.computeWeight(address, key.hashCode());
   }
 
-  private static List<Address> remove(List<Address> addresses, Address address) {
+  private static List<Address> copyWithout(List<Address> addresses, Address address) {
     List<Address> remaining = new ArrayList<>(addresses);
     remaining.remove(address);
     return remaining;

@@ -76,7 +76,7 @@ final class PeerFetcher {
     Flight flight = byQueryId.get(answer.queryId());
     if (flight != null && (isInHistory || answer.fills().isEmpty())) {
       boolean isOwner = flight.key.target == FillMessage.Target.FORMER_OWNER;
-      complete(
+      completeFlight(
           flight,
           answer.status(),
           context.install(flight.key.key, answer, flight.held, isOwner, nowNanos),
@@ -104,7 +104,7 @@ final class PeerFetcher {
         expired.add(flight);
       }
     }
-    expired.forEach(flight -> complete(flight, FillStatus.TIMED_OUT, null, nowNanos));
+    expired.forEach(flight -> completeFlight(flight, FillStatus.TIMED_OUT, null, nowNanos));
   }
 
   private boolean isAbandoned(FlightKey key, long nowNanos) {
@@ -122,7 +122,8 @@ final class PeerFetcher {
     return Math.min(MIN_OVERDUE_NANOS + stream.getLeaseAgeNanos(nowNanos), MAX_OVERDUE_NANOS);
   }
 
-  private void complete(Flight flight, FillStatus status, @Nullable Entry entry, long nowNanos) {
+  private void completeFlight(
+      Flight flight, FillStatus status, @Nullable Entry entry, long nowNanos) {
     flights.remove(flight.key);
     byQueryId.remove(flight.queryId);
     flight.callbacks.forEach(callback -> callback.onFetched(status, entry, nowNanos));

@@ -40,18 +40,18 @@ final class QueryOutbox {
     batch.add(query);
     if (batch.size() == MAX_BATCH_SIZE) {
       batches.remove(route);
-      send(route, batch);
+      sendBatch(route, batch);
     }
   }
 
   void flush() {
     if (!batches.isEmpty()) {
-      batches.forEach(this::send);
+      batches.forEach(this::sendBatch);
       batches.clear();
     }
   }
 
-  private void send(Route route, List<FillQuery> batch) {
+  private void sendBatch(Route route, List<FillQuery> batch) {
     long epoch = state.getStream(route.shard).getWitness().lineage().epoch();
     network.send(
         route.address,

@@ -2,7 +2,7 @@ package dev.candor.core.fill;
 
 import dev.candor.core.causal.Position;
 import dev.candor.core.delta.Delta;
-import dev.candor.core.fill.OriginResponder.Inquiry;
+import dev.candor.core.fill.OriginResponder.ClientQuery;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -29,16 +29,16 @@ final class Subscriptions {
   private static final long CONFIRMATION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private static final class Subscription {
-    final Inquiry inquiry;
+    final ClientQuery clientQuery;
     final long epoch;
     AnswerOutbox.Client client;
     long routeNumber;
     ShardReader.StoredVersion lastSent;
     long expiryNanos;
 
-    Subscription(Inquiry inquiry, ShardReader.StoredVersion lastSent, long epoch) {
-      this.inquiry = inquiry;
-      this.client = inquiry.client();
+    Subscription(ClientQuery clientQuery, ShardReader.StoredVersion lastSent, long epoch) {
+      this.clientQuery = clientQuery;
+      this.client = clientQuery.client();
       this.lastSent = lastSent;
       this.epoch = epoch;
     }
@@ -73,19 +73,20 @@ final class Subscriptions {
     this.outbox = outbox;
   }
 
-  /** Subscribes the sender of {@code inquiry}, unless its region's budget is spent. */
-  boolean add(Inquiry inquiry, ShardReader.StoredVersion lastSent, long epoch, long nowNanos) {
-    Budget budget = getBudget(inquiry.region(), nowNanos);
+  /** Subscribes the sender of {@code clientQuery}, unless its region's budget is spent. */
+  boolean add(
+      ClientQuery clientQuery, ShardReader.StoredVersion lastSent, long epoch, long nowNanos) {
+    Budget budget = getBudget(clientQuery.region(), nowNanos);
     if (budget.subscriptionCount >= MAX_COUNT_PER_REGION
         || budget.byteCount > MAX_BYTES_PER_REGION_AND_SECOND
-        || byQueryId.containsKey(inquiry.query().id())) {
+        || byQueryId.containsKey(clientQuery.query().id())) {
       return false;
     }
     budget.subscriptionCount++;
-    Subscription subscription = new Subscription(inquiry, lastSent, epoch);
+    Subscription subscription = new Subscription(clientQuery, lastSent, epoch);
     subscription.expiryNanos = nowNanos + TERM_NANOS;
-    byQueryId.put(inquiry.query().id(), subscription);
-    HotKey hotKey = hotKeys.computeIfAbsent(inquiry.query().key(), key -> new HotKey());
+    byQueryId.put(clientQuery.query().id(), subscription);
+    HotKey hotKey = hotKeys.computeIfAbsent(clientQuery.query().key(), key -> new HotKey());
     hotKey.subscribers.add(subscription);
     // A tick may have been sealed since lastSent was read.
     hotKey.isChanged = true;
@@ -154,14 +155,14 @@ final class Subscriptions {
       hotKeys.putLast(key, hotKey);
       for (Iterator<Subscription> iterator = hotKey.subscribers.iterator(); iterator.hasNext(); ) {
         Subscription subscription = iterator.next();
-        if (push(subscription, result, index, nowNanos)) {
+        if (pushVersions(subscription, result, index, nowNanos)) {
           // A create or delete changes the ID, and the new one was not being watched.
           hotKey.isChanged |= hotKey.keyId != subscription.lastSent.keyId();
           hotKey.keyId = subscription.lastSent.keyId();
         } else {
           iterator.remove();
-          byQueryId.remove(subscription.inquiry.query().id());
-          getBudget(subscription.inquiry.region(), nowNanos).subscriptionCount--;
+          byQueryId.remove(subscription.clientQuery.query().id());
+          getBudget(subscription.clientQuery.region(), nowNanos).subscriptionCount--;
         }
       }
       if (hotKey.subscribers.isEmpty()) {
@@ -171,11 +172,12 @@ final class Subscriptions {
   }
 
   /** Sends what the subscriber lacks, and returns whether the subscription continues. */
-  private boolean push(
+  private boolean pushVersions(
       Subscription subscription, ShardReader.@Nullable Result result, int index, long nowNanos) {
-    Inquiry inquiry = subscription.inquiry;
+    ClientQuery clientQuery = subscription.clientQuery;
     if (result == null || result.seal().lineage().epoch() != subscription.epoch) {
-      outbox.addEmpty(subscription.client, inquiry.query().id(), FillStatus.UNAVAILABLE, nowNanos);
+      outbox.addEmpty(
+          subscription.client, clientQuery.query().id(), FillStatus.UNAVAILABLE, nowNanos);
       return false;
     }
     List<ShardReader.StoredVersion> versions = new ArrayList<>(result.versions().get(index));
@@ -184,14 +186,14 @@ final class Subscriptions {
       return true;
     }
     List<Fill> fills =
-        responder.createPush(inquiry, versions, subscription.lastSent.value().version());
+        responder.createPush(clientQuery, versions, subscription.lastSent.value().version());
     subscription.lastSent = versions.getLast();
-    Budget budget = getBudget(inquiry.region(), nowNanos);
+    Budget budget = getBudget(clientQuery.region(), nowNanos);
     boolean isContinued =
         nowNanos < subscription.expiryNanos && budget.byteCount <= MAX_BYTES_PER_REGION_AND_SECOND;
     FillAnswer answer =
         new FillAnswer(
-            inquiry.query().id(), isContinued ? FillStatus.SUBSCRIBED : FillStatus.OK, fills);
+            clientQuery.query().id(), isContinued ? FillStatus.SUBSCRIBED : FillStatus.OK, fills);
     budget.byteCount += answer.estimateBytes();
     outbox.add(
         subscription.client,
