@@ -31,12 +31,14 @@ public sealed interface BroadcastMessage extends Message {
    */
   record Push(Lane lane, TrafficKind trafficKind, List<ShardChain> chains, List<Delta> deltas)
       implements BroadcastMessage {
+    private static final int TYPE = 0;
+
     static final Push HEARTBEAT =
         new Push(Lane.DATAGRAM, TrafficKind.CONTROL, List.of(), List.of());
 
     @Override
     public void encode(WireWriter writer) {
-      writer.writeByte(0);
+      writer.writeByte(TYPE);
       writer.writeEnum(lane);
       writer.writeEnum(trafficKind);
       writer.writeList(
@@ -51,27 +53,33 @@ public sealed interface BroadcastMessage extends Message {
 
   /** Starts or renews eager push of some shards from an edge. */
   record Graft(List<Cursor> cursors) implements BroadcastMessage {
+    private static final int TYPE = 1;
+
     @Override
     public void encode(WireWriter writer) {
-      writer.writeByte(1);
+      writer.writeByte(TYPE);
       writer.writeList(cursors, Cursor::encode);
     }
   }
 
   /** Ends eager push of some shards before the subscription expires. */
   record Prune(List<Integer> shards) implements BroadcastMessage {
+    private static final int TYPE = 2;
+
     @Override
     public void encode(WireWriter writer) {
-      writer.writeByte(2);
+      writer.writeByte(TYPE);
       writer.writeList(shards, (shard, out) -> out.writeVarLong(shard));
     }
   }
 
   /** Tells an origin what an edge has seen: for rollback detection, and to synchronize ticks. */
   record Witness(int shard, Position position, long highestTick) implements BroadcastMessage {
+    private static final int TYPE = 3;
+
     @Override
     public void encode(WireWriter writer) {
-      writer.writeByte(3);
+      writer.writeByte(TYPE);
       writer.writeVarLong(shard);
       position.encode(writer);
       writer.writeVarLong(highestTick);
@@ -80,9 +88,11 @@ public sealed interface BroadcastMessage extends Message {
 
   /** Tells a gateway about subscribers of {@code shard} in other regions. */
   record Referral(int shard, List<Address> gateways) implements BroadcastMessage {
+    private static final int TYPE = 4;
+
     @Override
     public void encode(WireWriter writer) {
-      writer.writeByte(4);
+      writer.writeByte(TYPE);
       writer.writeVarLong(shard);
       writer.writeList(gateways, Address::encode);
     }
@@ -91,9 +101,11 @@ public sealed interface BroadcastMessage extends Message {
   /** One datagram of an encoded push that needs several. {@code pushId} is unique per sender. */
   record Fragment(TrafficKind trafficKind, long pushId, ErasureCode.Symbol symbol)
       implements BroadcastMessage {
+    private static final int TYPE = 5;
+
     @Override
     public void encode(WireWriter writer) {
-      writer.writeByte(5);
+      writer.writeByte(TYPE);
       writer.writeEnum(trafficKind);
       writer.writeVarLong(pushId);
       symbol.encode(writer);
@@ -103,27 +115,26 @@ public sealed interface BroadcastMessage extends Message {
   static BroadcastMessage decode(WireReader reader) {
     int type = reader.readByte();
     return switch (type) {
-      case 0 ->
+      case Push.TYPE ->
           new Push(
               reader.readEnum(Lane.values()),
               reader.readEnum(TrafficKind.values()),
-              reader.readList(in -> new ShardChain(readShard(in), EpochChain.decode(in))),
+              reader.readList(
+                  in -> new ShardChain(Topology.decodeShard(in), EpochChain.decode(in))),
               DeltaCodec.decode(reader));
-      case 1 -> new Graft(reader.readList(Cursor::decode));
-      case 2 -> new Prune(reader.readList(BroadcastMessage::readShard));
-      case 3 -> new Witness(readShard(reader), Position.decode(reader), reader.readVarLong());
-      case 4 -> new Referral(readShard(reader), reader.readList(Address::decode));
-      case 5 ->
+      case Graft.TYPE -> new Graft(reader.readList(Cursor::decode));
+      case Prune.TYPE -> new Prune(reader.readList(Topology::decodeShard));
+      case Witness.TYPE ->
+          new Witness(Topology.decodeShard(reader), Position.decode(reader), reader.readVarLong());
+      case Referral.TYPE ->
+          new Referral(Topology.decodeShard(reader), reader.readList(Address::decode));
+      case Fragment.TYPE ->
           new Fragment(
               reader.readEnum(TrafficKind.values()),
               reader.readVarLong(),
               ErasureCode.Symbol.decode(reader));
       default -> throw new MalformedMessageException("unknown broadcast message type " + type);
     };
-  }
-
-  private static int readShard(WireReader reader) {
-    return reader.readVarInt(Topology.MAX_SHARD_COUNT - 1);
   }
 
   @Override

@@ -159,7 +159,7 @@ public final class Disseminator implements StateMachine, DetourSource {
     lastPollNanos = nowNanos;
     if (nowNanos >= nextMaintenanceNanos) {
       nextMaintenanceNanos = nowNanos + MAINTENANCE_NANOS;
-      maintain(nowNanos);
+      runMaintenance(nowNanos);
     }
     if (nowNanos >= nextRequestNanos) {
       nextRequestNanos = Long.MAX_VALUE;
@@ -183,7 +183,7 @@ public final class Disseminator implements StateMachine, DetourSource {
     }
   }
 
-  private void maintain(long nowNanos) {
+  private void runMaintenance(long nowNanos) {
     // A duty that this edge gained during a stall must not last through the next one.
     updatePositions(nowNanos);
     if (overloadDetector.checkOverload(nowNanos)

@@ -41,7 +41,7 @@ final class LagDetector {
     advancedChecks = new long[shards.size()];
   }
 
-  void record(int index, long tick, boolean isDeliveredByParent) {
+  void recordTick(int index, long tick, boolean isDeliveredByParent) {
     knownTicks[index] = Math.max(knownTicks[index], tick);
     if (isDeliveredByParent) {
       parentTicks[index] = Math.max(parentTicks[index], tick);
@@ -53,7 +53,7 @@ final class LagDetector {
     Arrays.setAll(parentTicks, index -> sink.getReceivedTick(shards.get(index)));
   }
 
-  Lag check(boolean isCongested) {
+  Lag checkLag(boolean isCongested) {
     checkCount++;
     boolean isParentBehind = false;
     boolean isBehind = false;

@@ -31,10 +31,6 @@ public final class Publisher implements StateMachine {
   private long nextLoadNanos = Stamps.NONE;
   private long nextReferralNanos = Stamps.NONE;
 
-  public Publisher(Peer self, int shard, Network network, DeltaSource source) {
-    this(self, shard, network, source, BroadcastSettings.DEFAULT);
-  }
-
   public Publisher(
       Peer self, int shard, Network network, DeltaSource source, BroadcastSettings settings) {
     this.shard = shard;

@@ -123,28 +123,7 @@ final class Relay implements StateMachine {
   public void onMessage(Peer sender, Message message, long nowNanos) {
     Subscriber subscriber = subscribers.get(sender.address());
     if (message instanceof BroadcastMessage.Graft graft) {
-      if (subscriber != null && subscriber.peer.bootId() != sender.bootId()) {
-        subscriber.unsubscribeAll();
-        subscribers.remove(sender.address());
-        subscriber = null;
-      }
-      if (subscriber == null) {
-        if (subscribers.size() >= MAX_SUBSCRIBERS) {
-          return;
-        }
-        subscriber = new Subscriber(sender, createChannel(sender));
-        subscribers.put(sender.address(), subscriber);
-      }
-      int previousCount = subscriber.getShardCount();
-      for (Cursor cursor : graft.cursors()) {
-        if (cursor.shard() >= firstShard && cursor.shard() < firstShard + feeds.size()) {
-          subscriber.subscribe(getFeed(cursor.shard()), cursor, nowNanos);
-        }
-      }
-      if (subscriber.getShardCount() > previousCount) {
-        hasBacklog = true;
-        flushDeadlineNanos = lastFlushNanos;
-      }
+      onGraft(sender, graft, nowNanos);
     } else if (subscriber != null && message instanceof BroadcastMessage.Prune prune) {
       subscriber.unsubscribe(prune.shards());
       if (subscriber.getShardCount() == 0) {
@@ -152,6 +131,32 @@ final class Relay implements StateMachine {
       }
     } else if (subscriber != null && message instanceof RepairMessage.Request request) {
       subscriber.requestRepair(request.cursor(), nowNanos);
+      hasBacklog = true;
+      flushDeadlineNanos = lastFlushNanos;
+    }
+  }
+
+  private void onGraft(Peer sender, BroadcastMessage.Graft graft, long nowNanos) {
+    Subscriber subscriber = subscribers.get(sender.address());
+    if (subscriber != null && subscriber.peer.bootId() != sender.bootId()) {
+      subscriber.unsubscribeAll();
+      subscribers.remove(sender.address());
+      subscriber = null;
+    }
+    if (subscriber == null) {
+      if (subscribers.size() >= MAX_SUBSCRIBERS) {
+        return;
+      }
+      subscriber = new Subscriber(sender, createChannel(sender));
+      subscribers.put(sender.address(), subscriber);
+    }
+    int previousCount = subscriber.getShardCount();
+    for (Cursor cursor : graft.cursors()) {
+      if (cursor.shard() >= firstShard && cursor.shard() < firstShard + feeds.size()) {
+        subscriber.subscribe(getFeed(cursor.shard()), cursor, nowNanos);
+      }
+    }
+    if (subscriber.getShardCount() > previousCount) {
       hasBacklog = true;
       flushDeadlineNanos = lastFlushNanos;
     }

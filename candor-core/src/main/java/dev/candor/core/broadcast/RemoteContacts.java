@@ -66,7 +66,7 @@ final class RemoteContacts {
     return List.copyOf(contacts.keySet());
   }
 
-  /** Returns one responsive contact per region, the most recently heard first. */
+  /** Returns one responsive contact per region, ordered by the latest answer. */
   List<Address> listResponsive(long nowNanos) {
     Map<String, Address> addressesByRegion = new LinkedHashMap<>();
     contacts.values().stream()

@@ -101,10 +101,10 @@ final class ShardReceiver {
       originNanos = nowNanos;
     }
     boolean lacksChain =
-        offer(delta, sender.address(), stripe, nowNanos) == DeltaSink.Outcome.UNKNOWN_EPOCH;
+        offerDelta(delta, sender.address(), stripe, nowNanos) == DeltaSink.Outcome.UNKNOWN_EPOCH;
     Delta buffered = reorderBuffer.pollContiguous(sink.getReceivedTick(shard));
     for (; buffered != null; buffered = reorderBuffer.pollContiguous(sink.getReceivedTick(shard))) {
-      record(buffered, sink.acceptDelta(buffered, nowNanos), stripe);
+      recordHistory(buffered, sink.acceptDelta(buffered, nowNanos), stripe);
       nextRequestNanos = Long.MAX_VALUE;
     }
     if (reorderBuffer.isEmpty() && !lacksChain) {
@@ -117,7 +117,7 @@ final class ShardReceiver {
     }
   }
 
-  private DeltaSink.Outcome offer(Delta delta, Address sender, Stripe stripe, long nowNanos) {
+  private DeltaSink.Outcome offerDelta(Delta delta, Address sender, Stripe stripe, long nowNanos) {
     long previousTick = sink.getReceivedTick(shard);
     // A long gap that a current edge fetched for a subscriber must not replace its live deltas.
     boolean isBackfill =
@@ -126,7 +126,7 @@ final class ShardReceiver {
             && !context.isFarBehind(shard, nowNanos);
     DeltaSink.Outcome outcome =
         isBackfill ? DeltaSink.Outcome.DUPLICATE : sink.acceptDelta(delta, nowNanos);
-    record(delta, outcome, stripe);
+    recordHistory(delta, outcome, stripe);
     boolean isNew =
         switch (outcome) {
           case JOINED -> true;
@@ -162,7 +162,7 @@ final class ShardReceiver {
     return stripe.isRelay() || feed.subscriberCount > 0;
   }
 
-  private void record(Delta delta, DeltaSink.Outcome outcome, Stripe stripe) {
+  private void recordHistory(Delta delta, DeltaSink.Outcome outcome, Stripe stripe) {
     if (hasHistory && !keepsHistory(stripe)) {
       feed.history.clear();
       feed.finishFlush();

@@ -5,7 +5,6 @@ import dev.candor.core.broadcast.BroadcastMessage.ShardChain;
 import dev.candor.core.causal.EpochChain;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.lease.Stamps;
-import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
 import dev.candor.core.repair.Cursor;
 import dev.candor.core.repair.DeltaHistory;
@@ -26,105 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class Subscriber {
   private static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  /** For this long after a large delta left, a request for it is assumed to have crossed it. */
-  private static final long TRANSIT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
-
   private static final long TCP_BULK_TRANSIT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long DATAGRAM_BULK_TRANSIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
-  private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final long REQUEST_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int MAX_LOST_REPAIRS = 4;
-  private static final int LARGE_BYTES = 4 << 10;
-
-  /** A large delta that was sent, and the time by which it should have arrived. */
-  private record Transit(long fromTick, long toTick, long arrivalNanos) {}
-
-  private static final class Subscription {
-    final Feed feed;
-    long renewedNanos;
-    long epoch;
-
-    /** The tick after which every change is unsent, or 0. */
-    long backlogTick;
-
-    /** The last request that was answered, and how long a repeat of it is ignored. */
-    @Nullable Cursor requestCursor;
-
-    long requestNanos;
-    long backoffNanos;
-    int lostRepairCount;
-
-    /**
-     * The backlog tick whose answer is a bulk delta, and is not computed again until it can be
-     * sent.
-     */
-    long blockedTick;
-
-    final List<Transit> transits = new ArrayList<>();
-
-    Subscription(Feed feed) {
-      this.feed = feed;
-    }
-
-    void recordSent(Delta delta, long transitNanos, long nowNanos) {
-      if (delta.keyIds().getEncodedBytes() > LARGE_BYTES) {
-        transits.removeIf(transit -> transit.arrivalNanos() <= nowNanos);
-        // A request from inside a bulk delta is a different one, made for a child.
-        long toTick = DeltaHistory.isBulk(delta) ? backlogTick + 1 : delta.toTick();
-        transits.add(new Transit(delta.fromTick(), toTick, nowNanos + transitNanos));
-      }
-    }
-
-    boolean isInTransit(long tick, long nowNanos) {
-      return transits.stream()
-          .anyMatch(
-              transit ->
-                  transit.fromTick() <= tick
-                      && tick < transit.toTick()
-                      && nowNanos < transit.arrivalNanos());
-    }
-
-    /** An overloaded subscriber repeats a request while the answer waits in its socket. */
-    boolean tryAcceptRequest(Cursor cursor, long nowNanos) {
-      boolean isRepeat = cursor.equals(requestCursor);
-      if (isRepeat && nowNanos - requestNanos < backoffNanos) {
-        return false;
-      }
-      requestCursor = cursor;
-      requestNanos = nowNanos;
-      if (!isRepeat) {
-        lostRepairCount = 0;
-      } else if (backlogTick == 0) {
-        lostRepairCount++;
-      }
-      backoffNanos = isRepeat ? Math.min(2 * backoffNanos, TRANSIT_NANOS) : MIN_BACKOFF_NANOS;
-      return true;
-    }
-
-    /**
-     * Answers a request that came before this node had the bulk delta, without awaiting a repeat.
-     */
-    void resumeRequest(Address subscriber, Bundle bundle, long nowNanos) {
-      if (requestCursor == null || nowNanos - requestNanos > REQUEST_LIFETIME_NANOS) {
-        return;
-      }
-      long tick = requestCursor.tick();
-      for (Bundle.Pending pending : bundle.listPending(feed.shard)) {
-        if (DeltaHistory.isBulk(pending.delta())
-            && !subscriber.equals(pending.source())
-            && tick < pending.delta().toTick()
-            && !isInTransit(tick, nowNanos)) {
-          extendBacklog(tick);
-        }
-      }
-    }
-
-    void extendBacklog(long tick) {
-      if (tick > 0 && (backlogTick == 0 || tick < backlogTick)) {
-        backlogTick = tick;
-      }
-    }
-  }
 
   final Peer peer;
   final PushChannel channel;
@@ -218,7 +121,7 @@ final class Subscriber {
         }
         if (isWritable) {
           deltas.add(delta);
-          subscription.recordSent(delta, TRANSIT_NANOS, nowNanos);
+          subscription.recordSent(delta, Subscription.TRANSIT_NANOS, nowNanos);
         } else {
           subscription.extendBacklog(Math.max(sentTick, feed.flushedTick));
         }
@@ -272,7 +175,8 @@ final class Subscriber {
     }
     long bulkTransitNanos =
         channel.isReliable() ? TCP_BULK_TRANSIT_NANOS : DATAGRAM_BULK_TRANSIT_NANOS;
-    subscription.recordSent(delta, lane == Lane.BULK ? bulkTransitNanos : TRANSIT_NANOS, nowNanos);
+    subscription.recordSent(
+        delta, lane == Lane.BULK ? bulkTransitNanos : Subscription.TRANSIT_NANOS, nowNanos);
     channel.send(
         new Push(lane, TrafficKind.REPAIR, takeMissingChain(subscription, lane), List.of(delta)),
         nowNanos);

@@ -31,12 +31,12 @@ final class TreeUpstream {
   /** A graft onto one edge. */
   private static final class Link {
     final Address address;
-    long heardNanos;
+    long silenceStartNanos;
     boolean isSuspected;
 
-    Link(Address address, long heardNanos) {
+    Link(Address address, long silenceStartNanos) {
       this.address = address;
-      this.heardNanos = heardNanos;
+      this.silenceStartNanos = silenceStartNanos;
     }
   }
 
@@ -82,30 +82,31 @@ final class TreeUpstream {
   }
 
   void onPush(Address sender, int keySetBytes, long nowNanos) {
-    long heardNanos = nowNanos + (keySetBytes >= CONGESTION_BYTES ? CONGESTION_NANOS : 0);
+    long silenceStartNanos = nowNanos + (keySetBytes >= CONGESTION_BYTES ? CONGESTION_NANOS : 0);
     if (parent != null && parent.address.equals(sender)) {
       if (parent.isSuspected) {
         parent.isSuspected = false;
-        timeout.recordRecovery(nowNanos - parent.heardNanos);
+        timeout.recordRecovery(nowNanos - parent.silenceStartNanos);
       }
-      parent.heardNanos = Math.max(parent.heardNanos, heardNanos);
+      parent.silenceStartNanos = Math.max(parent.silenceStartNanos, silenceStartNanos);
       failedFallbackCount = 0;
     } else if (fallback != null && fallback.address.equals(sender)) {
-      fallback.heardNanos = Math.max(fallback.heardNanos, heardNanos);
+      fallback.silenceStartNanos = Math.max(fallback.silenceStartNanos, silenceStartNanos);
       failedFallbackCount = 0;
     }
   }
 
   /** Records that {@code sender} has reached {@code tick} on the stripe's shard {@code index}. */
   void onProgress(Address sender, int index, long tick, boolean isDelivered) {
-    lagDetector.record(index, tick, isDelivered && parent != null && parent.address.equals(sender));
+    lagDetector.recordTick(
+        index, tick, isDelivered && parent != null && parent.address.equals(sender));
   }
 
-  /** Discounts a time in which this node did not run, and so could not hear anything. */
+  /** Discounts a time in which this node did not run, and so could not receive. */
   void onLocalPause(long pauseNanos, long nowNanos) {
     for (Link link : Arrays.asList(parent, fallback)) {
-      if (link != null && !link.isSuspected && link.heardNanos < nowNanos) {
-        link.heardNanos = Math.min(nowNanos, link.heardNanos + pauseNanos);
+      if (link != null && !link.isSuspected && link.silenceStartNanos < nowNanos) {
+        link.silenceStartNanos = Math.min(nowNanos, link.silenceStartNanos + pauseNanos);
       }
     }
   }
@@ -117,12 +118,12 @@ final class TreeUpstream {
     }
     Link active = parent.isSuspected && fallback != null ? fallback : parent;
     long deadlineNanos =
-        active.heardNanos + timeout.getNanos() + (isOrphaned() ? CONNECT_NANOS : 0);
+        active.silenceStartNanos + timeout.getNanos() + (isOrphaned() ? CONNECT_NANOS : 0);
     if (nowNanos < deadlineNanos) {
       return deadlineNanos;
     }
     parent.isSuspected = true;
-    if (fallback == null || nowNanos - fallback.heardNanos >= timeout.getNanos()) {
+    if (fallback == null || nowNanos - fallback.silenceStartNanos >= timeout.getNanos()) {
       failedFallbackCount = Math.min(failedFallbackCount + 1, candidates.size());
       graftNextFallback(nowNanos);
     }
@@ -131,7 +132,8 @@ final class TreeUpstream {
 
   /** Reacts to sustained lag, and prunes a fallback that is no longer needed. */
   void maintain(boolean isOverloaded, long nowNanos) {
-    LagDetector.Lag lag = lagDetector.check(parent != null && parent.heardNanos > nowNanos);
+    LagDetector.Lag lag =
+        lagDetector.checkLag(parent != null && parent.silenceStartNanos > nowNanos);
     if (parent == null) {
       return;
     }
@@ -171,7 +173,7 @@ final class TreeUpstream {
   void postponeFailover(long nowNanos) {
     for (Link link : Arrays.asList(parent, fallback)) {
       if (link != null && !link.isSuspected) {
-        link.heardNanos = Math.max(link.heardNanos, nowNanos + LONG_GAP_NANOS);
+        link.silenceStartNanos = Math.max(link.silenceStartNanos, nowNanos + LONG_GAP_NANOS);
       }
     }
   }

@@ -108,7 +108,7 @@ public sealed interface FillMessage extends Message {
 
   static FillMessage decode(WireReader reader) {
     int type = reader.readByte();
-    int shard = reader.readVarInt(Topology.MAX_SHARD_COUNT - 1);
+    int shard = Topology.decodeShard(reader);
     return switch (type) {
       case Request.TYPE ->
           new Request(

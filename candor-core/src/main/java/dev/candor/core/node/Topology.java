@@ -1,6 +1,7 @@
 package dev.candor.core.node;
 
 import dev.candor.client.Keys;
+import dev.candor.core.wire.WireReader;
 import java.util.List;
 import java.util.function.ToIntFunction;
 
@@ -25,5 +26,10 @@ public record Topology(
   public int getShard(String key) {
     return placement.applyAsInt(
         key.startsWith(PATH_KEY_PREFIX + "/") ? key.substring(PATH_KEY_PREFIX.length()) : key);
+  }
+
+  /** Reads a shard number below {@link #MAX_SHARD_COUNT}. */
+  public static int decodeShard(WireReader reader) {
+    return reader.readVarInt(MAX_SHARD_COUNT - 1);
   }
 }

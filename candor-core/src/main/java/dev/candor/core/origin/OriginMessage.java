@@ -40,7 +40,7 @@ public sealed interface OriginMessage extends Message {
     return reader.readBoolean()
         ? new TickReport(
             reader.readSignedVarLong(),
-            reader.readVarInt(Topology.MAX_SHARD_COUNT - 1),
+            Topology.decodeShard(reader),
             reader.readVarLong(),
             reader.readSignedVarLong())
         : new TickQuery(reader.readSignedVarLong());

@@ -23,9 +23,7 @@ public record Dependency(String key, Version version, long throughTick) {
 
   static Version decodeVersion(WireReader reader) {
     return new Version(
-        reader.readVarInt(Topology.MAX_SHARD_COUNT - 1),
-        reader.readVarLong(),
-        reader.readVarInt(Integer.MAX_VALUE));
+        Topology.decodeShard(reader), reader.readVarLong(), reader.readVarInt(Integer.MAX_VALUE));
   }
 
   static void encodeVersion(Version version, WireWriter writer) {

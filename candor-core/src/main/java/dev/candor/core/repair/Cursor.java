@@ -12,10 +12,7 @@ import dev.candor.core.wire.WireWriter;
  */
 public record Cursor(int shard, long epoch, long tick) {
   public static Cursor decode(WireReader reader) {
-    return new Cursor(
-        reader.readVarInt(Topology.MAX_SHARD_COUNT - 1),
-        reader.readVarLong(),
-        reader.readVarLong());
+    return new Cursor(Topology.decodeShard(reader), reader.readVarLong(), reader.readVarLong());
   }
 
   public void encode(WireWriter writer) {

@@ -15,15 +15,19 @@ import java.util.List;
 public sealed interface RepairMessage extends Message {
   /** Asks an upstream for everything after {@code cursor}, as one merged delta. */
   record Request(Cursor cursor) implements RepairMessage {
+    private static final int TYPE = 0;
+
     @Override
     public void encode(WireWriter writer) {
-      writer.writeByte(0);
+      writer.writeByte(TYPE);
       cursor.encode(writer);
     }
   }
 
   /** Asks for the digest of the shards {@code stripe + n * stripeCount}. */
   record Probe(Lane lane, int stripe, int stripeCount) implements RepairMessage {
+    private static final int TYPE = 1;
+
     public Probe {
       if (stripe >= stripeCount) {
         throw new IllegalArgumentException(
@@ -33,7 +37,7 @@ public sealed interface RepairMessage extends Message {
 
     @Override
     public void encode(WireWriter writer) {
-      writer.writeByte(1);
+      writer.writeByte(TYPE);
       writer.writeEnum(lane);
       writer.writeVarLong(stripe);
       writer.writeVarLong(stripeCount);
@@ -48,9 +52,11 @@ public sealed interface RepairMessage extends Message {
    */
   record Digest(Lane lane, int stripe, List<Long> ticks, List<Address> referrals)
       implements RepairMessage {
+    private static final int TYPE = 2;
+
     @Override
     public void encode(WireWriter writer) {
-      writer.writeByte(2);
+      writer.writeByte(TYPE);
       writer.writeEnum(lane);
       writer.writeVarLong(stripe);
       writer.writeList(ticks, (tick, out) -> out.writeVarLong(tick));
@@ -61,13 +67,13 @@ public sealed interface RepairMessage extends Message {
   static RepairMessage decode(WireReader reader) {
     int type = reader.readByte();
     return switch (type) {
-      case 0 -> new Request(Cursor.decode(reader));
-      case 1 ->
+      case Request.TYPE -> new Request(Cursor.decode(reader));
+      case Probe.TYPE ->
           new Probe(
               reader.readEnum(Lane.values()),
               reader.readVarInt(Topology.MAX_SHARD_COUNT),
               reader.readVarInt(Topology.MAX_SHARD_COUNT));
-      case 2 ->
+      case Digest.TYPE ->
           new Digest(
               reader.readEnum(Lane.values()),
               reader.readVarInt(Topology.MAX_SHARD_COUNT),

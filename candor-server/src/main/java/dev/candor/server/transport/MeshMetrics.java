@@ -3,12 +3,12 @@ package dev.candor.server.transport;
 import static dev.candor.server.metrics.Meters.registerGauge;
 
 import dev.candor.core.wire.TrafficKind;
+import dev.candor.server.metrics.Meters;
 import dev.candor.server.security.Credentials;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.EnumMap;
 import java.util.EnumSet;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
@@ -37,8 +37,7 @@ final class MeshMetrics {
     }
 
     void forEach(BiConsumer<String, Long> consumer) {
-      values.forEach(
-          (label, value) -> consumer.accept(label.name().toLowerCase(Locale.ROOT), value.get()));
+      values.forEach((label, value) -> consumer.accept(Meters.formatLabel(label), value.get()));
     }
   }
 
