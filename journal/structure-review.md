@@ -2,8 +2,9 @@
 
 A model that had not written the code reviewed it. It read the commands, configuration, admin port, security, access rules,
 origin and page servers, the read rule, and parts of the client, checker, simulator and load generator.
-The rest, including most of dissemination, transport and the PostgreSQL source, was only scanned: for repeated lines, similar
-methods, unreferenced members, unused dependencies, tests without assertions, and every word used in a name.
+A second such model read dissemination, repair, fills and transport. The rest, including the PostgreSQL source, was only
+scanned: for repeated lines, similar methods, unreferenced members, unused dependencies, tests without assertions, and every
+word used in a name.
 
 ## Changed
 
@@ -15,6 +16,14 @@ methods, unreferenced members, unused dependencies, tests without assertions, an
 | Five tests repeated the round trip through the codec | `WireCopies` |
 | One unused dependency and one unused method | Removed |
 | Dissemination described unsent ticks as a debt | They are a backlog |
+| `LocalShard` both connected a node to its threads and worded its errors | `ShardProblems` |
+| `Subscriber` also held each shard's repair state | `Subscription` |
+| An edge built its answers with the origin's responder | `Fill.createFills` |
+| Five decoders repeated the range of a shard number | `Topology.decodeShard` |
+| `bench nats` repeated four flags of the scenarios | `LoadOptions` |
+| One simulation had a top-level command | `simulate overlay` |
+
+The changes to fills and dissemination left the report of `candor simulate --seeds 200` identical.
 
 No file had more than 500 lines. The scan found no test without an assertion, and no upper bound on a measured duration.
 The defects found in rolling restarts are in [startup-and-gc.md](startup-and-gc.md#warm-up).
@@ -29,11 +38,12 @@ a read into memory that Netty has freed. The tests now share one loop. The defec
 ## Left as it is
 
 - **Five simulations** share one scheduler and network. `simulate overlay` and `simulate window` each have a synthetic origin.
-  Merging them would change what every recorded seed produces. The former should also become a subcommand of `simulate`.
+  Merging them would change what every recorded seed produces.
 - **Four launchers** build node arguments: `cluster up`, `fleet up`, `bench stream` and `bench serving`. The first three share the
   supervisor. The last pins processes to cores and starts other servers, and has its own certificates.
 - **`cluster.json` has two readers**, `ClusterManifest` and the load generator's `Cluster`, which also describes fleets.
 - **Three range checks** for options differ in their messages, and the simulator cannot depend on the server's.
 - **Four JWT signers** in tests and benchmarks are spread over three modules.
 - **The checker repeats logic of the core** by design.
-- **`LocalShard`** both connects a node to its threads and words its errors. It is the best candidate for a split.
+- **`Stripe`** decides promotion, schedules long gaps and sends probes. All three read its position and its upstreams.
+- **The transport's "tick"** is its maintenance interval of 250 ms, and has no relation to a shard's tick.

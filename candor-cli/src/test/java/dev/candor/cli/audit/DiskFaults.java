@@ -70,7 +70,7 @@ final class DiskFaults {
 
   /**
    * Restarts a replica on an old disk together with a lagging one, while the only replica with the
-   * latest writes is down and no edge has heard of those writes. The two must not elect a leader.
+   * latest writes is down and no edge has received their deltas. The two must not elect a leader.
    */
   static void restartStaleMajority(FaultContext context) throws Exception {
     ClusterManifest.Node leader = context.drawLeader();

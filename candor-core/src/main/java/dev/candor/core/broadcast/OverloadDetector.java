@@ -4,8 +4,8 @@ import dev.candor.core.lease.Stamps;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Decides whether this edge is too slow to relay. Its children cannot: they still hear from it, and
- * their fallbacks may be as slow (journal/slow-gateways.md).
+ * Decides whether this edge is too slow to relay. Its children cannot: they still receive from it,
+ * and their fallbacks may be as slow (journal/slow-gateways.md).
  *
  * <p>A score accumulates the time in which the edge stalled or received only expired stamps. The
  * threshold is above what one pause or one storm adds.
@@ -36,7 +36,7 @@ final class OverloadDetector {
   private static final long MAX_BACKOFF_NANOS = TimeUnit.MINUTES.toNanos(16);
 
   /** For each shard, {@link #checkCount} at its last delta. */
-  private final int[] heardChecks;
+  private final int[] lastDeltaChecks;
 
   private int checkCount;
   private int freshCount;
@@ -49,15 +49,15 @@ final class OverloadDetector {
   private long overloadEndNanos = Stamps.NONE;
 
   OverloadDetector(int shardCount) {
-    heardChecks = new int[shardCount];
+    lastDeltaChecks = new int[shardCount];
   }
 
   /** Records a received delta, whose stamp is on this node's clock. */
   void recordDelta(int shard, long stampNanos, boolean isFromOrigin, long nowNanos) {
-    if (checkCount - heardChecks[shard] > OUTAGE_CHECK_COUNT) {
+    if (checkCount - lastDeltaChecks[shard] > OUTAGE_CHECK_COUNT) {
       exemptionEndNanos = Math.max(exemptionEndNanos, nowNanos + HEAL_NANOS);
     }
-    heardChecks[shard] = checkCount;
+    lastDeltaChecks[shard] = checkCount;
     if (Stamps.isFresh(stampNanos, nowNanos)) {
       freshCount++;
     } else {

@@ -16,7 +16,7 @@ final class OwnerClient {
     final List<Address> failedOwners = new ArrayList<>(0);
     Address owner;
     long sentNanos;
-    long heardNanos;
+    long activityNanos;
     boolean isRendering;
 
     Query(long id, String variantKey, RenderFlight flight, Address owner) {
@@ -70,7 +70,7 @@ final class OwnerClient {
             sender, new PageMessage.Outcome(message.id(), false, new RenderOutcome.Abandoned()));
       }
     } else if (!query.isRendering) {
-      query.heardNanos = nowNanos;
+      query.activityNanos = nowNanos;
       switch (message) {
         case PageMessage.Grant grant -> render(query, grant.ticks());
         case PageMessage.Outcome answer -> onAnswer(query, answer.outcome(), nowNanos);
@@ -81,7 +81,8 @@ final class OwnerClient {
 
   void checkTimeouts(long nowNanos) {
     for (Query query : List.copyOf(queries.values())) {
-      if (!query.isRendering && nowNanos - query.heardNanos > PageContext.SILENCE_TIMEOUT_NANOS) {
+      if (!query.isRendering
+          && nowNanos - query.activityNanos > PageContext.SILENCE_TIMEOUT_NANOS) {
         replaceOwner(query, nowNanos);
       } else if (nowNanos - query.sentNanos >= PageContext.HEARTBEAT_NANOS) {
         // Pings let later queries skip a dead owner at once.
@@ -107,7 +108,7 @@ final class OwnerClient {
       query.flight.forEachWaiter(renders::add);
     } else {
       query.owner = owner;
-      query.heardNanos = nowNanos;
+      query.activityNanos = nowNanos;
       sendQuery(query, nowNanos);
     }
   }

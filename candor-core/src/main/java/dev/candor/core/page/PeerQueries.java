@@ -21,7 +21,7 @@ final class PeerQueries {
     PageMessage reply;
 
     Renderer.@Nullable Callback renderCallback;
-    long heardNanos;
+    long activityNanos;
     boolean isClosed;
 
     PeerQuery(QueryKey key) {
@@ -57,7 +57,7 @@ final class PeerQueries {
     QueryKey key = new QueryKey(sender, message.id());
     boolean isHeartbeat = queries.containsKey(key);
     PeerQuery query = queries.computeIfAbsent(key, PeerQuery::new);
-    query.heardNanos = nowNanos;
+    query.activityNanos = nowNanos;
     if (isHeartbeat) {
       context.send(sender, query.reply);
       return;
@@ -73,13 +73,13 @@ final class PeerQueries {
   void onRendered(Address sender, PageMessage.Outcome message, long nowNanos) {
     PeerQuery query = queries.get(new QueryKey(sender, message.id()));
     if (query != null) {
-      close(query, message.outcome().addAge(nowNanos - query.heardNanos), nowNanos);
+      close(query, message.outcome().addAge(nowNanos - query.activityNanos), nowNanos);
     }
   }
 
   void checkTimeouts(long nowNanos) {
     queries.values().stream()
-        .filter(query -> nowNanos - query.heardNanos > PageContext.SILENCE_TIMEOUT_NANOS)
+        .filter(query -> nowNanos - query.activityNanos > PageContext.SILENCE_TIMEOUT_NANOS)
         .toList()
         .forEach(query -> close(query, new RenderOutcome.Abandoned(), nowNanos));
   }
