@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class Subscriber {
   private static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  private static final long BULK_TRANSIT_NANOS_PER_BYTE = 35_000;
   private static final long TCP_BULK_TRANSIT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long DATAGRAM_BULK_TRANSIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
   private static final int MAX_LOST_REPAIRS = 4;
@@ -173,14 +174,22 @@ final class Subscriber {
     if (lane == Lane.BULK && !channel.isWritable(lane)) {
       return false;
     }
-    long bulkTransitNanos =
-        channel.isReliable() ? TCP_BULK_TRANSIT_NANOS : DATAGRAM_BULK_TRANSIT_NANOS;
     subscription.recordSent(
-        delta, lane == Lane.BULK ? bulkTransitNanos : Subscription.TRANSIT_NANOS, nowNanos);
+        delta,
+        lane == Lane.BULK ? estimateBulkTransitNanos(delta) : Subscription.TRANSIT_NANOS,
+        nowNanos);
     channel.send(
         new Push(lane, TrafficKind.REPAIR, takeMissingChain(subscription, lane), List.of(delta)),
         nowNanos);
     return true;
+  }
+
+  /** In a storm, a gap of a few seconds is bulk too. Resending it costs less than a long wait. */
+  private long estimateBulkTransitNanos(Delta delta) {
+    long spanNanos = TimeUnit.MILLISECONDS.toNanos(delta.toTick() - delta.fromTick());
+    return Math.min(
+        Math.max(spanNanos / 3, BULK_TRANSIT_NANOS_PER_BYTE * delta.keyIds().getEncodedBytes()),
+        channel.isReliable() ? TCP_BULK_TRANSIT_NANOS : DATAGRAM_BULK_TRANSIT_NANOS);
   }
 
   /** A chain is repeated until the subscriber confirms it, unless later deltas cannot pass it. */

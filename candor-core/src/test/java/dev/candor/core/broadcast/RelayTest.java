@@ -16,6 +16,8 @@ import dev.candor.core.wire.Lane;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RelayTest {
   private static final long MILLISECOND = 1_000_000;
@@ -59,6 +61,26 @@ class RelayTest {
         .flatMap(envelope -> ((BroadcastMessage.Push) envelope.message()).deltas())
         .map(Delta::fromTick)
         .contains(lastTick, 4_000L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3000, 20000, 2", "60000, 20000, 1", "3000, 900000, 1"})
+  void onlyAShortAndSmallBulkDeltaIsResentAfterTwoSeconds(
+      long spanTicks, int keyCount, int expectedCount) {
+    Peer parent = new Peer("parent", Role.EDGE, "west", new Address("parent", 1), 3);
+    Relay treeRelay = new Relay(parent, network.connect(parent), BroadcastSettings.DEFAULT, 0, 1);
+    KeySet keyIds = KeySet.of(new SplittableRandom(1).ints(keyCount, 0, 1_250_000).toArray());
+    Delta gap = new Delta(0, new Lineage(1, 1, 0), 1, spanTicks, keyIds, Dependencies.NONE, 0);
+    treeRelay.getFeed(0).history.append(gap, false);
+    for (long nowNanos : new long[] {0, 2_000 * MILLISECOND}) {
+      treeRelay.onMessage(
+          GATEWAY, new BroadcastMessage.Graft(List.of(new Cursor(0, 1, 0))), nowNanos);
+      treeRelay.onMessage(GATEWAY, new RepairMessage.Request(new Cursor(0, 1, 1)), nowNanos);
+      treeRelay.poll(nowNanos);
+    }
+
+    assertThat(network.takeMessages(envelope -> envelope.message().lane() == Lane.BULK))
+        .hasSize(expectedCount);
   }
 
   /** Returns the lanes of the pushes that the gateway is sent. */
