@@ -67,10 +67,24 @@ The lesson is to rehearse the exact commit, and the exact layout of one region, 
 time for a second attempt, so the later fixes are untested at this size, and the "one refetch" violations have not been
 traced one by one.
 
+## Following up on one machine
+
+With 20 ms ticks, the full data size fits 32 cores. With 10 ms ticks it did not: an origin costs 0.37 to 0.41 cores when it has them, at about 1,900 wake-ups a
+second, and its profile is flat. Huge pages saved 7% and the serial collector 4% more (one run each, side by side). The first attempts also gave
+25 edges only two threads, and served 2% to 8% of the reads, with 3 repeated fills.
+
+| Failure on the fleet | Likely cause | Evidence for the fix |
+| --- | --- | --- |
+| "One refetch" | Paused or lagging owners counted as crashed, and a rerouted query ran twice | [12 real edges with pauses: 1,384 repeats before, 0 after](one-refetch.md) |
+| 3 refusals after the 5% kill | Snapshots restarted under packet loss until their deadline | [Simulated at 4% loss: 12 before, 0 after](one-refetch.md) |
+| Whole regions refused reads | Slow gateways kept their duties | [Simulated only, and not in every case](slow-gateways.md) |
+| Slow joins, and refusals under churn | A cold edge had duties at once | [Worst join 1.3 s at full size](joins.md) |
+| The 16 s heal | Decoding, the origin's scan, and a full socket | [6.0 s](heal.md#that-fix-was-not-enough) |
+
 ## The next bottleneck, and 40,000 edges
 
-The next bottleneck is a gateway or owner that is slow but alive. A dead one is replaced in under 100 ms; a slow one
-keeps its duties, and its region refuses reads. The same shows on one machine when an owner is paused.
+The next bottleneck is a region in which many relays lack CPU at once. They [resign in successive groups](slow-gateways.md), which takes about 30 s,
+and nothing slows the writers meanwhile. A paused owner's misses are refused for up to 8 s.
 
 A real run of 40,000 edges with a meaningful window needs about a third of a core and 200 MB of heap for each edge, as the
 312-edge run had: 12,000 cores. Each region's gateways should have processes of their own. The origins' stream cost follows

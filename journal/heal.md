@@ -2,7 +2,7 @@
 
 The first heal at full size broke the convergence promise: up to 16 s, and 25 to 80 MB per edge for a gap
 of at most 11 MB. The simulator had shown 1.4 s, because its edges had CPU to spare. With a cost per byte
-(`simulate-overlay --scenario heal --byte-ns N`) it collapses too.
+(`simulate overlay --scenario heal --byte-ns N`) it collapses too.
 
 | Cause | Change |
 | --- | --- |
@@ -34,3 +34,72 @@ before and 33 s with the first version of the change: no protocol replaces CPU h
 - Every flush decoded the retained history for each child that was waiting.
 - A healthy relay that fetched the gap for another region applied it in place of a live delta, and its
   children stalled on that shard. Only the 64-shard simulation showed this.
+
+## That fix was not enough
+
+The simulator and the 16-shard runs suggested that the promise held. At [full size on one machine](../docs/performance.md#full-size-on-one-machine)
+the heal still took 16.5 s. The simulator charges per byte and assumes a 20 ms lookup at the origin, so it showed none of the
+three causes below. We found them by polling the gateways' `/status` and socket queues during a heal, and by profiling.
+
+Each row is one run with uniform writes. Other jobs took 3 to 9 cores in all but the last two, and the partitions differ, so the
+rows show a trend. The sections below have each change's own gain.
+
+| Build | Partition | Probes | Last edge serves | Repair at the busiest edge | Sent by origins |
+| --- | --- | --- | --- | --- | --- |
+| `a6f6c9f` | 200 s | 100 | 16.5 s; 90 convergence violations | 19.0 MB | 25 MB |
+| the same | 100 s | 0 | 6.4 s | 12.6 MB | |
+| bitmap blocks | 170 s | 0 | 9.6 s | 14.3 MB | 23 MB |
+| and last ticks in memory | 130 s, twice; 60 s | 0 | 5.8, 4.6; 4.2 s | 13.2, 14.8; 8.8 MB | 20, 18; 10 MB |
+| and 2,048 datagrams per iteration | 90 s | 500 | 5.4 s | 12.0 MB | |
+| the same | 130 s | 0 | 1.7 s | 12.2 MB | 13.7 MB |
+
+In the third row only 23% of the unchanged keys were hits afterwards. The cluster was refusing reads just before that cut, so they
+had probably never been cached. The other runs that we checked kept 100%.
+
+### Bitmap blocks
+
+Validating the gap's Rice codes was 40% of the mesh threads' time. A code with parameter 0 has the size of a bitmap, but was still
+decoded one ID at a time. CPU time to accept 64 shards of 1.25 million keys, old and new alternately:
+
+| Density | Rice codes | With bitmap blocks |
+| --- | --- | --- |
+| 0.15 | 47, 49, 52 ms; 6.4 MB | 50, 59, 51 ms; 6.4 MB |
+| 0.25 | 80, 113, 75 ms; 8.7 MB | 6.3, 8.8, 7.1 ms; 10.0 MB |
+| 0.43, as calculated for 20 minutes of Zipf writes | 180, 205, 120 ms; 10.8 MB | 3.5, 5.3, 4.0 ms; 10.0 MB |
+
+Below a density of 1/5, the bitmap's extra bytes would cost a 250 Mbit/s relay more time than decoding does.
+
+### Last ticks in memory
+
+The scan of the store had been timed alone at 44 to 108 ms. As the first scan of a loaded origin it took 115 to 400 ms of CPU time and up to 1.6 s
+in all, and a gateway waits for three rounds. The standby then timed out and fetched the gap too. From an array of ticks, the same
+thread needs 21 to 56 ms, encoding included, for 8 B a key.
+
+### A socket that never drained
+
+Whole rounds of 12 shards were still lost, and each cost the 1.5 s until a resend. The gateway's receive queue stayed full for 3 s,
+although the gateway answered `/status` in milliseconds. We first blamed the 2 ms pause between reads, which a harness ruled out.
+An iteration of the event loop read 128 datagrams, but 1 MiB from each TCP connection of the six edges on that thread.
+
+### Roofline
+
+The gap is 10 MB, plus the absent-key IDs and the catch-up that follows. A gateway also gets 10% of parity, so 12 MB leaves no margin.
+Three rounds of a 100 ms round trip, a 50 ms lookup and 150 ms of pacing are 0.9 s, and noticing the heal takes up to 0.2 s. The 1.7 s
+run is near that. The 20-minute run's 6.0 s include 500 probes at 200 edges, which take the machine's 8 spare cores.
+
+## A heal during a storm still fails on a saturated machine
+
+Three million keys cost the origins about 36 core-seconds, and 300 edges about 18 at 20 ns a key. With 8 spare cores that is 7 s before the heal's own work.
+
+| Build | Last edge serves | Median edge |
+| --- | --- | --- |
+| `5293594`, after 30 minutes of load | **12.5**, **10.2** s (the second while profiled) | 7.8, 7.4 s |
+| `c38f313`, after 4 minutes of load | **15.3**, 7.5, 7.1 s | 12.1, 6.7, 5.9 s |
+
+In the first row, single edges waited about 5 s for a gap of a few seconds. In a storm such a gap counts as bulk, and a relay ignored a second
+request for any bulk delta for 5 s. We inferred that cause from the duration, without a message trace. The wait now grows with the delta's size and span.
+A flat 1.5 s, and a wait by span alone, both sent slow edges the long gap twice, which `DisseminationTest` caught.
+
+The 15.3 s were that cluster's first storm, and a region that had never been cut off refused reads too. Compilation in 70 JVMs is the likely cause; it was not profiled.
+In the healing region, merges for slow children were 10% of the CPU time, decoding 13%, and the collector 24%, at 60 MB of heap per edge.
+Not tried: sending history unmerged when CPU is scarcer than bandwidth, and admitting batches more slowly while gateways lag.
