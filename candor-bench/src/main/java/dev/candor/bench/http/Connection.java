@@ -41,6 +41,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   void send(Exchange exchange, byte[] fixedHeaders) {
+    exchange.setSendStartNanos(clock.getNanos());
     boolean isFlushScheduled = output != null;
     if (output == null) {
       output = channel.alloc().ioBuffer(1024);

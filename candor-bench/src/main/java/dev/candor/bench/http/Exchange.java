@@ -13,6 +13,7 @@ public abstract class Exchange {
   private final String target;
   private final @Nullable String after;
   private final byte[] body;
+  private long sendStartNanos;
   private long sentNanos;
 
   /** Creates a GET request. */
@@ -31,7 +32,16 @@ public abstract class Exchange {
   /** Runs exactly once for each submission, with {@link Response#FAILED} if nothing arrived. */
   protected abstract void onResponse(Response response, long nowNanos);
 
-  /** Returns when the request was passed to a connected socket. */
+  /** Returns a time before which no server had the request, as a history's invocation needs. */
+  public final long getSendStartNanos() {
+    return sendStartNanos;
+  }
+
+  final void setSendStartNanos(long sendStartNanos) {
+    this.sendStartNanos = sendStartNanos;
+  }
+
+  /** Returns a time just after the request was passed to a connected socket. */
   public final long getSentNanos() {
     return sentNanos;
   }

@@ -132,7 +132,8 @@ final class RecordingClient {
             if (!Set.of(0, 200, 204, 307, 404, 503, 504).contains(response.status())) {
               loop.reportFailure(target, response);
             }
-            handler.handleResponse(response, Math.max(submittedNanos, getSentNanos()), nowNanos);
+            handler.handleResponse(
+                response, Math.max(submittedNanos, getSendStartNanos()), nowNanos);
           }
         });
   }
