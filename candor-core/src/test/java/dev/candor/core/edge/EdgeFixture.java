@@ -63,14 +63,12 @@ final class EdgeFixture {
   }
 
   Delta createDelta(int shard, long fromTick, long toTick, long[] dependencies, int... keyIds) {
+    return createDelta(shard, fromTick, toTick, dependencies, KeySet.of(keyIds));
+  }
+
+  Delta createDelta(int shard, long fromTick, long toTick, long[] dependencies, KeySet keyIds) {
     return new Delta(
-        shard,
-        LINEAGE,
-        fromTick,
-        toTick,
-        KeySet.of(keyIds),
-        Dependencies.of(dependencies),
-        nowNanos);
+        shard, LINEAGE, fromTick, toTick, keyIds, Dependencies.of(dependencies), nowNanos);
   }
 
   void receiveDelta(int shard, long fromTick, long toTick, int... keyIds) {

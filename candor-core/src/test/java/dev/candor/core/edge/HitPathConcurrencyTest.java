@@ -4,6 +4,7 @@ import static dev.candor.core.edge.EdgeFixture.BALANCE;
 import static dev.candor.core.edge.EdgeFixture.PRICE;
 
 import dev.candor.core.delta.Delta;
+import dev.candor.core.delta.KeySet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -15,6 +16,10 @@ import org.junit.jupiter.api.Test;
 class HitPathConcurrencyTest {
   private static final int INTERLEAVING_COUNT = 150;
 
+  // Encoded outside the model, because Lincheck 3.7 fails on a store through a byte array view.
+  private static final KeySet PRICE_IDS = KeySet.of(7);
+  private static final KeySet BALANCE_IDS = KeySet.of(1);
+
   /**
    * Lincheck switches threads only at objects that it sees escape, and it cannot see into a lambda.
    */
@@ -25,7 +30,7 @@ class HitPathConcurrencyTest {
     checkRace(
         edge -> edge.advanceMillis(1_000),
         edge -> {
-          Delta delta = edge.createDelta(0, 100, 110, new long[0], 7);
+          Delta delta = edge.createDelta(0, 100, 110, new long[0], PRICE_IDS);
           return () -> edge.receiver.acceptDelta(delta, edge.nowNanos);
         },
         edge -> edge.findHitTick(PRICE) == 50);
@@ -36,7 +41,7 @@ class HitPathConcurrencyTest {
     checkRace(
         edge -> edge.advanceMillis(1_000),
         edge -> {
-          Delta delta = edge.createDelta(0, 100, 110, new long[0], 7);
+          Delta delta = edge.createDelta(0, 100, 110, new long[0], PRICE_IDS);
           return () -> {
             edge.cache.evictKey(PRICE);
             edge.store.removeExpired(edge.nowNanos);
@@ -51,7 +56,7 @@ class HitPathConcurrencyTest {
     checkRace(
         HitPathConcurrencyTest::cacheUnappliedBalance,
         edge -> {
-          Delta delta = edge.createDelta(0, 100, 110, new long[0], 7);
+          Delta delta = edge.createDelta(0, 100, 110, new long[0], PRICE_IDS);
           return () -> {
             edge.receiver.acceptDelta(delta, edge.nowNanos);
             edge.state.getAppliedTick(1);
@@ -73,7 +78,7 @@ class HitPathConcurrencyTest {
   }
 
   private static void cacheUnappliedBalance(EdgeFixture edge) {
-    edge.receiveDelta(edge.createDelta(1, 100, 110, new long[] {110}, 1));
+    edge.receiveDelta(edge.createDelta(1, 100, 110, new long[] {110}, BALANCE_IDS));
     edge.receiveFill(BALANCE, 1, 110, 110);
   }
 
