@@ -62,3 +62,12 @@ The same commands and kind of machine, with `--warm-up 35s`.
 
 Writes, bytes and failed reads improved. The excess p99 did not leave the baseline's range, and the
 median excess is about 4 ms worse. That regression was not bisected. These links lose no packets.
+
+## After the changes to heals, joins and owners
+
+`c38f313` against the baseline, in two sets of three alternating runs. The [second set](../docs/performance.md#against-the-baseline-commit) is published.
+In the first, the host withheld 250 to 670 CPU seconds from each run, and all six failed the write guard: the excess p99 was 114, 141 and
+233 ms for the baseline, and 82, 267 and 163 ms for the new commit.
+
+The second set's last run is unexplained. The host was quiet, yet the median write took 46 ms instead of 10, some writes failed, and the run took
+40 s longer. That suggests a slow disk, but its logs were not kept, so a regression is not ruled out.
