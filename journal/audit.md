@@ -2,7 +2,8 @@
 
 A model that wrote neither the core nor the server recorded what clients sent and received while
 nodes failed, and judged the record with `candor check`. [Checking](../docs/checking.md) has the
-commands. A second model, which wrote none of the product, made [the final audit](#the-final-audit).
+commands. A second model, which wrote none of the product, made [the final audit](#the-final-audit), and a third
+[repeated it](#the-repeat-after-the-changes-for-overload) after later changes.
 
 ## What is promised, and what tests it
 
@@ -127,6 +128,7 @@ Two changes to the mesh followed them. The two short runs cover those with a sub
 | `f688032` | 1 replica; seed 22, rate 7,000, 3 rounds | 5,814,419 | 108 | 99.900% | 0 |
 | `d4bf7c4` | 1 replica, 9 edges; network faults, pauses and kills | 596,115 | 20 | 99.904% | 0 |
 | `d4bf7c4` | 3 replicas, TLS; leader faults, a split and a partition | 821,011 | 12 | 99.868% | 0 |
+| `61624c5` | 3 replicas, TLS, one machine; run by a model that wrote part of the code | 2.77 million | 42 | 99.391% | 0 |
 
 ### Findings
 
@@ -194,3 +196,41 @@ The short form failed once on 2 cores at a load average of 105, with a median re
 revalidation without a body, 1.9 s after the value. The key was written 1.6 s before the first fill,
 and the region refused the shard in between. That fits a late merged delta, which the promise permits
 but the checker excuses only for 1 s or after a recorded fault. The checker stays as it is.
+
+## The repeat after the changes for overload
+
+Later commits changed the read rule's data structures, key-set coding, fills, membership and the origin's index of
+changes. A model that wrote none of them read them, found no wrong answer, and ran the long form. Its own commits to the
+product are refactorings. The last two runs had **13,666,640 operations with no violation**, and cases of all ten promises.
+
+| Commit | Setup | Operations | Faults | Served | Violations |
+| --- | --- | --- | --- | --- | --- |
+| `b028ee8` | 1 replica, half the heap; seed 40, rate 1,200, 1 round | 288,890 | 36 | 99.887% | 0 |
+| `c38f313` | 3 replicas, TLS; seed 41, rate 12,000, 1 round | 4,219,004 | 42 | 99.936% | **15** |
+| `c38f313` | 1 replica; seed 42, rate 12,000, 2 rounds | 5,422,489 | 72 | 99.913% | **18** |
+| `2f1c16c` | seed 41 as above, with the corrected recorder | 6,681,447 | 42 | 99.718% | 0 |
+| `2f1c16c` | seed 42 as above, with the corrected recorder | 6,985,193 | 72 | 99.922% | 0 |
+
+Each pair ran side by side. The second shared the machine with other work and took longer, hence its larger counts.
+Power loss, clock steps, PostgreSQL and the [further promises](#further-promises-in-the-docs) were not tested again.
+
+### The recorder took its timestamp too late
+
+The failed pair had 19 violations of causal order, 12 of no resurrection and 2 of durability. In one, a write
+joined a tick that had been acknowledged before the write "began", which no origin can do. The recorder read its clock
+*after* the socket write. Above a rate of 10,000 it has two threads, and one that is descheduled between the write and the
+clock records its request as later than an answer that the other received meanwhile. One thread cannot produce that order.
+
+`2f1c16c` reads the clock before the write, and another model checked that it is as strict as the promises. To test the explanation
+on the failed histories themselves, each invocation was moved back to its thread's previous timestamp, before which it
+cannot have been sent. The median shift was 29 us, and all 33 violations disappeared.
+
+### Changes to tests and measurements
+
+| Change | Judgement |
+| --- | --- |
+| `7c5211e`: a 503 ends a probe's stale period | It fits the window's definition, but windows with refusals are not comparable with earlier ones |
+| `8fba0c2`: a recovery is polled on one shard first | Still an upper bound |
+| `9856fdb`, `f4164bc`: fewer connections for polls | The first alone could understate a window; together they cannot |
+| `7eda499`: churn restarts an edge inside a running JVM | Its join times omit a cold JVM; `--processes` includes it |
+| `3cd4af4`: the simulated overload drops no fills | As in TCP, but it omits the transport's timeout of 3 s |
