@@ -65,9 +65,10 @@ median excess is about 4 ms worse. That regression was not bisected. These links
 
 ## After the changes to heals, joins and owners
 
-`c38f313` against the baseline, in two sets of three alternating runs. The [second set](../docs/performance.md#against-the-baseline-commit) is published.
+`c38f313` against the baseline, in three sets of three alternating runs. The [third set](../docs/performance.md#against-the-baseline-commit) is published.
 In the first, the host withheld 250 to 670 CPU seconds from each run, and all six failed the write guard: the excess p99 was 114, 141 and
-233 ms for the baseline, and 82, 267 and 163 ms for the new commit.
+233 ms for the baseline, and 82, 267 and 163 ms for the new commit. In the second, it withheld 3 to 181: the baseline had 170, 62 and 28 ms,
+all with a failed guard, and the new commit 33, 30 and 177 ms.
 
-The second set's last run is unexplained. The host was quiet, yet the median write took 46 ms instead of 10, some writes failed, and the run took
-40 s longer. That suggests a slow disk, but its logs were not kept, so a regression is not ruled out.
+The second set's last run is unexplained. The host was quiet, yet the median write took 46 ms instead of 10, 0.35% of the writes failed, 87% of the reads were served, and the run took
+40 s longer. That suggests a slow disk, but its logs were not kept, so a regression is not ruled out. The third set was run to reproduce it with logs, and did not.
