@@ -91,7 +91,7 @@ final class KeySetEncoder {
     }
     writeHeader(BITMAP_MODE, sortedIds[start], words.length);
     for (long word : words) {
-      writer.writeLowBytes(word, Long.BYTES);
+      writer.writeLong(word);
     }
   }
 
