@@ -1,5 +1,6 @@
 package dev.candor.server.http;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -10,6 +11,7 @@ import io.netty.channel.ChannelPromise;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -53,6 +55,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final InputQueue input;
   private final Deque<HttpExchange> exchanges = new ArrayDeque<>(1);
   private @Nullable ChannelFuture lastWrite;
+  private @Nullable ResponseBatch batch;
   private int bodyProgressBytes;
   private boolean requestComplete = true;
   private boolean partialHead;
@@ -90,6 +93,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** Returns whether a response written now would be in order and may keep the connection. */
   boolean isIdle() {
     return exchanges.isEmpty()
+        && batch == null
         && input.isEmpty()
         && !closing
         && channel.isWritable()
@@ -104,10 +108,22 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     this.partialHead = partialHead;
   }
 
-  /** Writes a message. Pipelined responses that are ready together share one flush. */
-  void write(HttpObject message, ChannelPromise promise) {
+  /**
+   * Writes a message. Pipelined responses that are ready together share one flush.
+   *
+   * @param promise null if the caller does not need the outcome
+   */
+  void write(HttpObject message, @Nullable ChannelPromise promise) {
     timer.recordProgress();
-    lastWrite = channel.write(message, promise).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    if (promise == null
+        && (flushScheduled || exchanges.size() > 1)
+        && message instanceof FullHttpResponse response
+        && ResponseBatch.acceptsResponse(response)) {
+      addToBatch(response);
+    } else {
+      writeBatch();
+      writeToChannel(message, promise == null ? channel.newPromise() : promise);
+    }
     if (flushScheduled) {
       return;
     }
@@ -121,6 +137,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** Runs {@code task} once everything written so far has been sent or has failed. */
   void runAfterOutput(Runnable task) {
+    writeBatch();
     if (lastWrite == null) {
       task.run();
     } else {
@@ -291,8 +308,31 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     return true;
   }
 
+  private void addToBatch(FullHttpResponse response) {
+    if (batch == null) {
+      batch = new ResponseBatch();
+    }
+    batch.add(response);
+    if (batch.isFull()) {
+      writeBatch();
+    }
+  }
+
+  private void writeBatch() {
+    if (batch != null) {
+      ByteBuf encoded = batch.encode(channel.alloc());
+      batch = null;
+      writeToChannel(encoded, channel.newPromise());
+    }
+  }
+
+  private void writeToChannel(Object message, ChannelPromise promise) {
+    lastWrite = channel.write(message, promise).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+  }
+
   private void runScheduledFlush() {
     flushScheduled = false;
+    writeBatch();
     channel.flush();
   }
 
@@ -302,6 +342,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
    */
   private void closeAfterOutput(boolean linger) {
     discardInput();
+    writeBatch();
     // An HTTP/2 stream closes by itself once both sides have ended it.
     if (channel instanceof DuplexChannel socket) {
       SslHandler tls = channel.pipeline().get(SslHandler.class);

@@ -84,6 +84,12 @@ record Pipelines(ServerState server, HttpHandler handler) {
     HttpConnection connection = new HttpConnection(server, handler, channel);
     ChannelHandler encoder =
         new HttpResponseEncoder() {
+          // A ResponseBatch arrives already encoded.
+          @Override
+          public boolean acceptOutboundMessage(Object message) throws Exception {
+            return !(message instanceof ByteBuf) && super.acceptOutboundMessage(message);
+          }
+
           @Override
           protected boolean isContentAlwaysEmpty(HttpResponse response) {
             return connection.isAnsweringHead() || super.isContentAlwaysEmpty(response);

@@ -24,6 +24,7 @@ import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Frames one response. Its messages are held back until every earlier response of the connection
@@ -172,7 +173,11 @@ final class ResponseWriter {
   private void writeLast(LastHttpContent message) {
     started = true;
     ended = true;
-    var _ = write(message);
+    if (active) {
+      transmit(message, null);
+    } else {
+      var _ = write(message);
+    }
     connection.processInput();
   }
 
@@ -186,7 +191,7 @@ final class ResponseWriter {
     return promise;
   }
 
-  private void transmit(HttpObject message, ChannelPromise promise) {
+  private void transmit(HttpObject message, @Nullable ChannelPromise promise) {
     if (message instanceof HttpResponse head
         && head.status().codeClass() != HttpStatusClass.INFORMATIONAL) {
       addConnectionFields(head);

@@ -9,9 +9,11 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -19,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(30)
@@ -70,6 +73,46 @@ class HttpServerTest {
 
     for (String expected : List.of("first", LARGE_BODY, "third", "GET /last")) {
       assertThat(client.readResponse().body()).isEqualTo(expected);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ordersBatchedResponsesAmongOthers(boolean halfCloses) throws Exception {
+    int requestCount = 250;
+    int textIndex = 200;
+    client.sendText(formatHead("PUT /overlapped").repeat(requestCount));
+    await().until(() -> handler.heldExchanges.size() == requestCount);
+    if (halfCloses) {
+      client.shutDownOutput();
+    }
+    Runnable respondToAll =
+        () -> {
+          for (int index = 0; index < requestCount; index++) {
+            var response =
+                index == textIndex
+                    ? createText("text")
+                    : Responses.create(HttpResponseStatus.NO_CONTENT);
+            response.headers().set("index", index).set("date", "today");
+            handler.heldExchanges.remove().respond(response);
+          }
+        };
+    handler.heldExchanges.element().execute(respondToAll);
+
+    for (int index = 0; index < requestCount; index++) {
+      RawClient.Response response = client.readResponse();
+      if (index == textIndex) {
+        assertThat(response.body()).isEqualTo("text");
+      } else {
+        var expectedFields =
+            Map.of("cache-control", "no-cache", "date", "today", "index", Integer.toString(index));
+        assertThat(response).isEqualTo(new RawClient.Response(204, expectedFields, ""));
+      }
+    }
+    if (halfCloses) {
+      assertThat(client.readUntilClosed()).isEmpty();
+    } else {
+      assertThat(client.sendRequest("GET /direct/a").body()).isEqualTo("/direct/a");
     }
   }
 
