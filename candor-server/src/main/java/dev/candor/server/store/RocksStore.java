@@ -8,17 +8,21 @@ import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Properties;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Checkpoint;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
 import org.rocksdb.DataBlockIndexType;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
@@ -65,9 +69,13 @@ public final class RocksStore implements AutoCloseable {
     Path directory = dataDirectory.resolve(DataDirectory.STORE_DIRECTORY);
     Files.createDirectories(directory);
     DataDirectory.sync(dataDirectory.getRoot());
+    // Shards fill at the same rate. With equal sizes, those of a host would all compact at once.
+    long memtableBytes = ThreadLocalRandom.current().nextLong(6 << 20, 10 << 20);
     try (LRUCache cache = new LRUCache(blockCacheBytes);
         BloomFilter filter = new BloomFilter(10);
-        Options options = new Options()) {
+        DBOptions databaseOptions = new DBOptions();
+        ColumnFamilyOptions familyOptions = createFamilyOptions();
+        Options options = new Options(databaseOptions, familyOptions)) {
       options
           .setCreateIfMissing(true)
           .setCompressionType(CompressionType.NO_COMPRESSION)
@@ -75,8 +83,10 @@ public final class RocksStore implements AutoCloseable {
           .setAllowFAllocate(false)
           .setAvoidFlushDuringShutdown(true)
 
-          // A small skip list stays in the CPU caches, and eight make one 64 MB flush.
-          .setWriteBufferSize(8 << 20)
+          // A small skip list stays in the CPU caches, and eight make a flush of about 64 MB.
+          .setWriteBufferSize(memtableBytes)
+          // The default would round the larger sizes to whole MiB.
+          .setArenaBlockSize(memtableBytes / 8)
           .setMinWriteBufferNumberToMerge(8)
           .setMaxWriteBufferNumber(17)
           .setMemtablePrefixBloomSizeRatio(0.02)
@@ -166,6 +176,17 @@ public final class RocksStore implements AutoCloseable {
     } finally {
       closeLock.unlockWrite(stamp);
     }
+  }
+
+  /**
+   * A shard always holds snapshots, so a compaction keeps a few replaced versions. By default
+   * RocksDB rewrites all of its output as soon as those snapshots close. The option that delays
+   * this, in seconds, has no Java setter.
+   */
+  private static ColumnFamilyOptions createFamilyOptions() {
+    Properties properties = new Properties();
+    properties.setProperty("bottommost_file_compaction_delay", "3600");
+    return ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties);
   }
 
   private void releaseClosedSnapshots() {
