@@ -89,6 +89,9 @@ public final class RocksStore implements AutoCloseable {
           .setArenaBlockSize(memtableBytes / 8)
           .setMinWriteBufferNumberToMerge(8)
           .setMaxWriteBufferNumber(17)
+          // A compaction rewrites nearly the whole shard, so it waits for twice the default input.
+          .setLevel0FileNumCompactionTrigger(8)
+          .setMaxBytesForLevelBase(512 << 20)
           .setMemtablePrefixBloomSizeRatio(0.02)
           .setMemtableWholeKeyFiltering(true)
           // A flush would otherwise leave 64 MB for one sync, which the log's syncs wait behind.
