@@ -44,6 +44,32 @@ DELETE, since the method changed, and the load generator now sends those separat
 each write that depends on a tick just ahead of the shard's clock, because a later write could have
 overtaken it. Such a write now waits at its position in the queue.
 
+## Many origins on one host
+
+64 origins took 13.5 of a host's 32 cores, with cold caches at each wake-up. The thread figures are ms of
+CPU per second, in three consecutive 10 s windows of one run: four origins with different builds side by
+side on a busy host, each with 3,900 PUTs and 50 fills a second, 20 ms ticks and six gateways. Equal builds
+differed by up to 3% (HTTP), 7% (mesh) and 8% (commit). The compaction figures are us per write, from
+`StoreBenchmark` altered to make 8 million Zipf writes to 1.25 million keys.
+
+| change | its own gain | kept |
+| --- | --- | --- |
+| One buffer for the 204s of a commit (`ResponseBatch`) | HTTP: 59, 55 and 53 against 63, 61 and 57 | yes |
+| `bottommost_file_compaction_delay`: RocksDB's log showed each output file being rewritten once the snapshots had closed | Compaction: 1.8, 1.6 and 1.9 against 2.1, 3.1 and 3.2 | yes |
+| Compaction after eight flushes instead of four | Compaction: 1.1 and 1.1 against 1.6 and 1.6, for up to 256 MB more on disk | yes |
+| A random memtable size of 6 to 10 MiB, because 64 shards that compacted together took 5 to 7 cores | No CPU time. The first flushes of four origins spread over 24 s. | yes |
+| Blocks of 16 KiB | Compaction: 1.5 against 1.6, but a lookup takes 24 us against 19 (one run) | no |
+| No LZ4 | Compaction: 1.3 against 1.6 (one run), but compressible values would take more disk | no |
+| `ShardMetadata` copied from the previous commit instead of loaded | Commit: 2% to 7%, within the noise | no |
+| Shaped packets arrive on a 1 ms grid, to share wake-ups | None. Mesh: 80, 84 and 85 against 80, 84 and 84 | no |
+| Netty's pooled allocator | None | no |
+| `-Dio.netty.allocator.lowMemory=false`, which matters for heaps up to 512 MiB | HTTP: 61, 57 and 55 against 63, 61 and 57. Its memory cost was not measured. | no |
+| A `(t, t]` renewal only once a commit has run for 10 ms | Mesh: 89, 81 and 75 against 97, 91 and 84 | no |
+| With that, a repeat that waits 30 ms for the next delta instead of 15 | Mesh: 65, 65 and 69 against 80, 84 and 84 | no |
+
+The last two reduce a 20 ms tick from three datagrams per gateway to one. They change the protocol's
+timing: a stamp can be 10 ms older, and a lost datagram is replaced later.
+
 ## What still fails
 
 | condition | storm acknowledged, worst of 5 | write p99 |
