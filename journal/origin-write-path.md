@@ -64,7 +64,7 @@ differed by up to 3% (HTTP), 7% (mesh) and 8% (commit). The compaction figures a
 | Shaped packets arrive on a 1 ms grid, to share wake-ups | None. Mesh: 80, 84 and 85 against 80, 84 and 84 | no |
 | Netty's pooled allocator | None | no |
 | `-Dio.netty.allocator.lowMemory=false`, which matters for heaps up to 512 MiB | HTTP: 61, 57 and 55 against 63, 61 and 57. Its memory cost was not measured. | no |
-| A `(t, t]` renewal only once a commit has run for 10 ms | Mesh: 89, 81 and 75 against 97, 91 and 84 | no |
+| A `(t, t]` renewal only once a commit has run for 10 ms | Mesh: 89, 81 and 75 against 97, 91 and 84 | yes |
 | With that, a repeat that waits 30 ms for the next delta instead of 15 | Mesh: 65, 65 and 69 against 80, 84 and 84 | no |
 
 The last two reduce a 20 ms tick from three datagrams per gateway to one. They change the protocol's

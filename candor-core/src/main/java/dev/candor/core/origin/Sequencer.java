@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class Sequencer {
   static final long COMMIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** A commit that ends sooner renews the leases with its own delta, which halves the datagrams. */
+  static final long RENEWAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
   private final ShardContext context;
   private final Storage storage;
   private final StampAuthority authority;
@@ -41,6 +44,7 @@ final class Sequencer {
   private long polledTick;
   private @Nullable GroupCommit runningCommit;
   private long commitStartNanos;
+  private long renewalDeadlineNanos = Long.MAX_VALUE;
 
   /** Not null between the completion of {@link #runningCommit} and the next poll. */
   private @Nullable StoreSnapshot durableSnapshot;
@@ -105,17 +109,22 @@ final class Sequencer {
       }
     }
     if (tick > sealedTick && !isClosed) {
+      boolean isRenewalDue = isNewTick && sealedTick == previousSealedTick;
       boolean isCeilingNear = metadata.ceilingTick - tick < GroupCommit.RESERVED_TICKS / 2;
       if (runningCommit == null && (isCeilingNear || queue.hasWritesFor(tick))) {
         startCommit(tick, nowNanos);
+        if (isRenewalDue) {
+          isRenewalDue = false;
+          renewalDeadlineNanos = nowNanos + RENEWAL_DELAY_NANOS;
+        }
       }
       boolean isTickOpen = runningCommit != null && runningCommit.hasWrites();
       long emptyTick = isTickOpen ? sealedTick : Math.min(tick, metadata.ceilingTick);
-      if (emptyTick > sealedTick || (isNewTick && sealedTick == previousSealedTick)) {
+      if (emptyTick > sealedTick || isRenewalDue || nowNanos >= renewalDeadlineNanos) {
         seal(emptyTick, KeySet.EMPTY, Dependencies.NONE, nowNanos);
       }
     }
-    return context.clock().getNextTickNanos(nowNanos);
+    return Math.min(context.clock().getNextTickNanos(nowNanos), renewalDeadlineNanos);
   }
 
   void read(
@@ -227,6 +236,7 @@ final class Sequencer {
     Delta delta =
         new Delta(context.shard(), lineage, sealedTick, tick, keyIds, tickDependencies, stampNanos);
     sealedTick = tick;
+    renewalDeadlineNanos = Long.MAX_VALUE;
     context.sealListener().accept(delta, nowNanos);
   }
 }

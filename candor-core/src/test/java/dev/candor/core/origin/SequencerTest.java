@@ -26,13 +26,14 @@ class SequencerTest {
   private Leadership leadership;
   private boolean isDiskStalled;
   private long nowNanos;
+  private int tickMillis = 10;
 
   /** Starts on the current store with the initial wall-clock time, as after a step backwards. */
   @BeforeEach
   void restart() {
     nowNanos = 0;
     storage = new ManualStorage(storage.store);
-    var clock = new TickClock(new OriginSettings(0, 0, 10, 1_000_003, 0));
+    var clock = new TickClock(new OriginSettings(0, 0, tickMillis, 1_000_003, 0));
     var context =
         new ShardContext(
             0,
@@ -92,6 +93,27 @@ class SequencerTest {
     advanceMillis(10);
     assertThat(read("/a").value().body()).asString().isEqualTo("2");
     assertThat(running).hasSize(1);
+  }
+
+  @Test
+  void sendsARenewalOnlyIfTheCommitIsSlow() {
+    tickMillis = 50;
+    restart();
+    submit(Precondition.NONE, createPut("/a", "1"));
+    int firstIndex = deltas.size();
+    advanceMillis(tickMillis + 20);
+    assertThat(deltas).hasSize(firstIndex + 1);
+    Delta committed = deltas.getLast();
+
+    isDiskStalled = true;
+    submit(Precondition.NONE, createPut("/a", "2"));
+    advanceMillis(2 * tickMillis);
+
+    long tickNanos = tickMillis * 1_000_000L;
+    assertThat(deltas.subList(firstIndex + 1, deltas.size()))
+        .allMatch(delta -> delta.toTick() == committed.toTick())
+        .extracting(delta -> delta.stampNanos() - committed.stampNanos())
+        .containsExactly(tickNanos + Sequencer.RENEWAL_DELAY_NANOS, 2 * tickNanos);
   }
 
   @Test
