@@ -134,8 +134,8 @@ final class BenchOptions {
     if (report == null) {
       return 0;
     }
-    String json = load.saveReport(report);
-    System.out.print(printsJson ? json : TextReport.formatReport(report));
+    System.out.print(printsJson ? LoadOptions.formatJson(report) : TextReport.formatReport(report));
+    load.saveReport(report);
     return report.verdict().violationCount() == 0 ? 0 : 1;
   }
 

@@ -42,12 +42,14 @@ final class LoadOptions {
     }
   }
 
-  /** Writes {@code report} to {@code --output}, if that is given, and returns its JSON. */
-  String saveReport(Object report) throws IOException {
-    String json = Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(report) + "\n";
+  /** Writes {@code report} to {@code --output}, if that is given. */
+  void saveReport(Object report) throws IOException {
     if (outputFile != null) {
-      Files.writeString(outputFile, json);
+      Files.writeString(outputFile, formatJson(report));
     }
-    return json;
+  }
+
+  static String formatJson(Object report) throws IOException {
+    return Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(report) + "\n";
   }
 }
