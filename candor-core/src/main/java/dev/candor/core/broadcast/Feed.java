@@ -26,7 +26,7 @@ final class Feed {
 
   /** Returns the last epoch of {@code chain}, or 0. */
   static long getEpoch(@Nullable EpochChain chain) {
-    return chain == null ? 0 : chain.links().getLast().epoch();
+    return chain == null ? 0 : chain.getCurrentEpoch();
   }
 
   /** Searches the history. Subscribers at the same tick share one merge until the next flush. */

@@ -21,9 +21,13 @@ public record EpochChain(long incarnation, List<Link> links) {
     links = List.copyOf(links);
   }
 
+  public long getCurrentEpoch() {
+    return links.getLast().epoch;
+  }
+
   /** Returns whether {@code lineage} belongs to the last epoch. */
   public boolean isCurrent(Lineage lineage) {
-    return lineage.incarnation() == incarnation && lineage.epoch() == links.getLast().epoch;
+    return lineage.incarnation() == incarnation && lineage.epoch() == getCurrentEpoch();
   }
 
   /**

@@ -138,7 +138,7 @@ public final class ShardStream {
     // Keeping the instance lets callers' comparisons end at the reference.
     this.chain = chain.equals(this.chain) ? this.chain : chain;
     currentIncarnation = chain.incarnation();
-    currentEpoch = chain.links().getLast().epoch();
+    currentEpoch = chain.getCurrentEpoch();
   }
 
   void publishReceived(long tick, long newStampNanos) {
