@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs the nodes of one process, which share event loops and credentials and nothing else. */
+/** Runs the nodes of one process, which share HTTP threads and credentials and nothing else. */
 public final class NodeHost implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeHost.class);
 
@@ -94,8 +94,8 @@ public final class NodeHost implements AutoCloseable {
     NodeConfig first = configs.getFirst();
     NodeSecurity security = resources.push(new NodeSecurity(first));
     int processorCount = Runtime.getRuntime().availableProcessors();
-    EventLoopGroup meshLoops =
-        registerLoops(EventLoops.createGroup("mesh", Math.min(configs.size(), processorCount)));
+    // On a busy host, a shared mesh thread would starve its gateway (journal/heal.md).
+    EventLoopGroup meshLoops = registerLoops(EventLoops.createGroup("mesh", configs.size()));
     EventLoopGroup httpLoops =
         registerLoops(
             HttpLoops.createGroup(
