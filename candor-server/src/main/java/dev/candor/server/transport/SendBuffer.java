@@ -13,6 +13,9 @@ final class SendBuffer {
   private static final int MAX_BYTES = 2 * Lane.MAX_MESSAGE_BYTES;
   private static final int MAX_TOTAL_BYTES = 128 << 20;
 
+  /** A long batch must not fill the buffer while the socket has room (journal/heal.md). */
+  private static final int MAX_UNFLUSHED_BYTES = 64 << 10;
+
   /** What the send buffers of one node share. */
   static final class Group {
     private final ArrayDeque<SendBuffer> unflushedBuffers = new ArrayDeque<>();
@@ -56,6 +59,9 @@ final class SendBuffer {
     }
     Frame.encode(type, payload, length, unflushedFrames);
     addQueuedBytes(length + Frame.OVERHEAD_BYTES);
+    if (unflushedFrames.readableBytes() >= MAX_UNFLUSHED_BYTES) {
+      flush();
+    }
   }
 
   /** Starts writing, beginning with the frames that were added during the dial. */
