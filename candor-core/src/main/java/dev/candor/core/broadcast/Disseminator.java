@@ -117,8 +117,7 @@ public final class Disseminator implements StateMachine, DetourSource {
         continue;
       }
       Delta delta = remote.withStamp(context.clocks().translate(sender, remote.stampNanos()));
-      overloadDetector.recordDelta(
-          delta.shard(), delta.stampNanos(), sender.role() == Role.ORIGIN, nowNanos);
+      overloadDetector.recordDelta(delta, sender.role() == Role.ORIGIN, nowNanos);
       Stripe stripe = getStripe(delta.shard());
       stripe.onDelta(sender, delta, nowNanos);
       ShardReceiver receiver = receivers.get(delta.shard());

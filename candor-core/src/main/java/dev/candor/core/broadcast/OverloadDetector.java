@@ -1,5 +1,6 @@
 package dev.candor.core.broadcast;
 
+import dev.candor.core.delta.Delta;
 import dev.candor.core.lease.Stamps;
 import java.util.concurrent.TimeUnit;
 
@@ -8,10 +9,12 @@ import java.util.concurrent.TimeUnit;
  * and their fallbacks may be as slow (journal/slow-gateways.md).
  *
  * <p>A score accumulates the time in which the edge stalled or received only expired stamps. The
- * threshold is above what one pause or one storm adds.
+ * threshold is above what one pause adds. A storm defers the decision: it slows every edge, and new
+ * trees and owners would add to the load (journal/heal.md).
  */
 final class OverloadDetector {
   private static final long THRESHOLD_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final long MAX_INCREASE_NANOS = THRESHOLD_NANOS * 3 / 5;
 
   /** Checks are due every 100 ms. With this interval, a stream's lease is about to lapse. */
   private static final long STALLED_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -27,6 +30,8 @@ final class OverloadDetector {
 
   private static final long HEAL_NANOS = TimeUnit.SECONDS.toNanos(15);
 
+  private static final long STORM_NANOS = TimeUnit.SECONDS.toNanos(15);
+
   /** The gap after a shorter silence is no larger than a storm. */
   private static final int OUTAGE_CHECK_COUNT = 100;
 
@@ -38,12 +43,14 @@ final class OverloadDetector {
   /** For each shard, {@link #checkCount} at its last delta. */
   private final int[] lastDeltaChecks;
 
+  private final StormDetector stormDetector = new StormDetector();
   private int checkCount;
   private int freshCount;
   private int expiredCount;
   private boolean hasExpiredFromOrigin;
   private long lastCheckNanos = Stamps.NONE;
   private long exemptionEndNanos = Stamps.NONE;
+  private long stormEndNanos = Stamps.NONE;
   private long scoreNanos;
   private long backoffNanos;
   private long overloadEndNanos = Stamps.NONE;
@@ -53,12 +60,13 @@ final class OverloadDetector {
   }
 
   /** Records a received delta, whose stamp is on this node's clock. */
-  void recordDelta(int shard, long stampNanos, boolean isFromOrigin, long nowNanos) {
-    if (checkCount - lastDeltaChecks[shard] > OUTAGE_CHECK_COUNT) {
+  void recordDelta(Delta delta, boolean isFromOrigin, long nowNanos) {
+    stormDetector.recordDelta(delta);
+    if (checkCount - lastDeltaChecks[delta.shard()] > OUTAGE_CHECK_COUNT) {
       exemptionEndNanos = Math.max(exemptionEndNanos, nowNanos + HEAL_NANOS);
     }
-    lastDeltaChecks[shard] = checkCount;
-    if (Stamps.isFresh(stampNanos, nowNanos)) {
+    lastDeltaChecks[delta.shard()] = checkCount;
+    if (Stamps.isFresh(delta.stampNanos(), nowNanos)) {
       freshCount++;
     } else {
       expiredCount++;
@@ -71,14 +79,19 @@ final class OverloadDetector {
     if (lastCheckNanos == Stamps.NONE) {
       exemptionEndNanos = nowNanos + STARTUP_NANOS;
     }
+    // An edge that has not recovered from the previous storm gets no further deferral.
+    if (stormDetector.checkStorm() && scoreNanos <= MAX_INCREASE_NANOS) {
+      stormEndNanos = nowNanos + STORM_NANOS;
+    }
+    boolean isDeferred = nowNanos < stormEndNanos;
     long intervalNanos = nowNanos - lastCheckNanos;
     boolean hasBacklog =
         expiredCount > 4L * freshCount
             && (hasExpiredFromOrigin || intervalNanos >= LATE_INTERVAL_NANOS);
     long increaseNanos =
         hasBacklog || intervalNanos >= STALLED_INTERVAL_NANOS
-            ? Math.min(intervalNanos, THRESHOLD_NANOS * 3 / 5)
-            : -intervalNanos / DECAY_RATIO;
+            ? Math.min(intervalNanos, MAX_INCREASE_NANOS)
+            : -intervalNanos / (isDeferred ? 1 : DECAY_RATIO);
     scoreNanos =
         nowNanos < exemptionEndNanos
             ? 0
@@ -88,7 +101,7 @@ final class OverloadDetector {
     freshCount = 0;
     expiredCount = 0;
     hasExpiredFromOrigin = false;
-    if (scoreNanos < THRESHOLD_NANOS) {
+    if (scoreNanos < THRESHOLD_NANOS || isDeferred) {
       return false;
     }
     if (hasRecovered(nowNanos)) {

@@ -2,6 +2,11 @@ package dev.candor.core.broadcast;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.candor.core.causal.Lineage;
+import dev.candor.core.delta.Delta;
+import dev.candor.core.delta.Dependencies;
+import dev.candor.core.delta.KeySet;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class OverloadDetectorTest {
@@ -16,6 +21,7 @@ class OverloadDetectorTest {
 
   private final OverloadDetector detector = new OverloadDetector(1);
   private long nowNanos;
+  private int idsPerTick = 3;
 
   /** Returns whether any of the checks reported an overload. */
   private boolean runChecks(int checkCount, int intervalMillis, Input input) {
@@ -24,7 +30,18 @@ class OverloadDetectorTest {
       nowNanos += intervalMillis * MILLISECOND;
       if (input != Input.NONE) {
         long stampNanos = nowNanos - (input == Input.FRESH ? 0 : 1_000 * MILLISECOND);
-        detector.recordDelta(0, stampNanos, input == Input.EXPIRED_FROM_ORIGIN, nowNanos);
+        long tick = nowNanos / MILLISECOND;
+        KeySet keyIds = KeySet.of(IntStream.range(0, idsPerTick * intervalMillis).toArray());
+        Delta delta =
+            new Delta(
+                0,
+                new Lineage(1, 1, 0),
+                tick - intervalMillis,
+                tick,
+                keyIds,
+                Dependencies.NONE,
+                stampNanos);
+        detector.recordDelta(delta, input == Input.EXPIRED_FROM_ORIGIN, nowNanos);
       }
       isOverloaded |= detector.checkOverload(nowNanos);
     }
@@ -33,6 +50,41 @@ class OverloadDetectorTest {
 
   private void runHealthy(int seconds) {
     assertThat(runChecks(10 * seconds, 100, Input.FRESH)).isFalse();
+  }
+
+  private boolean runStorm() {
+    int usualIdsPerTick = idsPerTick;
+    idsPerTick = 100;
+    boolean isOverloaded = runChecks(2, 1_000, Input.EXPIRED_FROM_ORIGIN);
+    idsPerTick = usualIdsPerTick;
+    return isOverloaded;
+  }
+
+  @Test
+  void edgeThatRecoversFromEachStormIsNotOverloaded() {
+    runHealthy(31);
+    for (int round = 0; round < 5; round++) {
+      assertThat(runStorm()).isFalse();
+      assertThat(runChecks(8, 1_000, Input.EXPIRED_FROM_ORIGIN)).isFalse();
+      runHealthy(5);
+    }
+  }
+
+  @Test
+  void repeatedStormsDoNotHideAnEdgeThatStaysSlow() {
+    runHealthy(31);
+    for (int round = 0; round < 3; round++) {
+      assertThat(runStorm()).isFalse();
+      assertThat(runChecks(3, 1_000, Input.EXPIRED_FROM_ORIGIN)).isFalse();
+    }
+    assertThat(runStorm()).isTrue();
+  }
+
+  @Test
+  void constantHighRateIsNoStorm() {
+    idsPerTick = 100;
+    runHealthy(31);
+    assertThat(runChecks(3, 1_000, Input.FRESH)).isTrue();
   }
 
   @Test
