@@ -73,6 +73,10 @@ final class OriginUpstream {
     if (sender.role() == Role.ORIGIN
         && (isOverloaded || nowNanos - stampNanos < MAX_STAMP_AGE_NANOS)) {
       directNanos = nowNanos;
+      if (detour != null && context.isFarBehind(shard, nowNanos)) {
+        // In a heal there is no lease to protect, and a second stream would delay the gap.
+        pruneDetour();
+      }
     } else if (sender.address().equals(detour) && Stamps.isFresh(stampNanos, nowNanos)) {
       detourNanos = nowNanos;
     }

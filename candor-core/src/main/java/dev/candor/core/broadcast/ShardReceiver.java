@@ -11,6 +11,7 @@ import dev.candor.core.repair.Cursor;
 import dev.candor.core.repair.DeltaHistory;
 import dev.candor.core.repair.ReorderBuffer;
 import dev.candor.core.repair.RepairMessage;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +24,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A delta beyond a gap is relayed at once, because it invalidates in any order. The delta that
  * fills the gap is relayed like any other, so a region fetches a gap once. A request that the
  * history cannot answer is repeated upstream, and so reaches the origin if no relay can answer it.
+ *
+ * <p>Beyond a long gap, deltas are withheld instead: the subscribers' leases have lapsed too, and
+ * each would buffer them and repeat its request. They are merged and relayed once the gap is
+ * filled.
  */
 final class ShardReceiver {
   /** A repeat, parity or the other gateway usually fills a gap within this time. */
@@ -63,6 +68,7 @@ final class ShardReceiver {
   private long nextWitnessNanos = Stamps.NONE;
   private long forwardedStampNanos = Stamps.NONE;
   private boolean hasHistory;
+  private boolean hasWithheldDeltas;
   private long requestCount;
   private long duplicateCount;
 
@@ -102,18 +108,38 @@ final class ShardReceiver {
     }
     boolean lacksChain =
         offerDelta(delta, sender.address(), stripe, nowNanos) == DeltaSink.Outcome.UNKNOWN_EPOCH;
-    Delta buffered = reorderBuffer.pollContiguous(sink.getReceivedTick(shard));
-    for (; buffered != null; buffered = reorderBuffer.pollContiguous(sink.getReceivedTick(shard))) {
-      recordHistory(buffered, sink.acceptDelta(buffered, nowNanos), stripe);
-      nextRequestNanos = Long.MAX_VALUE;
+    if (!reorderBuffer.isEmpty()) {
+      drainReorderBuffer(sender.address(), stripe, nowNanos);
     }
     if (reorderBuffer.isEmpty() && !lacksChain) {
       nextRequestNanos = Long.MAX_VALUE;
     } else if (nextRequestNanos == Long.MAX_VALUE) {
       gapNanos = nowNanos;
       gapSource = null;
-      nextRequestNanos = nowNanos + (relay.isTreeLink(sender) ? TREE_REORDER_NANOS : REORDER_NANOS);
+      boolean awaitsParent = relay.isTreeLink(sender) && !hasWithheldDeltas;
+      nextRequestNanos = nowNanos + (awaitsParent ? TREE_REORDER_NANOS : REORDER_NANOS);
       retryNanos = MIN_RETRY_NANOS;
+    }
+  }
+
+  private void drainReorderBuffer(Address sender, Stripe stripe, long nowNanos) {
+    List<Delta> withheld = new ArrayList<>();
+    Delta buffered;
+    while ((buffered = reorderBuffer.pollContiguous(sink.getReceivedTick(shard))) != null) {
+      nextRequestNanos = Long.MAX_VALUE;
+      boolean isNew = buffered.toTick() > sink.getReceivedTick(shard);
+      DeltaSink.Outcome outcome = sink.acceptDelta(buffered, nowNanos);
+      if (hasWithheldDeltas && isNew && outcome == DeltaSink.Outcome.ADVANCED) {
+        withheld.add(buffered);
+      } else if (withheld.isEmpty()) {
+        recordHistory(buffered, outcome, stripe);
+      }
+    }
+    hasWithheldDeltas &= !reorderBuffer.isEmpty();
+    if (!withheld.isEmpty() && keepsHistory(stripe)) {
+      Delta merged = Delta.merge(withheld);
+      recordHistory(merged, DeltaSink.Outcome.ADVANCED, stripe);
+      relay.forward(merged, sender, stripe.isGateway(), nowNanos);
     }
   }
 
@@ -143,7 +169,9 @@ final class ShardReceiver {
       if (!Objects.equals(chain, feed.chain)) {
         feed.chain = chain;
       }
-      if (keepsHistory(stripe)) {
+      if (outcome == DeltaSink.Outcome.GAP && context.isFarBehind(shard, nowNanos)) {
+        hasWithheldDeltas = true;
+      } else if (keepsHistory(stripe)) {
         relay.forward(delta, sender, stripe.isGateway(), nowNanos);
       }
     } else {
@@ -200,6 +228,11 @@ final class ShardReceiver {
     return origin == null || nowNanos - originNanos > Stamps.LEASE_NANOS
         ? List.of()
         : List.of(origin);
+  }
+
+  /** After a heal a detour may deliver first, while the origin is already sending the gap. */
+  boolean awaitsOrigin(long nowNanos) {
+    return nowNanos - gapNanos < MAX_RETRY_NANOS && listLiveOrigins(nowNanos).isEmpty();
   }
 
   void postponeRequest(long nowNanos) {

@@ -119,7 +119,7 @@ final class Stripe {
       } else if (!fetchesLongGaps()) {
         tree.postponeFailover(nowNanos);
         receiver.requestGap(tree.listRepairUpstreams(), reassembler, nowNanos);
-      } else if (++longGapCount <= LONG_GAP_WINDOW) {
+      } else if (++longGapCount <= LONG_GAP_WINDOW && !receiver.awaitsOrigin(nowNanos)) {
         receiver.requestGap(receiver.listLiveOrigins(nowNanos), reassembler, nowNanos);
       } else {
         receiver.postponeRequest(nowNanos);
@@ -233,6 +233,10 @@ final class Stripe {
       }
     } else if (!fallbacks.isEmpty()) {
       sendProbe(fallbacks.getFirst(), Lane.DATAGRAM);
+    }
+    if (tree.isPartitioned()) {
+      // Otherwise the gap would wait for a handshake at each level of the tree.
+      tree.getUpstreams().forEach(upstream -> sendProbe(upstream, Lane.BULK));
     }
     if (origins.stream().anyMatch(origin -> origin.isImpaired(nowNanos))) {
       contacts.listAll().forEach(contact -> sendProbe(contact, Lane.DATAGRAM));

@@ -156,7 +156,7 @@ final class Subscriber {
         subscription.blockedTick = subscription.backlogTick;
         return sentTick;
       }
-      if (DeltaHistory.isBulk(answer)) {
+      if (DeltaHistory.isBulk(answer) && !subscription.feed.history.hasBulkAfter(answer.toTick())) {
         // The subscriber has buffered the live deltas that follow it, or will request them.
         break;
       }

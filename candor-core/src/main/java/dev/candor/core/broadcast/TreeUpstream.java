@@ -23,6 +23,9 @@ final class TreeUpstream {
   /** Added after a large push. In a storm every relay queues, and a graft would double the load. */
   private static final long CONGESTION_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
+  /** Added in a partition, where silence usually means that the parent is receiving the gap. */
+  private static final long PARTITION_NANOS = TimeUnit.MILLISECONDS.toNanos(2_500);
+
   private static final long LONG_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(350);
   private static final int CONGESTION_BYTES = 12 << 10;
 
@@ -52,6 +55,7 @@ final class TreeUpstream {
   private int failedFallbackCount;
   private long unhealthyNanos;
   private long failoverCount;
+  private boolean isPartitioned;
 
   TreeUpstream(EdgeContext context, List<Integer> shards, SilenceTimeout timeout) {
     this.context = context;
@@ -82,7 +86,10 @@ final class TreeUpstream {
   }
 
   void onPush(Address sender, int keySetBytes, long nowNanos) {
-    long silenceStartNanos = nowNanos + (keySetBytes >= CONGESTION_BYTES ? CONGESTION_NANOS : 0);
+    long silenceStartNanos =
+        nowNanos
+            + (keySetBytes >= CONGESTION_BYTES ? CONGESTION_NANOS : 0)
+            + (isPartitioned ? PARTITION_NANOS : 0);
     if (parent != null && parent.address.equals(sender)) {
       if (parent.isSuspected) {
         parent.isSuspected = false;
@@ -132,6 +139,12 @@ final class TreeUpstream {
 
   /** Reacts to sustained lag, and prunes a fallback that is no longer needed. */
   void maintain(boolean isOverloaded, long nowNanos) {
+    isPartitioned =
+        shards.stream()
+            .allMatch(
+                shard ->
+                    context.isFarBehind(shard, nowNanos)
+                        && context.sink().getReceivedTick(shard) > 0);
     LagDetector.Lag lag =
         lagDetector.checkLag(parent != null && parent.silenceStartNanos > nowNanos);
     if (parent == null) {
@@ -163,6 +176,11 @@ final class TreeUpstream {
   /** Returns whether every candidate is silent, so that this edge must act as a gateway. */
   boolean isOrphaned() {
     return parent != null && failedFallbackCount >= candidates.size();
+  }
+
+  /** Returns whether every shard of the stripe was far behind at the last maintenance. */
+  boolean isPartitioned() {
+    return isPartitioned;
   }
 
   List<Address> getUpstreams() {

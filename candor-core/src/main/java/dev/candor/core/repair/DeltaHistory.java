@@ -141,6 +141,11 @@ public final class DeltaHistory {
     return isNear(findStartTick(tick), tick) || findBackfill(tick) != null;
   }
 
+  /** Returns whether the first delta that ends after {@code tick} is a bulk delta. */
+  public boolean hasBulkAfter(long tick) {
+    return recentTier.streamSince(tick).limit(1).anyMatch(DeltaHistory::isBulk);
+  }
+
   private List<Delta> collectWithBackfill(long tick) {
     if (isNear(findStartTick(tick), tick)) {
       return collectSince(tick);

@@ -31,7 +31,6 @@ import org.jspecify.annotations.Nullable;
 /** A shard without values: it seals random key IDs, and records when each edge received them. */
 final class SyntheticShard {
   private static final int FIRST_KEY_ID = 1 << 18;
-  private static final long LOAD_NANOS = 20 * MILLISECOND;
 
   /** One sealed delta. */
   static final class Seal {
@@ -63,6 +62,7 @@ final class SyntheticShard {
   private int stormKeysPerTick;
   private int stormTickCount;
   private int loadCount;
+  private long loadNanos = 20 * MILLISECOND;
   private IntSupplier subscriberCounter = () -> 0;
 
   SyntheticShard(
@@ -100,6 +100,11 @@ final class SyntheticShard {
 
   int getSubscriberCount() {
     return subscriberCounter.getAsInt();
+  }
+
+  /** Sets how long the store takes to find the changes of a gap. */
+  void setLoadNanos(long loadNanos) {
+    this.loadNanos = loadNanos;
   }
 
   int getLoadCount() {
@@ -188,7 +193,7 @@ final class SyntheticShard {
               KeySet.of(keyIds),
               Dependencies.NONE,
               host.getLeaseClock().readNanos());
-      host.scheduleTask(LOAD_NANOS, _ -> callback.accept(delta));
+      host.scheduleTask(loadNanos, _ -> callback.accept(delta));
     }
 
     @Override

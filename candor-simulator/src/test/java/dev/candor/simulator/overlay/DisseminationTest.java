@@ -43,6 +43,14 @@ class DisseminationTest {
     return startFleet(regionCount, edgesPerRegion, 0, BroadcastSettings.DEFAULT);
   }
 
+  /** Cuts the remote region off for 4 s, and returns at the heal. */
+  private static void runPartition(OverlayFleet fleet, int missedWritesPerShard) {
+    fleet.cutRegion(REMOTE, 4 * SECOND);
+    fleet.scheduler.runFor(SECOND);
+    fleet.shards.forEach(shard -> shard.addUnpublishedWrites(missedWritesPerShard));
+    fleet.scheduler.runFor(3 * SECOND);
+  }
+
   private static boolean isOrigin(Host host) {
     return host.getPeer().role() == Role.ORIGIN;
   }
@@ -233,15 +241,36 @@ class DisseminationTest {
                 BroadcastSettings.DEFAULT.with("fanout", "2"),
                 4_000),
             1);
-    fleet.cutRegion(REMOTE, 4 * SECOND);
-    fleet.scheduler.runFor(SECOND);
-    fleet.shards.forEach(shard -> shard.addUnpublishedWrites(860_000));
-    fleet.scheduler.runFor(3 * SECOND);
+    runPartition(fleet, 860_000);
 
     OverlayReport report = OverlayReport.measure(fleet, 11 * SECOND);
 
     assertThat(report.recoveryMillis()).isLessThan(10_000);
     assertThat(report.maxRepairBytes()).isLessThan(4 * 156_000 * 3 / 2);
+  }
+
+  @Test
+  void edgesBelowTheGatewaysRequestALongGapOnlyWhenTheirParentsHaveIt() {
+    OverlayFleet fleet = startFleet(4, 30);
+    runPartition(fleet, 130_000);
+    fleet.shards.forEach(shard -> shard.setLoadNanos(SECOND));
+
+    assertThat(OverlayReport.measure(fleet, 3 * SECOND).recoveryMillis()).isBetween(1_000L, 2_000L);
+    assertThat(fleet.listEdges(REMOTE))
+        .map(edge -> edge.disseminator.getStatus())
+        .filteredOn(
+            status -> status.stripes().stream().noneMatch(BroadcastStatus.Stripe::isGateway))
+        .map(BroadcastStatus::repairRequestCount)
+        .allMatch(requestCount -> requestCount <= 3L * fleet.shards.size());
+  }
+
+  @Test
+  void regionHealsAlthoughBothGatewaysDieAtTheHeal() {
+    OverlayFleet fleet = startFleet(4, 30);
+    runPartition(fleet, 130_000);
+    fleet.listLevel(REMOTE, 0).forEach(fleet::killEdge);
+
+    assertThat(OverlayReport.measure(fleet, 11 * SECOND).recoveryMillis()).isLessThan(10_000);
   }
 
   @Test
@@ -264,10 +293,7 @@ class DisseminationTest {
 
   private static long measureHealBytes(BroadcastSettings settings) {
     OverlayFleet fleet = startFleet(4, 12, 0.01, settings);
-    fleet.cutRegion(REMOTE, 4 * SECOND);
-    fleet.scheduler.runFor(SECOND);
-    fleet.shards.forEach(shard -> shard.addUnpublishedWrites(130_000));
-    fleet.scheduler.runFor(3 * SECOND);
+    runPartition(fleet, 130_000);
     OverlayReport report = OverlayReport.measure(fleet, 2 * SECOND);
     assertThat(report.recoveryMillis()).isLessThan(1_000);
     assertThat(fleet.shards).allMatch(shard -> shard.getLoadCount() == 1);
