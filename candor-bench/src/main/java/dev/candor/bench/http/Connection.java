@@ -66,7 +66,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
   void closeIfTimedOut(long nowNanos) {
     Exchange oldest = inFlight.peek();
-    if (oldest != null && nowNanos - oldest.getSentNanos() > ClientLoop.TIMEOUT_NANOS) {
+    if (oldest != null && nowNanos - oldest.getSentNanos() > oldest.getTimeoutNanos()) {
       var _ = channel.close();
     }
   }

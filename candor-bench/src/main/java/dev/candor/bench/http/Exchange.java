@@ -80,4 +80,9 @@ public abstract class Exchange {
       }
     };
   }
+
+  /** Returns how long the client waits for the response after it has sent the request. */
+  protected long getTimeoutNanos() {
+    return ClientLoop.TIMEOUT_NANOS;
+  }
 }

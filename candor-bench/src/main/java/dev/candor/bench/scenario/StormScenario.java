@@ -2,7 +2,6 @@ package dev.candor.bench.scenario;
 
 import dev.candor.bench.clock.Interval;
 import dev.candor.bench.cluster.Cluster;
-import dev.candor.bench.http.ClientLoop;
 import dev.candor.bench.http.Endpoint;
 import dev.candor.bench.http.Exchange;
 import dev.candor.bench.http.Response;
@@ -34,6 +33,9 @@ public record StormScenario(int keyCount, Duration spread, int batchKeyCount, Ro
   private static final int CONNECTIONS_PER_SHARD = 32;
 
   private static final Duration PROBE_TAIL = Duration.ofMillis(300);
+
+  /** A pipelined batch waits for those before it, which an origin slows while its gateways lag. */
+  private static final Duration BATCH_TIMEOUT = Duration.ofMinutes(2);
 
   private record ScheduledBatch(int shard, int keyCount, byte[] body, List<Item> sampledItems) {}
 
@@ -161,6 +163,11 @@ public record StormScenario(int keyCount, Duration spread, int batchKeyCount, Ro
     shard.submit(
         new Exchange("POST", Batch.TARGET, null, batch.body()) {
           @Override
+          protected long getTimeoutNanos() {
+            return BATCH_TIMEOUT.toNanos();
+          }
+
+          @Override
           protected void onResponse(Response response, long nowNanos) {
             if (response.isAcknowledged()) {
               thread.summary().addCount(Count.STORM_KEYS_ACKNOWLEDGED, batch.keyCount());
@@ -171,9 +178,7 @@ public record StormScenario(int keyCount, Duration spread, int batchKeyCount, Ro
                 .summary()
                 .recordLatency(
                     Latency.STORM_BATCH,
-                    response.isAcknowledged()
-                        ? nowNanos - scheduledNanos
-                        : ClientLoop.TIMEOUT_NANOS);
+                    response.isAcknowledged() ? nowNanos - scheduledNanos : getTimeoutNanos());
             if (!batch.sampledItems().isEmpty()) {
               thread
                   .history()
