@@ -117,6 +117,11 @@ public record BroadcastSettings(
     return silenceNanos * 2 / 5;
   }
 
+  /** Returns the time after which a repeat that no later push has carried is sent alone. */
+  long getRepeatNanos() {
+    return Math.max(bundleNanos, DEFAULT.bundleNanos) * 3 / 2;
+  }
+
   private static WanPath parseWanPath(String name, String value) {
     return switch (value) {
       case "datagram" -> WanPath.DATAGRAM;

@@ -23,9 +23,6 @@ import java.util.concurrent.TimeUnit;
  * the stream over TCP for a while, which has flow control and costs it less per delta.
  */
 final class DatagramChannel implements PushChannel {
-  /** A repeat that no later push has carried by then is sent alone. */
-  private static final long REPEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
-
   /** The sending time that an idle channel accumulates, and so its largest burst. */
   private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(6);
 
@@ -127,7 +124,7 @@ final class DatagramChannel implements PushChannel {
 
   /** Sends every push that has copies left, oldest first, in as few datagrams as they fit. */
   private void sendRepeats(long nowNanos) {
-    repeatDeadlineNanos = nowNanos + REPEAT_NANOS;
+    repeatDeadlineNanos = nowNanos + settings.getRepeatNanos();
     TrafficKind kind = repeats.getLast().push.trafficKind();
     List<ShardChain> chains = new ArrayList<>();
     List<Delta> deltas = new ArrayList<>();
