@@ -86,6 +86,20 @@ public sealed interface BroadcastMessage extends Message {
     }
   }
 
+  /** Tells an origin the age of a gateway's lease, so that it can slow its batches. */
+  record LeaseAge(int ageMillis) implements BroadcastMessage {
+    /** An older lease means a partition, which must not slow any writer. It is not reported. */
+    static final int MAX_AGE_MILLIS = 5_000;
+
+    private static final int TYPE = 6;
+
+    @Override
+    public void encode(WireWriter writer) {
+      writer.writeByte(TYPE);
+      writer.writeVarLong(ageMillis);
+    }
+  }
+
   /** Tells a gateway about subscribers of {@code shard} in other regions. */
   record Referral(int shard, List<Address> gateways) implements BroadcastMessage {
     private static final int TYPE = 4;
@@ -126,6 +140,7 @@ public sealed interface BroadcastMessage extends Message {
       case Prune.TYPE -> new Prune(reader.readList(Topology::decodeShard));
       case Witness.TYPE ->
           new Witness(Topology.decodeShard(reader), Position.decode(reader), reader.readVarLong());
+      case LeaseAge.TYPE -> new LeaseAge(reader.readVarInt(LeaseAge.MAX_AGE_MILLIS));
       case Referral.TYPE ->
           new Referral(Topology.decodeShard(reader), reader.readList(Address::decode));
       case Fragment.TYPE ->

@@ -53,6 +53,10 @@ final class OriginUpstream {
     context.sendToOrigins(
         shard, new BroadcastMessage.Witness(shard, context.sink().getWitness(shard), highestTick));
     context.sendToOrigins(shard, new BroadcastMessage.Graft(List.of(cursor)));
+    long ageMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - context.sink().getStampNanos(shard));
+    if (ageMillis >= 0 && ageMillis <= BroadcastMessage.LeaseAge.MAX_AGE_MILLIS) {
+      context.sendToOrigins(shard, new BroadcastMessage.LeaseAge((int) ageMillis));
+    }
     graftDetour(nowNanos);
   }
 

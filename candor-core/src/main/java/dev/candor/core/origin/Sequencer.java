@@ -60,7 +60,7 @@ final class Sequencer {
     lineage = start.firstDelta().lineage();
     sealedTick = start.firstDelta().fromTick();
     dependencies = new DependencyChecker(context.topology(), context.network(), context.clock());
-    queue = new WriteQueue(context.clock(), dependencies);
+    queue = new WriteQueue(context.clock(), context.batchThrottle(), dependencies);
     keyIndex = context.keyIndexFactory().get();
     changeIndex = new ChangeIndex(start.firstDelta().toTick());
     history = new SnapshotHistory(storage);
@@ -111,7 +111,7 @@ final class Sequencer {
     if (tick > sealedTick && !isClosed) {
       boolean isRenewalDue = isNewTick && sealedTick == previousSealedTick;
       boolean isCeilingNear = metadata.ceilingTick - tick < GroupCommit.RESERVED_TICKS / 2;
-      if (runningCommit == null && (isCeilingNear || queue.hasWritesFor(tick))) {
+      if (runningCommit == null && (isCeilingNear || queue.hasWritesFor(tick, nowNanos))) {
         startCommit(tick, nowNanos);
         if (isRenewalDue) {
           isRenewalDue = false;
@@ -203,7 +203,8 @@ final class Sequencer {
   private void startCommit(long tick, long nowNanos) {
     int shardCount = context.topology().shardCount();
     GroupCommit commit =
-        new GroupCommit(context.shard(), shardCount, sealedTick, tick, queue.takeCommit(tick));
+        new GroupCommit(
+            context.shard(), shardCount, sealedTick, tick, queue.takeCommit(tick, nowNanos));
     runningCommit = commit;
     commitStartNanos = nowNanos;
     storage.commit(

@@ -12,5 +12,6 @@ record ShardContext(
     Topology topology,
     Network network,
     TickClock clock,
+    BatchThrottle batchThrottle,
     Supplier<KeyIndex> keyIndexFactory,
     ObjLongConsumer<Delta> sealListener) {}

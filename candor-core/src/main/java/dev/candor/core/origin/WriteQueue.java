@@ -21,13 +21,15 @@ final class WriteQueue {
   private static final long MAX_SINGLE_BYTES = 1 << 20;
 
   private final TickClock clock;
+  private final BatchThrottle throttle;
   private final DependencyChecker dependencies;
   private final Queue<PendingWrite> singles = new ArrayDeque<>();
   private final Queue<PendingWrite> batches = new ArrayDeque<>();
   private long queuedBytes;
 
-  WriteQueue(TickClock clock, DependencyChecker dependencies) {
+  WriteQueue(TickClock clock, BatchThrottle throttle, DependencyChecker dependencies) {
     this.clock = clock;
+    this.throttle = throttle;
     this.dependencies = dependencies;
   }
 
@@ -58,8 +60,8 @@ final class WriteQueue {
         nowNanos);
   }
 
-  boolean hasWritesFor(long tick) {
-    return isHeadReady(singles, tick) || isHeadReady(batches, tick);
+  boolean hasWritesFor(long tick, long nowNanos) {
+    return isHeadReady(singles, tick, nowNanos) || isHeadReady(batches, tick, nowNanos);
   }
 
   long getQueuedBytes() {
@@ -67,10 +69,10 @@ final class WriteQueue {
   }
 
   /** Removes the writes of the commit at {@code tick}. */
-  List<PendingWrite> takeCommit(long tick) {
+  List<PendingWrite> takeCommit(long tick, long nowNanos) {
     List<PendingWrite> writes = new ArrayList<>();
-    takeWrites(singles, tick, MAX_SINGLE_BYTES, writes);
-    takeWrites(batches, tick, MAX_BATCH_BYTES, writes);
+    takeWrites(singles, tick, MAX_SINGLE_BYTES, writes, nowNanos);
+    takeWrites(batches, tick, MAX_BATCH_BYTES, writes, nowNanos);
     return writes;
   }
 
@@ -93,11 +95,19 @@ final class WriteQueue {
   }
 
   private void takeWrites(
-      Queue<PendingWrite> queue, long tick, long maxBytes, List<PendingWrite> writes) {
+      Queue<PendingWrite> queue,
+      long tick,
+      long maxBytes,
+      List<PendingWrite> writes,
+      long nowNanos) {
     long takenBytes = 0;
-    while (takenBytes < maxBytes && isHeadReady(queue, tick)) {
-      writes.add(queue.remove());
-      takenBytes += writes.getLast().getByteCount();
+    while (takenBytes < maxBytes && isHeadReady(queue, tick, nowNanos)) {
+      PendingWrite write = queue.remove();
+      writes.add(write);
+      takenBytes += write.getByteCount();
+      if (isClientBatch(write)) {
+        throttle.recordBatch(write.getByteCount(), nowNanos);
+      }
     }
     queuedBytes -= takenBytes;
   }
@@ -107,7 +117,15 @@ final class WriteQueue {
     write.complete(new WriteResult.Refused(cause));
   }
 
-  private static boolean isHeadReady(Queue<PendingWrite> queue, long tick) {
-    return !queue.isEmpty() && !queue.element().dependsOnTickAbove(tick);
+  private boolean isHeadReady(Queue<PendingWrite> queue, long tick, long nowNanos) {
+    PendingWrite head = queue.peek();
+    return head != null
+        && !head.dependsOnTickAbove(tick)
+        && (!isClientBatch(head) || throttle.admitsBatch(nowNanos));
+  }
+
+  /** A source's writes are already acknowledged, so delaying them would age the leases. */
+  private static boolean isClientBatch(PendingWrite write) {
+    return write.getRequest().sourcePosition() == null && write.getRequest().changes().size() > 1;
   }
 }

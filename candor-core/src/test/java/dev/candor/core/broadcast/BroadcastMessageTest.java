@@ -47,6 +47,7 @@ class BroadcastMessageTest {
             new BroadcastMessage.Witness(shard, new Position(lineage, tick), tick + 3),
             new BroadcastMessage.Referral(shard, addresses),
             new BroadcastMessage.Fragment(kind, tick, ErasureCode.encode(payload).getLast()),
+            new BroadcastMessage.LeaseAge(shard),
             new RepairMessage.Request(cursor),
             new RepairMessage.Probe(lane, shard, shard + 1),
             new RepairMessage.Digest(lane, shard, List.of(tick, 0L), addresses))) {

@@ -40,6 +40,7 @@ class SequencerTest {
             OriginNodeTest.TOPOLOGY,
             null,
             clock,
+            new BatchThrottle(tickMillis),
             () -> new KeyIndex(1, 1 << 17),
             (delta, _) -> deltas.add(delta));
     long epoch = deltas.size() + 1L;

@@ -1,0 +1,128 @@
+package dev.candor.core.origin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.candor.core.broadcast.BroadcastMessage;
+import dev.candor.core.node.Address;
+import dev.candor.core.node.Peer;
+import dev.candor.core.node.QueuedNetwork;
+import dev.candor.core.node.Role;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** An origin whose gateways report the ages of their leases. */
+class BatchThrottleTest {
+  private static final Peer ORIGIN =
+      new Peer("origin", Role.ORIGIN, "r", new Address("origin", 0), 1);
+  private static final int REQUEST_COUNT = 30;
+
+  private final ManualStorage storage = new ManualStorage(new MemoryStore());
+  private final OriginNode node =
+      new OriginNode(
+          ORIGIN,
+          new OriginSettings(0, 0, 10, 1_000_000, 0),
+          OriginNodeTest.TOPOLOGY,
+          new QueuedNetwork().connect(ORIGIN),
+          (_, _, _, _, _) -> {},
+          new SplittableRandom(1));
+  private long nowNanos;
+
+  @BeforeEach
+  void startOrigin() {
+    node.startLeading(storage, StampAuthority.SINGLE_COPY);
+    runFor(200, 100, 100, 400, 400);
+  }
+
+  @Test
+  void laggingMajoritySlowsBatchesUntilItRecovers() {
+    List<WriteResult> results = submitRequests(500, null);
+
+    runFor(1_000, 400, 400, 700, 400);
+    assertThat(results).hasSizeBetween(8, 13);
+
+    runFor(100, 100, 100, 400, 400);
+    assertAllWritten(results);
+  }
+
+  @Test
+  void laggingHalfAndDistantGatewaysSlowNothing() {
+    List<WriteResult> results = submitRequests(500, null);
+    runFor(150, 4_000, 4_000, 400, 400);
+    assertAllWritten(results);
+  }
+
+  @Test
+  void singleWritesOvertakeThrottledBatches() {
+    List<WriteResult> batchResults = submitRequests(500, null);
+    runFor(200, 900, 900, 900, 900);
+    List<WriteResult> singleResults = submitRequests(1, null);
+    runFor(20, 900, 900, 900, 900);
+
+    assertAllWritten(singleResults);
+    assertThat(batchResults).hasSizeLessThan(10);
+  }
+
+  @Test
+  void smallBatchesAndSourcedWritesAreNotDelayed() {
+    List<WriteResult> smallResults = submitRequests(2, null);
+    runFor(20, 900, 900, 900, 900);
+    assertAllWritten(smallResults);
+
+    List<WriteResult> sourcedResults = submitRequests(500, new byte[] {1});
+    runFor(150, 900, 900, 900, 900);
+    assertAllWritten(sourcedResults);
+  }
+
+  @Test
+  void silentGatewaysAreForgotten() {
+    runFor(200, 900, 900, 900, 900);
+    runFor(2_100);
+    List<WriteResult> results = submitRequests(500, null);
+    runFor(150);
+    assertAllWritten(results);
+  }
+
+  @Test
+  void permanentlyLongerPathsBecomeTheNorm() {
+    runFor(45_000, 300, 300, 600, 600);
+    List<WriteResult> results = submitRequests(500, null);
+    runFor(150, 300, 300, 600, 600);
+    assertAllWritten(results);
+  }
+
+  private static void assertAllWritten(List<WriteResult> results) {
+    assertThat(results).hasSize(REQUEST_COUNT).hasOnlyElementsOfType(WriteResult.Written.class);
+  }
+
+  private List<WriteResult> submitRequests(int keyCount, byte[] sourcePosition) {
+    List<Change> changes =
+        IntStream.range(0, keyCount)
+            .mapToObj(index -> new Change("/" + index, "", new byte[150]))
+            .toList();
+    List<WriteResult> results = new ArrayList<>();
+    for (int index = 0; index < REQUEST_COUNT; index++) {
+      node.write(
+          new WriteRequest(changes, List.of(), Precondition.NONE, sourcePosition),
+          results::add,
+          nowNanos);
+    }
+    return results;
+  }
+
+  /** Runs the origin while one gateway reports each of {@code agesMillis}. */
+  private void runFor(int durationMillis, int... agesMillis) {
+    for (int millis = 0; millis < durationMillis; millis++) {
+      for (int index = 0; millis % 200 == 0 && index < agesMillis.length; index++) {
+        Peer gateway = new Peer("edge", Role.EDGE, "r", new Address("edge", index), 1);
+        node.onMessage(gateway, new BroadcastMessage.LeaseAge(agesMillis[index]), nowNanos);
+      }
+      nowNanos += 1_000_000;
+      storage.completeCommits();
+      node.poll(nowNanos);
+    }
+  }
+}
