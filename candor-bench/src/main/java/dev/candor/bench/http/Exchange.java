@@ -78,6 +78,11 @@ public abstract class Exchange {
       protected void onResponse(Response response, long nowNanos) {
         handler.accept(response, nowNanos);
       }
+
+      @Override
+      protected long getTimeoutNanos() {
+        return Exchange.this.getTimeoutNanos();
+      }
     };
   }
 
