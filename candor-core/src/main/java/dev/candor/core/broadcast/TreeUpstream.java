@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +57,9 @@ final class TreeUpstream {
   private long unhealthyNanos;
   private long failoverCount;
   private boolean isPartitioned;
+
+  /** True from a partition until every shard has caught up. */
+  private boolean isHealing;
 
   TreeUpstream(EdgeContext context, List<Integer> shards, SilenceTimeout timeout) {
     this.context = context;
@@ -139,12 +143,7 @@ final class TreeUpstream {
 
   /** Reacts to sustained lag, and prunes a fallback that is no longer needed. */
   void maintain(boolean isOverloaded, long nowNanos) {
-    isPartitioned =
-        shards.stream()
-            .allMatch(
-                shard ->
-                    context.isFarBehind(shard, nowNanos)
-                        && context.sink().getReceivedTick(shard) > 0);
+    updatePartitionState(nowNanos);
     LagDetector.Lag lag =
         lagDetector.checkLag(parent != null && parent.silenceStartNanos > nowNanos);
     if (parent == null) {
@@ -159,6 +158,21 @@ final class TreeUpstream {
         && nowNanos - unhealthyNanos > PRUNE_DELAY_NANOS + timeout.getNanos()) {
       fallback = null;
       updateGrafts(nowNanos);
+    }
+  }
+
+  private void updatePartitionState(long nowNanos) {
+    Predicate<Integer> hasLapsed =
+        shard -> context.isFarBehind(shard, nowNanos) && context.sink().getReceivedTick(shard) > 0;
+    isPartitioned = shards.stream().allMatch(hasLapsed);
+    isHealing |= isPartitioned;
+    if (isHealing && shards.stream().noneMatch(hasLapsed)) {
+      isHealing = false;
+      for (Link link : Arrays.asList(parent, fallback)) {
+        if (link != null) {
+          link.silenceStartNanos = Math.min(link.silenceStartNanos, nowNanos + CONGESTION_NANOS);
+        }
+      }
     }
   }
 

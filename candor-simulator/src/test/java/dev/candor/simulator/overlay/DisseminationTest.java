@@ -274,6 +274,21 @@ class DisseminationTest {
   }
 
   @Test
+  void gatewayThatPausesJustAfterAHealIsBypassed() {
+    OverlayFleet fleet = startFleet(4, 12);
+    runPartition(fleet, 1_000);
+    fleet.scheduler.runFor(700 * MILLISECOND);
+    OverlayEdge gateway = fleet.listLevel(REMOTE, 0).getFirst();
+    gateway.host.pauseFor(3 * SECOND);
+
+    for (int step = 0; step < 250; step++) {
+      fleet.scheduler.runFor(10 * MILLISECOND);
+      assertThat(fleet.listEdges(REMOTE))
+          .allMatch(edge -> edge.equals(gateway) || edge.getLeaseAgeNanos() < 350 * MILLISECOND);
+    }
+  }
+
+  @Test
   void starvedGatewaysDoNotLoadOtherRegions() {
     OverlayFleet fleet = startFleet(4, 2);
     List<OverlayEdge> gateways = fleet.listEdges(REMOTE);
