@@ -88,7 +88,7 @@ public sealed interface BroadcastMessage extends Message {
 
   /** Tells an origin the age of a gateway's lease, so that it can slow its batches. */
   record LeaseAge(int ageMillis) implements BroadcastMessage {
-    /** An older lease means a partition, which must not slow any writer. It is not reported. */
+    /** An older lease means a partition, and is not reported: writers must not wait for a heal. */
     static final int MAX_AGE_MILLIS = 5_000;
 
     private static final int TYPE = 6;

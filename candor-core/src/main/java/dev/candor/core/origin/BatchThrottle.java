@@ -33,7 +33,8 @@ final class BatchThrottle {
 
   void recordLeaseAge(Address gateway, int ageMillis, long nowNanos) {
     long ageNanos = TimeUnit.MILLISECONDS.toNanos(ageMillis);
-    long minAgeNanos = ageNanos;
+    // A gateway may already lag at its first report.
+    long minAgeNanos = Math.min(ageNanos, Stamps.LEASE_NANOS / 2);
     Report previous = reports.remove(gateway);
     if (previous == null) {
       removeExpiredReports(nowNanos);
@@ -42,8 +43,7 @@ final class BatchThrottle {
       minAgeNanos = Math.min(ageNanos, previous.minAgeNanos + growthNanos);
     }
     if (reports.size() < MAX_REPORT_COUNT) {
-      reports.put(
-          gateway, new Report(ageNanos, Math.min(minAgeNanos, Stamps.LEASE_NANOS / 2), nowNanos));
+      reports.put(gateway, new Report(ageNanos, minAgeNanos, nowNanos));
     }
   }
 

@@ -67,7 +67,7 @@ class BatchThrottleTest {
   }
 
   @Test
-  void smallBatchesAndSourcedWritesAreNotDelayed() {
+  void batchesBelowTheRateAndSourcedWritesAreNotDelayed() {
     List<WriteResult> smallResults = submitRequests(2, null);
     runFor(20, 900, 900, 900, 900);
     assertAllWritten(smallResults);
@@ -88,9 +88,9 @@ class BatchThrottleTest {
 
   @Test
   void permanentlyLongerPathsBecomeTheNorm() {
-    runFor(45_000, 300, 300, 600, 600);
+    runFor(600_000, 800, 800, 800, 800);
     List<WriteResult> results = submitRequests(500, null);
-    runFor(150, 300, 300, 600, 600);
+    runFor(150, 800, 800, 800, 800);
     assertAllWritten(results);
   }
 
