@@ -145,7 +145,12 @@ public final class Disseminator implements StateMachine, DetourSource {
         .network()
         .send(
             prober.address(),
-            new RepairMessage.Digest(probe.lane(), probe.stripe(), ticks, referrals));
+            new RepairMessage.Digest(
+                probe.lane(),
+                probe.stripe(),
+                ticks,
+                referrals,
+                stripe.listImpairedShards(nowNanos)));
   }
 
   @Override

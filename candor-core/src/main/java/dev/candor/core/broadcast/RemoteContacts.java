@@ -21,6 +21,7 @@ final class RemoteContacts {
     final long addedNanos;
     long answeredNanos = Stamps.NONE;
     String region = "";
+    List<Integer> impairedShards = List.of();
 
     Contact(Address address, long addedNanos) {
       this.address = address;
@@ -53,13 +54,25 @@ final class RemoteContacts {
     }
   }
 
-  void recordAnswer(Peer peer, long nowNanos) {
+  void recordAnswer(Peer peer, List<Integer> impairedShards, long nowNanos) {
     add(peer.address(), nowNanos);
     Contact contact = contacts.get(peer.address());
     if (contact != null) {
       contact.answeredNanos = nowNanos;
       contact.region = peer.region();
+      contact.impairedShards = impairedShards;
     }
+  }
+
+  /** An edge that gets a shard over a detour itself can relay its stream, but not its fills. */
+  Comparator<Address> compareByImpairment(int shard) {
+    return Comparator.comparing((Address address) -> getImpairedShards(address).contains(shard))
+        .thenComparingInt(address -> getImpairedShards(address).size());
+  }
+
+  private List<Integer> getImpairedShards(Address address) {
+    Contact contact = contacts.get(address);
+    return contact == null ? List.of() : contact.impairedShards;
   }
 
   List<Address> listAll() {

@@ -12,6 +12,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Everything through which an edge receives one stripe: its tree, and on a gateway the WAN. */
 final class Stripe {
@@ -54,6 +56,7 @@ final class Stripe {
   private List<OriginUpstream> origins = List.of();
 
   private List<Address> inheritedDetours = List.of();
+  private List<Integer> inheritedImpairedShards = List.of();
   private List<Address> connectedFallbacks = List.of();
   private long gatewayNanos = Stamps.NONE;
   private long overloadEndNanos = Stamps.NONE;
@@ -153,9 +156,10 @@ final class Stripe {
       return;
     }
     if (!isLocal) {
-      contacts.recordAnswer(sender, nowNanos);
+      contacts.recordAnswer(sender, digest.impairedShards(), nowNanos);
     } else if (!digest.referrals().isEmpty()) {
       inheritedDetours = digest.referrals();
+      inheritedImpairedShards = digest.impairedShards();
     }
     addContacts(digest.referrals(), nowNanos);
     for (int shardIndex = 0; shardIndex < shards.size(); shardIndex++) {
@@ -238,7 +242,7 @@ final class Stripe {
       // Otherwise the gap would wait for a handshake at each level of the tree.
       tree.getUpstreams().forEach(upstream -> sendProbe(upstream, Lane.BULK));
     }
-    if (origins.stream().anyMatch(origin -> origin.isImpaired(nowNanos))) {
+    if (isGateway() && !listImpairedShards(nowNanos).isEmpty()) {
       contacts.listAll().forEach(contact -> sendProbe(contact, Lane.DATAGRAM));
       probeNext(context.topology().seeds());
     } else if (isGateway()) {
@@ -258,7 +262,17 @@ final class Stripe {
         .send(destination, new RepairMessage.Probe(lane, index, context.getStripeCount()));
   }
 
-  /** Returns edges of other regions, with the detour of {@code shard} first. */
+  List<Integer> listImpairedShards(long nowNanos) {
+    if (!isGateway()) {
+      return inheritedImpairedShards;
+    }
+    return IntStream.range(0, origins.size())
+        .filter(origin -> origins.get(origin).isImpaired(nowNanos))
+        .mapToObj(shards::get)
+        .toList();
+  }
+
+  /** Returns edges of other regions that may relay fills of {@code shard}, best first. */
   List<Address> listDetours(int shard, long nowNanos) {
     if (!isGateway()) {
       return inheritedDetours;
@@ -274,8 +288,12 @@ final class Stripe {
       }
     }
     detours.addAll(contacts.listResponsive(nowNanos));
-    detours.addAll(contacts.listAll());
-    return detours.stream().limit(MAX_DETOURS).toList();
+    return Stream.concat(
+            detours.stream().sorted(contacts.compareByImpairment(shard)),
+            contacts.listAll().stream())
+        .distinct()
+        .limit(MAX_DETOURS)
+        .toList();
   }
 
   List<Address> getGateways() {

@@ -49,8 +49,14 @@ public sealed interface RepairMessage extends Message {
    *
    * @param ticks the sender's received tick for each probed shard; 0 where its lease has lapsed
    * @param referrals edges outside the prober's region, through which it could receive the stripe
+   * @param impairedShards the shards whose direct stream does not reach the sender's gateway
    */
-  record Digest(Lane lane, int stripe, List<Long> ticks, List<Address> referrals)
+  record Digest(
+      Lane lane,
+      int stripe,
+      List<Long> ticks,
+      List<Address> referrals,
+      List<Integer> impairedShards)
       implements RepairMessage {
     private static final int TYPE = 2;
 
@@ -61,6 +67,7 @@ public sealed interface RepairMessage extends Message {
       writer.writeVarLong(stripe);
       writer.writeList(ticks, (tick, out) -> out.writeVarLong(tick));
       writer.writeList(referrals, Address::encode);
+      writer.writeList(impairedShards, (shard, out) -> out.writeVarLong(shard));
     }
   }
 
@@ -78,7 +85,8 @@ public sealed interface RepairMessage extends Message {
               reader.readEnum(Lane.values()),
               reader.readVarInt(Topology.MAX_SHARD_COUNT),
               reader.readList(WireReader::readVarLong),
-              reader.readList(Address::decode));
+              reader.readList(Address::decode),
+              reader.readList(Topology::decodeShard));
       default -> throw new MalformedMessageException("unknown repair message type " + type);
     };
   }

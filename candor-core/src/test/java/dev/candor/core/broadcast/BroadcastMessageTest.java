@@ -50,7 +50,7 @@ class BroadcastMessageTest {
             new BroadcastMessage.LeaseAge(shard),
             new RepairMessage.Request(cursor),
             new RepairMessage.Probe(lane, shard, shard + 1),
-            new RepairMessage.Digest(lane, shard, List.of(tick, 0L), addresses))) {
+            new RepairMessage.Digest(lane, shard, List.of(tick, 0L), addresses, List.of(shard)))) {
       WireWriter writer = new WireWriter();
       MessageCodec.encode(message, writer);
       assertThat(MessageCodec.decode(new WireReader(writer.toByteArray()))).isEqualTo(message);

@@ -203,6 +203,21 @@ class DisseminationTest {
   }
 
   @Test
+  void fillsPreferADetourThatReachesTheOriginItself() {
+    OverlayFleet fleet = startFleet(5, 5);
+    Host origin = fleet.shards.get(1).host;
+    fleet.cutLinks((from, to) -> from.equals(origin) && to.getRegionIndex() != 1, 4 * SECOND);
+    fleet.scheduler.runFor(2 * SECOND);
+
+    List<Address> connected =
+        fleet.listEdges(1).stream().map(edge -> edge.host.getAddress()).toList();
+    assertThat(fleet.edges)
+        .filteredOn(edge -> edge.host.getRegionIndex() != 1)
+        .map(edge -> edge.disseminator.getDetours(1).getFirst())
+        .isSubsetOf(connected);
+  }
+
+  @Test
   void regionThatNeverReachedAnOriginFindsADetourThroughSeeds() {
     OverlayFleet fleet = startFleet(3, 3);
     fleet.cutLinks((from, to) -> isOrigin(from) && to.getRegionIndex() == REMOTE, 20 * SECOND);

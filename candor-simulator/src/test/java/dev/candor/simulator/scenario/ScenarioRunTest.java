@@ -25,6 +25,7 @@ class ScenarioRunTest {
     "OVERLOAD, 407",
     "FAILOVER, 1",
     "OUTAGE, 1",
+    "OUTAGE, 673",
     "ROLLBACK, 1",
     "CHURN, 150",
     "OUTAGE, 275",
