@@ -184,7 +184,9 @@ public final class Membership implements StateMachine, MemberView {
     if (member == null || member.status() == Status.ALIVE) {
       return 0;
     }
-    return TimeUnit.MILLISECONDS.toNanos(clock.getMillis() - member.updatedMillis())
+    // The region clock may have jumped forward since the suspicion was stamped.
+    long ageNanos = TimeUnit.MILLISECONDS.toNanos(clock.getMillis() - member.updatedMillis());
+    return Math.min(ageNanos, updater.getMaxSuspicionNanos(address))
         + (member.status() == Status.DEAD
             ? Suspicions.MIN_TIMEOUT_ROUNDS * FailureDetector.ROUND_NANOS
             : 0);

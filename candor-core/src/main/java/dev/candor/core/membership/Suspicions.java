@@ -14,6 +14,7 @@ final class Suspicions {
   private static final int MAX_TIMEOUT_ROUNDS = 18;
   private static final int MAX_CONFIRMATION_COUNT = 2;
   private static final int REFUTATION_ROUNDS = 3;
+  private static final int GOSSIP_ROUNDS = 2;
 
   private static final class Suspicion {
     final Set<Long> reporterBootIds = new HashSet<>();
@@ -38,6 +39,14 @@ final class Suspicions {
   boolean isUnrefuted(Address address) {
     Suspicion suspicion = suspicions.get(address);
     return suspicion != null && suspicion.roundCount >= REFUTATION_ROUNDS;
+  }
+
+  /** Returns how long {@code address} can have been suspected, by this edge's own timer. */
+  long getMaxAgeNanos(Address address) {
+    Suspicion suspicion = suspicions.get(address);
+    return suspicion == null
+        ? Long.MAX_VALUE
+        : (suspicion.roundCount + GOSSIP_ROUNDS) * FailureDetector.ROUND_NANOS;
   }
 
   /** Advances every timer by one round, and returns the addresses whose timer has expired. */

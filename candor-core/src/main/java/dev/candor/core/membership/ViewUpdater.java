@@ -147,6 +147,10 @@ final class ViewUpdater {
     }
   }
 
+  long getMaxSuspicionNanos(Address address) {
+    return suspicions.getMaxAgeNanos(address);
+  }
+
   private void announceAbove(Member superseded, boolean isEligible) {
     announcement =
         Member.createAlive(

@@ -23,6 +23,7 @@ class ScenarioRunTest {
     "OVERLOAD, 165",
     "OVERLOAD, 389",
     "OVERLOAD, 407",
+    "OVERLOAD, 24030",
     "FAILOVER, 1",
     "OUTAGE, 1",
     "OUTAGE, 673",
