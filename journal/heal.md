@@ -87,7 +87,7 @@ The gap is 10 MB, plus the absent-key IDs and the catch-up that follows. A gatew
 Three rounds of a 100 ms round trip, a 50 ms lookup and 150 ms of pacing are 0.9 s, and noticing the heal takes up to 0.2 s. The 1.7 s
 run is near that. The 20-minute run's 6.0 s include 500 probes at 200 edges, which take the machine's 8 spare cores.
 
-## A heal during a storm still fails on a saturated machine
+## A heal during a storm failed on a saturated machine
 
 Three million keys cost the origins about 36 core-seconds, and 300 edges about 18 at 20 ns a key. With 8 spare cores that is 7 s before the heal's own work.
 
@@ -102,4 +102,45 @@ A flat 1.5 s, and a wait by span alone, both sent slow edges the long gap twice,
 
 The 15.3 s were that cluster's first storm, and a region that had never been cut off refused reads too. Compilation in 70 JVMs is the likely cause; it was not profiled.
 In the healing region, merges for slow children were 10% of the CPU time, decoding 13%, and the collector 24%, at 60 MB of heap per edge.
-Not tried: sending history unmerged when CPU is scarcer than bandwidth, and admitting batches more slowly while gateways lag.
+
+## The overload outlasted the storm
+
+We had blamed a plain lack of CPU time, which was wrong. A timeline of CPU time by thread, beside every edge's `/status`, showed that the
+storm ended after 4 s and that regions then stayed overloaded until the load stopped. Busy loops, started at the heal, reproduced
+that on a warm cluster.
+
+| Observation | Cause | Change |
+| --- | --- | --- |
+| 25,000 repair requests a second in the healing region; its leaves got the gap up to 12 s after its gateways | Relays forwarded the live stream beyond the gap, so 100 edges buffered and merged it, overflowed, and needed a second gap | Relays withhold it, and send it merged after the gap |
+| Gateways answered `/status` in 2 to 3 s and their sockets overflowed, while other edges answered in 0.1 s | `edge --count` put six edges on a thread, and a saturated host gives each thread about a third of a core | One mesh thread per edge, as in a deployment. It costs this cluster about 1.5 cores |
+| A region that was never cut off went from 200 to 367 subscriptions, and spent 5% of its time on handshakes | Its relays resigned, although their successors were as slow. The new relays had no history | A storm defers resignation by 15 s |
+| Merges for children that were not slow (from the code and the profile) | A relay that read a backlog filled its send buffers before the batch's only flush | It flushes at 64 KiB |
+| Each level of the tree took a second, and gateways had 128 detours | Bulk connections were dialed at the heal, and detours doubled the stream | Both are settled before the gap arrives |
+
+One run each, with a partition of 20 s. "First" is the first storm after a restart and 150 to 240 s of load. Except in the first row, no preload had
+compiled the batch path, which then costs the origins 30 core-seconds more. Times are for the last edge; **bold** runs violated convergence.
+
+| Build | First storm | Later storm | With 12 busy loops | With 70 busy loops for 6 s |
+| --- | --- | --- | --- | --- |
+| `6887a44` | **13.2 s** (profiled) | 6.6 s | **25.3**, **17.3 s** | |
+| Withholding; early flush | **11.0 s**† | **11.0 s**†, during a compaction | | |
+| and a thread per edge | **10.8 s**†, **10.0 s** | **10.1 s**†, 5.5 s | 5.2 s | **8.3 s**; another region refused for 14 s |
+| and deferred resignation, and cheaper compaction | 8.3 s | | | 7.1 s |
+| and early connections, [back-pressure](storm-back-pressure.md) and [cheaper origins](origin-write-path.md) | 8.2 s | 4.3 s | | |
+
+† Other jobs took up to 10 cores: `nice` has no effect between Linux autogroups. [Performance](../docs/performance.md#heals) has the final runs.
+
+### What failed
+
+- `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` cut the edges' recompilation in a first storm from 1.8 cores to 0.5, but
+  raised the steady load by about a tenth, and the heal took 18.2 s†.
+- Children that no longer saw the gap took their busy parent's silence for a failure, and got the gap twice. They now allow 2.5 s more in
+  a partition. That allowance at first outlived the heal, so a gateway that paused just afterwards aged leases to 841 ms instead of 257 (simulated).
+- A gateway asked a detour for a gap that the origin was already sending, in 3 of 12 simulated heals. It now waits 320 ms for the origin (0 of 12).
+- The new timing exposed an older defect (seed 673): an owner sent fills to two edges of another cut-off region in turn, and refused a read
+  10.2 s after the fault. Digests now say which shards a region does not reach directly.
+
+### Roofline
+
+The storm needs about 55 core-seconds, and the machine has about 7 spare cores, so 3 to 4 s of saturation are unavoidable here even though
+the steady work gets cheaper in larger batches. The heal now ends within 1.2 s of the storm.

@@ -62,6 +62,9 @@ The changes were measured together; `SlowOwnerTest` isolates most of them.
 Runs of 80 s, in which overloaded edges resign, found one more cause in 80 seeds: an edge that was addressed as the owner but was
 outside its own ranking did not ask the removed owners.
 
+Extending the sweep from 10,000 to 25,000 seeds found another (seed 24030). Delayed gossip had left an edge's region clock 2.4 s behind.
+When it jumped forward, a new suspicion looked old, and a pause of 5.5 s counted as a crash. The age is now bounded by the edge's own timer.
+
 With 64 shards, 3 of 24 seeds failed because the simulator dropped fills from the full inbox of a paused edge. TCP does not
 drop part of a stream, so that profile now keeps them (0 of 40). It does not model the transport, which closes a silent
 connection after 3 s and discards what the kernel has not taken. A paused owner with a large backlog can so lose answers.
