@@ -72,3 +72,16 @@ all with a failed guard, and the new commit 33, 30 and 177 ms.
 
 The second set's last run is unexplained. The host was quiet, yet the median write took 46 ms instead of 10, 0.35% of the writes failed, 87% of the reads were served, and the run took
 40 s longer. That suggests a slow disk, but its logs were not kept, so a regression is not ruled out. The third set was run to reproduce it with logs, and did not.
+
+## After withholding and back-pressure
+
+`5ff9804` against its predecessor `6887a44`, alternately, with the same command. No run violated a promise.
+
+| | `6887a44` | `5ff9804` |
+| --- | --- | --- |
+| CPU seconds that the host withheld | 177, 217, 20 | 104, 60, 11 |
+| excess p99, ms | 75.8\*, 51.9\*, 25.9 | 31.9, 25.1, 21.0 |
+| write p99, ms | 56.9, 42.9, 19.9 | 22.8, 20.7, 16.2 |
+| mesh bytes per invalidation | 5.3, 5.4, 5.8 | 4.9, 4.9, 4.9 |
+
+\* The write guard failed. The bytes improved. The latencies follow the host's load, and show no regression.

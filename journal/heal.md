@@ -128,7 +128,22 @@ compiled the batch path, which then costs the origins 30 core-seconds more. Time
 | and deferred resignation, and cheaper compaction | 8.3 s | | | 7.1 s |
 | and early connections, [back-pressure](storm-back-pressure.md) and [cheaper origins](origin-write-path.md) | 8.2 s | 4.3 s | | |
 
-† Other jobs took up to 10 cores: `nice` has no effect between Linux autogroups. [Performance](../docs/performance.md#heals) has the final runs.
+† Other jobs took up to 10 cores: `nice` has no effect between Linux autogroups.
+
+Old and new then ran alternately on another machine of the same size: a restart on stored data, 240 s of load, and a partition of 60 s.
+The host withheld 379 CPU seconds from the first old run, and at most 33 from the others.
+
+| First storm after a restart | `6887a44` | `5ff9804` |
+| --- | --- | --- |
+| Last edge serves, s | **15.4, 11.6, 11.0** | 7.4, 6.7, **12.1** |
+| Median edge, s | 15.3, 11.3, 11.0 | 7.1, 6.3, 8.3 |
+| Violations (their kinds were not kept) | 572, 75, 31 | 0, 0, 8 |
+| Connected reads refused, thousands | 26, 17, 14 | 4.7, 3.5, 4.8 |
+| The same in the 240 s before | 98, 36, 45 | 0, 0, 0 |
+| Storm acknowledged, s | 4.3, 3.4, 3.1 | 6.6, 6.8, 7.1 |
+| Write p99, s | 1.6, 1.6, 1.3 | 3.9, 2.8, 4.3 |
+
+**The promise is still not safe in this case.** The edges' gain is partly the origins' loss: 300 mesh threads take a larger share of a saturated machine than 48 did.
 
 ### What failed
 
@@ -139,8 +154,17 @@ compiled the batch path, which then costs the origins 30 core-seconds more. Time
 - A gateway asked a detour for a gap that the origin was already sending, in 3 of 12 simulated heals. It now waits 320 ms for the origin (0 of 12).
 - The new timing exposed an older defect (seed 673): an owner sent fills to two edges of another cut-off region in turn, and refused a read
   10.2 s after the fault. Digests now say which shards a region does not reach directly.
+- A background warm-up of large key sets and of the batch parser left the origins' compilation in the first storm near 45 core-seconds.
+  That run also let a relay answer a lapsed child from inside a merged delta. It took **12.4 s**, but the steady load alone kept the machine 98% busy,
+  against 79% an hour earlier, for an unknown reason. Neither change was kept.
+
+### What is left
+
+In the slowest traced runs, gateways had their gaps only after 6 to 7 s, because they fetch them in three rounds from starved origins. A few relays then
+waited 1 to 2 s more for a second, short gap of one or two shards, and withheld those shards from their subtrees meanwhile. Not tried: preparing
+all gaps at the origins at once, and a lower scheduling priority for compiler and parser threads.
 
 ### Roofline
 
 The storm needs about 55 core-seconds, and the machine has about 7 spare cores, so 3 to 4 s of saturation are unavoidable here even though
-the steady work gets cheaper in larger batches. The heal now ends within 1.2 s of the storm.
+the steady work gets cheaper in larger batches. On a new cluster, the heal now ends within 1.2 s of the storm.

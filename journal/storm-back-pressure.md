@@ -18,7 +18,8 @@ A storm of 30 million keys at [full size on one machine](../docs/performance.md#
 | With it, and with [cheaper origins](origin-write-path.md) | 95% | 84% of the keys after 37 s, when the client's timeout of 10 s had abandoned the rest | 4.8 s |
 | `5ff9804`, with a client that waits, after 35 minutes of load | 85% | 75 s | 11.8 s |
 
-The last run kept the machine 98% busy, and was not profiled; compaction after its 500 million earlier writes is the likely cause.
+The last run kept the machine 98% busy, and was not profiled. Compaction after its 500 million earlier writes is one possible cause, but later runs
+without a storm were slower too.
 For a heal during a first storm, back-pressure made no measurable difference (8.2 against 8.3 s): the machine already limits that storm to about the throttled rate.
 
 It sees only gateways. Relays that lag below healthy gateways, as on narrow links, still rely on merging. It has not been run on separate
