@@ -159,7 +159,7 @@ public final class UpstreamCall {
     channel = connected;
     isRequestSent = request instanceof FullHttpRequest;
     // The server may have closed an idle connection just now. Only GET and HEAD are full requests.
-    isRetriable = UpstreamConnection.of(connected).attach(this) && isRequestSent && !isRetriable;
+    isRetriable = UpstreamConnection.of(connected).attach(this) && isRequestSent;
     var _ = connected.writeAndFlush(request).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     listener.onConnected(this);
   }

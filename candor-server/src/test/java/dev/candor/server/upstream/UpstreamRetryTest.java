@@ -1,0 +1,96 @@
+package dev.candor.server.upstream;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.candor.core.page.PageFailure;
+import dev.candor.server.config.ByteSize;
+import dev.candor.server.config.PagesConfig;
+import dev.candor.server.http.HttpLoops;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpVersion;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(30)
+class UpstreamRetryTest {
+  @AutoClose("shutdownGracefully")
+  private final EventLoopGroup loops = HttpLoops.createGroup(1, /* usesIoUring= */ false);
+
+  @Test
+  void getSucceedsAlthoughTheServerClosesEveryPooledConnection() throws Exception {
+    try (var listener = new ServerSocket(0, 16, InetAddress.getLoopbackAddress())) {
+      Thread.startVirtualThread(() -> serveConnection(listener));
+      Duration timeout = Duration.ofSeconds(20);
+      ByteSize size = new ByteSize(1 << 10);
+      var server =
+          new UpstreamServer(
+              URI.create("http://127.0.0.1:" + listener.getLocalPort()),
+              new PagesConfig(size, size, timeout, timeout, timeout, timeout, 16));
+      // Calls that start in one task each open a connection.
+      List<CompletableFuture<String>> outcomes =
+          loops.submit(() -> Stream.generate(() -> sendGet(server)).limit(3).toList()).get();
+      assertThat(outcomes).map(CompletableFuture::join).containsOnly("204");
+
+      assertThat(sendGet(server).get()).isEqualTo("204");
+    }
+  }
+
+  /** Answers the first request of a connection, and closes it at the second. */
+  private static void serveConnection(ServerSocket listener) {
+    try (Socket socket = listener.accept()) {
+      Thread.startVirtualThread(() -> serveConnection(listener));
+      var reader = new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII));
+      var _ = reader.lines().anyMatch(String::isEmpty);
+      socket.getOutputStream().write("HTTP/1.1 204 No Content\r\n\r\n".getBytes(US_ASCII));
+      var _ = reader.read();
+    } catch (IOException _) {
+      // The test has closed the listener.
+    }
+  }
+
+  /** Returns the status code, or the name of the failure. */
+  private CompletableFuture<String> sendGet(UpstreamServer server) {
+    var outcome = new CompletableFuture<String>();
+    server.send(
+        new DefaultFullHttpRequest(
+            HttpVersion.HTTP_1_1, HttpMethod.GET, "/", Unpooled.EMPTY_BUFFER),
+        loops.next(),
+        new UpstreamCall.Listener() {
+          @Override
+          public void onInterim(HttpResponse head) {}
+
+          @Override
+          public void onResponse(HttpResponse head, ResponseBody body) {
+            body.startBuffering(
+                () -> {
+                  if (body.isComplete()) {
+                    outcome.complete(head.status().codeAsText().toString());
+                  }
+                });
+          }
+
+          @Override
+          public void onFailure(PageFailure failure) {
+            outcome.complete(failure.name());
+          }
+        });
+    return outcome;
+  }
+}
