@@ -234,3 +234,32 @@ cannot have been sent. The median shift was 29 us, and all 33 violations disappe
 | `9856fdb`, `f4164bc`: fewer connections for polls | The first alone could understate a window; together they cannot |
 | `7eda499`: churn restarts an edge inside a running JVM | Its join times omit a cold JVM; `--processes` includes it |
 | `3cd4af4`: the simulated overload drops no fills | As in TCP, but it omits the transport's timeout of 3 s |
+
+## The repeat after the changes for heals and storms
+
+A model that wrote none of these changes read them and repeated seeds 41 and 42 unchanged, side by side, at load
+averages up to 190. It wrote the one-line fix below. The last two runs had **13,893,537 operations with no violation**.
+
+| Commit | Seed | Operations | Faults | Served | Violations |
+| --- | --- | --- | --- | --- | --- |
+| `2139127` | 41 | 6,429,136 | 42 | 99.688% | **4** |
+| `2139127` | 42 | 8,230,729 | 72 | 99.908% | 0 |
+| `2a7ef66` | 41 | 6,785,672 | 42 | 99.839% | 0 |
+| `2a7ef66` | 42 | 7,107,865 | 72 | 99.837% | 0 |
+
+Four page reads violated convergence. The JDK's HTTP server closes connections without notice above 200 idle ones, and
+an edge retried a GET only once, on another pooled connection that could be closed too. `UpstreamRetryTest` reproduces
+the resulting 502. The history holds no status codes, so the attribution is an inference: both runs before the fix logged
+502s, and neither run after it did. A GET is now retried until it fails on a new connection. The cost is that a request
+which makes the application drop its connection is repeated on each pooled one.
+
+| Found by reading | Fix |
+| --- | --- |
+| A partition's longer silence timeout outlasted the heal. A gateway paused 0.7 s after it aged leases to 841 ms instead of 257 ms (simulated) | `a5397fb` |
+| A steady lease age above 610 ms throttled batches forever | `201df1b` |
+| A storm batch lost its longer timeout on replicated shards | `4d972c4` |
+| If an early flush makes a send buffer writable during a poll, the next poll waits for a timer or message | none |
+
+The longer timeout leaves the guard on the batches' p99 as it was, but under 1% of them may now take 10 to 120 s without
+failing a guard. These runs have no storm, no gap of millions of keys, and only two edges in a region. Power loss,
+clock steps, PostgreSQL and the further promises were not tested again.
