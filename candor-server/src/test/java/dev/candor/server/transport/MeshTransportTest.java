@@ -124,7 +124,10 @@ class MeshTransportTest {
     assertThat(isRefusing.getAsBoolean()).isFalse();
     origin.transport.close();
     waitUntil(isRefusing);
-    edge.resendUntilReceived(mesh.startOrigin(originCredentials), Lane.FILL, 2);
+    var restarted = mesh.startOrigin(originCredentials);
+    edge.resendUntilReceived(restarted, Lane.FILL, 2);
+    // A dialer sends before it has the acceptor's hello, but a reply follows that hello.
+    restarted.resendUntilReceived(edge, Lane.FILL, 3);
     assertThat(isRefusing.getAsBoolean()).isFalse();
   }
 
