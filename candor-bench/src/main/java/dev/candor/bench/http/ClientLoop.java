@@ -87,7 +87,8 @@ public final class ClientLoop implements Scheduler, Executor, AutoCloseable {
         .toList();
   }
 
-  private Endpoint createShardEndpoint(List<URI> replicaUrls, int maxConnections) {
+  /** Creates an endpoint that follows the leader among {@code replicaUrls}. */
+  public Endpoint createShardEndpoint(List<URI> replicaUrls, int maxConnections) {
     List<Endpoint> replicas =
         replicaUrls.stream().map(url -> createEndpoint(url, maxConnections)).toList();
     return replicas.size() == 1 ? replicas.getFirst() : new ShardEndpoint(replicas);

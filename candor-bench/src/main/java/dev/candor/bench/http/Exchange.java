@@ -13,6 +13,7 @@ public abstract class Exchange {
   private final String target;
   private final @Nullable String after;
   private final byte[] body;
+  private final long timeoutNanos;
   private long sendStartNanos;
   private long sentNanos;
 
@@ -23,6 +24,16 @@ public abstract class Exchange {
 
   /** Creates a request whose {@code Candor-After} header, if any, is {@code after}. */
   protected Exchange(String method, String target, @Nullable String after, byte @Nullable [] body) {
+    this(method, target, after, body, ClientLoop.TIMEOUT_NANOS);
+  }
+
+  protected Exchange(
+      String method,
+      String target,
+      @Nullable String after,
+      byte @Nullable [] body,
+      long timeoutNanos) {
+    this.timeoutNanos = timeoutNanos;
     this.method = method;
     this.target = target;
     this.after = after;
@@ -73,21 +84,16 @@ public abstract class Exchange {
 
   /** Returns the same request with another response handler. */
   final Exchange withHandler(ObjLongConsumer<Response> handler) {
-    return new Exchange(method, target, after, body) {
+    return new Exchange(method, target, after, body, timeoutNanos) {
       @Override
       protected void onResponse(Response response, long nowNanos) {
         handler.accept(response, nowNanos);
-      }
-
-      @Override
-      protected long getTimeoutNanos() {
-        return Exchange.this.getTimeoutNanos();
       }
     };
   }
 
   /** Returns how long the client waits for the response after it has sent the request. */
-  protected long getTimeoutNanos() {
-    return ClientLoop.TIMEOUT_NANOS;
+  protected final long getTimeoutNanos() {
+    return timeoutNanos;
   }
 }

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -43,7 +44,7 @@ final class LoadRun implements AutoCloseable {
   private final HistoryDirectory history;
   private final Consumer<String> progress;
   private final SplittableRandom random;
-  private final List<ClientThread> threads = new ArrayList<>();
+  private final List<ClientThread> threads = new CopyOnWriteArrayList<>();
 
   LoadRun(
       RunPlan plan,
@@ -64,7 +65,8 @@ final class LoadRun implements AutoCloseable {
       throws IOException, InterruptedException {
     startDrivers(probes);
     ScenarioContext context =
-        new ScenarioContext(plan, clock, createThread("bench-scenario"), progress);
+        new ScenarioContext(
+            plan, clock, createThread("bench-scenario"), this::createScenarioThreads, progress);
     ResourceMeter meter = new ResourceMeter(plan, context.thread().loop());
     // The first scrape loads classes in every node; that must not happen while measuring.
     meter.readInitialValues();
@@ -150,7 +152,15 @@ final class LoadRun implements AutoCloseable {
     return threads.stream().mapToLong(thread -> thread.summary().getCount(count)).sum();
   }
 
-  private ClientThread createThread(String name) throws IOException {
+  private List<ClientThread> createScenarioThreads(int neededCount) throws IOException {
+    List<ClientThread> created = new ArrayList<>();
+    while (created.size() < Math.min(neededCount, options.maxThreadCount())) {
+      created.add(createThread("bench-load"));
+    }
+    return created;
+  }
+
+  private synchronized ClientThread createThread(String name) throws IOException {
     HistoryRecorder recorder = history.createRecorder();
     threads.add(
         new ClientThread(

@@ -8,9 +8,11 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * Runs {@code addition} concurrently with {@code base}, which decides the duration and the probes.
+ * Runs {@code addition} concurrently with {@code base}, which decides the probes. The load
+ * continues for {@code extension} longer than in {@code base}.
  */
-public record CombinedScenario(Scenario base, Scenario addition) implements Scenario {
+public record CombinedScenario(Scenario base, Scenario addition, Duration extension)
+    implements Scenario {
   @Override
   public String getName() {
     return base.getName() + " and " + addition.getName();
@@ -18,7 +20,7 @@ public record CombinedScenario(Scenario base, Scenario addition) implements Scen
 
   @Override
   public Duration getDuration() {
-    return base.getDuration();
+    return base.getDuration().plus(extension);
   }
 
   @Override

@@ -16,11 +16,13 @@ import dev.candor.bench.workload.Values;
 import dev.candor.bench.workload.Workload;
 import dev.candor.checker.Item;
 import dev.candor.client.Keys;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 
 /**
@@ -36,6 +38,14 @@ public record StormScenario(int keyCount, Duration spread, int batchKeyCount, Ro
 
   /** A pipelined batch waits for those before it, which an origin slows while its gateways lag. */
   private static final Duration BATCH_TIMEOUT = Duration.ofMinutes(2);
+
+  /** The value of {@code Retry-After} in a refusal. */
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  /** About a third of a core-second of sending (journal/heal.md). */
+  private static final double KEYS_PER_THREAD = 750_000;
+
+  private record Sender(ClientThread thread, Endpoint endpoint) {}
 
   private record ScheduledBatch(int shard, int keyCount, byte[] body, List<Item> sampledItems) {}
 
@@ -68,36 +78,22 @@ public record StormScenario(int keyCount, Duration spread, int batchKeyCount, Ro
   }
 
   @Override
-  public void execute(ScenarioContext context) throws InterruptedException {
+  public void execute(ScenarioContext context) throws IOException, InterruptedException {
     RunPlan plan = context.plan();
-    List<Endpoint> shards =
-        context.thread().loop().createShardEndpoints(plan.cluster(), CONNECTIONS_PER_SHARD);
-    for (int shard : plan.assignment().shards()) {
-      // Completes the TLS handshakes before the first storm.
-      String key = KeySpace.findKey("/bench/unread/", shard, shards.size());
-      for (int i = 0; i < CONNECTIONS_PER_SHARD; i++) {
-        var _ = context.thread().loop().sendRequest(shards.get(shard), "GET", key, null);
-      }
-    }
-    for (int round = 0; round < rounds.count() && !plan.assignment().shards().isEmpty(); round++) {
+    Map<Integer, Sender> senders = createSenders(context);
+    for (int round = 0; round < rounds.count() && !senders.isEmpty(); round++) {
       long startNanos = rounds.getStartNanos(plan.measured(), round);
       List<ScheduledBatch> batches = encodeBatches(context, startNanos);
       CountDownLatch unanswered = new CountDownLatch(batches.size());
       for (int i = 0; i < batches.size(); i++) {
         ScheduledBatch batch = batches.get(i);
         long scheduledNanos = startNanos + spread.toNanos() * i / batches.size();
-        context
+        Sender sender = Objects.requireNonNull(senders.get(batch.shard()));
+        context.thread().summary().addCount(Count.STORM_KEYS_SCHEDULED, batch.keyCount());
+        sender
             .thread()
             .loop()
-            .scheduleAt(
-                scheduledNanos,
-                () ->
-                    sendBatch(
-                        context.thread(),
-                        shards.get(batch.shard()),
-                        batch,
-                        scheduledNanos,
-                        unanswered));
+            .scheduleAt(scheduledNanos, () -> sendBatch(sender, batch, scheduledNanos, unanswered));
       }
       unanswered.await();
       context
@@ -105,6 +101,30 @@ public record StormScenario(int keyCount, Duration spread, int batchKeyCount, Ro
           .summary()
           .recordLatency(Latency.STORM, context.clock().getNanos() - startNanos);
     }
+  }
+
+  /** Returns the sender of each of this worker's shards. */
+  private Map<Integer, Sender> createSenders(ScenarioContext context) throws IOException {
+    Cluster cluster = context.plan().cluster();
+    List<Integer> shards = context.plan().assignment().shards();
+    double ownKeyCount = (double) keyCount * shards.size() / cluster.getShardCount();
+    List<ClientThread> threads =
+        context
+            .threadFactory()
+            .createThreads(Math.min(shards.size(), (int) Math.ceil(ownKeyCount / KEYS_PER_THREAD)));
+    Map<Integer, Sender> senders = new HashMap<>();
+    for (int shard : shards) {
+      ClientThread thread = threads.get(senders.size() % threads.size());
+      Endpoint endpoint =
+          thread.loop().createShardEndpoint(cluster.getReplicaUrls(shard), CONNECTIONS_PER_SHARD);
+      senders.put(shard, new Sender(thread, endpoint));
+      // Completes the TLS handshakes before the first storm.
+      String key = KeySpace.findKey("/bench/unread/", shard, cluster.getShardCount());
+      for (int i = 0; i < CONNECTIONS_PER_SHARD; i++) {
+        var _ = thread.loop().sendRequest(endpoint, "GET", key, null);
+      }
+    }
+    return senders;
   }
 
   /** Encodes this worker's share before the storm starts, so that the client is not its limit. */
@@ -153,40 +173,46 @@ public record StormScenario(int keyCount, Duration spread, int batchKeyCount, Ro
   }
 
   private static void sendBatch(
-      ClientThread thread,
-      Endpoint shard,
-      ScheduledBatch batch,
-      long scheduledNanos,
-      CountDownLatch unanswered) {
-    thread.summary().addCount(Count.STORM_KEYS_SCHEDULED, batch.keyCount());
+      Sender sender, ScheduledBatch batch, long scheduledNanos, CountDownLatch unanswered) {
+    ClientThread thread = sender.thread();
     long invokedNanos = thread.loop().getNanos();
-    shard.submit(
-        new Exchange("POST", Batch.TARGET, null, batch.body()) {
-          @Override
-          protected long getTimeoutNanos() {
-            return BATCH_TIMEOUT.toNanos();
-          }
-
-          @Override
-          protected void onResponse(Response response, long nowNanos) {
-            if (response.isAcknowledged()) {
-              thread.summary().addCount(Count.STORM_KEYS_ACKNOWLEDGED, batch.keyCount());
-            } else {
-              thread.loop().reportFailure("shard " + batch.shard(), response);
-            }
-            thread
-                .summary()
-                .recordLatency(
-                    Latency.STORM_BATCH,
-                    response.isAcknowledged() ? nowNanos - scheduledNanos : getTimeoutNanos());
-            if (!batch.sampledItems().isEmpty()) {
-              thread
-                  .history()
-                  .recordWrite(
-                      batch.sampledItems(), null, new Interval(invokedNanos, nowNanos), response);
-            }
-            unanswered.countDown();
-          }
-        });
+    sender
+        .endpoint()
+        .submit(
+            new Exchange("POST", Batch.TARGET, null, batch.body(), BATCH_TIMEOUT.toNanos()) {
+              @Override
+              protected void onResponse(Response response, long nowNanos) {
+                // Status 503 proves that nothing was written. The latency includes every attempt.
+                if (response.status() == 503 && nowNanos - scheduledNanos < getTimeoutNanos()) {
+                  thread.loop().reportFailure("shard " + batch.shard(), response);
+                  thread
+                      .loop()
+                      .scheduleAt(
+                          nowNanos + RETRY_DELAY.toNanos(),
+                          () -> sendBatch(sender, batch, scheduledNanos, unanswered));
+                  return;
+                }
+                if (response.isAcknowledged()) {
+                  thread.summary().addCount(Count.STORM_KEYS_ACKNOWLEDGED, batch.keyCount());
+                } else {
+                  thread.loop().reportFailure("shard " + batch.shard(), response);
+                }
+                thread
+                    .summary()
+                    .recordLatency(
+                        Latency.STORM_BATCH,
+                        response.isAcknowledged() ? nowNanos - scheduledNanos : getTimeoutNanos());
+                if (!batch.sampledItems().isEmpty()) {
+                  thread
+                      .history()
+                      .recordWrite(
+                          batch.sampledItems(),
+                          null,
+                          new Interval(invokedNanos, nowNanos),
+                          response);
+                }
+                unanswered.countDown();
+              }
+            });
   }
 }

@@ -67,7 +67,8 @@ public final class DemoCommand implements Callable<Integer> {
           new HealScenario(
               List.of(PARTITIONED_REGION), PARTITION_DURATION, options.createInjector());
       PortfolioWorkload portfolio = new PortfolioWorkload(heal.getDuration());
-      Report report = options.runScenario(new CombinedScenario(heal, portfolio)).orElseThrow();
+      Report report =
+          options.runScenario(new CombinedScenario(heal, portfolio, Duration.ZERO)).orElseThrow();
       printResults(report, portfolio);
       return report.verdict().violationCount() + portfolio.getInconsistentPageCount() == 0 ? 0 : 1;
     }

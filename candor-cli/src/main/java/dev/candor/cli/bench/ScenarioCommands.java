@@ -25,6 +25,9 @@ import picocli.CommandLine.Option;
 
 /** The subcommands of {@code candor bench} that add a fault or a storm to the load. */
 final class ScenarioCommands {
+  /** Origins defer a storm during a slow heal, and the reads must continue after it resumes. */
+  private static final Duration STORM_EXTENSION = Duration.ofSeconds(20);
+
   static final Duration STORM_SPREAD = Duration.ofMillis(900);
   private static final int STORM_BATCH_KEY_COUNT = 500;
 
@@ -141,7 +144,9 @@ final class ScenarioCommands {
       return stormKeyCount == 0
           ? heal
           : new CombinedScenario(
-              heal, new StormScenario(stormKeyCount, STORM_SPREAD, STORM_BATCH_KEY_COUNT, rounds));
+              heal,
+              new StormScenario(stormKeyCount, STORM_SPREAD, STORM_BATCH_KEY_COUNT, rounds),
+              STORM_EXTENSION);
     }
   }
 
