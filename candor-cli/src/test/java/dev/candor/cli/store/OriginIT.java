@@ -11,14 +11,18 @@ import dev.candor.client.VersionVector;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpResponse;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The HTTP interface and the recovery of single-copy origins. */
@@ -77,6 +81,22 @@ class OriginIT {
   }
 
   @Test
+  @EnabledOnOs(OS.LINUX)
+  void writesAndCompilationHaveALowerPriorityThanTheMesh() throws IOException {
+    postBatch(formatLines(List.of(cluster.findKey("/priority/", 0))));
+    int expectedNiceness = readNiceness(Path.of("/proc/self/stat"));
+    Path taskDirectory = Path.of("/proc/" + cluster.getOrigin(0).pid() + "/task");
+
+    assertThat(listNiceness(taskDirectory, "mesh-")).containsOnly(expectedNiceness);
+    assertThat(listNiceness(taskDirectory, "GC Thread")).containsOnly(expectedNiceness);
+    for (String prefix : List.of("http-", "batch-parser", "store-commit", "C2 Compiler")) {
+      assertThat(listNiceness(taskDirectory, prefix))
+          .as(prefix)
+          .containsOnly(Math.min(expectedNiceness + 5, 19));
+    }
+  }
+
+  @Test
   void survivesAKillAndRefusesAnOldBackupUntilTheLossIsAccepted() throws IOException {
     Node origin = cluster.getOrigin(1);
     Node edge = cluster.getEdges().getFirst();
@@ -114,6 +134,29 @@ class OriginIT {
             .until(() -> cluster.get(edge, key), response -> response.statusCode() == 200);
     assertThat(served.body()).isEqualTo("old");
     assertThat(getVersion(served)).isGreaterThan(lost);
+  }
+
+  private static List<Integer> listNiceness(Path taskDirectory, String namePrefix)
+      throws IOException {
+    List<Integer> values = new ArrayList<>();
+    try (DirectoryStream<Path> threads = Files.newDirectoryStream(taskDirectory)) {
+      for (Path thread : threads) {
+        try {
+          if (Files.readString(thread.resolve("comm")).startsWith(namePrefix)) {
+            values.add(readNiceness(thread.resolve("stat")));
+          }
+        } catch (IOException e) {
+          assertThat(thread).as("a thread that has ended").doesNotExist();
+        }
+      }
+    }
+    return values;
+  }
+
+  /** Returns field 19. Field 2 is the thread's name in parentheses, which may contain spaces. */
+  private static int readNiceness(Path statFile) throws IOException {
+    String fields = Files.readString(statFile);
+    return Integer.parseInt(fields.substring(fields.lastIndexOf(')')).split(" ", -1)[17]);
   }
 
   private static String formatLines(List<String> keys) {

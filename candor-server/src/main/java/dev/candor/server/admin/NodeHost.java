@@ -2,6 +2,7 @@ package dev.candor.server.admin;
 
 import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.node.Peer;
+import dev.candor.core.node.Role;
 import dev.candor.server.config.NodeConfig;
 import dev.candor.server.http.HttpLoops;
 import dev.candor.server.transport.EventLoops;
@@ -96,11 +97,14 @@ public final class NodeHost implements AutoCloseable {
     int processorCount = Runtime.getRuntime().availableProcessors();
     // On a busy host, a shared mesh thread would starve its gateway (journal/heal.md).
     EventLoopGroup meshLoops = registerLoops(EventLoops.createGroup("mesh", configs.size()));
+    // On a busy host, writes must wait before leases and fills do (journal/heal.md).
+    int httpPriority = first.role() == Role.ORIGIN ? Thread.MIN_PRIORITY : Thread.NORM_PRIORITY;
     EventLoopGroup httpLoops =
         registerLoops(
             HttpLoops.createGroup(
                 first.http().threads() > 0 ? first.http().threads() : processorCount,
-                first.http().ioUring()));
+                first.http().ioUring(),
+                httpPriority));
     SecureRandom random = new SecureRandom();
     for (NodeConfig config : configs) {
       EventLoop meshLoop = meshLoops.next();

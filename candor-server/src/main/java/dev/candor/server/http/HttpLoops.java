@@ -14,6 +14,8 @@ import io.netty.channel.uring.IoUringIoHandler;
 import io.netty.channel.uring.IoUringIoHandlerConfig;
 import io.netty.channel.uring.IoUringServerSocketChannel;
 import io.netty.channel.uring.IoUringSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.ThreadFactory;
 
 /** The event loops of HTTP ports and their channels: those of {@link EventLoops}, or io_uring. */
 public final class HttpLoops {
@@ -26,13 +28,14 @@ public final class HttpLoops {
   private HttpLoops() {}
 
   /**
-   * Creates {@code threadCount} event loops.
+   * Creates {@code threadCount} event loops with the Java thread {@code priority}.
    *
    * @throws ConfigException if {@code usesIoUring} is set and the system does not offer it
    */
-  public static EventLoopGroup createGroup(int threadCount, boolean usesIoUring) {
+  public static EventLoopGroup createGroup(int threadCount, boolean usesIoUring, int priority) {
+    ThreadFactory threads = new DefaultThreadFactory("http", priority);
     if (!usesIoUring) {
-      return EventLoops.createGroup("http", threadCount);
+      return EventLoops.createGroup(threads, threadCount);
     }
     ConfigException.require(
         isIoUringAvailable(),
@@ -46,7 +49,7 @@ public final class HttpLoops {
             .allocator(new IoUringFixedBufferRingAllocator(RECEIVE_BUFFER_BYTES))
             .build();
     return EventLoops.createGroup(
-        "http",
+        threads,
         threadCount,
         IoUringIoHandler.newFactory(
             new IoUringIoHandlerConfig()

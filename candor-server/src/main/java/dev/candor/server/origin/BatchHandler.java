@@ -44,7 +44,8 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
   private final AccessControl access;
   private final LocalShard localShard;
   private final OriginForwarder forwarder;
-  private final ExecutorService parserThreads = StorageThreads.createPool("batch-parser", 2);
+  private final ExecutorService parserThreads =
+      StorageThreads.createPool("batch-parser", 2, Thread.MIN_PRIORITY);
 
   /** The KiB of bodies between their arrival and their response. A larger body takes all. */
   private final int maxPendingKibibytes = (int) (Runtime.getRuntime().maxMemory() / 8 / 1_024);

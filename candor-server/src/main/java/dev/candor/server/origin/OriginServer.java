@@ -59,7 +59,10 @@ public final class OriginServer implements ManagedNode {
             createFillObserver(config.origin().fillLog(), metrics),
             new SecureRandom());
     store = resources.push(openStore(context, directory));
-    StorageThreads threads = resources.push(new StorageThreads(context.transport()));
+    // PostgreSQL has already acknowledged its writes, so a delayed commit would age the leases.
+    int commitPriority = config.postgres() == null ? Thread.MIN_PRIORITY : Thread.NORM_PRIORITY;
+    StorageThreads threads =
+        resources.push(new StorageThreads(context.transport(), commitPriority));
     PostgresSource source =
         config.postgres() == null
             ? null

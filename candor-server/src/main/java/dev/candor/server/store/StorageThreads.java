@@ -30,23 +30,28 @@ public final class StorageThreads implements AutoCloseable {
   private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
 
   private final Executor meshThread;
-  private final ExecutorService commitThread = createPool("store-commit", 1);
+  private final ExecutorService commitThread;
   private final ExecutorService lookupThreads = createPool("store-lookup", LOOKUP_THREAD_COUNT);
   private final ExecutorService scanThread = createPool("store-scan", 1);
 
-  public StorageThreads(Executor meshThread) {
+  public StorageThreads(Executor meshThread, int commitPriority) {
     this.meshThread = meshThread;
+    commitThread = createPool("store-commit", 1, commitPriority);
+  }
+
+  public static ExecutorService createPool(String name, int threadCount) {
+    return createPool(name, threadCount, Thread.NORM_PRIORITY);
   }
 
   /** Returns a pool of daemon threads that discards tasks after its shutdown. */
-  public static ExecutorService createPool(String name, int threadCount) {
+  public static ExecutorService createPool(String name, int threadCount, int priority) {
     return new ThreadPoolExecutor(
         threadCount,
         threadCount,
         0,
         TimeUnit.SECONDS,
         new LinkedBlockingQueue<>(),
-        Thread.ofPlatform().name(name + "-", 0).daemon().factory(),
+        Thread.ofPlatform().name(name + "-", 0).priority(priority).daemon().factory(),
         new ThreadPoolExecutor.DiscardPolicy());
   }
 

@@ -19,6 +19,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 
 /** Chooses Netty's I/O implementation: epoll where its native library loads, otherwise NIO. */
@@ -39,14 +40,19 @@ public final class EventLoops {
 
   /** Creates {@code threadCount} event loops whose thread names start with {@code name}. */
   public static EventLoopGroup createGroup(String name, int threadCount) {
+    return createGroup(new DefaultThreadFactory(name), threadCount);
+  }
+
+  public static EventLoopGroup createGroup(ThreadFactory threads, int threadCount) {
     return createGroup(
-        name,
+        threads,
         threadCount,
         HAS_EPOLL ? PersistentEpollHandler.createFactory() : NioIoHandler.newFactory());
   }
 
-  public static EventLoopGroup createGroup(String name, int threadCount, IoHandlerFactory factory) {
-    return new MultiThreadIoEventLoopGroup(threadCount, new DefaultThreadFactory(name), factory) {
+  public static EventLoopGroup createGroup(
+      ThreadFactory threads, int threadCount, IoHandlerFactory factory) {
+    return new MultiThreadIoEventLoopGroup(threadCount, threads, factory) {
       @Override
       protected IoEventLoop newChild(
           Executor executor, IoHandlerFactory handlerFactory, Object... arguments) {

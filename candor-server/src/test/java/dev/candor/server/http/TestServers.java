@@ -12,7 +12,7 @@ import java.util.List;
 public final class TestServers implements AutoCloseable {
   /** Never shut down, because that can corrupt the native heap (journal/structure-review.md). */
   private static final class SharedIoUring {
-    static final EventLoopGroup LOOPS = HttpLoops.createGroup(1, true);
+    static final EventLoopGroup LOOPS = HttpLoops.createGroup(1, true, Thread.NORM_PRIORITY);
   }
 
   private final boolean usesIoUring;
@@ -26,7 +26,8 @@ public final class TestServers implements AutoCloseable {
 
   TestServers(boolean usesIoUring) {
     this.usesIoUring = usesIoUring;
-    loops = usesIoUring ? SharedIoUring.LOOPS : HttpLoops.createGroup(1, false);
+    loops =
+        usesIoUring ? SharedIoUring.LOOPS : HttpLoops.createGroup(1, false, Thread.NORM_PRIORITY);
   }
 
   public HttpServer startServer(HttpOptions options, HttpHandler handler) {

@@ -31,7 +31,8 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(30)
 class UpstreamRetryTest {
   @AutoClose("shutdownGracefully")
-  private final EventLoopGroup loops = HttpLoops.createGroup(1, /* usesIoUring= */ false);
+  private final EventLoopGroup loops =
+      HttpLoops.createGroup(1, /* usesIoUring= */ false, Thread.NORM_PRIORITY);
 
   @Test
   void getSucceedsAlthoughTheServerClosesEveryPooledConnection() throws Exception {
