@@ -110,6 +110,10 @@ final class MachineDriver {
     batchCount.setOpaque(batchCount.getPlain() + 1);
     flush.run();
     setTimer(deadlineNanos);
+    if (isPollDue && machine != null) {
+      // A send buffer became writable during the poll, while this batch was still open.
+      requestFlush();
+    }
   }
 
   private void setTimer(long deadlineNanos) {
