@@ -11,8 +11,14 @@ import org.agrona.collections.Int2ObjectHashMap;
  * freed ID can reach this edge in a fill before the delta that freed it.
  */
 final class KeyIdIndex {
-  /** A key set this many times larger than the index is probed instead of iterated. */
-  private static final int PROBE_RATIO = 64;
+  /**
+   * A key set this many times larger than the index is probed instead of iterated. A probe decodes
+   * half a block of it.
+   */
+  private static final int PROBE_RATIO = 256;
+
+  /** The first probe of a smaller key set builds a filter, which costs more than an iteration. */
+  private static final int MIN_PROBED_SIZE = KeySet.MAX_FILTERED_SIZE + 1;
 
   private final ShardStream stream;
   private final Int2ObjectHashMap<Entry> heads = new Int2ObjectHashMap<>();
@@ -61,7 +67,7 @@ final class KeyIdIndex {
     if (heads.isEmpty()) {
       return;
     }
-    if (keyIds.size() / PROBE_RATIO > heads.size()) {
+    if (keyIds.size() >= MIN_PROBED_SIZE && keyIds.size() / PROBE_RATIO > heads.size()) {
       for (Entry entry : listEntries()) {
         if (entry.validThrough < toTick && keyIds.contains(entry.keyId)) {
           remove(entry);

@@ -19,7 +19,9 @@ import org.jspecify.annotations.Nullable;
 public final class KeySet {
   public static final KeySet EMPTY = new KeySet(new byte[0]);
 
-  private static final int MAX_FILTERED_SIZE = 4_096;
+  /** The largest set for which {@link #contains} builds a filter. */
+  public static final int MAX_FILTERED_SIZE = 4_096;
+
   private static final int FILTER_IDS_PER_WORD = 6;
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
