@@ -88,7 +88,7 @@ public sealed interface BroadcastMessage extends Message {
 
   /** Tells an origin the age of a gateway's lease, so that it can slow its batches. */
   record LeaseAge(int ageMillis) implements BroadcastMessage {
-    /** An older lease means a partition, and is not reported: writers must not wait for a heal. */
+    /** An older lease means a partition, and is not reported. */
     static final int MAX_AGE_MILLIS = 5_000;
 
     private static final int TYPE = 6;
@@ -97,6 +97,18 @@ public sealed interface BroadcastMessage extends Message {
     public void encode(WireWriter writer) {
       writer.writeByte(TYPE);
       writer.writeVarLong(ageMillis);
+    }
+  }
+
+  /**
+   * Asks an origin to slow its batches, because this gateway's region is slow to fill a long gap.
+   */
+  record SlowHeal() implements BroadcastMessage {
+    private static final int TYPE = 7;
+
+    @Override
+    public void encode(WireWriter writer) {
+      writer.writeByte(TYPE);
     }
   }
 
@@ -141,6 +153,7 @@ public sealed interface BroadcastMessage extends Message {
       case Witness.TYPE ->
           new Witness(Topology.decodeShard(reader), Position.decode(reader), reader.readVarLong());
       case LeaseAge.TYPE -> new LeaseAge(reader.readVarInt(LeaseAge.MAX_AGE_MILLIS));
+      case SlowHeal.TYPE -> new SlowHeal();
       case Referral.TYPE ->
           new Referral(Topology.decodeShard(reader), reader.readList(Address::decode));
       case Fragment.TYPE ->

@@ -31,6 +31,12 @@ final class Stripe {
   /** Without progress for this long, a long gap is requested from any upstream that delivers. */
   private static final long LONG_GAP_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2_500);
 
+  /** With spare CPU time, a gateway fills its long gaps sooner. */
+  private static final long SLOW_HEAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** The tree is assumed to need as long as the gateway did, up to this. */
+  private static final long MAX_TREE_HEAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   /** After missing a deadline by this much, an edge attributes lag to itself for a while. */
   private static final long OVERLOAD_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -63,6 +69,7 @@ final class Stripe {
   private long attachedNanos;
   private long earliestGatewayNanos = Stamps.NONE;
   private long bulkNanos = Stamps.NONE;
+  private long slowHealEndNanos = Stamps.NONE;
   private int probeCount;
 
   Stripe(int index, EdgeContext context, SilenceTimeout timeout) {
@@ -116,6 +123,11 @@ final class Stripe {
     int longGapCount = 0;
     for (int shard : shards) {
       ShardReceiver receiver = receivers.get(shard);
+      long gapAgeNanos = nowNanos - receiver.getGapNanos();
+      if (receiver.hasLongGap() && gapAgeNanos > SLOW_HEAL_NANOS) {
+        slowHealEndNanos =
+            Math.max(slowHealEndNanos, nowNanos + Math.min(gapAgeNanos, MAX_TREE_HEAL_NANOS));
+      }
       if (!receiver.hasLongGap()
           || nowNanos - Math.max(receiver.getGapNanos(), bulkNanos) > timeoutNanos) {
         receiver.requestGap(List.of(), reassembler, nowNanos);
@@ -206,6 +218,9 @@ final class Stripe {
         origins
             .get(origin)
             .renew(fetchesLongGaps() && origin < LONG_GAP_WINDOW, highestTick, nowNanos);
+      }
+      if (nowNanos < slowHealEndNanos) {
+        shards.forEach(shard -> context.sendToOrigins(shard, new BroadcastMessage.SlowHeal()));
       }
     }
     if (renews) {

@@ -7,15 +7,33 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Slows batches while most gateways lag, so that a storm which the edges cannot follow delays its
- * writer instead of lapsing every lease (journal/storm-back-pressure.md). A gateway lags if its
- * lease is much older than its own recent minimum, which is about its round trip.
+ * Limits the rate of batches, so that a storm which the edges cannot follow delays its writer
+ * instead of lapsing leases or prolonging a heal (journal/storm-back-pressure.md).
+ *
+ * <p>The limit falls while most gateways lag, is minimal during a slow heal, and otherwise rises
+ * until it ends. A gateway lags if its lease is much older than its own recent minimum, which is
+ * about its round trip.
  */
 final class BatchThrottle {
-  private static final long THROTTLED_BYTES_PER_SECOND = 1 << 20;
+  private static final double MIN_BYTES_PER_SECOND = 128 << 10;
+  private static final double MAX_LAGGING_BYTES_PER_SECOND = 1 << 20;
+  private static final double UNLIMITED_BYTES_PER_SECOND = 8 << 20;
+
+  /** The lag at which a limit is steady, as a fraction of the lag at which it begins. */
+  private static final double TARGET_RELATIVE_LAG = 0.75;
+
+  /** The factor by which a limit rises in a second without lag, and falls at twice the target. */
+  private static final double MAX_CHANGE_PER_SECOND = 3;
+
+  /** A region whose heals never end slows the writers for this much of each period. */
+  private static final long MAX_HEAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private static final long HEAL_PERIOD_NANOS = TimeUnit.MINUTES.toNanos(1);
+  private static final long HEAL_REPORT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_LAG_MILLIS = 150;
   private static final long REPORT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long ADJUSTMENT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final int MAX_REPORT_COUNT = 512;
 
   /** A minimum rises by 1 ms a second, so a path that has become longer ends up as the norm. */
@@ -25,6 +43,10 @@ final class BatchThrottle {
 
   private final Map<Address, Report> reports = new HashMap<>();
   private final long maxLagNanos;
+  private double bytesPerSecond = UNLIMITED_BYTES_PER_SECOND;
+  private long adjustedNanos = Stamps.NONE;
+  private long healStartNanos = Stamps.NONE;
+  private long healEndNanos = Stamps.NONE;
   private long nextBatchNanos = Stamps.NONE;
 
   BatchThrottle(int tickMillis) {
@@ -32,6 +54,7 @@ final class BatchThrottle {
   }
 
   void recordLeaseAge(Address gateway, int ageMillis, long nowNanos) {
+    adjustLimit(nowNanos);
     long ageNanos = TimeUnit.MILLISECONDS.toNanos(ageMillis);
     // A gateway may already lag at its first report.
     long minAgeNanos = Math.min(ageNanos, Stamps.LEASE_NANOS / 2);
@@ -47,24 +70,60 @@ final class BatchThrottle {
     }
   }
 
+  void recordSlowHeal(long nowNanos) {
+    if (nowNanos - healStartNanos > HEAL_PERIOD_NANOS) {
+      healStartNanos = nowNanos;
+    }
+    healEndNanos = Math.min(nowNanos + HEAL_REPORT_LIFETIME_NANOS, healStartNanos + MAX_HEAL_NANOS);
+  }
+
   boolean admitsBatch(long nowNanos) {
-    return nowNanos >= nextBatchNanos || !isMajorityLagging(nowNanos);
+    adjustLimit(nowNanos);
+    return nowNanos >= nextBatchNanos;
   }
 
   void recordBatch(long byteCount, long nowNanos) {
-    long pauseNanos = TimeUnit.SECONDS.toNanos(byteCount) / THROTTLED_BYTES_PER_SECOND;
+    if (!isLimited()) {
+      return;
+    }
+    long pauseNanos = (long) (TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond);
     // The credit lets small batches share a commit.
     long startNanos = Math.max(nextBatchNanos, nowNanos - maxLagNanos);
     nextBatchNanos = Math.min(startNanos + pauseNanos, nowNanos + MAX_PAUSE_NANOS);
   }
 
-  private boolean isMajorityLagging(long nowNanos) {
+  private void adjustLimit(long nowNanos) {
+    if (nowNanos - adjustedNanos < ADJUSTMENT_INTERVAL_NANOS) {
+      return;
+    }
+    double elapsedSeconds = (nowNanos - adjustedNanos) / 1e9;
+    adjustedNanos = nowNanos;
+    double relativeLag = (double) computeMedianLagNanos(nowNanos) / maxLagNanos;
+    if (nowNanos < healEndNanos) {
+      bytesPerSecond = MIN_BYTES_PER_SECOND;
+    } else if (relativeLag > 1 || isLimited()) {
+      double headroom = Math.max(-1, 1 - relativeLag / TARGET_RELATIVE_LAG);
+      bytesPerSecond =
+          Math.clamp(
+              bytesPerSecond * StrictMath.pow(MAX_CHANGE_PER_SECOND, headroom * elapsedSeconds),
+              MIN_BYTES_PER_SECOND,
+              relativeLag > 1 ? MAX_LAGGING_BYTES_PER_SECOND : UNLIMITED_BYTES_PER_SECOND);
+    }
+  }
+
+  private boolean isLimited() {
+    return bytesPerSecond < UNLIMITED_BYTES_PER_SECOND;
+  }
+
+  /** Returns the highest lag that more than half of the gateways have. */
+  private long computeMedianLagNanos(long nowNanos) {
     removeExpiredReports(nowNanos);
-    long laggingCount =
+    long[] lagsNanos =
         reports.values().stream()
-            .filter(report -> report.ageNanos - report.minAgeNanos > maxLagNanos)
-            .count();
-    return 2 * laggingCount > reports.size();
+            .mapToLong(report -> report.ageNanos - report.minAgeNanos)
+            .sorted()
+            .toArray();
+    return lagsNanos.length == 0 ? 0 : lagsNanos[(lagsNanos.length - 1) / 2];
   }
 
   private void removeExpiredReports(long nowNanos) {

@@ -161,6 +161,8 @@ public final class OriginNode implements StateMachine {
       case BROADCAST, REPAIR -> {
         if (message instanceof BroadcastMessage.LeaseAge report) {
           context.batchThrottle().recordLeaseAge(sender.address(), report.ageMillis(), nowNanos);
+        } else if (message instanceof BroadcastMessage.SlowHeal) {
+          context.batchThrottle().recordSlowHeal(nowNanos);
         } else {
           publisher.onMessage(sender, message, nowNanos);
         }

@@ -42,7 +42,7 @@ final class WriteQueue {
       refuse(write, WriteResult.Cause.OVERLOADED);
       return;
     }
-    Queue<PendingWrite> queue = isSourced || request.changes().size() > 1 ? batches : singles;
+    Queue<PendingWrite> queue = isSourced || isClientBatch(write) ? batches : singles;
     // A dependency on the next tick waits in the queue, so later writes cannot overtake it.
     if (!write.dependsOnTickAbove(clock.getNextTick(nowNanos))) {
       queue.add(write);

@@ -48,6 +48,7 @@ class BroadcastMessageTest {
             new BroadcastMessage.Referral(shard, addresses),
             new BroadcastMessage.Fragment(kind, tick, ErasureCode.encode(payload).getLast()),
             new BroadcastMessage.LeaseAge(shard),
+            new BroadcastMessage.SlowHeal(),
             new RepairMessage.Request(cursor),
             new RepairMessage.Probe(lane, shard, shard + 1),
             new RepairMessage.Digest(lane, shard, List.of(tick, 0L), addresses, List.of(shard)))) {

@@ -44,8 +44,52 @@ class BatchThrottleTest {
     runFor(1_000, 400, 400, 700, 400);
     assertThat(results).hasSizeBetween(8, 13);
 
-    runFor(100, 100, 100, 400, 400);
+    runFor(2_000, 100, 100, 400, 400);
     assertAllWritten(results);
+  }
+
+  @Test
+  void lastingLagLowersTheLimitToItsMinimum() {
+    runFor(2_000, 900, 900, 900, 900);
+    List<WriteResult> results = submitRequests(500, null);
+    runFor(3_000, 900, 900, 900, 900);
+    assertThat(results).hasSizeBetween(3, 6).hasOnlyElementsOfType(WriteResult.Written.class);
+  }
+
+  @Test
+  void lagAtTheTargetStartsNoLimitButKeepsOne() {
+    assertUnlimited(() -> runFor(200, 220, 220, 520, 520));
+
+    runFor(2_000, 900, 900, 900, 900);
+    runFor(4_000, 220, 220, 520, 520);
+    List<WriteResult> results = submitRequests(500, null);
+    runFor(1_000, 220, 220, 520, 520);
+    assertThat(results).hasSizeBetween(1, 3);
+  }
+
+  @Test
+  void slowHealOfOneRegionDefersBatchesWhichThenResumeGradually() {
+    runSlowHealFor(200);
+    List<WriteResult> results = submitRequests(500, null);
+    runSlowHealFor(200);
+    runFor(1_600, 100, 100, 400, 400);
+    assertThat(results).hasSizeBetween(2, 6);
+
+    runFor(2_500, 100, 100, 400, 400);
+    assertAllWritten(results);
+    runFor(1_000, 100, 100, 400, 400);
+    assertUnlimited(() -> runFor(200, 100, 100, 400, 400));
+  }
+
+  @Test
+  void endlessHealDefersBatchesOnlyForAPartOfEachMinute() {
+    runSlowHealFor(15_000);
+    assertUnlimited(() -> runSlowHealFor(200));
+
+    runSlowHealFor(46_000);
+    List<WriteResult> results = submitRequests(500, null);
+    runSlowHealFor(1_000);
+    assertThat(results).hasSizeBetween(1, 3);
   }
 
   @Test
@@ -92,6 +136,20 @@ class BatchThrottleTest {
     List<WriteResult> results = submitRequests(500, null);
     runFor(150, 800, 800, 800, 800);
     assertAllWritten(results);
+  }
+
+  private void assertUnlimited(Runnable run) {
+    List<WriteResult> results = submitRequests(500, null);
+    run.run();
+    assertAllWritten(results);
+  }
+
+  private void runSlowHealFor(int durationMillis) {
+    Peer gateway = new Peer("edge", Role.EDGE, "healing", new Address("edge", 9), 1);
+    for (int millis = 0; millis < durationMillis; millis += 200) {
+      node.onMessage(gateway, new BroadcastMessage.SlowHeal(), nowNanos);
+      runFor(200, 100, 100, 400, 400);
+    }
   }
 
   private static void assertAllWritten(List<WriteResult> results) {

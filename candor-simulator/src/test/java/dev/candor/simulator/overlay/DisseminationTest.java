@@ -280,6 +280,21 @@ class DisseminationTest {
   }
 
   @Test
+  void onlyASlowHealAsksTheOriginsToDeferBatches() {
+    OverlayFleet fleet = startFleet(4, 12);
+    runPartition(fleet, 130_000);
+    fleet.scheduler.runFor(15 * SECOND);
+    assertThat(fleet.shards).map(SyntheticShard::getSlowHealCount).containsOnly(0);
+
+    fleet.shards.forEach(shard -> shard.setLoadNanos(2 * SECOND));
+    runPartition(fleet, 130_000);
+    fleet.scheduler.runFor(15 * SECOND);
+    // Two gateways report 5 times a second, from 1 s after the heal until 2 s after the gap.
+    assertThat(fleet.shards)
+        .allSatisfy(shard -> assertThat(shard.getSlowHealCount()).isBetween(25, 40));
+  }
+
+  @Test
   void regionHealsAlthoughBothGatewaysDieAtTheHeal() {
     OverlayFleet fleet = startFleet(4, 30);
     runPartition(fleet, 130_000);
