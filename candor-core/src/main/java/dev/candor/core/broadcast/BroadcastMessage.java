@@ -86,7 +86,10 @@ public sealed interface BroadcastMessage extends Message {
     }
   }
 
-  /** Tells an origin the age of a gateway's lease, so that it can slow its batches. */
+  /**
+   * Tells an origin the highest age of a gateway's lease since its last report, so that it can slow
+   * its batches.
+   */
   record LeaseAge(int ageMillis) implements BroadcastMessage {
     /** An older lease means a partition, and is not reported. */
     static final int MAX_AGE_MILLIS = 5_000;

@@ -31,6 +31,9 @@ final class OriginUpstream {
   /** When the detour last delivered, or was chosen for being ahead. */
   private long detourNanos = Stamps.NONE;
 
+  /** Since the last report. A busy gateway reports just after reading, when its lease is newest. */
+  private long peakLeaseAgeNanos;
+
   OriginUpstream(int shard, EdgeContext context, long nowNanos) {
     this.shard = shard;
     this.context = context;
@@ -53,8 +56,10 @@ final class OriginUpstream {
     context.sendToOrigins(
         shard, new BroadcastMessage.Witness(shard, context.sink().getWitness(shard), highestTick));
     context.sendToOrigins(shard, new BroadcastMessage.Graft(List.of(cursor)));
-    long ageMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - context.sink().getStampNanos(shard));
-    if (ageMillis >= 0 && ageMillis <= BroadcastMessage.LeaseAge.MAX_AGE_MILLIS) {
+    recordLeaseAge(nowNanos);
+    long ageMillis = TimeUnit.NANOSECONDS.toMillis(peakLeaseAgeNanos);
+    peakLeaseAgeNanos = 0;
+    if (ageMillis <= BroadcastMessage.LeaseAge.MAX_AGE_MILLIS) {
       context.sendToOrigins(shard, new BroadcastMessage.LeaseAge((int) ageMillis));
     }
     graftDetour(nowNanos);
@@ -72,8 +77,12 @@ final class OriginUpstream {
     }
   }
 
-  /** While {@code isOverloaded}, an old stamp may be due to this node's own backlog. */
+  /**
+   * Runs before the delta is applied. While {@code isOverloaded}, an old stamp may be due to this
+   * node's own backlog.
+   */
   void onDelta(Peer sender, long stampNanos, boolean isOverloaded, long nowNanos) {
+    recordLeaseAge(nowNanos);
     if (sender.role() == Role.ORIGIN
         && (isOverloaded || nowNanos - stampNanos < MAX_STAMP_AGE_NANOS)) {
       directNanos = nowNanos;
@@ -119,6 +128,10 @@ final class OriginUpstream {
   /** Returns the detour if it is delivering. */
   @Nullable Address getDetour(long nowNanos) {
     return nowNanos - detourNanos <= TRIAL_NANOS ? detour : null;
+  }
+
+  private void recordLeaseAge(long nowNanos) {
+    peakLeaseAgeNanos = Math.max(peakLeaseAgeNanos, nowNanos - context.sink().getStampNanos(shard));
   }
 
   private void setDetour(Address address, long nowNanos) {
