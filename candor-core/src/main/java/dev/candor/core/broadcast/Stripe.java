@@ -32,7 +32,7 @@ final class Stripe {
   private static final long LONG_GAP_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2_500);
 
   /** With spare CPU time, a gateway fills its long gaps sooner. */
-  private static final long SLOW_HEAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long SLOW_HEAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
 
   /** The tree is assumed to need as long as the gateway did, up to this. */
   private static final long MAX_TREE_HEAL_NANOS = TimeUnit.SECONDS.toNanos(2);

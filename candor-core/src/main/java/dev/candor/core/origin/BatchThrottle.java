@@ -28,6 +28,12 @@ final class BatchThrottle {
   /** A region whose heals never end slows the writers for this much of each period. */
   private static final long MAX_HEAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** A region that healed slowly has no spare CPU time, and as a minority it lowers no limit. */
+  private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(20);
+
+  /** During that recovery, the limit needs at least 6 s to double. */
+  private static final double RECOVERY_HEADROOM = 0.1;
+
   private static final long HEAL_PERIOD_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final long HEAL_REPORT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -102,7 +108,8 @@ final class BatchThrottle {
     if (nowNanos < healEndNanos) {
       bytesPerSecond = MIN_BYTES_PER_SECOND;
     } else if (relativeLag > 1 || isLimited()) {
-      double headroom = Math.max(-1, 1 - relativeLag / TARGET_RELATIVE_LAG);
+      double maxHeadroom = nowNanos - healEndNanos < RECOVERY_NANOS ? RECOVERY_HEADROOM : 1;
+      double headroom = Math.clamp(1 - relativeLag / TARGET_RELATIVE_LAG, -1, maxHeadroom);
       bytesPerSecond =
           Math.clamp(
               bytesPerSecond * StrictMath.pow(MAX_CHANGE_PER_SECOND, headroom * elapsedSeconds),

@@ -72,21 +72,24 @@ class BatchThrottleTest {
     runSlowHealFor(200);
     List<WriteResult> results = submitRequests(500, null);
     runSlowHealFor(200);
-    runFor(1_600, 100, 100, 400, 400);
-    assertThat(results).hasSizeBetween(2, 6);
+    runFor(4_000, 100, 100, 400, 400);
+    assertThat(results).hasSizeBetween(5, 9).hasOnlyElementsOfType(WriteResult.Written.class);
 
-    runFor(2_500, 100, 100, 400, 400);
-    assertAllWritten(results);
     runFor(1_000, 100, 100, 400, 400);
+    assertThat(results)
+        .hasSize(REQUEST_COUNT)
+        .endsWith(new WriteResult.Refused(WriteResult.Cause.OVERLOADED));
+
+    runFor(18_000, 100, 100, 400, 400);
     assertUnlimited(() -> runFor(200, 100, 100, 400, 400));
   }
 
   @Test
   void endlessHealDefersBatchesOnlyForAPartOfEachMinute() {
-    runSlowHealFor(15_000);
+    runSlowHealFor(33_000);
     assertUnlimited(() -> runSlowHealFor(200));
 
-    runSlowHealFor(46_000);
+    runSlowHealFor(28_000);
     List<WriteResult> results = submitRequests(500, null);
     runSlowHealFor(1_000);
     assertThat(results).hasSizeBetween(1, 3);

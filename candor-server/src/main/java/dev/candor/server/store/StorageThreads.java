@@ -44,6 +44,7 @@ public final class StorageThreads implements AutoCloseable {
   }
 
   /** Returns a pool of daemon threads that discards tasks after its shutdown. */
+  @SuppressWarnings("ThreadPriorityCheck") // The launcher maps priorities to niceness.
   public static ExecutorService createPool(String name, int threadCount, int priority) {
     return new ThreadPoolExecutor(
         threadCount,
