@@ -19,6 +19,11 @@ final class LagDetector {
 
   private static final int SUSTAINED_CHECKS = 2;
 
+  /**
+   * Relays get a long gap at different times, and grafts onto the first ones would overload them.
+   */
+  private static final int HEAL_CHECKS = 25;
+
   /** The checks for which a known tick counts, and the least between two changes of upstream. */
   private static final int MEMORY_CHECKS = 10;
 
@@ -53,7 +58,7 @@ final class LagDetector {
     Arrays.setAll(parentTicks, index -> sink.getReceivedTick(shards.get(index)));
   }
 
-  Lag checkLag(boolean isCongested) {
+  Lag checkLag(boolean isCongested, boolean isHealing) {
     checkCount++;
     boolean isParentBehind = false;
     boolean isBehind = false;
@@ -69,8 +74,8 @@ final class LagDetector {
       }
     }
     behindCount = isBehind ? behindCount + 1 : 0;
-    if (behindCount >= SUSTAINED_CHECKS * (isCongested ? 2 : 1)
-        && checkCount >= nextFailoverCheck) {
+    int requiredCount = isHealing ? HEAL_CHECKS : SUSTAINED_CHECKS * (isCongested ? 2 : 1);
+    if (behindCount >= requiredCount && checkCount >= nextFailoverCheck) {
       nextFailoverCheck = checkCount + MEMORY_CHECKS;
       return Lag.ALL_UPSTREAMS;
     }

@@ -24,8 +24,11 @@ final class TreeUpstream {
   /** Added after a large push. In a storm every relay queues, and a graft would double the load. */
   private static final long CONGESTION_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
-  /** Added in a partition, where silence usually means that the parent is receiving the gap. */
-  private static final long PARTITION_NANOS = TimeUnit.MILLISECONDS.toNanos(2_500);
+  /** Added during a heal, where silence usually means that the parent is receiving the gap. */
+  private static final long HEAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2_500);
+
+  /** A shard that has not caught up this long after the first one did is probably down. */
+  private static final long MAX_HEAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private static final long LONG_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(350);
   private static final int CONGESTION_BYTES = 12 << 10;
@@ -58,8 +61,10 @@ final class TreeUpstream {
   private long failoverCount;
   private boolean isPartitioned;
 
-  /** True from a partition until every shard has caught up. */
+  /** True from a partition until every shard has caught up, or until the deadline. */
   private boolean isHealing;
+
+  private long healDeadlineNanos;
 
   TreeUpstream(EdgeContext context, List<Integer> shards, SilenceTimeout timeout) {
     this.context = context;
@@ -93,7 +98,7 @@ final class TreeUpstream {
     long silenceStartNanos =
         nowNanos
             + (keySetBytes >= CONGESTION_BYTES ? CONGESTION_NANOS : 0)
-            + (isPartitioned ? PARTITION_NANOS : 0);
+            + (isHealing ? HEAL_NANOS : 0);
     if (parent != null && parent.address.equals(sender)) {
       if (parent.isSuspected) {
         parent.isSuspected = false;
@@ -145,7 +150,7 @@ final class TreeUpstream {
   void maintain(boolean isOverloaded, long nowNanos) {
     updatePartitionState(nowNanos);
     LagDetector.Lag lag =
-        lagDetector.checkLag(parent != null && parent.silenceStartNanos > nowNanos);
+        lagDetector.checkLag(parent != null && parent.silenceStartNanos > nowNanos, isHealing);
     if (parent == null) {
       return;
     }
@@ -165,8 +170,11 @@ final class TreeUpstream {
     Predicate<Integer> hasLapsed =
         shard -> context.isFarBehind(shard, nowNanos) && context.sink().getReceivedTick(shard) > 0;
     isPartitioned = shards.stream().allMatch(hasLapsed);
-    isHealing |= isPartitioned;
-    if (isHealing && shards.stream().noneMatch(hasLapsed)) {
+    if (isPartitioned) {
+      isHealing = true;
+      healDeadlineNanos = nowNanos + MAX_HEAL_NANOS;
+    } else if (isHealing
+        && (nowNanos >= healDeadlineNanos || shards.stream().noneMatch(hasLapsed))) {
       isHealing = false;
       for (Link link : Arrays.asList(parent, fallback)) {
         if (link != null) {

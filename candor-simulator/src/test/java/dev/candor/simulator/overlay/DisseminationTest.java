@@ -289,9 +289,9 @@ class DisseminationTest {
     fleet.shards.forEach(shard -> shard.setLoadNanos(2 * SECOND));
     runPartition(fleet, 130_000);
     fleet.scheduler.runFor(15 * SECOND);
-    // Two gateways report 5 times a second, from 1.5 s after the heal until 2 s after the gap.
+    // Two gateways report 5 times a second, from 1.5 s after the heal, for 1.5 to 3 s.
     assertThat(fleet.shards)
-        .allSatisfy(shard -> assertThat(shard.getSlowHealCount()).isBetween(20, 35));
+        .allSatisfy(shard -> assertThat(shard.getSlowHealCount()).isBetween(15, 30));
   }
 
   @Test
