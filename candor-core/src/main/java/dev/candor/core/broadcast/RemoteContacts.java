@@ -3,6 +3,7 @@ package dev.candor.core.broadcast;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,6 +16,9 @@ final class RemoteContacts {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private static final long SEARCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** Each new contact costs a handshake, and all are impaired while an origin is down. */
+  private static final long ROTATION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private static final class Contact {
     final Address address;
@@ -34,9 +38,10 @@ final class RemoteContacts {
   }
 
   private final Map<Address, Contact> contacts = new LinkedHashMap<>();
+  private long nextRotationNanos = Stamps.NONE;
   private long nextSearchNanos = Stamps.NONE;
 
-  /** Adds {@code address} if there is room, or an unresponsive contact to replace. */
+  /** Adds {@code address} if there is room, or a contact to replace. */
   void add(Address address, long nowNanos) {
     if (contacts.containsKey(address)) {
       return;
@@ -47,10 +52,26 @@ final class RemoteContacts {
           .findFirst()
           .ifPresentOrElse(
               contact -> contacts.remove(contact.address),
-              () -> nextSearchNanos = nowNanos + SEARCH_INTERVAL_NANOS);
+              () -> {
+                nextSearchNanos = nowNanos + SEARCH_INTERVAL_NANOS;
+                rotateImpairedContacts(nowNanos);
+              });
     }
     if (contacts.size() < MAX_CONTACTS) {
       contacts.put(address, new Contact(address, nowNanos));
+    }
+  }
+
+  /** The only regions that still reach an origin may be outside the sample. */
+  private void rotateImpairedContacts(long nowNanos) {
+    if (nowNanos >= nextRotationNanos
+        && contacts.values().stream().noneMatch(contact -> contact.impairedShards.isEmpty())) {
+      nextRotationNanos = nowNanos + ROTATION_INTERVAL_NANOS;
+      // Of equal elements, this is the first, and so the oldest.
+      Contact worst =
+          Collections.max(
+              contacts.values(), Comparator.comparingInt(contact -> contact.impairedShards.size()));
+      contacts.remove(worst.address);
     }
   }
 
@@ -66,7 +87,9 @@ final class RemoteContacts {
 
   /** An edge that gets a shard over a detour itself can relay its stream, but not its fills. */
   Comparator<Address> compareByImpairment(int shard) {
-    return Comparator.comparing((Address address) -> getImpairedShards(address).contains(shard))
+    return Comparator.comparing(
+            (Address address) ->
+                !contacts.containsKey(address) || getImpairedShards(address).contains(shard))
         .thenComparingInt(address -> getImpairedShards(address).size());
   }
 
