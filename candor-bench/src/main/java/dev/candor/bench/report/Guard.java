@@ -44,6 +44,9 @@ public record Guard(String name, double value, String limit, boolean passed) {
           requireAtLeast(
               "storm keys acknowledged, %",
               getPercent(summary, Count.STORM_KEYS_ACKNOWLEDGED, Count.STORM_KEYS_SCHEDULED), 100));
+      guards.add(
+          requireAtMost(
+              "storm batches refused", (double) summary.getCount(Count.STORM_BATCHES_REFUSED), 0));
     }
     long connectedReadCount =
         summary.getCount(Count.READS_SCHEDULED)

@@ -85,6 +85,7 @@ final class LoadRun implements AutoCloseable {
           });
       tasks.awaitTasks();
     }
+    clock.sleepUntil(plan.load().endNanos());
     probes.awaitSamples();
     for (ClientThread thread : threads) {
       thread.loop().awaitResponses();

@@ -178,7 +178,7 @@ public final class Worker {
         edges,
         options.workload(),
         start.seed(),
-        new Interval(start.timeNanos(), endNanos),
+        new Interval(start.timeNanos(), endNanos + scenario.getLoadExtension().toNanos()),
         new Interval(measuredNanos, endNanos));
   }
 

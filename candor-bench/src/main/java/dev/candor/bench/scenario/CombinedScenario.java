@@ -8,8 +8,8 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * Runs {@code addition} concurrently with {@code base}, which decides the probes. The load
- * continues for {@code extension} longer than in {@code base}.
+ * Runs {@code addition} concurrently with {@code base}, which decides the duration and the probes.
+ * The load continues for {@code extension} longer than in {@code base}.
  */
 public record CombinedScenario(Scenario base, Scenario addition, Duration extension)
     implements Scenario {
@@ -20,7 +20,12 @@ public record CombinedScenario(Scenario base, Scenario addition, Duration extens
 
   @Override
   public Duration getDuration() {
-    return base.getDuration().plus(extension);
+    return base.getDuration();
+  }
+
+  @Override
+  public Duration getLoadExtension() {
+    return extension;
   }
 
   @Override

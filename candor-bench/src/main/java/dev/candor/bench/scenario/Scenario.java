@@ -14,6 +14,11 @@ public interface Scenario {
   /** Returns the length of the measured interval. */
   Duration getDuration();
 
+  /** Returns how long the load continues afterwards. Its history is checked, but not measured. */
+  default Duration getLoadExtension() {
+    return Duration.ZERO;
+  }
+
   /** Throws {@link IllegalArgumentException} if this scenario cannot run as configured. */
   default void validate(Cluster cluster, Workload workload) {}
 

@@ -184,6 +184,7 @@ public record StormScenario(int keyCount, Duration spread, int batchKeyCount, Ro
               protected void onResponse(Response response, long nowNanos) {
                 // Status 503 proves that nothing was written. The latency includes every attempt.
                 if (response.status() == 503 && nowNanos - scheduledNanos < getTimeoutNanos()) {
+                  thread.summary().incrementCount(Count.STORM_BATCHES_REFUSED);
                   thread.loop().reportFailure("shard " + batch.shard(), response);
                   thread
                       .loop()

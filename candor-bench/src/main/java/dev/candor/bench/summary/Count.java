@@ -22,6 +22,7 @@ public enum Count {
   PAIRS_ENDED_BY_REFUSAL,
   STORM_KEYS_SCHEDULED,
   STORM_KEYS_ACKNOWLEDGED,
+  STORM_BATCHES_REFUSED,
   /** Stable keys read before a partition and next after its heal. */
   RETAINED_READS,
   RETAINED_READS_HIT,

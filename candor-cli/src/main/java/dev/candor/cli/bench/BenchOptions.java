@@ -74,7 +74,7 @@ final class BenchOptions {
       names = "--threads",
       paramLabel = "N",
       description =
-          "Most threads for each of writes, reads and polls (default: half the processors).")
+          "Most threads for each of writes, reads, polls and storms (default: half the processors).")
   @Nullable Integer threadCount;
 
   @Option(
