@@ -25,8 +25,8 @@ final class BatchThrottle {
   /** The factor by which a limit rises in a second without lag, and falls at twice the target. */
   private static final double MAX_CHANGE_PER_SECOND = 3;
 
-  /** A region whose heals never end slows the writers for this much of each period. */
-  private static final long MAX_HEAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+  /** The time for which all heals of one period together may hold the limit at its minimum. */
+  private static final long MAX_HEAL_NANOS = TimeUnit.SECONDS.toNanos(20);
 
   /** A region that healed slowly has no spare CPU time, and as a minority it lowers no limit. */
   private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(20);
@@ -51,7 +51,8 @@ final class BatchThrottle {
   private final long maxLagNanos;
   private double bytesPerSecond = UNLIMITED_BYTES_PER_SECOND;
   private long adjustedNanos = Stamps.NONE;
-  private long healStartNanos = Stamps.NONE;
+  private long periodStartNanos = Stamps.NONE;
+  private long healBudgetNanos;
   private long healEndNanos = Stamps.NONE;
   private long nextBatchNanos = Stamps.NONE;
 
@@ -77,10 +78,15 @@ final class BatchThrottle {
   }
 
   void recordSlowHeal(long nowNanos) {
-    if (nowNanos - healStartNanos > HEAL_PERIOD_NANOS) {
-      healStartNanos = nowNanos;
+    if (nowNanos - periodStartNanos > HEAL_PERIOD_NANOS) {
+      periodStartNanos = nowNanos;
+      healBudgetNanos = MAX_HEAL_NANOS;
     }
-    healEndNanos = Math.min(nowNanos + HEAL_REPORT_LIFETIME_NANOS, healStartNanos + MAX_HEAL_NANOS);
+    if (healBudgetNanos > 0) {
+      long endNanos = nowNanos + HEAL_REPORT_LIFETIME_NANOS;
+      healBudgetNanos -= endNanos - Math.max(healEndNanos, nowNanos);
+      healEndNanos = endNanos;
+    }
   }
 
   boolean admitsBatch(long nowNanos) {

@@ -85,11 +85,21 @@ class BatchThrottleTest {
   }
 
   @Test
+  void secondHealInAMinuteDefersBatchesToo() {
+    runSlowHealFor(5_000);
+    runFor(30_000, 100, 100, 400, 400);
+    runSlowHealFor(200);
+    List<WriteResult> results = submitRequests(500, null);
+    runSlowHealFor(1_000);
+    assertThat(results).hasSizeBetween(1, 3);
+  }
+
+  @Test
   void endlessHealDefersBatchesOnlyForAPartOfEachMinute() {
-    runSlowHealFor(33_000);
+    runSlowHealFor(44_000);
     assertUnlimited(() -> runSlowHealFor(200));
 
-    runSlowHealFor(28_000);
+    runSlowHealFor(17_000);
     List<WriteResult> results = submitRequests(500, null);
     runSlowHealFor(1_000);
     assertThat(results).hasSizeBetween(1, 3);

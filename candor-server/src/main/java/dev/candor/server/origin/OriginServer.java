@@ -59,8 +59,11 @@ public final class OriginServer implements ManagedNode {
             createFillObserver(config.origin().fillLog(), metrics),
             new SecureRandom());
     store = resources.push(openStore(context, directory));
-    // PostgreSQL has already acknowledged its writes, so a delayed commit would age the leases.
-    int commitPriority = config.postgres() == null ? Thread.MIN_PRIORITY : Thread.NORM_PRIORITY;
+    // Leases depend on a PostgreSQL source's commits, and Raft's threads could inherit a priority.
+    int commitPriority =
+        config.postgres() == null && store instanceof SingleCopyStore
+            ? Thread.MIN_PRIORITY
+            : Thread.NORM_PRIORITY;
     StorageThreads threads =
         resources.push(new StorageThreads(context.transport(), commitPriority));
     PostgresSource source =
