@@ -143,7 +143,7 @@ The host withheld 379 CPU seconds from the first old run, and at most 33 from th
 | Storm acknowledged, s | 4.3, 3.4, 3.1 | 6.6, 6.8, 7.1 |
 | Write p99, s | 1.6, 1.6, 1.3 | 3.9, 2.8, 4.3 |
 
-**The promise is still not safe in this case.** The edges' gain is partly the origins' loss: 300 mesh threads take a larger share of a saturated machine than 48 did.
+**The promise was still not safe in this case.** The edges' gain is partly the origins' loss: 300 mesh threads take a larger share of a saturated machine than 48 did.
 
 ### What failed
 
@@ -158,13 +158,60 @@ The host withheld 379 CPU seconds from the first old run, and at most 33 from th
   That run also let a relay answer a lapsed child from inside a merged delta. It took **12.4 s**, but the steady load alone kept the machine 98% busy,
   against 79% an hour earlier, for an unknown reason. Neither change was kept.
 
-### What is left
+## The storm has to wait
 
-In the slowest traced runs, gateways had their gaps only after 6 to 7 s, because they fetch them in three rounds from starved origins. A few relays then
-waited 1 to 2 s more for a second, short gap of one or two shards, and withheld those shards from their subtrees meanwhile. Not tried: preparing
-all gaps at the origins at once, and a lower scheduling priority for compiler and parser threads.
+### The benchmark limited the storm, and delayed its own probes
+
+With the mesh threads at a higher priority, every edge's `/status` showed a heal within 2 s, but the benchmark reported 15.9 s. In nearly every earlier run, the
+heal had ended just after the storm, and we had read that as saturation. In fact one client thread sent the storm and polled the edges, so the polls
+waited behind the batches. That thread needs about 1.4 core-seconds for a storm, and a busy thread got about a seventh of a core.
+
+**The heal times during storms above are therefore upper bounds**, and their storms arrived over seconds. The violations were real, since other threads sent those reads.
+With its own four threads, a warm storm took 4.6 s, and lapsed leases in every region.
+
+### Priorities
+
+The machine was slow throughout this section: the steady load alone kept it 96% to 100% busy, and writes took seconds. One run each, on a warm cluster, with a partition of 20 s.
+
+| Niceness | Last edge serves | Connected reads refused | Storm |
+| --- | --- | --- | --- |
+| All threads at 0 | 5.1 s | 2,688 | 4.6 s |
+| HTTP, parser and compiler threads of all nodes at 4 | 6.1 s | 3,073 | 3.8 s |
+| Collectors at -10 | 4.9 s | 1,610 | 4.5 s |
+| Mesh threads at -4 | 5.1 s | 717 | 3.8 s |
+| Both at -4 | 4.1 s | 0 | 4.1 s |
+| **The origins' HTTP, parser, commit and compiler threads at 5** | 3.6 s | 0 | 5.4 s |
+| The same at 10 | 2.7 s | 0 | 7.9 s; 1.2% of the single writes failed |
+
+The chosen row needs no privilege. A lower priority also risks long safepoints. Under the steady load alone, write p99 was 7.6 and 3.3 s with it,
+and 5.0 and 4.7 s without. Only with it did writes fail, about 0.1% in most runs, probably at the client's limit of 16,384 on a connection.
+
+### A first storm
+
+Priorities did not help it. A first storm adds about 90 core-seconds of compilation, and a gateway's thread then ran for 70 ms a second and waited for 650. The steady stream alone needs more than that,
+and each of the three rounds of gaps waited behind 2 s of the storm in its socket. Only 9% of its samples were in unoptimized code.
+
+Each row is one run and adds to the previous one: a restart of every process, 150 s of load (240 and 120 s in the first row), and a partition of 60 s.
+From the second row on, reads continued for 34 s after the heal instead of 14.
+
+| Change | Last edge serves | Violations | Storm |
+| --- | --- | --- | --- |
+| Priorities | **12.5**, **12.8 s** (profiled) | 67, 37 | 10, 12 s |
+| A slow heal [defers batches](storm-back-pressure.md#a-limit-that-adapts); two compiler threads per origin; cheaper address comparison and key set probes | 7.4 s | **10** | 16 s |
+| A limit proportional to the lag | 7.7 s | **5** | 16 s |
+| Gateways report the peak age of a lease | 5.6 s | **16** | 19 s |
+| The limit recovers over 20 s | 8.4 s | 0 | 29 s |
+| Edges tolerate a lagging parent until the heal has ended | 5.2 s | 0 | 28 s |
+
+- Deferral alone moved the violations. The storm resumed 8 s after the heal, and misses in the healed region then timed out. That region is a minority, so two
+  better measurements of the majority's lag changed nothing.
+- In the fifth row, the gateways were done after 4 s. Edges then grafted onto the first relays that had the gap: 249 subscriptions instead of 200, and 152,000 duplicates a second
+  instead of 16,000. The last row peaked at 205 and 32,000.
+- The new timing exposed an older defect in the simulator: a gateway never replaced its eight remote contacts, although none of them reached the origin.
+
+Not tried: preparing all gaps at the origins at once, and deferring a batch before it is parsed. A refused batch is now parsed again at each retry.
 
 ### Roofline
 
-The storm needs about 55 core-seconds, and the machine has about 7 spare cores, so 3 to 4 s of saturation are unavoidable here even though
-the steady work gets cheaper in larger batches. On a new cluster, the heal now ends within 1.2 s of the storm.
+A warm storm needs about 55 core-seconds, and a first one about 145. With one or two spare cores, nearly all of that has to come from the steady load, so
+either reads or writes must wait. A gateway needs about 0.4 core-seconds until it has the gap of 60 s, which is 4 to 5 s at its share of this machine.

@@ -24,3 +24,15 @@ For a heal during a first storm, back-pressure made no measurable difference (8.
 
 It sees only gateways. Relays that lag below healthy gateways, as on narrow links, still rely on merging. It has not been run on separate
 machines, where a valid storm had a median excess of 36 ms, far below its threshold of 160 ms.
+
+## A limit that adapts
+
+A fixed 1 MiB/s was about what the saturated machine allowed anyway, and it ended at the first good report. The limit now follows the median lag down to 128 KiB/s, and
+gateways report a lease's peak age. A heal that takes over 1.5 s sets the minimum, although one region is a minority: convergence is a promise, and a storm's duration is a target.
+A budget of 20 s a minute bounds that, but with the slow recovery a region that never heals limits batches for about 42 s of each minute.
+[The heal's journal](heal.md#a-first-storm) has the gain of each step.
+
+| Storm without a heal; one run each | `5ff9804` | `84a9971`, with priorities, an unconstrained client and a slower machine |
+| --- | --- | --- |
+| 3 million keys, three times: reads served; slowest storm | 98.7%; 3.0 s | all but one; 6.4 s |
+| 30 million keys: reads served; duration; write p99 | 85%; 75 s; 11.8 s | 99.82%; 56 s; 20 s, and 0.7% of the single writes failed |
