@@ -209,6 +209,20 @@ From the second row on, reads continued for 34 s after the heal instead of 14.
   instead of 16,000. The last row peaked at 205 and 32,000.
 - The new timing exposed an older defect in the simulator: a gateway never replaced its eight remote contacts, although none of them reached the origin.
 
+Old and new then ran alternately on another machine, 76% busy on average, with the new load generator for both and 240 s of load after each restart. No run had a violation.
+
+| | `f27e1e9` | `a8ff7c1` |
+| --- | --- | --- |
+| Last edge serves, s | 7.7, 6.5, 7.2 | 4.3, 4.9, 3.6 |
+| Connected reads refused | 10,258; 9,526; 8,785 | 1; 1; 0 |
+| Storm acknowledged, s | 6.7, 6.6, 5.8 | 26.7, 26.9, 26.4 |
+| Write p99, s | 4.6, 3.7, 3.6 | 3.2, 3.4, 3.1; a few writes failed in two runs |
+| Writes acknowledged a second in the 240 s before | 249,901; 249,976; 250,036 | 249,151; 249,614; 249,438 |
+| CPU seconds that the host withheld | 196, 2, 2 | 3, 86, 14 |
+
+That machine did not need so long a deferral, but the slow one did. The tolerance has a cost too: if a shard stays down after a heal, a parent that
+pauses in the next 5 s is replaced 2.5 s late.
+
 Not tried: preparing all gaps at the origins at once, and deferring a batch before it is parsed. A refused batch is now parsed again at each retry.
 
 ### Roofline
