@@ -85,3 +85,14 @@ The second set's last run is unexplained. The host was quiet, yet the median wri
 | mesh bytes per invalidation | 5.3, 5.4, 5.8 | 4.9, 4.9, 4.9 |
 
 \* The write guard failed. The bytes improved. The latencies follow the host's load, and show no regression.
+
+## After write priorities and the adaptive limit
+
+`2b70295` against `f27e1e9`, alternately, on a quiet host. Every steady run passed its guards. Each was followed by three storms of 375,000 keys,
+which is the full storm's size per shard. No batch was refused, and no promise violated. With spare CPU time, the changes cost nothing measurable.
+
+| | `f27e1e9` | `2b70295` |
+| --- | --- | --- |
+| excess p99, ms | 24.7, 20.5, 21.6 | 20.3, 21.5, 22.1 |
+| write p99, ms | 18.0, 15.3, 15.7 | 16.2, 16.7, 16.8 |
+| slowest storm, ms | 916, 909, 917 | 912, 909, 913 |
