@@ -263,3 +263,24 @@ which makes the application drop its connection is repeated on each pooled one.
 The longer timeout leaves the guard on the batches' p99 as it was, but under 1% of them may now take 10 to 120 s without
 failing a guard. These runs have no storm, no gap of millions of keys, and only two edges in a region. Power loss,
 clock steps, PostgreSQL and the further promises were not tested again.
+
+## The repeat after write priorities and deferred batches
+
+Models that wrote none of these changes read them, and repeated both seeds unchanged at `2b70295`. A first attempt was ended by accident before any verdict.
+
+| Seed | Operations | Faults | Served | Violations |
+| --- | --- | --- | --- | --- |
+| 41 | 4,430,265 | 42 | 99.565% | 0 |
+| 42 | 7,734,863 | 72 | 99.878% | 0 |
+
+Seed 41 completed a third fewer operations than before, and served a smaller share. A simulation on 12 or more threads shared the machine, and now takes precedence over
+the origins' HTTP and compiler threads. The two causes were not separated.
+
+| Found by reading | Fix |
+| --- | --- |
+| Retries let refused batches pass the guards, and the extra load after a heal diluted them | Both guards are as strict as before |
+| A second slow heal in a minute deferred nothing | A budget of deferred time |
+| Raft's threads could inherit the commit thread's priority | Replicated shards keep theirs |
+| One large batch a second passes any limit | none |
+| A lag that stays between three quarters of the threshold and the threshold keeps a limit at its minimum | none |
+| Replacing remote contacts can evict the present detour, which then ranks as impaired | none |
