@@ -221,7 +221,9 @@ Old and new then ran alternately on another machine, 76% busy on average, with t
 | Writes acknowledged a second in the 240 s before | 249,901; 249,976; 250,036 | 249,151; 249,614; 249,438 |
 | CPU seconds that the host withheld | 196, 2, 2 | 3, 86, 14 |
 
-That machine did not need so long a deferral, but the slow one did. The tolerance has a cost too: if a shard stays down after a heal, a parent that
+On the slow machine, `2b70295` took 7.0 s after 150 s of load, and 8.2 s after 50 s, with no violation. That last case had taken 15.5 s.
+
+The faster machine did not need so long a deferral, but the slow one did. The tolerance has a cost too: if a shard stays down after a heal, a parent that
 pauses in the next 5 s is replaced 2.5 s late.
 
 Not tried: preparing all gaps at the origins at once, and deferring a batch before it is parsed. A refused batch is now parsed again at each retry.
