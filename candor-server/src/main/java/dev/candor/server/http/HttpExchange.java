@@ -56,6 +56,7 @@ public final class HttpExchange {
   private @Nullable BodyListener bodyListener;
   private @Nullable Runnable abortListener;
   private boolean bodyPaused;
+  private long waitNanos;
   private int pipeliningBytes;
   private int bufferBytes;
 
@@ -109,6 +110,14 @@ public final class HttpExchange {
 
   public boolean isSecure() {
     return connection.getServer().getOptions().tls() != null;
+  }
+
+  /**
+   * Returns an upper bound of the longest time that a part of the request has waited between the
+   * socket and the handler. It is 0 without {@link HttpHandler#getArrivalClock}. Not thread-safe.
+   */
+  public long getWaitNanos() {
+    return waitNanos;
   }
 
   public EventLoop getEventLoop() {
@@ -277,6 +286,7 @@ public final class HttpExchange {
   }
 
   void start(HttpHandler handler) {
+    recordWait();
     try {
       RequestValidator.checkHead(request, target);
     } catch (ProblemException e) {
@@ -308,6 +318,7 @@ public final class HttpExchange {
   }
 
   void onChunk(HttpContent chunk) {
+    recordWait();
     if (chunk.decoderResult().isFailure()) {
       writer.disableReuse();
     }
@@ -335,6 +346,13 @@ public final class HttpExchange {
     }
     if (aborted && abortListener != null) {
       execute(abortListener);
+    }
+  }
+
+  private void recordWait() {
+    ArrivalTracker tracker = ArrivalTracker.find(connection.getChannel());
+    if (tracker != null) {
+      waitNanos = Math.max(waitNanos, tracker.getWaitNanos());
     }
   }
 

@@ -1,5 +1,8 @@
 package dev.candor.server.http;
 
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
 /** Application logic behind an {@link HttpServer}. */
 @FunctionalInterface
 public interface HttpHandler {
@@ -15,4 +18,9 @@ public interface HttpHandler {
    * throw, nor keep its arguments.
    */
   default void respondDirectly(DirectRequest request, DirectResponse response) {}
+
+  /** Returns the clock of {@link HttpExchange#getWaitNanos}, or null if the handler needs none. */
+  default @Nullable LongSupplier getArrivalClock() {
+    return null;
+  }
 }

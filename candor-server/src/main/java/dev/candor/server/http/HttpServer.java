@@ -1,5 +1,6 @@
 package dev.candor.server.http;
 
+import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -15,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 
 /** One listening HTTP port. Edges, origins and admin ports differ only in their handlers. */
 public final class HttpServer implements AutoCloseable {
@@ -46,8 +48,13 @@ public final class HttpServer implements AutoCloseable {
     refusingPipelines =
         new Pipelines(new ServerState(options), exchange -> exchange.respond(refusal));
     refusingPipelines.server().startDraining();
+    ServerBootstrap bootstrap = HttpLoops.createBootstrap(loops);
+    LongSupplier arrivalClock = handler.getArrivalClock();
+    if (arrivalClock != null) {
+      ArrivalTracker.install(bootstrap, arrivalClock);
+    }
     ChannelFuture bound =
-        HttpLoops.createBootstrap(loops)
+        bootstrap
             .option(ChannelOption.SO_REUSEADDR, true)
             .childHandler(
                 new ChannelInitializer<>() {
