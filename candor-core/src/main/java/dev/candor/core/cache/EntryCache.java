@@ -1,5 +1,6 @@
 package dev.candor.core.cache;
 
+import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /** A map from key to newest entry, bounded by {@link Entry#getWeight}. It may evict any entry. */
@@ -9,6 +10,9 @@ public interface EntryCache {
 
   /** Adds {@code entry}, replacing any other of its key. */
   void put(Entry entry);
+
+  /** Returns an iterator that tolerates changes, and visits each key that stays in the cache. */
+  Iterator<Entry> iterateEntries();
 
   void removeShard(int shard);
 

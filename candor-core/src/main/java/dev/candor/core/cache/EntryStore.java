@@ -7,6 +7,7 @@ import dev.candor.core.delta.Delta;
 import dev.candor.core.fill.ShardReader;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -103,11 +104,12 @@ public final class EntryStore implements Invalidator {
       pinned.pin(entry, nowNanos);
     }
     if (newest != null && order > 0) {
-      indexes[newest.getShard()].remove(newest);
       newest.isCached = false;
       if (isOwner || newest.isOwned()) {
+        // A push can precede the deltas that show how long the replaced version was current.
         pinned.pin(newest, nowNanos);
       }
+      releaseIfUnused(newest);
     }
     if (order >= 0) {
       publish(entry);
@@ -118,6 +120,31 @@ public final class EntryStore implements Invalidator {
   /** Lists the entries of {@code shard} that no delta has invalidated. */
   public List<Entry> listValidEntries(int shard) {
     return indexes[shard].listEntries();
+  }
+
+  /** Iterates over the cache. Entries may be installed and evicted between its steps. */
+  public Iterator<Entry> iterateCached() {
+    return cache.iterateEntries();
+  }
+
+  /** Iterates over the entries that are pinned now, most recent first. */
+  public Iterator<Entry> iteratePinned() {
+    return pinned.iterateEntries();
+  }
+
+  /**
+   * Returns an entry that deltas extend and invalidate until {@link #removePlaceholder}, but that
+   * no lookup finds.
+   */
+  public Entry addPlaceholder(String key, ShardReader.StoredVersion stored) {
+    Entry entry = new Entry(key, stored.keyId(), stored.value());
+    entry.validThrough = stored.currentThrough();
+    addToIndex(entry);
+    return entry;
+  }
+
+  public void removePlaceholder(Entry placeholder) {
+    releaseIfUnused(placeholder);
   }
 
   /** Releases evicted entries and expired pins. */
@@ -142,11 +169,15 @@ public final class EntryStore implements Invalidator {
     cache.removeShard(shard);
   }
 
-  private void publish(Entry entry) {
+  private void addToIndex(Entry entry) {
     if (entry.isInvalidated
         && !state.getStream(entry.getShard()).mayHaveChanged(entry.keyId, entry.validThrough)) {
       indexes[entry.getShard()].add(entry);
     }
+  }
+
+  private void publish(Entry entry) {
+    addToIndex(entry);
     if (!entry.isCached) {
       entry.isCached = true;
       cache.put(entry);

@@ -1,8 +1,10 @@
 package dev.candor.core.cache;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -41,6 +43,11 @@ final class PinnedVersions {
         .computeIfAbsent(entry.getKey(), key -> new TreeMap<>())
         .put(entry.getVersion().tick(), entry);
     pins.add(new Pin(entry, nowNanos + PIN_NANOS));
+  }
+
+  /** Iterates over the entries that are pinned now, most recent first. */
+  Iterator<Entry> iterateEntries() {
+    return new ArrayList<>(pins).reversed().stream().map(Pin::entry).iterator();
   }
 
   void removeShard(int shard) {

@@ -31,6 +31,7 @@ final class GroupCommit {
   private final long[] dependencyTicks;
   private ShardMetadata metadata = new ShardMetadata();
   private KeySet keyIds = KeySet.EMPTY;
+  private List<SealedChange> changes = List.of();
   private byte @Nullable [] sourcePosition;
 
   GroupCommit(int shard, int shardCount, long publishedTick, long tick, List<PendingWrite> writes) {
@@ -55,6 +56,7 @@ final class GroupCommit {
     int[] changedIds = records.finish();
     changeIndex.append(view, tick, changedIds, mutations);
     keyIds = KeySet.of(changedIds);
+    changes = records.getChanges();
     metadata.ceilingTick = Math.max(metadata.ceilingTick, tick + RESERVED_TICKS);
     metadata.publishedTick = publishedTick;
     metadata.save(mutations);
@@ -109,6 +111,10 @@ final class GroupCommit {
 
   ShardMetadata getMetadata() {
     return metadata;
+  }
+
+  List<SealedChange> getChanges() {
+    return changes;
   }
 
   KeySet getKeyIds() {

@@ -3,7 +3,9 @@ package dev.candor.core.origin;
 import dev.candor.client.Version;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.agrona.collections.IntArrayList;
@@ -24,6 +26,7 @@ final class RecordWriter {
 
   private final IntArrayList changedIds = new IntArrayList();
   private final IntArrayList freedIds = new IntArrayList();
+  private final List<SealedChange> changes = new ArrayList<>();
   private final WireWriter writer = new WireWriter();
 
   RecordWriter(
@@ -54,6 +57,7 @@ final class RecordWriter {
       uncommitted.put(change.key(), DELETED);
       keyIndex.remove(slot);
       deleteRecord(recordKey, keyId, version);
+      changes.add(new SealedChange(change, StoreKeys.computeAbsentId(recordKey), version));
       return;
     }
     // A create invalidates the key's cached 404s. Their stored version stays valid for the other
@@ -69,7 +73,13 @@ final class RecordWriter {
     writer.writeRawBytes(body, 0, body.length);
     mutations.put(recordKey, writer);
     uncommitted.put(change.key(), header);
+    changes.add(new SealedChange(change, keyId, version));
     changedIds.addInt(keyId);
+  }
+
+  /** Returns the applied changes, in order. */
+  List<SealedChange> getChanges() {
+    return changes;
   }
 
   /** Stores the freed IDs, and returns the changed ones, unsorted and with repetitions. */

@@ -10,6 +10,7 @@ import dev.candor.core.delta.KeySet;
 import dev.candor.core.fill.ShardReader;
 import dev.candor.core.fill.ShardReader.Seal;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ final class Sequencer {
   private Lineage lineage;
   private long sealedTick;
   private long polledTick;
+  private List<SealedChange> sealedChanges = List.of();
   private @Nullable GroupCommit runningCommit;
   private long commitStartNanos;
   private long renewalDeadlineNanos = Long.MAX_VALUE;
@@ -157,6 +159,33 @@ final class Sequencer {
         nowNanos);
   }
 
+  /** Returns the changes of the delta that the seal listener is being called with. */
+  List<SealedChange> getSealedChanges() {
+    return sealedChanges;
+  }
+
+  /** Calls back with the region's grant: empty if none is stored, and null if the read failed. */
+  void loadGrant(String region, Consumer<byte @Nullable []> callback, long nowNanos) {
+    history.<byte[]>read(
+        Storage.ReadKind.LOOKUP,
+        entries ->
+            Objects.requireNonNullElse(
+                entries.getLast().snapshot.get(StoreKeys.forGrant(region)), new byte[0]),
+        callback,
+        nowNanos);
+  }
+
+  void storeGrant(String region, byte[] grant, Runnable onDurable) {
+    Mutations mutations = new Mutations();
+    mutations.put(StoreKeys.forGrant(region), grant);
+    storage.commit(
+        _ -> mutations,
+        snapshot -> {
+          snapshot.close();
+          onDurable.run();
+        });
+  }
+
   Seal getSeal(long nowNanos) {
     return new Seal(lineage, sealedTick, authority.getStampNanos(nowNanos));
   }
@@ -228,7 +257,9 @@ final class Sequencer {
     }
     lineage = new Lineage(lineage.incarnation(), lineage.epoch(), metadata.writeCount);
     history.add(commit.getTick(), snapshot, nowNanos);
+    sealedChanges = commit.getChanges();
     seal(commit.getTick(), commit.getKeyIds(), commit.getDependencies(), nowNanos);
+    sealedChanges = List.of();
     commit.completeWrites();
   }
 

@@ -54,6 +54,11 @@ public final class StoreKeys {
     return createKey('p', pageIndex);
   }
 
+  /** Maps to the grant that names the shard's owner in {@code region}. */
+  static byte[] forGrant(String region) {
+    return ("g" + region).getBytes(StandardCharsets.UTF_8);
+  }
+
   /** Maps to the highest tick that was removed from the change log. */
   static byte[] forCheckpointTick() {
     return createKey('m', 0);

@@ -1,6 +1,8 @@
 package dev.candor.core.cache;
 
 import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -21,6 +23,11 @@ public final class MapEntryCache implements EntryCache {
   @Override
   public void put(Entry entry) {
     entries.put(entry.getKey(), entry);
+  }
+
+  @Override
+  public Iterator<Entry> iterateEntries() {
+    return List.copyOf(entries.values()).iterator();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.candor.server.config;
 
+import dev.candor.core.fill.PushPolicy;
 import java.net.URI;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param access who may read them
  * @param claim with {@code access: jwt}, the claim that must equal the path's variable
  * @param variable which variable that is; needed only if the path has several
+ * @param push when new values of these keys are sent to a region before it asks
  */
 public record RouteConfig(
     PathPattern path,
@@ -18,7 +20,8 @@ public record RouteConfig(
     Access access,
     @Default("sub") String claim,
     @Nullable String variable,
-    @Nullable PlacementConfig placement) {
+    @Nullable PlacementConfig placement,
+    @Default("recent") PushPolicy push) {
   /** Who may read a route. */
   public enum Access {
     PUBLIC,

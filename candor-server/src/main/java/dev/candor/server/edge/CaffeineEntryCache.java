@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.candor.core.cache.Entry;
 import dev.candor.core.cache.EntryCache;
+import java.util.Iterator;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -32,6 +33,11 @@ public final class CaffeineEntryCache implements EntryCache {
   @Override
   public void put(Entry entry) {
     cache.put(entry.getKey(), entry);
+  }
+
+  @Override
+  public Iterator<Entry> iterateEntries() {
+    return cache.asMap().values().iterator();
   }
 
   @Override

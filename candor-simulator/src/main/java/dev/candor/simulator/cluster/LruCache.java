@@ -3,7 +3,9 @@ package dev.candor.simulator.cluster;
 import dev.candor.core.cache.Entry;
 import dev.candor.core.cache.EntryCache;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A deterministic cache, bounded in entries. */
@@ -28,6 +30,11 @@ final class LruCache implements EntryCache {
     if (entries.size() > maxEntryCount) {
       evicted.add(entries.sequencedValues().removeFirst());
     }
+  }
+
+  @Override
+  public Iterator<Entry> iterateEntries() {
+    return List.copyOf(entries.values()).iterator();
   }
 
   @Override
