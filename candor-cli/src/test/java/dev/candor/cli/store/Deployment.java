@@ -1,0 +1,148 @@
+package dev.candor.cli.store;
+
+import static org.awaitility.Awaitility.await;
+
+import dev.candor.cli.cluster.PortReservation;
+import dev.candor.core.node.Role;
+import dev.candor.server.admin.NodeHost;
+import dev.candor.server.config.ConfigLoader;
+import dev.candor.server.config.NodeConfig;
+import dev.candor.server.config.Ports;
+import dev.candor.server.edge.EdgeServer;
+import dev.candor.server.origin.OriginServer;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.awaitility.core.ThrowingRunnable;
+
+/** Whole nodes in this JVM, each with its own settings. A node index selects a loopback address. */
+final class Deployment implements AutoCloseable {
+  private static final int MAX_NODE_COUNT = 8;
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  private final PortReservation ports = PortReservation.reserve(MAX_NODE_COUNT);
+  private final Map<Integer, NodeHost> hosts = new HashMap<>();
+  private final HttpClient client =
+      HttpClient.newBuilder()
+          .version(HttpClient.Version.HTTP_1_1)
+          .followRedirects(HttpClient.Redirect.NORMAL)
+          .build();
+  private final Path root;
+  private int bootCount;
+
+  Deployment(Path root) throws IOException {
+    this.root = root;
+  }
+
+  static void waitUntilAsserted(ThrowingRunnable assertion) {
+    await()
+        .atMost(TIMEOUT)
+        .pollDelay(Duration.ZERO)
+        .pollInterval(Duration.ofMillis(20))
+        .ignoreExceptionsInstanceOf(IOException.class)
+        .untilAsserted(assertion);
+  }
+
+  String getAddress(int nodeIndex) {
+    return "127.0.0.1:" + ports.getMeshPort(nodeIndex);
+  }
+
+  /** Formats a YAML list of mesh addresses. */
+  String formatAddresses(int... nodeIndexes) {
+    return Arrays.stream(nodeIndexes)
+        .mapToObj(nodeIndex -> "'" + getAddress(nodeIndex) + "'")
+        .toList()
+        .toString();
+  }
+
+  /**
+   * Starts an origin with the YAML {@code settings}, whose {@code shards} must list its address.
+   */
+  void startOrigin(int nodeIndex, String directoryName, String settings) throws IOException {
+    List<List<String>> shards =
+        ConfigLoader.parse(settings).toTopology().origins().stream()
+            .map(replicas -> replicas.stream().map(Object::toString).toList())
+            .toList();
+    String address = getAddress(nodeIndex);
+    List<String> replicas =
+        shards.stream().filter(shard -> shard.contains(address)).findFirst().orElseThrow();
+    startNode(
+        nodeIndex,
+        """
+        %s
+        role: origin
+        origin: {shard: %d, replica: %d, data_dir: '%s', witness_wait: 100ms}
+        replication: {memory_dir: '%s'}
+        """
+            .formatted(
+                settings,
+                shards.indexOf(replicas),
+                replicas.indexOf(address),
+                root.resolve(directoryName),
+                Files.createDirectories(root.resolve("memory-" + bootCount))));
+  }
+
+  void startEdge(int nodeIndex, String settings) throws IOException {
+    startNode(nodeIndex, settings + "\nlisten: {mesh_port: " + ports.getMeshPort(nodeIndex) + "}");
+  }
+
+  void stopNode(int nodeIndex) {
+    hosts.remove(nodeIndex).close();
+  }
+
+  /** Stops every node, and empties {@code replication.memory_dir}. */
+  void rebootHosts() {
+    List.copyOf(hosts.keySet()).forEach(this::stopNode);
+    bootCount++;
+  }
+
+  HttpResponse<String> get(int nodeIndex, String key) throws IOException, InterruptedException {
+    return send(createRequest(nodeIndex, Ports.HTTP_OFFSET, key));
+  }
+
+  HttpResponse<String> put(int nodeIndex, String key, String value)
+      throws IOException, InterruptedException {
+    return send(
+        createRequest(nodeIndex, Ports.HTTP_OFFSET, key)
+            .PUT(HttpRequest.BodyPublishers.ofString(value)));
+  }
+
+  HttpResponse<String> getAdmin(int nodeIndex, String path)
+      throws IOException, InterruptedException {
+    return send(createRequest(nodeIndex, Ports.ADMIN_OFFSET, path));
+  }
+
+  @Override
+  public void close() {
+    rebootHosts();
+    client.shutdownNow();
+    ports.close();
+  }
+
+  private void startNode(int nodeIndex, String settings) throws IOException {
+    NodeConfig config = ConfigLoader.parse(settings + "\nhttp: {threads: 1}");
+    hosts.put(
+        nodeIndex,
+        NodeHost.start(
+            List.of(config), config.role() == Role.EDGE ? EdgeServer::start : OriginServer::start));
+  }
+
+  private HttpRequest.Builder createRequest(int nodeIndex, int portOffset, String path) {
+    int port = ports.getMeshPort(nodeIndex) + portOffset;
+    return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path)).timeout(TIMEOUT);
+  }
+
+  private HttpResponse<String> send(HttpRequest.Builder request)
+      throws IOException, InterruptedException {
+    return client.send(request.build(), HttpResponse.BodyHandlers.ofString());
+  }
+}

@@ -1,0 +1,67 @@
+package dev.candor.cli.store;
+
+import static dev.candor.cli.store.Deployment.waitUntilAsserted;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.candor.server.store.BackupArchive;
+import dev.candor.server.store.DataDirectory;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Opens the stores and backups that the first release wrote; see {@code create-fixtures}. */
+class Format2StoreTest {
+  private static final Path FIXTURES = Path.of("src/test/resources/format-2");
+
+  @TempDir Path root;
+
+  @ParameterizedTest
+  @CsvSource({"single-copy.zip, 1", "three-replicas.zip, 3"})
+  void opensStores(String fixtureName, int replicaCount) throws Exception {
+    try (FileSystem archive = FileSystems.newFileSystem(FIXTURES.resolve(fixtureName));
+        Stream<Path> files = Files.walk(archive.getPath("/"))) {
+      for (Path file : files.skip(1).toList()) {
+        Files.copy(file, root.resolve(file.toString().substring(1)));
+      }
+    }
+    assertServesEveryWrite(replicaCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"single-copy-backup.zip, 3", "three-replicas-backup.zip, 1"})
+  void restoresBackups(String fixtureName, int replicaCount) throws Exception {
+    try (DataDirectory directory = DataDirectory.lock(root.resolve("replica-0"))) {
+      BackupArchive.restore(FIXTURES.resolve(fixtureName), directory);
+    }
+    assertServesEveryWrite(replicaCount);
+  }
+
+  private void assertServesEveryWrite(int replicaCount) throws Exception {
+    try (Deployment nodes = new Deployment(root)) {
+      int[] replicas = IntStream.range(0, replicaCount).toArray();
+      String settings = "shards: [" + nodes.formatAddresses(replicas) + "]";
+      for (int replica : replicas) {
+        nodes.startOrigin(replica, "replica-" + replica, settings);
+      }
+      int edge = replicaCount;
+      nodes.startEdge(edge, settings);
+      waitUntilAsserted(() -> assertThat(nodes.put(0, "/new", "1").statusCode()).isEqualTo(204));
+      waitUntilAsserted(
+          () -> {
+            assertThat(nodes.get(edge, "/new").body()).isEqualTo("1");
+            for (int index = 0; index < 39; index++) {
+              var response = nodes.get(edge, "/prices/" + index);
+              assertThat(response.body()).isEqualTo((index < 3 ? "second " : "first ") + index);
+              assertThat(response.headers().firstValue("Content-Type")).hasValue("text/plain");
+            }
+            assertThat(nodes.get(edge, "/prices/39").statusCode()).isEqualTo(404);
+          });
+    }
+  }
+}
