@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -68,16 +69,20 @@ public final class CandorClient implements AutoCloseable {
     return executor.execute(request, edges);
   }
 
-  HttpResponse<byte[]> sendToOrigin(Request request, String routingKey) {
-    return sendToShard(request, Keys.getShard(routingKey, estimatedShardCount.get()));
+  HttpResponse<byte[]> sendWrite(Request request, String routingKey, AtomicLong fenceTick) {
+    int shard = Keys.getShard(routingKey, estimatedShardCount.get());
+    return executor.executeWrite(request, getOrigins(shard), fenceTick);
   }
 
   HttpResponse<byte[]> sendToShard(Request request, int shard) {
+    return executor.execute(request, getOrigins(shard));
+  }
+
+  private NodeSelector getOrigins(int shard) {
     if (origins.isEmpty()) {
       throw new IllegalStateException("a write needs at least one origin URL; none is configured");
     }
-    return executor.execute(
-        request, originsByShard.computeIfAbsent(shard, _ -> new NodeSelector(origins)));
+    return originsByShard.computeIfAbsent(shard, _ -> new NodeSelector(origins));
   }
 
   void recordShards(VersionVector versions) {

@@ -12,6 +12,7 @@ final class NodeSelector {
   private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final List<URI> nodes;
+  private final TickEstimate tickEstimate = new TickEstimate();
   private URI preferredNode;
   private boolean isAwaitingAnswer;
   private long awaitingSinceNanos;
@@ -31,6 +32,10 @@ final class NodeSelector {
       throw new IllegalArgumentException("node URL " + url + " is not http(s)://HOST[:PORT]");
     }
     return URI.create(url.getScheme() + "://" + url.getRawAuthority());
+  }
+
+  TickEstimate getTickEstimate() {
+    return tickEstimate;
   }
 
   int getNodeCount() {

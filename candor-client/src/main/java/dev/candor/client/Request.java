@@ -5,7 +5,6 @@ import java.net.http.HttpRequest;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /**
  * A request that any edge, or any origin, can take.
@@ -27,16 +26,6 @@ record Request(String method, String target, Map<String, String> headers, byte[]
 
   boolean isWrite() {
     return !method.equals("GET");
-  }
-
-  /**
-   * Returns whether a second execution cannot overwrite another client's write. {@code
-   * If-None-Match} does not prevent that: it holds again after a delete.
-   */
-  boolean isRepeatable() {
-    return !isWrite()
-        || method.equals("PURGE")
-        || Stream.of("If-Match", "Surrogate-Key").anyMatch(headers::containsKey);
   }
 
   HttpRequest toHttpRequest(URI node, Duration timeout) {

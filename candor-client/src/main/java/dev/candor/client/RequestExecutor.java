@@ -12,23 +12,33 @@ import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLHandshakeException;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Sends a request until a node answers it. A write is sent again only if the earlier attempt
- * certainly had no effect, or if the write is conditional, so it never overwrites a newer one.
- */
+/** Sends a request until a node answers it. {@link WriteAttempts} makes that safe for a write. */
 final class RequestExecutor {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final int MAX_REDIRECT_COUNT = 4;
   private static final long MAX_BACKOFF_MILLIS = 100;
   private static final Set<Integer> TRANSIENT_STATUSES = Set.of(0, 307, 429, 500, 502, 503, 504);
+
+  /** An attempt gets one more attempt timeout for each such part of its body. */
+  private static final int BYTES_PER_ATTEMPT_TIMEOUT = 128 << 10;
+
+  /** Ends the retries before the timeout. */
+  interface RetryLimit {
+    RetryLimit NONE = (_, _) -> false;
+
+    boolean isReached(CandorException failure, boolean isOutcomeUnknown);
+  }
 
   private final HttpClient http;
   private final Duration timeout;
@@ -45,6 +55,15 @@ final class RequestExecutor {
 
   /** Returns a 2xx answer, or the 404 of an absent key. */
   HttpResponse<byte[]> execute(Request request, NodeSelector selector) {
+    return execute(request, selector, null, RetryLimit.NONE);
+  }
+
+  /** As {@link #execute(Request, NodeSelector)}; {@code attempts} is null for a read. */
+  HttpResponse<byte[]> execute(
+      Request request,
+      NodeSelector selector,
+      @Nullable WriteAttempts attempts,
+      RetryLimit retryLimit) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     Iterator<URI> nodes = selector.iterateNodes(System.nanoTime());
     CandorException ambiguousFailure = null;
@@ -54,9 +73,21 @@ final class RequestExecutor {
       for (int attemptCount = 1; ; attemptCount++) {
         URI node = nodes.next();
         CandorException failure;
+        long timeoutNanos =
+            Math.clamp(
+                deadlineNanos - System.nanoTime(),
+                1,
+                attemptTimeout.toNanos() * (1 + request.body().length / BYTES_PER_ATTEMPT_TIMEOUT));
+        Request attempt =
+            attempts == null
+                ? request
+                : attempts.createAttempt(request, selector.getTickEstimate(), timeoutNanos);
         isInFlight = true;
         try {
-          HttpResponse<byte[]> response = followRedirects(request, node, deadlineNanos);
+          HttpResponse<byte[]> response =
+              followRedirects(attempt, node, System.nanoTime() + timeoutNanos);
+          OptionalLong tick = response.headers().firstValueAsLong(TickRange.CURRENT_TICK_HEADER);
+          tick.ifPresent(selector.getTickEstimate()::recordTick);
           if (!TRANSIENT_STATUSES.contains(response.statusCode())) {
             selector.recordAnswer(NodeSelector.toNodeUrl(response.uri()));
           }
@@ -69,7 +100,12 @@ final class RequestExecutor {
           failure = new CandorException(message, 0, exception);
         }
         isInFlight = false;
-        if (request.isWrite() && mayHaveTakenEffect(failure)) {
+        if (failure.getStatus() == 412) {
+          // A repeat gets the answer of the attempt that arrived first.
+          throw new ConflictException(failure);
+        }
+        if (attempts != null && mayHaveTakenEffect(failure)) {
+          attempts.recordUnknownOutcome();
           ambiguousFailure = failure;
         }
         // A node's own explanation says more than a later connection error.
@@ -78,7 +114,7 @@ final class RequestExecutor {
         }
         long backoffMillis = computeBackoffMillis(attemptCount, selector.getNodeCount());
         if (!isTransient(failure)
-            || (ambiguousFailure != null && !request.isRepeatable())
+            || retryLimit.isReached(failure, ambiguousFailure != null)
             || deadlineNanos - System.nanoTime()
                 <= TimeUnit.MILLISECONDS.toNanos(backoffMillis + MAX_BACKOFF_MILLIS)) {
           throw ambiguousFailure != null
@@ -90,9 +126,30 @@ final class RequestExecutor {
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();
       var failure = new CandorException(request.target() + ": interrupted", 0, exception);
-      throw ambiguousFailure != null || (isInFlight && request.isWrite())
-          ? new OutcomeUnknownException(failure)
-          : failure;
+      if (isInFlight && attempts != null) {
+        attempts.recordUnknownOutcome();
+        ambiguousFailure = failure;
+      }
+      throw ambiguousFailure != null ? new OutcomeUnknownException(failure) : failure;
+    }
+  }
+
+  /**
+   * Executes a write at a tick above {@code fenceTick}. If its outcome stays unknown, raises {@code
+   * fenceTick} to the last tick at which it can take effect.
+   */
+  HttpResponse<byte[]> executeWrite(Request request, NodeSelector selector, AtomicLong fenceTick) {
+    var allowedTicks = new TickRange(fenceTick.get() + 1, TickRange.ALL.maxTick());
+    var attempts = new WriteAttempts(allowedTicks, System.nanoTime() + timeout.toNanos());
+    boolean isResolved = false;
+    try {
+      HttpResponse<byte[]> response = execute(request, selector, attempts, RetryLimit.NONE);
+      isResolved = true;
+      return response;
+    } finally {
+      if (!isResolved) {
+        fenceTick.accumulateAndGet(attempts.getLastPossibleTick(), Math::max);
+      }
     }
   }
 
@@ -120,12 +177,7 @@ final class RequestExecutor {
 
   private HttpResponse<byte[]> sendRequest(Request request, URI node, long deadlineNanos)
       throws IOException, InterruptedException {
-    long remainingNanos = Math.max(1, deadlineNanos - System.nanoTime());
-    Duration limit =
-        Duration.ofNanos(
-            request.isRepeatable()
-                ? Math.min(remainingNanos, attemptTimeout.toNanos())
-                : remainingNanos);
+    Duration limit = Duration.ofNanos(Math.max(1, deadlineNanos - System.nanoTime()));
     var response =
         http.sendAsync(request.toHttpRequest(node, limit), HttpResponse.BodyHandlers.ofByteArray());
     try {
@@ -141,9 +193,7 @@ final class RequestExecutor {
   }
 
   private CandorException classifyFailure(CandorException failure) {
-    if (failure.getStatus() == 412) {
-      return new ConflictException(String.valueOf(failure.getMessage()));
-    }
+
     return isTransient(failure) ? new UnavailableException(timeout, failure) : failure;
   }
 
@@ -172,21 +222,25 @@ final class RequestExecutor {
         ? !(cause instanceof ConnectException
             || cause instanceof HttpConnectTimeoutException
             || cause instanceof SSLHandshakeException)
-        : failure.getStatus() >= 500 && failure.getStatus() != 503;
+        : failure.getStatus() >= 500 && !isOwnRefusal(failure);
+  }
+
+  /** A proxy also answers 503 when it loses the response to a request that it has delivered. */
+  private static boolean isOwnRefusal(CandorException failure) {
+    return failure.getStatus() == 503 && !failure.getProblemCause().isEmpty();
   }
 
   private static CandorException describeFailure(HttpResponse<byte[]> response) {
     String detail;
+    String cause = "";
     try {
       JsonNode problem = JSON.readTree(response.body());
+      cause = problem.path("cause").asText();
       detail = problem.path("detail").asText(problem.path("title").asText());
     } catch (IOException _) {
       detail = "the body is not application/problem+json";
     }
     return new CandorException(
-        "%s %s: HTTP %d: %s"
-            .formatted(response.request().method(), response.uri(), response.statusCode(), detail),
-        response.statusCode(),
-        null);
+        response.request().method() + " " + response.uri(), response.statusCode(), cause, detail);
   }
 }

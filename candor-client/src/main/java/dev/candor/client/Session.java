@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 
@@ -25,6 +26,9 @@ import java.util.stream.Collectors;
 public final class Session {
   private final CandorClient client;
   private final AtomicReference<VersionVector> after;
+
+  /** No unanswered write of this session can take effect above this tick, so later ones must. */
+  private final AtomicLong fenceTick = new AtomicLong();
 
   Session(CandorClient client, VersionVector after) {
     this.client = client;
@@ -200,7 +204,7 @@ public final class Session {
   }
 
   private VersionVector sendWrite(Request request, String routingKey) {
-    return recordVersions(client.sendToOrigin(addCandorAfter(request), routingKey));
+    return recordVersions(client.sendWrite(addCandorAfter(request), routingKey, fenceTick));
   }
 
   private HttpResponse<byte[]> sendRead(String target) {

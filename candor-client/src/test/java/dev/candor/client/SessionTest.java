@@ -7,6 +7,7 @@ import com.sun.net.httpserver.HttpExchange;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -53,12 +54,27 @@ class SessionTest {
   }
 
   @Test
-  void neverRepeatsUnconditionalWriteWithUnknownOutcome() {
-    first.addHandler(HttpExchange::close).addAnswer(504, "");
+  void everyAttemptOfAWriteHasTheSameIdempotencyKey() {
+    first.addHandler(HttpExchange::close).addAnswer(503, "upstream connect error");
+    second.addAnswer(504, "").addVersion(204, "0:5:0");
+
+    assertThat(session.putIfAbsent("/a", BODY, "")).hasToString("0:5:0");
+    session.delete("/a");
+
+    String key = first.requests.getFirst().headers().getFirst("Idempotency-Key");
+    assertThat(Stream.concat(first.requests.stream(), second.requests.stream()))
+        .map(request -> key.equals(request.headers().getFirst("Idempotency-Key")))
+        .containsExactly(true, true, true, true, false);
+  }
+
+  @Test
+  void only503FromACandorNodeProvesThatNothingWasWritten() {
+    second.close();
+    first.addAnswer(503, "{\"cause\":\"overloaded\"}").addAnswer(401, "");
+    first.addAnswer(503, "upstream connect error").addAnswer(401, "");
+
+    assertThatThrownBy(() -> session.put("/a", "x")).isExactlyInstanceOf(CandorException.class);
     assertThatThrownBy(() -> session.put("/a", "x")).isInstanceOf(OutcomeUnknownException.class);
-    assertThatThrownBy(() -> session.delete("/a")).isInstanceOf(OutcomeUnknownException.class);
-    assertThat(first.requests).hasSize(2);
-    assertThat(second.requests).isEmpty();
   }
 
   @Test
@@ -70,33 +86,54 @@ class SessionTest {
   }
 
   @Test
-  void neverRepeatsCreateThatCouldUndoAnotherClientsDelete() {
-    first.addAnswer(504, "");
-    second.addVersion(204, "0:5:0");
-    assertThatThrownBy(() -> session.putIfAbsent("/a", BODY, ""))
-        .isInstanceOf(OutcomeUnknownException.class);
-    assertThat(second.requests).isEmpty();
+  void followsTheShardsTicksButNeverRetriesBeyondTheRetentionOfTheKey() {
+    String refusal = "{\"cause\":\"write_expired\"}";
+    first
+        .addAnswer(503, refusal, "Candor-Tick", "50000")
+        .addAnswer(503, refusal, "Candor-Tick", "900000");
+    second.addAnswer(504, "").addVersion(204, "0:50000:0");
+
+    session.put("/a", "x");
+
+    TickRange unanswered = getTicks(second.requests.getFirst());
+    assertThat(unanswered.maxTick()).isBetween(50_000L, 60_000L);
+    assertThat(getTicks(second.requests.getLast()).maxTick())
+        .isEqualTo(unanswered.minTick() + TickRange.IDEMPOTENCY_TICKS);
   }
 
   @Test
-  void sendsNextWriteToAnotherOriginAfterSilence() {
+  void nextWriteIsOrderedAfterEveryAttemptWithUnknownOutcome() {
+    first.addAnswer(504, "");
+    second.addAnswer(401, "").addVersion(204, "0:5:0");
+
+    assertThatThrownBy(() -> session.put("/a", "x")).isInstanceOf(OutcomeUnknownException.class);
+    session.put("/a", "y");
+
+    assertThat(getTicks(second.requests.getLast()).minTick())
+        .isGreaterThan(getTicks(first.requests.getFirst()).maxTick());
+  }
+
+  @Test
+  void repeatsWriteAtAnotherOriginAfterSilence() {
     first.addHandler(_ -> {});
     second.addVersion(204, "0:5:0");
-    try (CandorClient other = configureClient().timeout(Duration.ofSeconds(2)).build()) {
-      Session writer = other.openSession();
-      assertThatThrownBy(() -> writer.put("/a", "x")).isInstanceOf(OutcomeUnknownException.class);
-      assertThat(writer.put("/b", "y")).hasToString("0:5:0");
+
+    try (CandorClient other = configureClient().attemptTimeout(Duration.ofMillis(500)).build()) {
+      assertThat(other.openSession().put("/a", "x")).hasToString("0:5:0");
     }
   }
 
   @Test
-  void reportsConflictOnlyIfNoAttemptMayHaveCausedIt() {
+  void reportsConflictOfARepeatBecauseItIsTheFirstAttemptsAnswer() {
     first.addAnswer(412, "").addAnswer(504, "");
     second.addAnswer(412, "");
     assertThatThrownBy(() -> session.putIfAbsent("/a", BODY, ""))
         .isInstanceOf(ConflictException.class);
     assertThatThrownBy(() -> session.deleteIfMatch("/a", EXPECTED))
-        .isInstanceOf(OutcomeUnknownException.class);
+        .isInstanceOf(ConflictException.class);
+    assertThat(second.requests.getFirst().headers().getFirst("Idempotency-Key"))
+        .isNotNull()
+        .isEqualTo(first.requests.getLast().headers().getFirst("Idempotency-Key"));
   }
 
   @Test
@@ -154,6 +191,10 @@ class SessionTest {
   @Test
   void rejectsTagThatWouldSplitIntoTwo() {
     assertThatThrownBy(() -> session.purgeTags(List.of("a b"))).hasMessageContaining("\"a b\"");
+  }
+
+  private static TickRange getTicks(ScriptedNode.ReceivedRequest request) {
+    return TickRange.parse(request.headers().getFirst(TickRange.HEADER));
   }
 
   private CandorClient.Builder configureClient() {

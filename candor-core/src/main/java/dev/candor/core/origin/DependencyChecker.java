@@ -28,10 +28,14 @@ final class DependencyChecker {
   private record Waiter(
       Version highest, long arrivalNanos, Consumer<WriteResult.@Nullable Cause> callback) {}
 
+  private record Refusal(
+      StampAuthority authority, long arrivalNanos, Consumer<WriteResult.Cause> callback) {}
+
   private final Topology topology;
   private final Network network;
   private final TickClock clock;
   private final Queue<Waiter> waiters = new ArrayDeque<>();
+  private final Queue<Refusal> refusals = new ArrayDeque<>();
   private final long[] queryNanosByShard;
 
   /** Before this time the shard had acknowledged no write above this clock. */
@@ -59,6 +63,20 @@ final class DependencyChecker {
     }
   }
 
+  /**
+   * Refuses a dependency on an unsealed tick of this shard. A successor may have issued it, so the
+   * client is at fault only once a later quorum round proves that this replica leads.
+   */
+  void refuseFutureTick(
+      Consumer<WriteResult.Cause> callback, StampAuthority authority, long nowNanos) {
+    if (refusals.size() >= MAX_WAITER_COUNT) {
+      callback.accept(WriteResult.Cause.OVERLOADED);
+    } else {
+      refusals.add(new Refusal(authority, nowNanos, callback));
+      checkRefusals(nowNanos);
+    }
+  }
+
   /** Takes a report whose tick the clock has already reached. */
   void onReport(OriginMessage.TickReport report, long nowNanos) {
     if (report.queryNanos() <= nowNanos) {
@@ -68,14 +86,34 @@ final class DependencyChecker {
   }
 
   void checkWaiters(long nowNanos) {
+    checkRefusals(nowNanos);
     for (int count = waiters.size(); count > 0 && !waiters.isEmpty(); count--) {
       check(waiters.remove(), nowNanos);
     }
   }
 
   void refuseAll() {
+    while (!refusals.isEmpty()) {
+      refusals.remove().callback.accept(WriteResult.Cause.NOT_SERVING);
+    }
     while (!waiters.isEmpty()) {
       waiters.remove().callback.accept(WriteResult.Cause.NOT_SERVING);
+    }
+  }
+
+  private void checkRefusals(long nowNanos) {
+    for (Refusal oldest; (oldest = refusals.peek()) != null; ) {
+      boolean isProven = oldest.authority.getLeadershipStampNanos(nowNanos) >= oldest.arrivalNanos;
+      if (!isProven && nowNanos - oldest.arrivalNanos <= TIMEOUT_NANOS) {
+        return;
+      }
+      refusals
+          .remove()
+          .callback
+          .accept(
+              isProven
+                  ? WriteResult.Cause.UNKNOWN_DEPENDENCY
+                  : WriteResult.Cause.UNCONFIRMED_DEPENDENCY);
     }
   }
 

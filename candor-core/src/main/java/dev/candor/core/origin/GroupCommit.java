@@ -29,6 +29,7 @@ final class GroupCommit {
   private final List<PendingWrite> writes;
   private final List<WriteResult> results = new ArrayList<>();
   private final long[] dependencyTicks;
+  private final Mutations mutations = new Mutations();
   private ShardMetadata metadata = new ShardMetadata();
   private KeySet keyIds = KeySet.EMPTY;
   private List<SealedChange> changes = List.of();
@@ -42,14 +43,17 @@ final class GroupCommit {
     this.dependencyTicks = new long[shardCount];
   }
 
-  Mutations build(StoreView view, KeyIndex keyIndex, ChangeIndex changeIndex) {
+  Mutations build(StoreView view, WriteIndexes indexes, ChangeIndex changeIndex, long nowNanos) {
+    KeyIndex keyIndex = indexes.keyIndex();
+    IdempotencyLog idempotencyLog = indexes.idempotencyLog();
     keyIndex.loadRecords(view, hasWrites() ? LOAD_WEIGHT : IDLE_LOAD_WEIGHT);
-    Mutations mutations = new Mutations();
+    idempotencyLog.begin(view, tick, nowNanos, mutations);
     metadata = ShardMetadata.load(view);
     RecordWriter records = new RecordWriter(shard, view, keyIndex, metadata, mutations);
     for (PendingWrite write : writes) {
-      results.add(apply(write.getRequest(), records));
+      results.add(applyOnce(write.getRequest(), records, view, idempotencyLog));
     }
+    idempotencyLog.finish(tick, nowNanos, mutations);
     if (sourcePosition != null) {
       mutations.put(StoreKeys.forSourcePosition(), sourcePosition);
     }
@@ -63,15 +67,59 @@ final class GroupCommit {
     return mutations;
   }
 
-  private WriteResult apply(WriteRequest request, RecordWriter records) {
-    Precondition precondition = request.precondition();
-    if (!precondition.equals(Precondition.NONE)) {
-      for (Change change : request.changes()) {
-        if (!precondition.isSatisfiedBy(records.findVersion(change.key()))) {
-          return new WriteResult.Refused(WriteResult.Cause.PRECONDITION_FAILED);
-        }
-      }
+  /**
+   * Returns the commit that undoes this one, except for its tick ceiling.
+   *
+   * @param previous the store after the previous commit with writes
+   */
+  Mutations buildInverse(StoreView previous) {
+    Mutations inverse = new Mutations();
+    mutations.forEach(
+        (key, _) -> {
+          byte[] value = previous.get(key);
+          if (value == null) {
+            inverse.delete(key);
+          } else {
+            inverse.put(key, value);
+          }
+        });
+    ShardMetadata restored = ShardMetadata.load(previous);
+    restored.ceilingTick = metadata.ceilingTick;
+    restored.publishedTick = publishedTick;
+    restored.save(inverse);
+    return inverse;
+  }
+
+  /** Returns whether the commit has writes, none of which a source has acknowledged already. */
+  boolean isReversible() {
+    return hasWrites()
+        && writes.stream().allMatch(write -> write.getRequest().sourcePosition() == null);
+  }
+
+  private WriteResult applyOnce(
+      WriteRequest request, RecordWriter records, StoreView view, IdempotencyLog idempotencyLog) {
+    IdempotencyKey key = request.delivery().idempotencyKey();
+    WriteResult firstResult = key == null ? null : idempotencyLog.findResult(view, key, tick);
+    if (firstResult != null) {
+      return firstResult;
     }
+    if (!request.delivery().allowedTicks().contains(tick)) {
+      return new WriteResult.Refused(WriteResult.Cause.WRITE_EXPIRED);
+    }
+    if (key != null && idempotencyLog.isFull()) {
+      return new WriteResult.Refused(WriteResult.Cause.TOO_MANY_IDEMPOTENCY_KEYS);
+    }
+    Version version =
+        request.precondition().isSatisfiedBy(records) ? apply(request, records) : null;
+    if (key != null) {
+      idempotencyLog.recordResult(key, version);
+    }
+    return version == null
+        ? new WriteResult.Refused(WriteResult.Cause.PRECONDITION_FAILED)
+        : new WriteResult.Written(version);
+  }
+
+  private Version apply(WriteRequest request, RecordWriter records) {
     Version version = new Version(shard, tick, results.size());
     for (Change change : request.changes()) {
       records.apply(change, version);
@@ -87,7 +135,7 @@ final class GroupCommit {
     }
     metadata.writeCount += request.changes().size();
     metadata.lastWriteTick = tick;
-    return new WriteResult.Written(version);
+    return version;
   }
 
   void completeWrites() {

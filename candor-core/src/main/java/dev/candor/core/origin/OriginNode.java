@@ -68,7 +68,7 @@ public final class OriginNode implements StateMachine {
             network,
             new TickClock(settings),
             new BatchThrottle(settings.tickMillis()),
-            () -> new KeyIndex(random.nextLong(), settings.keyIndexBytes()),
+            () -> new WriteIndexes(settings.shard(), random.nextLong(), settings.keyIndexBytes()),
             this::onSealed);
     leaders = new LeaderDirectory(context);
     peerClocks = new PeerClocks(self, network);

@@ -14,7 +14,7 @@ final class PendingWrite {
   PendingWrite(WriteRequest request, Consumer<WriteResult> callback, long arrivalNanos) {
     this.request = request;
     this.callback = callback;
-    this.arrivalNanos = arrivalNanos;
+    this.arrivalNanos = Math.min(arrivalNanos, request.delivery().arrivalNanos());
     long sum = 0;
     for (Change change : request.changes()) {
       sum += change.estimateBytes();
@@ -26,8 +26,9 @@ final class PendingWrite {
     return request;
   }
 
-  long getArrivalNanos() {
-    return arrivalNanos;
+  /** A source's writes are already acknowledged, so they never expire. */
+  boolean isExpired(long nowNanos) {
+    return request.sourcePosition() == null && nowNanos - arrivalNanos > Delivery.TIMEOUT_NANOS;
   }
 
   long getByteCount() {

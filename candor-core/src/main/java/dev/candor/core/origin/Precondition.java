@@ -1,16 +1,23 @@
 package dev.candor.core.origin;
 
 import dev.candor.client.Version;
+import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** A condition on the current version of a key, evaluated in the order of the writes. */
-public interface Precondition {
-  Precondition NONE = current -> true;
+/**
+ * Conditions on the versions that keys have before a request, evaluated in the order of the writes
+ * and off the mesh thread. The version of an absent key is null.
+ */
+public record Precondition(Map<String, Predicate<@Nullable Version>> conditionsByKey) {
+  public static final Precondition NONE = new Precondition(Map.of());
 
-  /**
-   * Returns whether the write may proceed. Called off the mesh thread.
-   *
-   * @param current null if the key is absent
-   */
-  boolean isSatisfiedBy(@Nullable Version current);
+  boolean isSatisfiedBy(RecordWriter records) {
+    for (var entry : conditionsByKey.entrySet()) {
+      if (!entry.getValue().test(records.findVersion(entry.getKey()))) {
+        return false;
+      }
+    }
+    return true;
+  }
 }

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * an earlier commit reserved.
  */
 final class Sequencer {
-  static final long COMMIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  /** A slower commit is undone before anyone sees it, so no write takes effect late. */
+  static final long COMMIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(8);
 
   /** A commit that ends sooner renews the leases with its own delta, which halves the datagrams. */
   static final long RENEWAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -37,8 +38,9 @@ final class Sequencer {
   private final DependencyChecker dependencies;
   private final WriteQueue queue;
   private final SnapshotHistory history;
-  private final KeyIndex keyIndex;
+
   private final ChangeIndex changeIndex;
+  private WriteIndexes indexes;
   private ShardMetadata metadata;
   private Lineage lineage;
   private long sealedTick;
@@ -63,7 +65,7 @@ final class Sequencer {
     sealedTick = start.firstDelta().fromTick();
     dependencies = new DependencyChecker(context.topology(), context.network(), context.clock());
     queue = new WriteQueue(context.clock(), context.batchThrottle(), dependencies);
-    keyIndex = context.keyIndexFactory().get();
+    indexes = context.indexesFactory().get();
     changeIndex = new ChangeIndex(start.firstDelta().toTick());
     history = new SnapshotHistory(storage);
   }
@@ -77,27 +79,32 @@ final class Sequencer {
   void write(WriteRequest request, Consumer<WriteResult> callback, long nowNanos) {
     for (Version dependency : request.after()) {
       if (dependency.shard() == context.shard() && dependency.tick() > sealedTick) {
-        // Unless this is provably the leader, a successor may have issued the version.
-        callback.accept(
-            new WriteResult.Refused(
-                authority.getStampNanos(nowNanos) >= nowNanos
-                    ? WriteResult.Cause.UNKNOWN_DEPENDENCY
-                    : WriteResult.Cause.UNCONFIRMED_DEPENDENCY));
+        dependencies.refuseFutureTick(
+            cause -> callback.accept(new WriteResult.Refused(cause)), authority, nowNanos);
         return;
       }
     }
-    if (getCommitAgeNanos(nowNanos) > WriteQueue.TIMEOUT_NANOS
+    PendingWrite write = new PendingWrite(request, callback, nowNanos);
+    if (write.isExpired(nowNanos)) {
+      callback.accept(new WriteResult.Refused(WriteResult.Cause.WRITE_EXPIRED));
+    } else if (getCommitAgeNanos(nowNanos) > Delivery.TIMEOUT_NANOS
         && request.sourcePosition() == null) {
       callback.accept(new WriteResult.Refused(WriteResult.Cause.OVERLOADED));
     } else {
-      queue.add(new PendingWrite(request, callback, nowNanos), nowNanos);
+      queue.add(write, nowNanos);
     }
   }
 
   long poll(long nowNanos) {
     long previousSealedTick = sealedTick;
     if (runningCommit != null && durableSnapshot != null) {
-      finishCommit(runningCommit, durableSnapshot, nowNanos);
+      if (getCommitAgeNanos(nowNanos) > COMMIT_TIMEOUT_NANOS && runningCommit.isReversible()) {
+        durableSnapshot.close();
+        durableSnapshot = null;
+        undoCommit(runningCommit, nowNanos);
+      } else {
+        finishCommit(runningCommit, durableSnapshot, nowNanos);
+      }
     }
     long tick = context.clock().getTick(nowNanos);
     boolean isNewTick = tick > polledTick;
@@ -237,7 +244,7 @@ final class Sequencer {
     runningCommit = commit;
     commitStartNanos = nowNanos;
     storage.commit(
-        view -> commit.build(view, keyIndex, changeIndex),
+        view -> commit.build(view, indexes, changeIndex, nowNanos),
         snapshot -> {
           if (isClosed) {
             snapshot.close();
@@ -245,6 +252,26 @@ final class Sequencer {
             durableSnapshot = snapshot;
           }
         });
+  }
+
+  /** Keeps {@code commit} running, and so invisible, until its inverse is durable. */
+  private void undoCommit(GroupCommit commit, long nowNanos) {
+    commit.abandonWrites();
+    history.<Mutations>read(
+        Storage.ReadKind.SCAN,
+        entries -> commit.buildInverse(entries.getLast().snapshot),
+        inverse -> {
+          if (!isClosed) {
+            storage.commit(
+                _ -> Objects.requireNonNull(inverse, "the store failed to read a replaced value"),
+                snapshot -> {
+                  snapshot.close();
+                  indexes = context.indexesFactory().get();
+                  runningCommit = null;
+                });
+          }
+        },
+        nowNanos);
   }
 
   private void finishCommit(GroupCommit commit, StoreSnapshot snapshot, long nowNanos) {

@@ -13,5 +13,5 @@ record ShardContext(
     Network network,
     TickClock clock,
     BatchThrottle batchThrottle,
-    Supplier<KeyIndex> keyIndexFactory,
+    Supplier<WriteIndexes> indexesFactory,
     ObjLongConsumer<Delta> sealListener) {}

@@ -44,6 +44,11 @@ public final class StoreKeys {
     return createKey('f', stackIndex);
   }
 
+  /** Maps to the results of the writes of {@code tick}; see {@link IdempotencyLog}. */
+  static byte[] forIdempotencyLog(long tick) {
+    return createKey('i', tick);
+  }
+
   /** Maps to the IDs that changed in {@code tick}; see {@link ChangeIndex}. */
   static byte[] forChangeLog(long tick) {
     return createKey('l', tick);

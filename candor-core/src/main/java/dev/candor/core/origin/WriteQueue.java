@@ -4,7 +4,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.TimeUnit;
 
 /**
  * The writes that wait for a commit. Single-key writes overtake batches, and a commit has a bounded
@@ -13,7 +12,6 @@ import java.util.concurrent.TimeUnit;
  */
 final class WriteQueue {
   static final long MAX_QUEUED_BYTES = 64 << 20;
-  static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** The batches of one commit: about 10 ms of work; see journal/origin-write-path.md. */
   private static final long MAX_BATCH_BYTES = 384 << 10;
@@ -78,9 +76,7 @@ final class WriteQueue {
 
   void refuseExpired(long nowNanos) {
     for (Queue<PendingWrite> queue : List.of(singles, batches)) {
-      while (!queue.isEmpty()
-          && nowNanos - queue.element().getArrivalNanos() > TIMEOUT_NANOS
-          && queue.element().getRequest().sourcePosition() == null) {
+      while (!queue.isEmpty() && queue.element().isExpired(nowNanos)) {
         refuse(queue.remove(), WriteResult.Cause.OVERLOADED);
       }
     }
@@ -103,6 +99,10 @@ final class WriteQueue {
     long takenBytes = 0;
     while (takenBytes < maxBytes && isHeadReady(queue, tick, nowNanos)) {
       PendingWrite write = queue.remove();
+      if (write.isExpired(nowNanos)) {
+        refuse(write, WriteResult.Cause.WRITE_EXPIRED);
+        continue;
+      }
       writes.add(write);
       takenBytes += write.getByteCount();
       if (isClientBatch(write)) {

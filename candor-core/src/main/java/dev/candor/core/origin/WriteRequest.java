@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param changes if a key is repeated, its last change wins
  * @param after the declared dependencies; every shard is below the shard count
- * @param precondition must hold for every key
  * @param sourcePosition if not null, stored with the changes: their position in an external log. An
  *     empty one keeps the stored position, and only orders the request
  */
@@ -17,7 +16,16 @@ public record WriteRequest(
     List<Change> changes,
     List<Version> after,
     Precondition precondition,
-    byte @Nullable [] sourcePosition) {
+    byte @Nullable [] sourcePosition,
+    Delivery delivery) {
+  public WriteRequest(
+      List<Change> changes,
+      List<Version> after,
+      Precondition precondition,
+      byte @Nullable [] sourcePosition) {
+    this(changes, after, precondition, sourcePosition, Delivery.LOCAL);
+  }
+
   public WriteRequest(List<Change> changes, List<Version> after) {
     this(changes, after, Precondition.NONE, null);
   }

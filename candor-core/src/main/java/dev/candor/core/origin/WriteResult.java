@@ -10,6 +10,11 @@ public sealed interface WriteResult {
     PRECONDITION_FAILED("the key's current version does not satisfy If-Match or If-None-Match"),
     UNKNOWN_DEPENDENCY("Candor-After names a tick that its shard has not reached"),
     UNCONFIRMED_DEPENDENCY("Candor-After names a future tick, and its shard did not confirm it"),
+    WRITE_EXPIRED(
+        "the write waited over 5 s since it reached an origin, or is outside its Candor-Ticks"),
+    IDEMPOTENCY_KEY_REUSED("a recent write with other content had this Idempotency-Key"),
+    TOO_MANY_IDEMPOTENCY_KEYS(
+        "the idempotency keys of the last 2 minutes fill 1/8 of the origin's heap"),
     OVERLOADED("the write queue is full, or the store is too slow to drain it");
 
     private final String description;

@@ -2,6 +2,7 @@ package dev.candor.core.origin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.candor.client.TickRange;
 import dev.candor.client.Version;
 import dev.candor.core.causal.Position;
 import dev.candor.core.delta.Delta;
@@ -16,6 +17,8 @@ import dev.candor.core.origin.WriteResult.Written;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -41,7 +44,7 @@ class SequencerTest {
             null,
             clock,
             new BatchThrottle(tickMillis),
-            () -> new KeyIndex(1, 1 << 17),
+            () -> new WriteIndexes(0, 1, 1 << 17),
             (delta, _) -> deltas.add(delta));
     long epoch = deltas.size() + 1L;
     leadership =
@@ -76,10 +79,11 @@ class SequencerTest {
   }
 
   @Test
-  void stalledCommitIsInvisibleAndKeepsLeasesAlive() {
+  void stalledCommitKeepsLeasesAliveAndIsUndoneAfterItsTimeout() {
     Version first = put("/a", "1");
     isDiskStalled = true;
-    List<WriteResult> running = submit(Precondition.NONE, createPut("/a", "2"));
+    List<WriteResult> running =
+        submit(Precondition.NONE, Change.createDelete("/a"), createPut("/b", "2"));
     advanceMillis(50);
     List<WriteResult> queued = submit(Precondition.NONE, createPut("/a", "3"));
     advanceMillis(11_000);
@@ -92,7 +96,13 @@ class SequencerTest {
 
     isDiskStalled = false;
     advanceMillis(10);
-    assertThat(read("/a").value().body()).asString().isEqualTo("2");
+    int keyId = read("/a").keyId();
+    advanceMillis(10);
+    put("/c", "1");
+    assertThat(read("/a").value().version()).isEqualTo(first);
+    assertThat(read("/b").value().body()).isNull();
+    put("/a", "4");
+    assertThat(deltas.getLast().keyIds()).isEqualTo(KeySet.of(keyId));
     assertThat(running).hasSize(1);
   }
 
@@ -171,8 +181,8 @@ class SequencerTest {
   @Test
   void preconditionSeesEarlierWritesOfItsTick() {
     Version first = put("/a", "1");
-    List<WriteResult> earlier = submit(first::equals, createPut("/a", "2"));
-    List<WriteResult> later = submit(first::equals, createPut("/a", "3"));
+    List<WriteResult> earlier = submit(createIfMatch("/a", first), createPut("/a", "2"));
+    List<WriteResult> later = submit(createIfMatch("/a", first), createPut("/a", "3"));
     advanceMillis(10);
 
     assertThat(earlier).containsExactly(new Written(read("/a").value().version()));
@@ -264,6 +274,86 @@ class SequencerTest {
       }
     }
     assertThat(storage.store.openSnapshot().get(StoreKeys.forCheckpointTick())).isNotNull();
+  }
+
+  @Test
+  void repeatGetsTheFirstAnswerAcrossARestartUntilItsKeyExpires() {
+    var key = new IdempotencyKey(1, 2, 3);
+    List<WriteResult> first = submitKeyed(key, Precondition.NONE);
+    List<WriteResult> sameTick = submitKeyed(key, Precondition.NONE);
+    Version newer = put("/a", "newer");
+    restart();
+    advanceMillis(119_000);
+    List<WriteResult> repeat = submitKeyed(key, Precondition.NONE);
+    List<WriteResult> reuse = submitKeyed(new IdempotencyKey(1, 2, 4), Precondition.NONE);
+    advanceMillis(2_000);
+
+    assertThat(first)
+        .containsExactly(new Written(new Version(0, newer.tick(), 0)))
+        .isEqualTo(sameTick)
+        .isEqualTo(repeat);
+    assertThat(reuse).containsExactly(new Refused(Cause.IDEMPOTENCY_KEY_REUSED));
+    assertThat(read("/a").value().version()).isEqualTo(newer);
+    assertThat(storage.store.openSnapshot().get(StoreKeys.forIdempotencyLog(newer.tick())))
+        .isNull();
+  }
+
+  @Test
+  void repeatOfAFailedConditionFailsAlthoughTheConditionNowHolds() {
+    var key = new IdempotencyKey(1, 2, 3);
+    var ifAbsent = new Precondition(Map.of("/a", Objects::isNull));
+    put("/a", "1");
+    submitKeyed(key, ifAbsent);
+    write(Change.createDelete("/a"));
+    List<WriteResult> repeat = submitKeyed(key, ifAbsent);
+    advanceMillis(10);
+
+    assertThat(repeat).containsExactly(new Refused(Cause.PRECONDITION_FAILED));
+  }
+
+  @Test
+  void refusesNewIdempotencyKeysAtTheMemoryLimit() {
+    List<WriteResult> last = List.of();
+    for (int index = 0; index <= (1 << 16) / IdempotencyLog.BYTES_PER_KEY; index++) {
+      last = submitKeyed(new IdempotencyKey(index, index, 0), Precondition.NONE);
+    }
+    List<WriteResult> repeat = submitKeyed(new IdempotencyKey(0, 0, 0), Precondition.NONE);
+    advanceMillis(10);
+
+    assertThat(last).containsExactly(new Refused(Cause.TOO_MANY_IDEMPOTENCY_KEYS));
+    assertThat(repeat).singleElement().isInstanceOf(Written.class);
+  }
+
+  @Test
+  void refusesAWriteThatArrivedLongAgoOrIsOutsideItsTickRange() {
+    advanceMillis(6_000);
+    long tick = deltas.getLast().toTick();
+    for (Delivery delivery :
+        List.of(
+            new Delivery(0, TickRange.ALL, null),
+            new Delivery(nowNanos, new TickRange(0, tick), null),
+            new Delivery(nowNanos, new TickRange(tick + 1_000, tick + 2_000), null))) {
+      List<WriteResult> results = submitDelivery(delivery, Precondition.NONE);
+      advanceMillis(10);
+      assertThat(results).containsExactly(new Refused(Cause.WRITE_EXPIRED));
+    }
+    assertThat(read("/a").value().body()).isNull();
+  }
+
+  private List<WriteResult> submitKeyed(IdempotencyKey key, Precondition precondition) {
+    return submitDelivery(new Delivery(nowNanos, TickRange.ALL, key), precondition);
+  }
+
+  private List<WriteResult> submitDelivery(Delivery delivery, Precondition precondition) {
+    List<WriteResult> results = new ArrayList<>();
+    var request =
+        new WriteRequest(List.of(createPut("/a", "1")), List.of(), precondition, null, delivery);
+    leadership.getSequencer().write(request, results::add, nowNanos);
+    return results;
+  }
+
+  private static Precondition createIfMatch(String key, Version expected) {
+    return new Precondition(Map.of(key, expected::equals));
   }
 
   private void advanceMillis(int millis) {

@@ -97,6 +97,11 @@ final class ArrivalTracker extends ChannelDuplexHandler {
     return socket.hasAttr(KEY) ? socket.attr(KEY).get() : null;
   }
 
+  /** Returns a time before the bytes of the last read reached the socket. */
+  long getArrivalNanos() {
+    return readArrivalNanos;
+  }
+
   /** Returns an upper bound of the time since the bytes of the last read reached the socket. */
   long getWaitNanos() {
     return clock.readNanos() - readArrivalNanos;

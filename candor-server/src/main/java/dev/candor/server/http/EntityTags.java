@@ -30,7 +30,12 @@ public final class EntityTags {
     return conditions.isEmpty() || containsTag(conditions, tag, false);
   }
 
-  private static boolean containsTag(List<String> conditions, String tag, boolean acceptsWeak) {
+  public static boolean containsAnyTag(String condition) {
+    return TAG.matcher(condition).find();
+  }
+
+  /** Returns whether {@code conditions} list {@code tag} or {@code *}. */
+  public static boolean containsTag(List<String> conditions, String tag, boolean acceptsWeak) {
     for (String condition : conditions) {
       if (condition.equals("*")) {
         return true;

@@ -57,6 +57,7 @@ public final class HttpExchange {
   private @Nullable Runnable abortListener;
   private boolean bodyPaused;
   private long waitNanos;
+  private long arrivalNanos;
   private int pipeliningBytes;
   private int bufferBytes;
 
@@ -113,11 +114,11 @@ public final class HttpExchange {
   }
 
   /**
-   * Returns an upper bound of the longest time that a part of the request has waited between the
-   * socket and the handler. It is 0 without {@link HttpHandler#getArrivalClock}. Not thread-safe.
+   * Returns the time of the request's latest part, minus the longest that any part may have waited
+   * in the socket. It needs {@link HttpHandler#getArrivalClock}. Not thread-safe.
    */
-  public long getWaitNanos() {
-    return waitNanos;
+  public long getArrivalNanos() {
+    return arrivalNanos;
   }
 
   public EventLoop getEventLoop() {
@@ -352,7 +353,9 @@ public final class HttpExchange {
   private void recordWait() {
     ArrivalTracker tracker = ArrivalTracker.find(connection.getChannel());
     if (tracker != null) {
-      waitNanos = Math.max(waitNanos, tracker.getWaitNanos());
+      long partWaitNanos = tracker.getWaitNanos();
+      waitNanos = Math.max(waitNanos, partWaitNanos);
+      arrivalNanos = tracker.getArrivalNanos() + partWaitNanos - waitNanos;
     }
   }
 

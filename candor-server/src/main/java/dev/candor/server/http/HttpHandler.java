@@ -19,7 +19,9 @@ public interface HttpHandler {
    */
   default void respondDirectly(DirectRequest request, DirectResponse response) {}
 
-  /** Returns the clock of {@link HttpExchange#getWaitNanos}, or null if the handler needs none. */
+  /**
+   * Returns the clock of {@link HttpExchange#getArrivalNanos}, or null if the handler needs none.
+   */
   default @Nullable LongSupplier getArrivalClock() {
     return null;
   }

@@ -18,7 +18,9 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** The JSON Lines body of a batch. */
 final class BatchFormat {
@@ -33,13 +35,18 @@ final class BatchFormat {
    *
    * @throws ProblemException naming the first invalid line
    */
-  static List<Change> parse(byte[] body) {
-    List<Change> changes = new ArrayList<>();
+  static List<ConditionalChange> parse(byte[] body) {
+    List<ConditionalChange> changes = new ArrayList<>();
+    Set<String> conditionalKeys = new HashSet<>();
     try (JsonParser parser = JSON.createParser(body)) {
       while (parser.nextToken() != null) {
         int lineNumber = parser.currentTokenLocation().getLineNr();
         try {
-          changes.add(parseLine(parser));
+          ConditionalChange line = parseLine(parser);
+          if (!line.condition().equals(KeyCondition.NONE) && !conditionalKeys.add(line.getKey())) {
+            throw createSyntaxError("an earlier line already has a condition on " + line.getKey());
+          }
+          changes.add(line);
         } catch (ProblemException e) {
           Problem problem = e.getProblem();
           String detail = "line " + lineNumber + ": " + problem.detail();
@@ -60,10 +67,11 @@ final class BatchFormat {
     return changes;
   }
 
-  static byte[] format(List<Change> changes) {
+  static byte[] format(List<ConditionalChange> lines) {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try (JsonGenerator generator = JSON.createGenerator(output)) {
-      for (Change change : changes) {
+      for (ConditionalChange line : lines) {
+        Change change = line.change();
         generator.writeStartObject();
         generator.writeStringField("key", change.key());
         if (change.body() == null) {
@@ -73,6 +81,12 @@ final class BatchFormat {
         }
         if (!change.contentType().isEmpty()) {
           generator.writeStringField("content_type", change.contentType());
+        }
+        if (line.condition().ifMatch() != null) {
+          generator.writeStringField("if_match", line.condition().ifMatch());
+        }
+        if (line.condition().ifNoneMatch() != null) {
+          generator.writeStringField("if_none_match", line.condition().ifNoneMatch());
         }
         generator.writeEndObject();
       }
@@ -97,13 +111,14 @@ final class BatchFormat {
     return contentType.strip();
   }
 
-  private static Change parseLine(JsonParser parser) throws IOException {
+  private static ConditionalChange parseLine(JsonParser parser) throws IOException {
     if (!parser.isExpectedStartObjectToken()) {
       throw createSyntaxError("expected an object such as {\"key\": \"/a\", \"value\": \"1\"}");
     }
     String key = null;
     String contentType = "";
     byte[] body = null;
+    KeyCondition condition = KeyCondition.NONE;
     int keyCount = 0;
     int actionCount = 0;
     for (String name; (name = parser.nextFieldName()) != null; ) {
@@ -118,6 +133,14 @@ final class BatchFormat {
           keyCount++;
         }
         case "content_type" -> contentType = checkContentType(parser.getText());
+        case "if_match" ->
+            condition =
+                new KeyCondition(
+                    KeyCondition.parseTags(name, parser.getText()), condition.ifNoneMatch());
+        case "if_none_match" ->
+            condition =
+                new KeyCondition(
+                    condition.ifMatch(), KeyCondition.parseTags(name, parser.getText()));
         case "value", "value_base64" -> {
           body =
               name.equals("value") ? encodeText(parser.getText()) : decodeBase64(parser.getText());
@@ -125,7 +148,7 @@ final class BatchFormat {
         }
         default ->
             throw createSyntaxError(
-                "invalid member \"%s\": expected the strings key, value, value_base64 and content_type, or the boolean delete"
+                "invalid member \"%s\": expected the strings key, value, value_base64, content_type, if_match and if_none_match, or the boolean delete"
                     .formatted(name));
       }
     }
@@ -138,7 +161,7 @@ final class BatchFormat {
       throw new Problem(HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, "body_too_large", detail)
           .toException();
     }
-    return new Change(key, contentType, body);
+    return new ConditionalChange(new Change(key, contentType, body), condition);
   }
 
   private static byte[] encodeText(String text) {

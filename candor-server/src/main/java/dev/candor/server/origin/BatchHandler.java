@@ -3,7 +3,6 @@ package dev.candor.server.origin;
 import dev.candor.client.Version;
 import dev.candor.client.VersionVector;
 import dev.candor.core.node.Topology;
-import dev.candor.core.origin.Change;
 import dev.candor.core.origin.WriteRequest;
 import dev.candor.server.access.AccessControl;
 import dev.candor.server.admin.NodeContext;
@@ -11,7 +10,6 @@ import dev.candor.server.http.CandorHeaders;
 import dev.candor.server.http.HttpExchange;
 import dev.candor.server.http.HttpHandler;
 import dev.candor.server.http.Problem;
-import dev.candor.server.http.Requests;
 import dev.candor.server.http.Responses;
 import dev.candor.server.store.StorageThreads;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -19,6 +17,8 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +30,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** {@code POST /_candor/batch}: validates every line, then writes each shard's part atomically. */
@@ -40,6 +41,7 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
   /** Normalized keys take up to three times, and base64 values 4/3 of, their original size. */
   private static final int MAX_FORWARDED_BODY_BYTES = 3 * MAX_BODY_BYTES;
 
+  private final NodeContext context;
   private final Topology topology;
   private final AccessControl access;
   private final LocalShard localShard;
@@ -53,6 +55,7 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
   private final Semaphore pendingKibibytes = new Semaphore(maxPendingKibibytes);
 
   BatchHandler(NodeContext context, LocalShard localShard) {
+    this.context = context;
     this.topology = context.config().toTopology();
     this.access = context.access();
     this.localShard = localShard;
@@ -67,10 +70,15 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
     }
     HttpHeaders headers = exchange.getHeaders();
     access.checkWrite(headers);
-    List<Version> after = Requests.parseAfter(headers, topology.shardCount());
+    if (!KeyCondition.parse(headers).equals(KeyCondition.NONE)) {
+      String detail =
+          "a batch takes no If-Match or If-None-Match; put if_match or if_none_match in its lines";
+      throw Problem.createBadRequest("conditional_batch", detail).toException();
+    }
     exchange.readBody(
         headers.contains(OriginForwarder.SHARD_HEADER) ? MAX_FORWARDED_BODY_BYTES : MAX_BODY_BYTES,
         body -> {
+          WriteFields fields = WriteFields.parse(exchange, context);
           int kibibytes = Math.min(body.length >> 10, maxPendingKibibytes);
           if (!pendingKibibytes.tryAcquire(kibibytes)) {
             String detail = "pending batches exceed " + maxPendingKibibytes + " KiB";
@@ -78,7 +86,7 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
           }
           exchange.respond(
               CompletableFuture.completedFuture(body)
-                  .thenComposeAsync(bytes -> writeBatch(bytes, headers, after), parserThreads)
+                  .thenComposeAsync(bytes -> writeBatch(bytes, fields), parserThreads)
                   .whenComplete((_, _) -> pendingKibibytes.release(kibibytes))
                   .thenApplyAsync(
                       outcomes -> createResponse(outcomes, headers), exchange.getEventLoop()));
@@ -92,30 +100,28 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
   }
 
   private CompletableFuture<Map<Integer, ShardOutcome>> writeBatch(
-      byte[] body, HttpHeaders headers, List<Version> after) {
-    List<Change> batch = BatchFormat.parse(body);
-    for (Change change : batch) {
-      access.checkRouted(change.key());
-      localShard.checkUnmapped(change.key());
+      byte[] body, WriteFields fields) {
+    List<ConditionalChange> batch = BatchFormat.parse(body);
+    for (ConditionalChange line : batch) {
+      access.checkRouted(line.getKey());
+      localShard.checkUnmapped(line.getKey());
     }
-    return writeChanges(batch, headers, after, PATH, BatchFormat::format);
+    return writeChanges(batch, fields, PATH, BatchFormat::format);
   }
 
   /** Writes each shard's part here, or posts it to {@code path} at that shard's leader. */
   CompletableFuture<Map<Integer, ShardOutcome>> writeChanges(
-      List<Change> batch,
-      HttpHeaders headers,
-      List<Version> after,
+      List<ConditionalChange> batch,
+      WriteFields fields,
       String path,
-      Function<List<Change>, byte[]> formatter) {
-    Map<Integer, List<Change>> changesByShard = new HashMap<>();
-    for (Change change : batch) {
+      Function<List<ConditionalChange>, byte[]> formatter) {
+    Map<Integer, List<ConditionalChange>> changesByShard = new HashMap<>();
+    for (ConditionalChange line : batch) {
       changesByShard
-          .computeIfAbsent(topology.getShard(change.key()), _ -> new ArrayList<>())
-          .add(change);
+          .computeIfAbsent(topology.getShard(line.getKey()), _ -> new ArrayList<>())
+          .add(line);
     }
-    boolean isForwarded = headers.contains(OriginForwarder.SHARD_HEADER);
-    if (isForwarded && !changesByShard.keySet().equals(Set.of(localShard.getShard()))) {
+    if (fields.isForwarded() && !changesByShard.keySet().equals(Set.of(localShard.getShard()))) {
       String detail = "a forwarded batch has keys of other shards; compare the origins' settings";
       throw new Problem(HttpResponseStatus.MISDIRECTED_REQUEST, "wrong_shard", detail)
           .toException();
@@ -124,10 +130,17 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
     List<CompletableFuture<?>> parts = new ArrayList<>();
     changesByShard.forEach(
         (shard, changes) -> {
+          Supplier<CompletableFuture<ShardOutcome>> forwarding =
+              () -> forwarder.forward(shard, path, fields, () -> formatter.apply(changes));
           CompletableFuture<ShardOutcome> part =
-              isForwarded || localShard.isLeaderOf(shard)
-                  ? writeLocally(new WriteRequest(changes, after))
-                  : forwarder.forward(shard, path, headers, formatter.apply(changes));
+              fields.isForwarded() || localShard.isLeaderOf(shard)
+                  ? writeLocally(fields.createRequest(changes))
+                      .thenCompose(
+                          outcome ->
+                              !fields.isForwarded() && hasLostLeadership(outcome)
+                                  ? forwarding.get()
+                                  : CompletableFuture.completedFuture(outcome))
+                  : forwarding.get();
           parts.add(part.thenAccept(outcome -> outcomes.put(shard, outcome)));
         });
     return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
@@ -140,6 +153,11 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
     return outcome;
   }
 
+  private static boolean hasLostLeadership(ShardOutcome outcome) {
+    return outcome instanceof ShardOutcome.Failed failed
+        && Set.of("no_leader", "starting").contains(failed.problem().cause());
+  }
+
   static FullHttpResponse createResponse(
       Map<Integer, ShardOutcome> outcomes, HttpHeaders requestHeaders) {
     List<Version> versions = new ArrayList<>();
@@ -148,7 +166,7 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
         (shard, outcome) -> {
           switch (outcome) {
             case ShardOutcome.Written(Version version) -> versions.add(version);
-            case ShardOutcome.Failed(Problem problem) -> problems.put(shard, problem);
+            case ShardOutcome.Failed(Problem problem, _) -> problems.put(shard, problem);
           }
         });
     FullHttpResponse response;
@@ -160,30 +178,41 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
     } else {
       response = combineProblems(problems, !versions.isEmpty()).toResponse();
     }
+    for (ShardOutcome outcome : outcomes.values()) {
+      if (outcome instanceof ShardOutcome.Failed failed) {
+        failed.addTick(response);
+      }
+    }
     if (!versions.isEmpty()) {
       response.headers().set(CandorHeaders.VERSION, new VersionVector(versions).toString());
     }
     return response;
   }
 
-  /** Returns status 504 unless nothing was written, since only then is a retry safe. */
+  /** Returns 412 if only conditions failed; otherwise 504 unless nothing was written. */
   private static Problem combineProblems(
       NavigableMap<Integer, Problem> problems, boolean isPartial) {
     String detail =
         problems.entrySet().stream()
             .map(entry -> "shard " + entry.getKey() + ": " + entry.getValue().detail())
             .collect(Collectors.joining("; "));
-    if (isPartial) {
+    Problem worst =
+        Collections.max(problems.values(), Comparator.comparingInt(BatchHandler::getSeverity));
+    if (isPartial && !worst.status().equals(HttpResponseStatus.PRECONDITION_FAILED)) {
       return new Problem(
           HttpResponseStatus.GATEWAY_TIMEOUT,
           "partial_batch",
           "only the shards in Candor-Version confirmed their keys; " + detail);
     }
-    Problem worst =
-        problems.values().stream()
-            .filter(problem -> problem.status().equals(HttpResponseStatus.GATEWAY_TIMEOUT))
-            .findFirst()
-            .orElse(problems.firstEntry().getValue());
     return new Problem(worst.status(), worst.cause(), detail);
+  }
+
+  private static int getSeverity(Problem problem) {
+    return switch (problem.status().code()) {
+      case 412 -> 0;
+      case 503 -> 1;
+      case 504 -> 3;
+      default -> 2;
+    };
   }
 }

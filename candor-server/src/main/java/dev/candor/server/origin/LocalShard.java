@@ -100,7 +100,8 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
           ShardOutcome outcome =
               result instanceof WriteResult.Written(Version version)
                   ? new ShardOutcome.Written(version)
-                  : new ShardOutcome.Failed(problems.describeFailure(result, status));
+                  : new ShardOutcome.Failed(
+                      problems.describeFailure(result, status), status.position().tick());
           pendingResponses
               .computeIfAbsent(executor, _ -> new ArrayList<>())
               .add(() -> callback.accept(outcome));

@@ -1,45 +1,37 @@
 package dev.candor.server.origin;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.candor.client.Version;
+import dev.candor.client.CandorException;
+import dev.candor.client.OutcomeUnknownException;
+import dev.candor.client.ShardClient;
+import dev.candor.core.origin.Delivery;
+import dev.candor.core.origin.WriteResult;
 import dev.candor.server.admin.NodeContext;
 import dev.candor.server.http.CandorHeaders;
 import dev.candor.server.http.Problem;
+import dev.candor.server.store.ShardStore;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.ConnectException;
-import java.net.URI;
 import java.net.http.HttpClient;
-import java.net.http.HttpConnectTimeoutException;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Sends one shard's part of a request to that shard's leader. It tries another replica only when
- * the previous one certainly wrote nothing.
- */
+/** Sends one shard's part of a request to that shard's leader. */
 final class OriginForwarder implements AutoCloseable {
   /** Marks a forwarded request, which its receiver never forwards again. */
   static final String SHARD_HEADER = "Candor-Shard";
 
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(20);
-  private static final Set<String> NOT_LEADER_CAUSES = Set.of("no_leader", "shard_unreachable");
-  private static final ObjectMapper MAPPER = new ObjectMapper();
 
   private final NodeContext context;
   private final LocalShard localShard;
+  private final Map<Integer, ShardClient> shardClients = new ConcurrentHashMap<>();
   private @Nullable HttpClient client;
 
   OriginForwarder(NodeContext context, LocalShard localShard) {
@@ -50,25 +42,13 @@ final class OriginForwarder implements AutoCloseable {
     }
   }
 
-  /** Posts {@code body} to {@code path}, with the credentials and dependencies of the client. */
+  /**
+   * Posts {@code body} to {@code path}, with the credentials and the write fields of the client.
+   */
   CompletableFuture<ShardOutcome> forward(
-      int shard, String path, HttpHeaders clientHeaders, byte[] body) {
-    HttpRequest.Builder request =
-        HttpRequest.newBuilder()
-            .timeout(RESPONSE_TIMEOUT)
-            .header(SHARD_HEADER, Integer.toString(shard))
-            .POST(HttpRequest.BodyPublishers.ofByteArray(body));
-    for (CharSequence name : List.of(HttpHeaderNames.AUTHORIZATION, CandorHeaders.AFTER)) {
-      clientHeaders.getAll(name).forEach(value -> request.header(name.toString(), value));
-    }
-    int replicaCount = context.config().shards().get(shard).size();
-    int firstIndex = Math.max(0, localShard.getLeaderIndex(shard));
-    List<HttpRequest> attempts = new ArrayList<>();
-    for (int offset = 0; offset < replicaCount; offset++) {
-      URI url = context.config().getOriginUrl(shard, (firstIndex + offset) % replicaCount);
-      attempts.add(request.uri(url.resolve(path)).build());
-    }
-    return send(attempts);
+      int shard, String path, WriteFields fields, Supplier<byte[]> body) {
+    return CompletableFuture.supplyAsync(
+        () -> post(shard, path, fields, body.get()), Thread::startVirtualThread);
   }
 
   @Override
@@ -78,44 +58,57 @@ final class OriginForwarder implements AutoCloseable {
     }
   }
 
-  private CompletableFuture<ShardOutcome> send(List<HttpRequest> attempts) {
-    URI url = attempts.getFirst().uri();
-    return getClient()
-        .sendAsync(attempts.getFirst(), HttpResponse.BodyHandlers.ofByteArray())
-        .thenApply(OriginForwarder::parseResponse)
-        .exceptionally(failure -> describeFailure(url, failure))
-        .thenCompose(
-            outcome ->
-                attempts.size() > 1
-                        && outcome instanceof ShardOutcome.Failed(Problem problem)
-                        && NOT_LEADER_CAUSES.contains(problem.cause())
-                    ? send(attempts.subList(1, attempts.size()))
-                    : CompletableFuture.completedFuture(outcome));
-  }
-
-  private static ShardOutcome parseResponse(HttpResponse<byte[]> response) {
-    if (response.statusCode() / 100 == 2) {
-      String version = response.headers().firstValue(CandorHeaders.VERSION.toString()).orElse("");
-      return new ShardOutcome.Written(Version.parse(version));
+  private ShardOutcome post(int shard, String path, WriteFields fields, byte[] body) {
+    Map<String, String> headers = new HashMap<>(Map.of(SHARD_HEADER, Integer.toString(shard)));
+    for (CharSequence name :
+        List.of(HttpHeaderNames.AUTHORIZATION, CandorHeaders.AFTER, WriteFields.IDEMPOTENCY_KEY)) {
+      if (fields.headers().contains(name)) {
+        headers.put(name.toString(), String.join(",", fields.headers().getAll(name)));
+      }
+    }
+    ShardClient shardClient = shardClients.computeIfAbsent(shard, this::createShardClient);
+    int leaderIndex = localShard.getLeaderIndex(shard);
+    if (leaderIndex != ShardStore.NO_LEADER) {
+      shardClient.recordLeader(context.config().getOriginUrl(shard, leaderIndex));
+    }
+    // The monotonic clock is read first, so that a pause in between shortens the time.
+    long deadlineNanos =
+        System.nanoTime()
+            + fields.arrivalNanos()
+            + Delivery.TIMEOUT_NANOS
+            - context.clock().readNanos();
+    if (deadlineNanos - System.nanoTime() <= 0) {
+      var refusal = new WriteResult.Refused(WriteResult.Cause.WRITE_EXPIRED);
+      return new ShardOutcome.Failed(
+          localShard.getProblems().describeFailure(refusal, localShard.getStatus()),
+          shardClient.estimateTick());
     }
     try {
-      JsonNode problem = MAPPER.readTree(response.body());
-      return new ShardOutcome.Failed(
-          new Problem(
-              HttpResponseStatus.valueOf(response.statusCode()),
-              problem.required("cause").asText(),
-              problem.required("detail").asText()));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      return new ShardOutcome.Written(
+          shardClient.post(path, headers, body, fields.allowedTicks(), deadlineNanos));
+    } catch (CandorException e) {
+      return new ShardOutcome.Failed(describeFailure(e), shardClient.estimateTick());
     }
   }
 
-  private static ShardOutcome describeFailure(URI url, Throwable failure) {
-    Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
-    return new ShardOutcome.Failed(
-        cause instanceof ConnectException || cause instanceof HttpConnectTimeoutException
-            ? Problem.createRefusal("shard_unreachable", "cannot connect to " + url.getAuthority())
-            : ShardProblems.createIndeterminate(url.getAuthority() + " did not answer: " + cause));
+  private ShardClient createShardClient(int shard) {
+    return new ShardClient(
+        getClient(),
+        IntStream.range(0, context.config().shards().get(shard).size())
+            .mapToObj(replica -> context.config().getOriginUrl(shard, replica))
+            .toList());
+  }
+
+  private static Problem describeFailure(CandorException failure) {
+    if (failure instanceof OutcomeUnknownException) {
+      return ShardProblems.createIndeterminate(failure.getDetail());
+    }
+    return failure.getProblemCause().isEmpty()
+        ? Problem.createRefusal("shard_unreachable", failure.getDetail())
+        : new Problem(
+            HttpResponseStatus.valueOf(failure.getStatus()),
+            failure.getProblemCause(),
+            failure.getDetail());
   }
 
   /** Creating the client loads the JDK's TLS classes, which must not delay the node's start. */

@@ -8,8 +8,6 @@ import dev.candor.core.fill.Value;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Topology;
 import dev.candor.core.origin.Change;
-import dev.candor.core.origin.Precondition;
-import dev.candor.core.origin.WriteRequest;
 import dev.candor.server.admin.NodeContext;
 import dev.candor.server.http.CandorHeaders;
 import dev.candor.server.http.EntityTags;
@@ -68,19 +66,18 @@ final class OriginHandler implements HttpHandler {
       exchange.respond(Responses.createMethodNotAllowed(exchange, "GET, HEAD, PUT, DELETE"));
       return;
     }
-    List<Version> after = Requests.parseAfter(exchange.getHeaders(), topology.shardCount());
     int shard = topology.getShard(path);
     if (!localShard.isLeaderOf(shard)) {
       redirect(exchange, context, localShard, shard, path);
     } else if (isRead) {
+      List<Version> after = Requests.parseAfter(exchange.getHeaders(), topology.shardCount());
       read(exchange, path, after, context.clock().readNanos());
     } else if (method.equals(HttpMethod.DELETE)) {
-      write(exchange, Change.createDelete(path), after);
+      write(exchange, Change.createDelete(path));
     } else {
       String contentType = parseContentType(exchange.getHeaders());
       exchange.readBody(
-          Value.MAX_BODY_BYTES,
-          body -> write(exchange, new Change(path, contentType, body), after));
+          Value.MAX_BODY_BYTES, body -> write(exchange, new Change(path, contentType, body)));
     }
   }
 
@@ -124,36 +121,22 @@ final class OriginHandler implements HttpHandler {
     return BatchFormat.checkContentType(headers.get(HttpHeaderNames.CONTENT_TYPE, ""));
   }
 
-  private void write(HttpExchange exchange, Change change, List<Version> after) {
-    Precondition precondition = parsePrecondition(exchange.getHeaders());
+  private void write(HttpExchange exchange, Change change) {
+    WriteFields fields = WriteFields.parse(exchange, context);
+    var line = new ConditionalChange(change, KeyCondition.parse(exchange.getHeaders()));
     localShard.write(
-        new WriteRequest(List.of(change), after, precondition, null),
+        fields.createRequest(List.of(line)),
         exchange.getEventLoop(),
         outcome -> exchange.execute(() -> exchange.respond(createResponse(outcome))));
     // A later write of this connection could overtake one that waits for a dependency.
-    if (localShard.keepsOrder(after)) {
+    if (localShard.keepsOrder(fields.after())) {
       exchange.allowPipelining();
     }
   }
 
-  private static Precondition parsePrecondition(HttpHeaders headers) {
-    boolean hasIfMatch = headers.contains(HttpHeaderNames.IF_MATCH);
-    if (!hasIfMatch && !headers.contains(HttpHeaderNames.IF_NONE_MATCH)) {
-      return Precondition.NONE;
-    }
-    return current -> {
-      if (current == null) {
-        return !hasIfMatch;
-      }
-      String tag = EntityTags.format(current);
-      return EntityTags.satisfiesIfMatch(headers, tag)
-          && !EntityTags.isNotModified(headers.getAll(HttpHeaderNames.IF_NONE_MATCH), tag);
-    };
-  }
-
   private static FullHttpResponse createResponse(ShardOutcome outcome) {
     return switch (outcome) {
-      case ShardOutcome.Failed failed -> failed.problem().toResponse();
+      case ShardOutcome.Failed failed -> failed.addTick(failed.problem().toResponse());
       case ShardOutcome.Written written -> {
         Version version = written.version();
         FullHttpResponse response = Responses.create(HttpResponseStatus.NO_CONTENT);

@@ -1,7 +1,5 @@
 package dev.candor.server.origin;
 
-import dev.candor.client.Version;
-import dev.candor.core.origin.Change;
 import dev.candor.core.page.PurgeKeys;
 import dev.candor.server.admin.NodeContext;
 import dev.candor.server.http.CandorHeaders;
@@ -18,6 +16,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -55,21 +54,27 @@ final class PurgeHandler implements HttpHandler {
     }
   }
 
+  @Override
+  public LongSupplier getArrivalClock() {
+    return context.clock()::readNanos;
+  }
+
   /** Purges {@code keys} and the tags in the request's fields. */
   private void purge(HttpExchange exchange, List<String> keys) {
     HttpHeaders headers = exchange.getHeaders();
-    List<Change> changes =
+    List<ConditionalChange> changes =
         Stream.concat(keys.stream(), parseTags(headers).stream().map(PurgeKeys::forTag))
             .map(PurgeKeys::createChange)
+            .map(ConditionalChange::new)
             .toList();
     if (changes.isEmpty()) {
       throw Problem.createBadRequest("missing_tags", "a purge needs tags, as in Surrogate-Key: a b")
           .toException();
     }
-    List<Version> after = Requests.parseAfter(headers, context.config().shards().size());
     exchange.respond(
         batches
-            .writeChanges(changes, headers, after, PATH, PurgeHandler::formatForwarded)
+            .writeChanges(
+                changes, WriteFields.parse(exchange, context), PATH, PurgeHandler::formatForwarded)
             .thenApplyAsync(
                 outcomes -> createResponse(outcomes, headers), exchange.getEventLoop()));
   }
@@ -96,9 +101,9 @@ final class PurgeHandler implements HttpHandler {
     }
   }
 
-  private static byte[] formatForwarded(List<Change> changes) {
+  private static byte[] formatForwarded(List<ConditionalChange> changes) {
     return changes.stream()
-        .map(Change::key)
+        .map(ConditionalChange::getKey)
         .collect(Collectors.joining("\n"))
         .getBytes(StandardCharsets.ISO_8859_1);
   }

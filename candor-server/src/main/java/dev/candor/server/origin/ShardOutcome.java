@@ -1,13 +1,31 @@
 package dev.candor.server.origin;
 
+import dev.candor.client.TickRange;
 import dev.candor.client.Version;
 import dev.candor.server.http.Problem;
+import io.netty.handler.codec.http.FullHttpResponse;
 
 /** The result of one shard's part of a request: exactly one of a version and a problem. */
 sealed interface ShardOutcome {
   /** The part is durable. */
   record Written(Version version) implements ShardOutcome {}
 
-  /** The part was not written or, with status 504, may have been. */
-  record Failed(Problem problem) implements ShardOutcome {}
+  /**
+   * The part was not written or, with status 504, may have been.
+   *
+   * @param tick the shard's current tick, or 0 if it is unknown
+   */
+  record Failed(Problem problem, long tick) implements ShardOutcome {
+    Failed(Problem problem) {
+      this(problem, 0);
+    }
+
+    /** Lets the sender of an expired write correct its {@code Candor-Ticks}. */
+    FullHttpResponse addTick(FullHttpResponse response) {
+      if (problem.cause().equals("write_expired")) {
+        response.headers().set(TickRange.CURRENT_TICK_HEADER, tick);
+      }
+      return response;
+    }
+  }
 }

@@ -48,7 +48,9 @@ final class ShardProblems {
       case PRECONDITION_FAILED ->
           new Problem(HttpResponseStatus.PRECONDITION_FAILED, label, cause.getDescription());
       case UNKNOWN_DEPENDENCY -> Problem.createBadRequest(label, cause.getDescription());
-      case UNCONFIRMED_DEPENDENCY, OVERLOADED ->
+      case IDEMPOTENCY_KEY_REUSED ->
+          new Problem(HttpResponseStatus.UNPROCESSABLE_ENTITY, label, cause.getDescription());
+      case UNCONFIRMED_DEPENDENCY, OVERLOADED, WRITE_EXPIRED, TOO_MANY_IDEMPOTENCY_KEYS ->
           Problem.createRefusal(label, cause.getDescription());
     };
   }

@@ -3,7 +3,6 @@ package dev.candor.server.origin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
-import dev.candor.core.origin.Change;
 import dev.candor.server.http.ProblemException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -22,7 +21,7 @@ class BatchFormatFuzzTest {
   @MethodSource("createSeeds")
   @FuzzTest(maxDuration = "30s")
   void inputIsAClientErrorOrCanBeForwardedUnchanged(byte[] body) {
-    List<Change> changes;
+    List<ConditionalChange> changes;
     try {
       changes = BatchFormat.parse(Objects.requireNonNullElse(body, new byte[0]));
     } catch (ProblemException e) {

@@ -22,6 +22,7 @@ class BatchFormatTest {
         "\ufeff{\"key\": \"/a/../b\", \"value\": \"é😀\"}\r\n\r\n{\"key\": \"/c\", \"delete\": true}";
     for (var charset : List.of(StandardCharsets.UTF_8, StandardCharsets.UTF_16LE)) {
       assertThat(BatchFormat.parse(text.getBytes(charset)))
+          .map(ConditionalChange::change)
           .usingRecursiveComparison()
           .isEqualTo(
               List.of(
@@ -45,6 +46,7 @@ class BatchFormatTest {
           {"key": "/a", "valeu": ""}                           | invalid member "valeu"
           {"key": "a", "value": ""}                            | does not start with /
           {"key": "/a", "value": "\\ud800"}                    | unpaired surrogate
+          {"key": "/a", "value": "", "if_none_match": "x"}     | entity tags
           {"key": "/a", "value_base64": "*"}                   | not base64
           {"key": "/a", "value": "", "content_type": "a\\nb"}  | printable ASCII
           """)
@@ -65,8 +67,10 @@ class BatchFormatTest {
       @ForAll @AlphaChars String name,
       @ForAll @AlphaChars String contentType,
       @ForAll @WithNull byte[] body) {
-    List<Change> changes =
-        List.of(new Change("/" + name, contentType, body), Change.createDelete("/b"));
+    List<ConditionalChange> changes =
+        List.of(
+            new ConditionalChange(new Change("/" + name, contentType, body)),
+            new ConditionalChange(Change.createDelete("/b"), new KeyCondition("\"0:1:2\"", "*")));
 
     assertThat(BatchFormat.parse(BatchFormat.format(changes)))
         .usingRecursiveComparison()

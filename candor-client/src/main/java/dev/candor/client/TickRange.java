@@ -1,0 +1,44 @@
+package dev.candor.client;
+
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The value of {@code Candor-Ticks}, written {@code MIN-MAX}: the ticks at which a write may take
+ * effect. It is empty if {@code minTick} exceeds {@code maxTick}.
+ */
+public record TickRange(long minTick, long maxTick) {
+  public static final String HEADER = "Candor-Ticks";
+
+  /** The field with the shard's current tick, on the refusal of a write outside its range. */
+  public static final String CURRENT_TICK_HEADER = "Candor-Tick";
+
+  /** A shard remembers an {@code Idempotency-Key} for at least this many ticks and milliseconds. */
+  public static final long IDEMPOTENCY_TICKS = 120_000;
+
+  public static final TickRange ALL = new TickRange(0, 999_999_999_999_999_999L);
+
+  private static final Pattern FORMAT = Pattern.compile("([0-9]{1,18})-([0-9]{1,18})");
+
+  /**
+   * Parses {@code MIN-MAX}.
+   *
+   * @throws IllegalArgumentException if {@code text} has another form
+   */
+  public static TickRange parse(String text) {
+    Matcher matcher = FORMAT.matcher(text);
+    if (!matcher.matches()) {
+      throw new IllegalArgumentException("\"" + text + "\" is not MIN-MAX in decimal");
+    }
+    return new TickRange(Long.parseLong(matcher.group(1)), Long.parseLong(matcher.group(2)));
+  }
+
+  public boolean contains(long tick) {
+    return minTick <= tick && tick <= maxTick;
+  }
+
+  @Override
+  public String toString() {
+    return minTick + "-" + maxTick;
+  }
+}

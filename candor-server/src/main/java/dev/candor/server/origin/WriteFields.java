@@ -1,0 +1,118 @@
+package dev.candor.server.origin;
+
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.HashValue128;
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.candor.client.TickRange;
+import dev.candor.client.Version;
+import dev.candor.core.origin.Change;
+import dev.candor.core.origin.Delivery;
+import dev.candor.core.origin.IdempotencyKey;
+import dev.candor.core.origin.Precondition;
+import dev.candor.core.origin.WriteRequest;
+import dev.candor.server.admin.NodeContext;
+import dev.candor.server.http.HttpExchange;
+import dev.candor.server.http.Problem;
+import dev.candor.server.http.Requests;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.util.AsciiString;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** What a write, a batch and a purge all take from their request, besides the changes. */
+record WriteFields(
+    HttpHeaders headers,
+    List<Version> after,
+    TickRange allowedTicks,
+    @Nullable String idempotencyKey,
+    long arrivalNanos) {
+  static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("Idempotency-Key");
+  private static final AsciiString TICKS = AsciiString.cached(TickRange.HEADER);
+  private static final int MAX_KEY_LENGTH = 255;
+
+  /** Parses a request whose body has arrived. Runs on the connection's event loop. */
+  static WriteFields parse(HttpExchange exchange, NodeContext context) {
+    HttpHeaders headers = exchange.getHeaders();
+    return new WriteFields(
+        headers,
+        Requests.parseAfter(headers, context.config().shards().size()),
+        parseTicks(headers),
+        parseIdempotencyKey(headers),
+        exchange.getArrivalNanos());
+  }
+
+  boolean isForwarded() {
+    return headers.contains(OriginForwarder.SHARD_HEADER);
+  }
+
+  WriteRequest createRequest(List<ConditionalChange> lines) {
+    List<Change> changes = new ArrayList<>(lines.size());
+    Map<String, Predicate<@Nullable Version>> conditions = new HashMap<>();
+    for (ConditionalChange line : lines) {
+      changes.add(line.change());
+      if (!line.condition().equals(KeyCondition.NONE)) {
+        conditions.put(line.getKey(), line.condition());
+      }
+    }
+    IdempotencyKey key = null;
+    if (idempotencyKey != null) {
+      HashValue128 hash = Hashing.xxh3_128().hashCharsTo128Bits(idempotencyKey);
+      key =
+          new IdempotencyKey(
+              hash.getMostSignificantBits(),
+              hash.getLeastSignificantBits(),
+              computeFingerprint(lines));
+    }
+    return new WriteRequest(
+        changes,
+        after,
+        new Precondition(conditions),
+        null,
+        new Delivery(arrivalNanos, allowedTicks, key));
+  }
+
+  /** Omits the dependencies and the tick range, which may differ between attempts. */
+  private static int computeFingerprint(List<ConditionalChange> lines) {
+    HashStream64 stream = Hashing.komihash5_0().hashStream();
+    for (ConditionalChange line : lines) {
+      byte[] body = line.change().body();
+      stream.putString(line.getKey()).putString(line.change().contentType());
+      stream.putString(String.valueOf(line.condition().ifMatch()));
+      stream.putString(String.valueOf(line.condition().ifNoneMatch()));
+      if (body != null) {
+        stream.putByteArray(body);
+      }
+      stream.putBoolean(body != null);
+    }
+    return stream.getAsInt();
+  }
+
+  private static TickRange parseTicks(HttpHeaders headers) {
+    try {
+      return headers.contains(TICKS)
+          ? TickRange.parse(String.join(",", headers.getAll(TICKS)))
+          : TickRange.ALL;
+    } catch (IllegalArgumentException e) {
+      throw Problem.createBadRequest("malformed_ticks", TICKS + ": " + e.getMessage())
+          .toException();
+    }
+  }
+
+  private static @Nullable String parseIdempotencyKey(HttpHeaders headers) {
+    String key = headers.get(IDEMPOTENCY_KEY);
+    if (key != null
+        && (key.isEmpty()
+            || key.length() > MAX_KEY_LENGTH
+            || headers.getAll(IDEMPOTENCY_KEY).size() > 1
+            || !key.chars().allMatch(character -> character >= ' ' && character <= '~'))) {
+      String detail =
+          "expected one Idempotency-Key of 1 to " + MAX_KEY_LENGTH + " printable ASCII characters";
+      throw Problem.createBadRequest("malformed_idempotency_key", detail).toException();
+    }
+    return key;
+  }
+}
