@@ -74,9 +74,7 @@ public record Cluster(
 
   @JsonIgnore
   public List<String> getRegionsWithoutOrigin() {
-    return edges.stream()
-        .map(Node::region)
-        .distinct()
+    return getEdgeRegions().stream()
         .filter(region -> origins.stream().noneMatch(origin -> origin.region().equals(region)))
         .toList();
   }
@@ -119,5 +117,14 @@ public record Cluster(
     return Optional.ofNullable(roundTripsMs)
         .map(rows -> rows.get(row))
         .map(columns -> columns.get(column));
+  }
+
+  @JsonIgnore
+  public List<String> getEdgeRegions() {
+    return edges.stream().map(Node::region).distinct().toList();
+  }
+
+  public List<Node> getEdges(String region) {
+    return edges.stream().filter(edge -> edge.region().equals(region)).toList();
   }
 }

@@ -25,8 +25,13 @@ public final class FillLogs {
     }
   }
 
-  /** Records all new fills of one key in the recorder's sampling period. */
-  public void copyNewFills(HistoryRecorder recorder) throws IOException {
+  /**
+   * Records all new fills of a sample of the keys. One write can be pushed to every region, so the
+   * sample is {@code regionCount} times smaller than the recorder's.
+   */
+  public void copyNewFills(HistoryRecorder recorder, int regionCount) throws IOException {
+    int samplingPeriod =
+        recorder.samplingPeriod() == 1 ? 1 : recorder.samplingPeriod() * regionCount;
     for (var entry : initialLengths.entrySet()) {
       Path excerpt = Files.createTempFile("candor-fills", ".jsonl");
       try (FileChannel source = FileChannel.open(entry.getKey());
@@ -38,8 +43,7 @@ public final class FillLogs {
         HistoryReader.read(
             excerpt,
             event -> {
-              if (event instanceof Fill fill
-                  && fill.key().hashCode() % recorder.samplingPeriod() == 0) {
+              if (event instanceof Fill fill && fill.key().hashCode() % samplingPeriod == 0) {
                 recorder.events().accept(fill);
               }
             });

@@ -40,7 +40,8 @@ public record HistoryRecorder(Consumer<Event> events, int samplingPeriod) {
   /** Records a write of one shard's {@code items}, whose versions come from {@code response}. */
   public void recordWrite(
       List<Item> items, @Nullable String after, Interval time, Response response) {
-    Write.Outcome outcome = Write.Outcome.INDETERMINATE;
+    Write.Outcome outcome =
+        response.isRejected() ? Write.Outcome.REJECTED : Write.Outcome.INDETERMINATE;
     List<Item> results = items;
     if (response.isAcknowledged()) {
       Version version = response.getVersion();

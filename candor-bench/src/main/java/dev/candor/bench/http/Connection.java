@@ -15,12 +15,16 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.AsciiString;
 import java.util.ArrayDeque;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP/1.1 connection. Pipelined requests of one event-loop turn share a system call. */
 final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private static final AsciiString VERSION = AsciiString.cached("candor-version");
   private static final AsciiString CACHE_STATUS = AsciiString.cached("cache-status");
+
+  /** Below the server's idle timeout, whose close could otherwise race with a request. */
+  private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(100);
 
   private final ConnectionPool pool;
   private final Channel channel;
@@ -29,11 +33,13 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private final ByteBuf body = Unpooled.buffer(256);
   private @Nullable ByteBuf output;
   private @Nullable HttpResponse head;
+  private long lastSendNanos;
 
   Connection(ConnectionPool pool, Channel channel, RunClock clock) {
     this.pool = pool;
     this.channel = channel;
     this.clock = clock;
+    lastSendNanos = clock.getNanos();
   }
 
   int getInFlightCount() {
@@ -41,7 +47,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   void send(Exchange exchange, byte[] fixedHeaders) {
-    exchange.setSendStartNanos(clock.getNanos());
+    lastSendNanos = clock.getNanos();
+    exchange.setSendStartNanos(lastSendNanos);
     boolean isFlushScheduled = output != null;
     if (output == null) {
       output = channel.alloc().ioBuffer(1024);
@@ -66,7 +73,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
   void closeIfTimedOut(long nowNanos) {
     Exchange oldest = inFlight.peek();
-    if (oldest != null && nowNanos - oldest.getSentNanos() > oldest.getTimeoutNanos()) {
+    if (oldest == null
+        ? nowNanos - lastSendNanos > IDLE_TIMEOUT_NANOS
+        : nowNanos - oldest.getSentNanos() > oldest.getTimeoutNanos()) {
       var _ = channel.close();
     }
   }

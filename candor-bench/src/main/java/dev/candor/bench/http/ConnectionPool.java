@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ConnectionPool implements Endpoint {
   private static final int MAX_CONCURRENT_CONNECTS = 8;
+  private static final int CONNECTIONS_PER_SPARE = 8;
   private static final int MAX_QUEUED_REQUESTS = 16_384;
 
   private final ClientLoop loop;
@@ -53,6 +54,12 @@ public final class ConnectionPool implements Endpoint {
     }
     queued.add(exchange);
     dispatchQueued();
+    // Spare connections keep handshakes out of the latency of the next burst.
+    if (connectingCount == 0
+        && idle.size() < connections.size() / CONNECTIONS_PER_SPARE
+        && connections.size() < maxConnections) {
+      openConnection();
+    }
   }
 
   private void dispatchQueued() {
@@ -70,9 +77,13 @@ public final class ConnectionPool implements Endpoint {
     }
     while (connectingCount < Math.min(queued.size(), MAX_CONCURRENT_CONNECTS)
         && connectingCount + connections.size() < maxConnections) {
-      connectingCount++;
-      loop.connect(url, this::onConnected, this::onConnectFailed);
+      openConnection();
     }
+  }
+
+  private void openConnection() {
+    connectingCount++;
+    loop.connect(url, this::onConnected, this::onConnectFailed);
   }
 
   private void onConnected(Channel channel) {
@@ -97,7 +108,7 @@ public final class ConnectionPool implements Endpoint {
   }
 
   private void failExchange(Exchange exchange) {
-    loop.execute(() -> exchange.onResponse(Response.FAILED, loop.getNanos()));
+    loop.execute(() -> exchange.onResponse(Response.UNSENT, loop.getNanos()));
   }
 
   void onIdle(Connection connection) {

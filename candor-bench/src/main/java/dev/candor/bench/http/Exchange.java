@@ -40,7 +40,7 @@ public abstract class Exchange {
     this.body = body == null ? NO_BODY : body;
   }
 
-  /** Runs exactly once for each submission, with {@link Response#FAILED} if nothing arrived. */
+  /** Runs exactly once for each submission, with status 0 if nothing arrived. */
   protected abstract void onResponse(Response response, long nowNanos);
 
   /** Returns a time before which no server had the request, as a history's invocation needs. */
@@ -95,5 +95,9 @@ public abstract class Exchange {
   /** Returns how long the client waits for the response after it has sent the request. */
   protected final long getTimeoutNanos() {
     return timeoutNanos;
+  }
+
+  final boolean isBatch() {
+    return method.equals("POST");
   }
 }

@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
 public record Response(int status, @Nullable String versions, boolean isHit, byte[] body) {
   public static final Response FAILED = new Response(0, null, false, new byte[0]);
 
+  /** A failure before any byte of the request was sent. */
+  static final Response UNSENT =
+      new Response(0, null, false, "unsent".getBytes(StandardCharsets.US_ASCII));
+
   /** Returns whether a read was answered with a version; a 404 is a served version. */
   public boolean isServed() {
     return status == 200 || (status == 404 && versions != null);
@@ -34,5 +38,10 @@ public record Response(int status, @Nullable String versions, boolean isHit, byt
 
   public String describeStatus() {
     return status == 0 ? "no response" : "status " + status + " " + getText().strip();
+  }
+
+  /** Returns whether the status of a write promises that nothing was written. */
+  public boolean isRejected() {
+    return status == 503 || status == 307 || status / 100 == 4;
   }
 }

@@ -9,6 +9,7 @@ import dev.candor.bench.http.Response;
 import dev.candor.bench.summary.Count;
 import dev.candor.bench.summary.Latency;
 import dev.candor.bench.workload.ClientThread;
+import dev.candor.bench.workload.Failover;
 import dev.candor.bench.workload.KeySpace;
 import dev.candor.bench.workload.RunPlan;
 import dev.candor.checker.Item;
@@ -20,6 +21,8 @@ import java.util.concurrent.TimeUnit;
 
 /** Writes the probes of one worker's shards, and polls all probes at that worker's edges. */
 public final class ProbeDriver {
+
+  private static final Duration LEADER_SEARCH_INTERVAL = Duration.ofMillis(50);
 
   private final RunPlan plan;
   private final List<Probe> probes;
@@ -41,14 +44,20 @@ public final class ProbeDriver {
     List<Endpoint> shards = thread.loop().createShardEndpoints(plan.cluster(), 1);
     for (int shard : plan.assignment().shards()) {
       // Opens the connection and finds the leader, without writing a key that anything reads.
-      var _ =
-          thread
-              .loop()
-              .sendRequest(
-                  shards.get(shard),
-                  "PUT",
-                  KeySpace.findKey("/bench/unread/", shard, shards.size()),
-                  new byte[] {'1'});
+      String key = KeySpace.findKey("/bench/unread/", shard, shards.size());
+      Runnable findLeader =
+          () -> {
+            var _ = thread.loop().sendRequest(shards.get(shard), "PUT", key, new byte[] {'1'});
+          };
+      findLeader.run();
+      for (Failover failover : plan.failovers()) {
+        Interval interval = failover.getInterval();
+        for (long timeNanos = interval.startNanos();
+            failover.shards().contains(shard) && timeNanos < interval.endNanos();
+            timeNanos += LEADER_SEARCH_INTERVAL.toNanos()) {
+          thread.loop().scheduleAt(timeNanos, findLeader);
+        }
+      }
     }
     for (Probe probe : probes) {
       if (plan.assignment().shards().contains(probe.shard())) {

@@ -4,25 +4,46 @@ import dev.candor.bench.history.Verdict;
 import dev.candor.bench.summary.Count;
 import dev.candor.bench.summary.Latency;
 import dev.candor.bench.summary.Summary;
+import dev.candor.bench.workload.Failover;
+import dev.candor.checker.Promise;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import org.HdrHistogram.Histogram;
 
 /** A condition that a run must meet for its speed figures to count. A guard without data fails. */
 public record Guard(String name, double value, String limit, boolean passed) {
   private static final int MIN_PROBE_COUNT = 500;
 
+  /** The promises that every run tests. The others have cases only around a fault. */
+  private static final Set<Promise> REQUIRED_PROMISES =
+      EnumSet.complementOf(
+          EnumSet.of(Promise.NO_BLIND_SERVING, Promise.CONVERGENCE, Promise.NO_COORDINATOR));
+
+  private static final String DROPPED_FILLS =
+      Resources.ORIGIN_PREFIX + "candor_origin_fill_log_dropped_lines_total";
+
   static List<Guard> evaluateGuards(
       Report.Setup setup, Summary summary, Verdict verdict, int missingWorkerCount) {
     boolean hasStorm = summary.getCount(Count.STORM_KEYS_SCHEDULED) > 0;
     List<Guard> guards = new ArrayList<>();
     guards.add(requireAtMost("violated promises", (double) verdict.violationCount(), 0));
-    Histogram failovers = summary.getLatencies().get(Latency.LEADER_LOSS_TO_READS);
-    if (failovers != null) {
-      // Requests fail while a shard has no leader, so the other guards do not apply.
+    for (Promise promise : REQUIRED_PROMISES) {
       guards.add(
-          requireAtMost("slowest failover, ms", Distribution.fromMicros(failovers).max(), 1_000));
-      return guards;
+          requireAtLeast(
+              "cases of " + promise.getLabel(), (double) verdict.getCheckedCount(promise), 1));
+    }
+    guards.add(
+        requireAtMost(
+            "fills missing from fill logs", summary.getSums().getOrDefault(DROPPED_FILLS, 0.0), 0));
+    if (summary.getCount(Count.FAILOVER_ROUNDS) > 0) {
+      Histogram failovers = summary.getLatencies().get(Latency.LEADER_LOSS_TO_READS);
+      guards.add(
+          requireAtMost(
+              "slowest failover, ms",
+              failovers == null ? Double.NaN : Distribution.fromMicros(failovers).max(),
+              (int) Failover.MAX_DURATION.toMillis()));
     }
     for (Latency latency :
         hasStorm
@@ -38,7 +59,11 @@ public record Guard(String name, double value, String limit, boolean passed) {
     guards.add(
         requireAtLeast(
             "writes acknowledged, %",
-            getPercent(summary, Count.WRITES_ACKNOWLEDGED, Count.WRITES_SCHEDULED), 99.9));
+            100.0
+                * summary.getCount(Count.WRITES_ACKNOWLEDGED)
+                / (summary.getCount(Count.WRITES_SCHEDULED)
+                    - summary.getCount(Count.FAILOVER_WRITES)),
+            99.9));
     if (hasStorm) {
       guards.add(
           requireAtLeast(
@@ -51,6 +76,7 @@ public record Guard(String name, double value, String limit, boolean passed) {
     long connectedReadCount =
         summary.getCount(Count.READS_SCHEDULED)
             - summary.getCount(Count.DISCONNECTED_READS)
+            - summary.getCount(Count.FAILOVER_READS)
             + summary.getCount(Count.POLLS_REFUSED);
     guards.add(
         requireAtLeast(
@@ -60,6 +86,12 @@ public record Guard(String name, double value, String limit, boolean passed) {
         requireAtLeast(
             "repeat reads that hit, %",
             getPercent(summary, Count.REPEAT_READS_HIT, Count.REPEAT_READS), 98));
+    if (setup.workload().ordersPerSecond() > 0) {
+      guards.add(
+          requireAtLeast(
+              "repeat order reads that hit, %",
+              getPercent(summary, Count.REPEAT_ORDER_READS_HIT, Count.REPEAT_ORDER_READS), 98));
+    }
     if (summary.getCount(Count.RETAINED_READS) > 0) {
       guards.add(
           requireAtLeast(

@@ -27,6 +27,7 @@ import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Runs one worker's load, probes and scenario according to a plan. */
@@ -97,8 +98,7 @@ final class LoadRun implements AutoCloseable {
     Workload workload = plan.workload();
     List<Integer> ownShards = plan.assignment().shards();
     RecentVersions recentVersions = new RecentVersions(plan.cluster().getShardCount());
-    double writeRate =
-        workload.writesPerSecond() * ownShards.size() / plan.cluster().getShardCount();
+    double writeRate = workload.sumWriteRates() * ownShards.size() / plan.cluster().getShardCount();
     for (List<Integer> shards : splitAmongThreads(ownShards, writeRate / WRITES_PER_THREAD)) {
       new WriteDriver(plan, createThread("bench-write"), shards, recentVersions)
           .start(options.writeInterval());
@@ -106,7 +106,12 @@ final class LoadRun implements AutoCloseable {
     double readRate =
         workload.readsPerSecond() * plan.edges().size() / plan.cluster().edges().size();
     for (List<Edge> edges : splitAmongThreads(plan.edges(), readRate / READS_PER_THREAD)) {
-      new ReadDriver(plan, createThread("bench-read"), edges, options.connectionsPerEdge()).start();
+      ClientThread thread = createThread("bench-read");
+      for (List<Edge> regionEdges :
+          edges.stream().collect(Collectors.groupingBy(edge -> edge.node().region())).values()) {
+        new ReadDriver(plan, thread, regionEdges, options.connectionsPerEdge())
+            .start(options.readInterval());
+      }
     }
     for (List<Edge> edges :
         splitAmongThreads(plan.edges(), plan.edges().size() / POLLED_EDGES_PER_THREAD)) {

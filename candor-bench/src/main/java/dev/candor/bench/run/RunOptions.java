@@ -40,11 +40,16 @@ public record RunOptions(
    * polls.
    */
   public record Client(
-      int maxThreadCount, int connectionsPerEdge, Duration writeInterval, Credentials credentials) {
+      int maxThreadCount,
+      int connectionsPerEdge,
+      Duration writeInterval,
+      Duration readInterval,
+      Credentials credentials) {
     public Client {
       requireRange("the thread count", maxThreadCount, 1, 256);
       requireRange("the connection count", connectionsPerEdge, 1, 16_384);
       requireRange("the write interval in ms", writeInterval.toMillis(), 1, 100);
+      requireRange("the read interval in ms", readInterval.toMillis(), 1, 100);
     }
   }
 

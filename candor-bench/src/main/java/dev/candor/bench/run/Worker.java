@@ -162,7 +162,7 @@ public final class Worker {
       progress.accept("warming up for " + options.timing().warmUp().toSeconds() + " s");
       run.execute(
           scenario, new ProbeDriver(plan, probes, options.probing().pollInterval()), summary);
-      fillLogs.copyNewFills(history.createRecorder());
+      fillLogs.copyNewFills(history.createRecorder(), cluster.getEdgeRegions().size());
       return history.getFiles();
     }
   }
@@ -172,6 +172,7 @@ public final class Worker {
     long endNanos = measuredNanos + scenario.getDuration().toNanos();
     List<Edge> edges =
         assignment.edges().stream().map(node -> new Edge(node, new Connectivity())).toList();
+    Interval measured = new Interval(measuredNanos, endNanos);
     return new RunPlan(
         cluster,
         assignment,
@@ -179,13 +180,14 @@ public final class Worker {
         options.workload(),
         start.seed(),
         new Interval(start.timeNanos(), endNanos + scenario.getLoadExtension().toNanos()),
-        new Interval(measuredNanos, endNanos));
+        measured,
+        scenario.planFailovers(cluster, measured));
   }
 
   private int getSamplingPeriod() {
     Workload workload = options.workload();
     double operationCount =
-        (workload.writesPerSecond() + workload.readsPerSecond())
+        (workload.sumWriteRates() + workload.readsPerSecond())
             * options.timing().warmUp().plus(scenario.getDuration()).toSeconds();
     return (int) (operationCount / options.recording().maxOperationCount()) + 1;
   }

@@ -94,7 +94,7 @@ public record ChurnScenario(
   }
 
   private long countEdges(Cluster cluster) {
-    return cluster.edges().stream().filter(edge -> edge.region().equals(region)).count();
+    return cluster.getEdges(region).size();
   }
 
   private List<Node> listTargets(Cluster cluster) {

@@ -60,8 +60,7 @@ public record FailoverScenario(Duty duty, Action action, Rounds rounds, FaultInj
   @Override
   public void execute(ScenarioContext context) throws IOException, InterruptedException {
     RunPlan plan = context.plan();
-    List<String> regions =
-        plan.cluster().edges().stream().map(Node::region).distinct().toList().reversed();
+    List<String> regions = plan.cluster().getEdgeRegions().reversed();
     try (TaskGroup tasks = new TaskGroup()) {
       for (int round = 0; round < rounds.count(); round++) {
         String region = regions.get(round % regions.size());

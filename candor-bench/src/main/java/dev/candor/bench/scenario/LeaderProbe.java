@@ -8,25 +8,29 @@ import dev.candor.bench.http.Response;
 import dev.candor.bench.summary.Latency;
 import dev.candor.bench.workload.KeySpace;
 import dev.candor.checker.Item;
-import dev.candor.client.Version;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
- * Times one failover of a shard, by writing one key and reading it at every edge. Its methods
+ * Times one failover of a shard. One worker writes a key after the fault, and each worker polls it
+ * at its own edges. The body tells them the round, and whether the leader was lost. The methods
  * block.
  */
 final class LeaderProbe {
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  private static final String LEADER_LOST = " leader lost ";
 
   private record Answer(Node node, Response response) {}
 
@@ -34,9 +38,11 @@ final class LeaderProbe {
   private final ClientLoop loop;
   private final List<Node> replicas;
   private final String key;
+  private final long faultNanos;
   private final Map<Node, Endpoint> endpoints = new HashMap<>();
 
-  LeaderProbe(ScenarioContext context, int shard) {
+  LeaderProbe(ScenarioContext context, int shard, long faultNanos) {
+    this.faultNanos = faultNanos;
     this.context = context;
     loop = context.thread().loop();
     replicas = context.plan().cluster().getReplicas(shard);
@@ -51,35 +57,47 @@ final class LeaderProbe {
           List.of(replica),
           node -> loop.sendGet(node.adminUrl(), "/readyz").join(),
           response -> response.status() == 200);
+      // Completes the handshake before the fault.
+      writeKey(replica, "");
     }
-    return awaitAnswer(replicas, this::writeKey, Response::isAcknowledged).node;
+    return awaitAnswer(replicas, replica -> writeKey(replica, ""), Response::isAcknowledged).node;
   }
 
-  /** Records and describes the times until another replica's write is acknowledged and served. */
-  String measureFailover(Node lostLeader, long faultNanos)
+  /** Writes until a surviving replica acknowledges, and records the time if the leader was lost. */
+  void measureWrites(List<Node> lostNodes, Set<Node> lostLeaders)
       throws IOException, InterruptedException {
     List<Node> survivors = new ArrayList<>(replicas);
-    survivors.remove(lostLeader);
-    Version written =
-        awaitAnswer(survivors, this::writeKey, Response::isAcknowledged).response.getVersion();
-    long writeNanos = loop.getNanos() - faultNanos;
-    try (TaskGroup tasks = new TaskGroup()) {
-      for (Node edge : context.plan().cluster().edges()) {
-        tasks.startTask(
-            () ->
-                awaitAnswer(
-                    List.of(edge),
-                    this::readKey,
-                    response ->
-                        response.isServed() && response.getVersion().compareTo(written) >= 0));
-      }
-      tasks.awaitTasks();
+    survivors.removeAll(lostNodes);
+    boolean isLeaderLost = !Collections.disjoint(replicas, lostLeaders);
+    String prefix = getRoundPrefix() + (isLeaderLost ? LEADER_LOST : " follower lost ");
+    awaitAnswer(survivors, replica -> writeKey(replica, prefix), Response::isAcknowledged);
+    if (isLeaderLost) {
+      context
+          .thread()
+          .summary()
+          .recordLatency(Latency.LEADER_LOSS_TO_WRITES, loop.getNanos() - faultNanos);
     }
-    long readNanos = loop.getNanos() - faultNanos;
-    context.thread().summary().recordLatency(Latency.LEADER_LOSS_TO_WRITES, writeNanos);
-    context.thread().summary().recordLatency(Latency.LEADER_LOSS_TO_READS, readNanos);
-    return "writes resumed in %d ms, reads in %d ms"
-        .formatted(writeNanos / 1_000_000, readNanos / 1_000_000);
+  }
+
+  /** Polls {@code edge} from the fault until it serves the write of {@link #measureWrites}. */
+  void measureReads(Node edge) throws IOException, InterruptedException {
+    readKey(edge);
+    context.clock().sleepUntil(faultNanos);
+    Answer answer =
+        awaitAnswer(
+            List.of(edge),
+            this::readKey,
+            response -> response.getText().startsWith(getRoundPrefix()));
+    if (answer.response.getText().contains(LEADER_LOST)) {
+      context
+          .thread()
+          .summary()
+          .recordLatency(Latency.LEADER_LOSS_TO_READS, loop.getNanos() - faultNanos);
+    }
+  }
+
+  private String getRoundPrefix() {
+    return "after " + faultNanos;
   }
 
   private Answer awaitAnswer(
@@ -103,9 +121,9 @@ final class LeaderProbe {
             + " s");
   }
 
-  private Response writeKey(Node replica) {
+  private Response writeKey(Node replica, String bodyPrefix) {
     long invokedNanos = loop.getNanos();
-    byte[] body = Long.toString(invokedNanos).getBytes(StandardCharsets.US_ASCII);
+    byte[] body = (bodyPrefix + invokedNanos).getBytes(StandardCharsets.US_ASCII);
     Response response =
         loop.sendRequest(Objects.requireNonNull(endpoints.get(replica)), "PUT", key, body).join();
     context

@@ -42,10 +42,7 @@ final class RegionRecovery {
 
   /** Runs before the partition. */
   void cacheKeys() throws IOException, InterruptedException {
-    try (TaskGroup tasks = new TaskGroup()) {
-      probes.values().forEach(probe -> tasks.startTask(probe::cacheKeys));
-      tasks.awaitTasks();
-    }
+    TaskGroup.runForEach(probes.values(), RecoveryProbe::cacheKeys);
   }
 
   /** Runs during the partition. */

@@ -2,6 +2,7 @@ package dev.candor.bench.scenario;
 
 import dev.candor.bench.clock.Interval;
 import dev.candor.bench.cluster.Cluster;
+import dev.candor.bench.workload.Failover;
 import dev.candor.bench.workload.Workload;
 import java.io.IOException;
 import java.time.Duration;
@@ -25,6 +26,11 @@ public interface Scenario {
   /** Returns when probes are written, so that quiet periods do not dilute the percentiles. */
   default List<Interval> getProbeIntervals(Interval measured) {
     return List.of(measured);
+  }
+
+  /** Returns the scheduled losses of replicas, which must be the same in every worker. */
+  default List<Failover> planFailovers(Cluster cluster, Interval measured) {
+    return List.of();
   }
 
   /** Runs one worker's part on a thread of its own, from the start of the warm-up. */

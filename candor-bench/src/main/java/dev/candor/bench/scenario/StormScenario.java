@@ -182,6 +182,15 @@ public record StormScenario(int keyCount, Duration spread, int batchKeyCount, Ro
             new Exchange("POST", Batch.TARGET, null, batch.body(), BATCH_TIMEOUT.toNanos()) {
               @Override
               protected void onResponse(Response response, long nowNanos) {
+                if (!batch.sampledItems().isEmpty()) {
+                  thread
+                      .history()
+                      .recordWrite(
+                          batch.sampledItems(),
+                          null,
+                          new Interval(invokedNanos, nowNanos),
+                          response);
+                }
                 // Status 503 proves that nothing was written. The latency includes every attempt.
                 if (response.status() == 503 && nowNanos - scheduledNanos < getTimeoutNanos()) {
                   thread.summary().incrementCount(Count.STORM_BATCHES_REFUSED);
@@ -203,15 +212,7 @@ public record StormScenario(int keyCount, Duration spread, int batchKeyCount, Ro
                     .recordLatency(
                         Latency.STORM_BATCH,
                         response.isAcknowledged() ? nowNanos - scheduledNanos : getTimeoutNanos());
-                if (!batch.sampledItems().isEmpty()) {
-                  thread
-                      .history()
-                      .recordWrite(
-                          batch.sampledItems(),
-                          null,
-                          new Interval(invokedNanos, nowNanos),
-                          response);
-                }
+
                 unanswered.countDown();
               }
             });

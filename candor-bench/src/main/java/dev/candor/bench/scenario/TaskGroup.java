@@ -1,6 +1,7 @@
 package dev.candor.bench.scenario;
 
 import java.io.IOException;
+import java.util.Collection;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
@@ -14,9 +15,23 @@ public final class TaskGroup implements AutoCloseable {
     void run() throws IOException, InterruptedException;
   }
 
+  /** A blocking task with an argument. */
+  interface ItemTask<T> {
+    void run(T item) throws IOException, InterruptedException;
+  }
+
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final CompletionService<Boolean> completions = new ExecutorCompletionService<>(executor);
   private int runningCount;
+
+  /** Runs {@code task} for all {@code items} concurrently, and waits for them. */
+  static <T> void runForEach(Collection<T> items, ItemTask<T> task)
+      throws IOException, InterruptedException {
+    try (TaskGroup tasks = new TaskGroup()) {
+      items.forEach(item -> tasks.startTask(() -> task.run(item)));
+      tasks.awaitTasks();
+    }
+  }
 
   public void startTask(Task task) {
     runningCount++;

@@ -16,6 +16,16 @@ public enum Count {
   /** Connected reads of a stable key that the same edge had served before. */
   REPEAT_READS,
   REPEAT_READS_HIT,
+  /** Connected reads of a live order that the same edge had served before. */
+  REPEAT_ORDER_READS,
+  REPEAT_ORDER_READS_HIT,
+  FAILOVER_ROUNDS,
+  /** Writes of a shard during its scheduled failover, whatever their result. */
+  FAILOVER_WRITES,
+  /** Reads of a shard during its scheduled failover, whatever their result. */
+  FAILOVER_READS,
+  /** Rejected writes whose key was then read at its origin, for the history check. */
+  REJECTED_WRITES_READ_BACK,
   /** Probe polls that a connected edge answered with 503. Served polls count as no read. */
   POLLS_REFUSED,
   /** Pairs of a probe write and an edge whose stale period ended with a refusal. */

@@ -131,7 +131,9 @@ public final class Collector implements AutoCloseable {
                         HistoryDirectory.getFileName(workerIndex, Integer.parseInt(path.group(3)))),
                     body));
       }
-      byte[] response = Json.MAPPER.writeValueAsBytes(start);
+      // A worker that has reported is waiting for the next run on this port.
+      byte[] response =
+          Json.MAPPER.writeValueAsBytes(reportedWorkers.contains(workerIndex) ? null : start);
       exchange.sendResponseHeaders(200, response.length);
       exchange.getResponseBody().write(response);
     }

@@ -20,7 +20,8 @@ public record RunPlan(
     Workload workload,
     long seed,
     Interval load,
-    Interval measured) {
+    Interval measured,
+    List<Failover> failovers) {
   /** Returns the replicas of this worker's shards. */
   public List<Node> getOrigins() {
     return assignment.shards().stream()
@@ -30,5 +31,22 @@ public record RunPlan(
 
   public KeySpace getKeySpace() {
     return new KeySpace(workload.keyCount());
+  }
+
+  Orders getOrders() {
+    return new Orders(
+        workload.ordersPerSecond(),
+        (long) (workload.orderLifetimeSeconds() * 1e9),
+        load.startNanos());
+  }
+
+  boolean overlapsFailover(int shard, long fromNanos, long toNanos) {
+    for (Failover failover : failovers) {
+      if (failover.getInterval().overlaps(fromNanos, toNanos)
+          && failover.shards().contains(shard)) {
+        return true;
+      }
+    }
+    return false;
   }
 }

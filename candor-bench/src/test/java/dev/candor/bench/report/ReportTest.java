@@ -8,15 +8,38 @@ import dev.candor.bench.summary.Latency;
 import dev.candor.bench.summary.ProbeSample;
 import dev.candor.bench.summary.Summary;
 import dev.candor.bench.workload.Workload;
+import dev.candor.checker.CheckReport;
+import dev.candor.checker.Promise;
 import java.io.ByteArrayInputStream;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import javax.xml.parsers.DocumentBuilderFactory;
 import org.junit.jupiter.api.Test;
 
 class ReportTest {
   private final Summary summary = new Summary();
+  private final Map<Promise, CheckReport.Tally> promises =
+      Arrays.stream(Promise.values())
+          .collect(Collectors.toMap(promise -> promise, _ -> new CheckReport.Tally(1, 0)));
+
+  @Test
+  void promiseWithoutACheckedCaseFailsItsGuard() {
+    assertThat(getFailedGuards()).doesNotContain("cases of one refetch");
+    promises.put(Promise.ONE_REFETCH, new CheckReport.Tally(0, 0));
+    assertThat(getFailedGuards()).contains("cases of one refetch");
+  }
+
+  @Test
+  void leaderLossKeepsEveryGuardAndNeedsAMeasuredFailover() {
+    List<String> steadyFailures = getFailedGuards();
+    summary.incrementCount(Count.FAILOVER_ROUNDS);
+    assertThat(getFailedGuards()).contains("slowest failover, ms");
+    summary.recordLatency(Latency.LEADER_LOSS_TO_READS, 500_000_000);
+    assertThat(getFailedGuards()).isNotEmpty().isEqualTo(steadyFailures);
+  }
 
   @Test
   void excessSubtractsEachEdgesOwnDelay() {
@@ -96,8 +119,8 @@ class ReportTest {
 
   private List<String> getFailedGuards() {
     Report.Setup setup =
-        new Report.Setup("steady", 1, 1, 1, 1, new Workload(100, 1, 1, 1, false), 1, 500, 1);
-    return Report.create(setup, summary, new Verdict(0, ""), 0).guards().stream()
+        new Report.Setup("steady", 1, 1, 1, 1, new Workload(100, 1, 1, 1, false, 0, 0), 1, 500, 1);
+    return Report.create(setup, summary, new Verdict(0, promises, ""), 0).guards().stream()
         .filter(guard -> !guard.passed())
         .map(Guard::name)
         .toList();

@@ -4,12 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.bench.clock.Interval;
 import dev.candor.bench.clock.ManualScheduler;
+import dev.candor.bench.cluster.Assignment;
+import dev.candor.bench.cluster.Cluster;
+import dev.candor.bench.cluster.Node;
+import java.net.URI;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class WorkloadTest {
@@ -73,5 +81,56 @@ class WorkloadTest {
             .summaryStatistics();
     assertThat(lengths.getAverage()).isBetween(140.0, 160.0);
     assertThat(lengths.getMax()).isBetween(40_000, 50_000);
+  }
+
+  @Test
+  void readIsRecentExactlyIfItsRegionReadEachKeyInTheLastMinute() {
+    URI url = URI.create("http://127.0.0.1:1");
+    List<Node> nodes =
+        Stream.of("a", "b", "c")
+            .map(name -> new Node(name, 0, "east", url, url, 0, null, null))
+            .toList();
+    Cluster cluster = new Cluster(nodes, nodes, 0, null, null, null, null);
+    Interval load = new Interval(0, 200 * SECOND);
+    List<RegionSchedule> schedules =
+        IntStream.range(0, 2)
+            .mapToObj(
+                worker ->
+                    new RunPlan(
+                        cluster,
+                        Assignment.selectByIndex(cluster, worker, 2),
+                        List.of(),
+                        new Workload(100_000, 0, 200, 1, false, 0, 0),
+                        7,
+                        load,
+                        load,
+                        List.of()))
+            .map(plan -> new RegionSchedule(plan, "east"))
+            .toList();
+    Map<Long, Long> lastReadMillis = new HashMap<>();
+    for (int i = 0; i < 40_000; i++) {
+      ScheduledRead read = schedules.getFirst().generateRead();
+      assertThat(schedules.getLast().generateRead().numbers()).isEqualTo(read.numbers());
+      if (read.kind() != ScheduledRead.Kind.STABLE_KEY) {
+        long nowMillis = read.timeNanos() / 1_000_000;
+        boolean isRecent = true;
+        for (long index : read.numbers()) {
+          Long previousMillis = lastReadMillis.put(index, nowMillis);
+          isRecent &= previousMillis != null && nowMillis - previousMillis <= 60_000;
+        }
+        assertThat(read.isRecent()).as("read %d", i).isEqualTo(isRecent);
+      }
+    }
+  }
+
+  @Test
+  void ordersAreReadFromTheirCreationUntilTwoSecondsAfterTheirDeletion() {
+    Orders orders = new Orders(10, 40 * SECOND, 0);
+    var numbers =
+        LongStream.generate(() -> orders.sampleNumber(100 * SECOND, random))
+            .limit(20_000)
+            .summaryStatistics();
+    assertThat(orders.getCreateNanos(numbers.getMax())).isEqualTo(100 * SECOND);
+    assertThat(orders.getDeleteNanos(numbers.getMin())).isEqualTo(98 * SECOND + SECOND / 10);
   }
 }

@@ -20,6 +20,7 @@ import picocli.CommandLine.Option;
       ScenarioCommands.Failover.class,
       ScenarioCommands.Outage.class,
       ScenarioCommands.LeaderLoss.class,
+      RampCommand.class,
       LatencyCommand.class,
       HotKeysCommand.class,
       ServingCommand.class,

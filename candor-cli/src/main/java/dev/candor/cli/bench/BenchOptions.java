@@ -20,9 +20,11 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +55,19 @@ final class BenchOptions {
   boolean hasUniformWrites;
 
   @Option(
+      names = "--orders",
+      paramLabel = "N",
+      description =
+          "New keys a second, which take half of the reads and are then deleted (default: 0).")
+  double ordersPerSecond;
+
+  @Option(
+      names = "--order-lifetime",
+      paramLabel = "DURATION",
+      description = "Time from an order's creation to its deletion (default: 40s).")
+  Duration orderLifetime = Duration.ofSeconds(40);
+
+  @Option(
       names = "--seed",
       paramLabel = "N",
       description = "Seed of the workload (default: random).")
@@ -81,7 +96,7 @@ final class BenchOptions {
       names = "--connections",
       paramLabel = "N",
       description =
-          "Connections to one edge, above which reads are pipelined (default: from the open-file limit, at most 512).")
+          "Connections to one edge, above which reads are pipelined (default: from the open-file limit, at most 512, or 4096 for the only edge of a fleet machine).")
   @Nullable Integer connectionsPerEdge;
 
   @Option(
@@ -90,6 +105,12 @@ final class BenchOptions {
       description =
           "Time between sends of the writes that are due. A longer one saves wake-ups, and counts as write latency (default: 1ms).")
   Duration writeInterval = ArrivalProcess.DEFAULT_SEND_INTERVAL;
+
+  @Option(
+      names = "--read-interval",
+      paramLabel = "DURATION",
+      description = "The same for reads (default: 1ms; on a fleet 2ms).")
+  @Nullable Duration readInterval;
 
   @Option(
       names = "--history",
@@ -152,7 +173,9 @@ final class BenchOptions {
             load.writesPerSecond,
             Objects.requireNonNullElse(readsPerSecond, load.writesPerSecond),
             zipfExponent,
-            hasUniformWrites);
+            hasUniformWrites,
+            ordersPerSecond,
+            orderLifetime.toMillis() / 1e3);
     Path directory = createHistoryDirectory();
     try {
       RunOptions options =
@@ -166,7 +189,11 @@ final class BenchOptions {
               chooseClientOptions(cluster, assignment),
               new RunOptions.Recording(directory, historySize),
               getCollectorAddress(fleet));
-      return new Worker(cluster, assignment, scenario, options, System.err::println).run();
+      Consumer<String> progress =
+          fleet == null
+              ? System.err::println
+              : line -> System.err.println(Instant.now() + " " + line);
+      return new Worker(cluster, assignment, scenario, options, progress).run();
     } finally {
       if (historyDirectory == null) {
         IoUtil.delete(directory.toFile(), true);
@@ -181,11 +208,16 @@ final class BenchOptions {
     long fileLimit =
         ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
             .getMaxFileDescriptorCount();
-    int defaultConnectionCount = Math.clamp(fileLimit / 2 / Math.max(1, edgeCount), 1, 512);
+    // A hit that is pipelined behind a miss would be measured with the latency of that miss.
+    int maxConnectionCount = cluster.fleet() != null && edgeCount == 1 ? 4096 : 512;
+    int defaultConnectionCount =
+        Math.clamp(fileLimit / 2 / Math.max(1, edgeCount), 1, maxConnectionCount);
     return new RunOptions.Client(
         Objects.requireNonNullElse(threadCount, defaultThreadCount),
         Objects.requireNonNullElse(connectionsPerEdge, defaultConnectionCount),
         writeInterval,
+        Objects.requireNonNullElse(
+            readInterval, Duration.ofMillis(cluster.fleet() == null ? 1 : 2)),
         target.readCredentials(cluster));
   }
 

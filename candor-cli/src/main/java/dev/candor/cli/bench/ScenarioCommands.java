@@ -41,11 +41,15 @@ final class ScenarioCommands {
     @Option(
         names = "--period",
         paramLabel = "DURATION",
-        description = "Time from one repetition to the next (default: 8s).")
-    Duration period = Duration.ofSeconds(8);
+        description = "Time from one repetition to the next (default: 8s; for leader-loss 15s).")
+    @Nullable Duration period;
 
     Rounds toRounds() {
-      return new Rounds(count, period);
+      return toRounds(Duration.ofSeconds(8));
+    }
+
+    Rounds toRounds(Duration defaultPeriod) {
+      return new Rounds(count, Objects.requireNonNullElse(period, defaultPeriod));
     }
   }
 
@@ -248,16 +252,24 @@ final class ScenarioCommands {
         names = "--faults",
         split = ",",
         paramLabel = "kill|pause|cut",
-        description = "The faults of successive rounds (default: all three).")
-    List<LeaderLossScenario.Method> methods = List.of(LeaderLossScenario.Method.values());
+        description =
+            "The faults of successive rounds (default: all three; on a fleet kill,pause).")
+    List<LeaderLossScenario.Method> methods = new ArrayList<>();
 
     @Mixin RoundOptions rounds = new RoundOptions();
     @Mixin BenchOptions options = new BenchOptions();
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+      if (methods.isEmpty()) {
+        methods =
+            options.target.readCluster().fleet() == null
+                ? List.of(LeaderLossScenario.Method.values())
+                : List.of(LeaderLossScenario.Method.KILL, LeaderLossScenario.Method.PAUSE);
+      }
       return options.runAndPrint(
-          new LeaderLossScenario(methods, rounds.toRounds(), options.createInjector()));
+          new LeaderLossScenario(
+              methods, rounds.toRounds(Duration.ofSeconds(15)), options.createInjector()));
     }
   }
 }

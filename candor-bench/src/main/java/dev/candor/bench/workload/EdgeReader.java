@@ -1,0 +1,183 @@
+package dev.candor.bench.workload;
+
+import dev.candor.bench.clock.Interval;
+import dev.candor.bench.cluster.Edge;
+import dev.candor.bench.http.ClientLoop;
+import dev.candor.bench.http.Endpoint;
+import dev.candor.bench.http.Exchange;
+import dev.candor.bench.http.Response;
+import dev.candor.bench.http.SnapshotBody;
+import dev.candor.bench.summary.Count;
+import dev.candor.bench.summary.Latency;
+import dev.candor.bench.summary.Summary;
+import dev.candor.bench.workload.ScheduledRead.Kind;
+import dev.candor.client.Keys;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Sends scheduled reads to one edge, and records their results. */
+final class EdgeReader {
+  private final RunPlan plan;
+  private final ClientThread thread;
+  private final Summary summary;
+  private final Edge edge;
+  private final Endpoint endpoint;
+  private final KeySpace keySpace;
+  private final Orders orders;
+  private final long[] roundTripNanosByShard;
+
+  /** When the edge last returned the value of each stable key, or 0. */
+  private final long[] stableServedNanos = new long[KeySpace.STABLE_KEY_COUNT];
+
+  /** The scheduled time of the last served read of each order, by its number modulo the length. */
+  private final long[] orderServedNanos;
+
+  EdgeReader(RunPlan plan, ClientThread thread, Edge edge, int connectionCount) {
+    this.plan = plan;
+    this.thread = thread;
+    this.edge = edge;
+    summary = thread.summary();
+    endpoint = thread.loop().createEndpoint(edge.node().url(), connectionCount);
+    keySpace = plan.getKeySpace();
+    orders = plan.getOrders();
+    orderServedNanos = new long[orders.getReadableCount()];
+    roundTripNanosByShard =
+        IntStream.range(0, plan.cluster().getShardCount())
+            .mapToLong(shard -> 2 * plan.cluster().getOneWayDelayNanos(shard, edge.node()))
+            .toArray();
+  }
+
+  void sendRead(ScheduledRead read) {
+    long invokedNanos = thread.loop().getNanos();
+    boolean isMeasured = plan.measured().contains(read.timeNanos());
+    if (isMeasured) {
+      summary.incrementCount(Count.READS_SCHEDULED);
+      summary.recordLatency(Latency.SCHEDULE_LAG, invokedNanos - read.timeNanos());
+    }
+    List<String> keys = new ArrayList<>(read.numbers().length);
+    List<String> sampledKeys = new ArrayList<>();
+    for (long number : read.numbers()) {
+      keys.add(getKey(read.kind(), number));
+      if (thread.history().isSampled((int) number)) {
+        sampledKeys.add(keys.getLast());
+      }
+    }
+    boolean isRepeat = wasServedBefore(read);
+    endpoint.submit(
+        new Exchange(
+            read.kind() == Kind.SNAPSHOT ? SnapshotBody.formatTarget(keys) : keys.getFirst()) {
+          @Override
+          protected void onResponse(Response response, long nowNanos) {
+            if (response.status() == 200) {
+              markServed(read);
+            }
+            if (isMeasured && recordResult(read, keys, response, nowNanos) && isRepeat) {
+              countRepeat(read, response, nowNanos);
+            }
+            if (sampledKeys.isEmpty()) {
+              return;
+            }
+            Interval time = new Interval(invokedNanos, nowNanos);
+            if (read.kind() == Kind.SNAPSHOT) {
+              thread.history().recordSnapshot(edge.node(), sampledKeys, time, response);
+            } else {
+              thread.history().recordRead(edge.node(), keys.getFirst(), time, response);
+            }
+          }
+        });
+  }
+
+  private String getKey(Kind kind, long number) {
+    return switch (kind) {
+      case KEY, SNAPSHOT -> keySpace.getKey((int) number);
+      case STABLE_KEY -> KeySpace.formatKey(number);
+      case ORDER -> orders.getKey(number);
+    };
+  }
+
+  private boolean wasServedBefore(ScheduledRead read) {
+    long number = read.numbers()[0];
+    long restartNanos = edge.connectivity().getRestartNanos();
+    return switch (read.kind()) {
+      case KEY, SNAPSHOT -> false;
+      case STABLE_KEY -> stableServedNanos[(int) number] > restartNanos;
+      case ORDER ->
+          orderServedNanos[Math.floorMod(number, orderServedNanos.length)]
+              > Math.max(restartNanos, orders.getCreateNanos(number));
+    };
+  }
+
+  private void markServed(ScheduledRead read) {
+    if (read.kind() == Kind.STABLE_KEY || read.kind() == Kind.ORDER) {
+      long[] servedNanos = read.kind() == Kind.ORDER ? orderServedNanos : stableServedNanos;
+      servedNanos[Math.floorMod(read.numbers()[0], servedNanos.length)] = read.timeNanos();
+    }
+  }
+
+  private void countRepeat(ScheduledRead read, Response response, long nowNanos) {
+    int hitCount = response.isHit() ? 1 : 0;
+    if (read.kind() == Kind.STABLE_KEY) {
+      summary.incrementCount(Count.REPEAT_READS);
+      summary.addCount(Count.REPEAT_READS_HIT, hitCount);
+    } else if (nowNanos < orders.getDeleteNanos(read.numbers()[0])) {
+      summary.incrementCount(Count.REPEAT_ORDER_READS);
+      summary.addCount(Count.REPEAT_ORDER_READS_HIT, hitCount);
+    }
+  }
+
+  /** Returns false if the fault schedule exempts the read from the guards. */
+  private boolean recordResult(
+      ScheduledRead read, List<String> keys, Response response, long nowNanos) {
+    long latencyNanos = nowNanos - read.timeNanos();
+    boolean isRefused = response.status() == 503;
+    if (!edge.connectivity().isConnected(read.timeNanos(), nowNanos)) {
+      summary.incrementCount(Count.DISCONNECTED_READS);
+      if (isRefused) {
+        summary.incrementCount(Count.DISCONNECTED_READS_REFUSED);
+        summary.recordLatency(Latency.REFUSAL, latencyNanos);
+      }
+      return false;
+    }
+    long roundTripNanos = 0;
+    for (String key : keys) {
+      int shard = Keys.getShard(key, roundTripNanosByShard.length);
+      if (plan.overlapsFailover(shard, read.timeNanos(), nowNanos)) {
+        summary.incrementCount(Count.FAILOVER_READS);
+        return false;
+      }
+      roundTripNanos = Math.max(roundTripNanos, roundTripNanosByShard[shard]);
+    }
+    if (response.isServed()) {
+      summary.incrementCount(Count.READS_SERVED);
+      summary.addCount(Count.READS_HIT, response.isHit() ? 1 : 0);
+      Latency singleKeyRow = response.isHit() ? Latency.HIT : Latency.MISS;
+      summary.recordLatency(
+          read.kind() == Kind.SNAPSHOT ? Latency.SNAPSHOT : singleKeyRow, latencyNanos);
+    } else {
+      thread.loop().reportFailure(edge.node().name(), response);
+    }
+    if (isRefused) {
+      summary.incrementCount(Count.READS_REFUSED);
+      summary.recordLatency(Latency.CONNECTED_REFUSAL, latencyNanos);
+    }
+    // A fast failure must not lower the percentiles.
+    recordByRecency(
+        read, response.isServed() ? latencyNanos : ClientLoop.TIMEOUT_NANOS, roundTripNanos);
+    return true;
+  }
+
+  private void recordByRecency(ScheduledRead read, long latencyNanos, long roundTripNanos) {
+    summary.recordLatency(Latency.READ, latencyNanos);
+    boolean isSnapshot = read.kind() == Kind.SNAPSHOT;
+    if (read.isRecent()) {
+      summary.recordLatency(
+          isSnapshot ? Latency.RECENT_SNAPSHOT : Latency.RECENT_READ, latencyNanos);
+    } else if (read.kind() != Kind.STABLE_KEY) {
+      summary.recordLatency(isSnapshot ? Latency.OTHER_SNAPSHOT : Latency.OTHER_READ, latencyNanos);
+      summary.recordLatency(
+          isSnapshot ? Latency.OTHER_SNAPSHOT_EXCESS : Latency.OTHER_READ_EXCESS,
+          latencyNanos - roundTripNanos);
+    }
+  }
+}

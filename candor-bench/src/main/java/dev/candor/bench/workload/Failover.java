@@ -1,0 +1,17 @@
+package dev.candor.bench.workload;
+
+import dev.candor.bench.clock.Interval;
+import java.time.Duration;
+import java.util.Set;
+
+/**
+ * A scheduled loss of replicas of {@code shards}. The guards skip the requests to those shards that
+ * overlap the {@link #MAX_DURATION} from {@code faultNanos}, and no others.
+ */
+public record Failover(Set<Integer> shards, long faultNanos) {
+  public static final Duration MAX_DURATION = Duration.ofSeconds(1);
+
+  public Interval getInterval() {
+    return new Interval(faultNanos, faultNanos + MAX_DURATION.toNanos());
+  }
+}

@@ -1,0 +1,77 @@
+package dev.candor.bench.workload;
+
+import dev.candor.bench.workload.ScheduledRead.Kind;
+import java.util.SplittableRandom;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+
+/**
+ * Generates all reads of one region from the run's seed. Every thread that reads an edge of the
+ * region generates the same sequence, so it knows which keys the region has read without asking the
+ * cluster or other workers.
+ */
+final class RegionSchedule {
+  /** Bounds the search for distinct keys under extreme skew. */
+  private static final int MAX_SNAPSHOT_DRAWS = 200;
+
+  private static final double MEAN_KEYS_PER_READ =
+      1 + Workload.SNAPSHOT_FRACTION * Workload.MAX_SNAPSHOT_KEYS / 2;
+
+  private final int edgeCount;
+  private final long startNanos;
+  private final Orders orders;
+  private final RandomGenerator random;
+  private final LongSupplier times;
+  private final KeySampler keys;
+  private final RecentKeys recentKeys;
+
+  RegionSchedule(RunPlan plan, String region) {
+    Workload workload = plan.workload();
+    edgeCount = plan.cluster().getEdges(region).size();
+    startNanos = plan.load().startNanos();
+    orders = plan.getOrders();
+    random =
+        new SplittableRandom(plan.seed() - 1 - plan.cluster().getEdgeRegions().indexOf(region))
+            .split();
+    double rate = workload.readsPerSecond() * edgeCount / plan.cluster().edges().size();
+    times = ArrivalProcess.createPoissonSchedule(rate, startNanos, random);
+    keys = new KeySampler(workload.keyCount(), workload.zipfExponent(), random);
+    recentKeys =
+        new RecentKeys(
+            rate * MEAN_KEYS_PER_READ, (long) workload.keyCount() + orders.getReadableCount());
+  }
+
+  ScheduledRead generateRead() {
+    long timeNanos = times.getAsLong();
+    int edgeIndex = random.nextInt(edgeCount);
+    double choice = random.nextDouble();
+    if (choice < Workload.STABLE_READ_FRACTION) {
+      long[] numbers = {random.nextInt(KeySpace.STABLE_KEY_COUNT)};
+      return new ScheduledRead(timeNanos, edgeIndex, Kind.STABLE_KEY, numbers, false);
+    }
+    long elapsedMillis = (timeNanos - startNanos) / 1_000_000;
+    if (orders.ratePerSecond() > 0 && choice >= 1 - Workload.ORDER_READ_FRACTION) {
+      long number = orders.sampleNumber(timeNanos, random);
+      boolean isRecent = recentKeys.recordRead(Orders.getKeyIndex(number), elapsedMillis);
+      return new ScheduledRead(timeNanos, edgeIndex, Kind.ORDER, new long[] {number}, isRecent);
+    }
+    boolean isSnapshot = choice < Workload.STABLE_READ_FRACTION + Workload.SNAPSHOT_FRACTION;
+    long[] indexes =
+        isSnapshot ? sampleSnapshotKeys(timeNanos) : new long[] {keys.sampleIndex(timeNanos)};
+    boolean isRecent = true;
+    for (long index : indexes) {
+      isRecent &= recentKeys.recordRead((int) index, elapsedMillis);
+    }
+    return new ScheduledRead(
+        timeNanos, edgeIndex, isSnapshot ? Kind.SNAPSHOT : Kind.KEY, indexes, isRecent);
+  }
+
+  private long[] sampleSnapshotKeys(long timeNanos) {
+    return LongStream.generate(() -> keys.sampleIndex(timeNanos))
+        .limit(MAX_SNAPSHOT_DRAWS)
+        .distinct()
+        .limit(random.nextInt(2, Workload.MAX_SNAPSHOT_KEYS + 1))
+        .toArray();
+  }
+}
