@@ -12,5 +12,5 @@ public record CpuCosts(long wakeUpNanos, long messageNanos, double byteNanos, lo
   public static final CpuCosts NONE = new CpuCosts(0, 0, 0, 0);
 
   /** The costs that measurements assume unless they are given. */
-  public static final CpuCosts DEFAULT = new CpuCosts(10_000, 8_000, 15, 0);
+  public static final CpuCosts DEFAULT = new CpuCosts(10_000, 8_000, 15, 1_200_000);
 }

@@ -26,6 +26,10 @@ final class Endpoint implements Network {
   private static final int INITIAL_WINDOW_PACKETS = 10;
   private static final int HANDSHAKE_ROUND_TRIPS = 2;
   private static final int HIGH_WATER_MARK_BYTES = 256 << 10;
+
+  /** What the kernels of both ends hold for a process that does not read, as measured. */
+  private static final int SOCKET_BUFFER_BYTES = 1_400 << 10;
+
   private static final long MAX_DATAGRAM_QUEUE_NANOS = Scheduler.SECOND;
   private static final long MEAN_JITTER_NANOS = 100 * Scheduler.MICROSECOND;
 
@@ -47,7 +51,7 @@ final class Endpoint implements Network {
     long lastArrivalNanos;
   }
 
-  private record ConnectionKey(Host destination, Lane lane) {}
+  record ConnectionKey(Host peer, Lane lane) {}
 
   private final SimulatedNetwork network;
   private final Geography geography;
@@ -70,9 +74,14 @@ final class Endpoint implements Network {
   @Override
   public boolean isWritable(Address address, Lane lane) {
     Host destination = network.findHost(address);
-    Connection connection =
-        destination == null ? null : connections.get(new ConnectionKey(destination, lane));
-    return connection == null || host.getCompletionNanos() >= connection.writableNanos;
+    if (destination == null) {
+      return true;
+    }
+    Connection connection = connections.get(new ConnectionKey(destination, lane));
+    return connection == null
+        || (host.getCompletionNanos() >= connection.writableNanos
+            && destination.getUnreadBytes(new ConnectionKey(host, lane))
+                < SOCKET_BUFFER_BYTES + HIGH_WATER_MARK_BYTES);
   }
 
   @Override
@@ -106,14 +115,15 @@ final class Endpoint implements Network {
     int packetCount = Math.ceilDiv(decoded.byteCount(), PACKET_PAYLOAD_BYTES);
     int headerBytes = lane == Lane.DATAGRAM ? DATAGRAM_HEADER_BYTES : SEGMENT_HEADER_BYTES;
     int byteCount = decoded.byteCount() + packetCount * headerBytes;
-    host.chargeSend(message.trafficKind(), byteCount);
+    host.chargeSend(message, byteCount);
     transmit(
-        new SimulatedNetwork.Envelope(host, sender, destination, decoded.message(), byteCount),
-        lane,
+        new SimulatedNetwork.Envelope(
+            host, sender, destination, decoded.message(), lane, byteCount),
         packetCount);
   }
 
-  private void transmit(SimulatedNetwork.Envelope envelope, Lane lane, int packetCount) {
+  private void transmit(SimulatedNetwork.Envelope envelope, int packetCount) {
+    Lane lane = envelope.lane();
     Host destination = envelope.destination();
     long delayNanos = geography.getDelayNanos(host.getRegionIndex(), destination.getRegionIndex());
     double lossRate = geography.getLossRate(host.getRegionIndex(), destination.getRegionIndex());
@@ -186,7 +196,7 @@ final class Endpoint implements Network {
 
   private Connection openConnection(Host destination, Lane lane, long nowNanos, long delayNanos) {
     if (connections.size() > cleanupSize) {
-      connections.keySet().removeIf(key -> !key.destination.isRunning());
+      connections.keySet().removeIf(key -> !key.peer.isRunning());
       cleanupSize = 2 * connections.size();
     }
     long maxSetupNanos = network.getMaxRouteSetupNanos();

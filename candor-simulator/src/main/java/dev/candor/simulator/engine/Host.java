@@ -9,6 +9,7 @@ import dev.candor.core.wire.Message;
 import dev.candor.core.wire.TrafficKind;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -17,24 +18,31 @@ import org.jspecify.annotations.Nullable;
 
 /** An address that runs one node at a time, driven the way the real mesh thread drives it. */
 public final class Host {
-  /** The limit on messages that wait for a paused or overloaded node, as in a socket buffer. */
-  private static final int MAX_INBOX_SIZE = 4_096;
+  /** The UDP socket's receive buffer. Linux doubles the configured 4 MiB for its bookkeeping. */
+  private static final int DATAGRAM_BUFFER_BYTES = 8 << 20;
+
+  private static final int DATAGRAM_BOOKKEEPING_BYTES = 900;
+
+  /** One iteration of the event loop reads this many messages before it polls. */
+  private static final int MAX_BATCH_SIZE = 2_048;
 
   private static final long TIMER_RESOLUTION_NANOS = 50 * Scheduler.MICROSECOND;
 
   private final Scheduler scheduler;
+
   private final HostClock hostClock;
   private final CpuCosts costs;
   private final int regionIndex;
   private final ArrayDeque<LongConsumer> inbox = new ArrayDeque<>();
   private final Map<TrafficKind, MutableLong> receivedBytes = new EnumMap<>(TrafficKind.class);
+  private final Map<Endpoint.ConnectionKey, MutableLong> unreadStreamBytes = new HashMap<>();
   @Nullable Endpoint endpoint;
   Machine machine = new Machine();
   private Peer peer;
   private LeaseClock leaseClock;
   private @Nullable StateMachine node;
   private Runnable batchListener = () -> {};
-  private boolean keepsFills;
+  private int unreadDatagramBytes;
   private int pauseCount;
   private int slowdown = 1;
   private int connectionCount;
@@ -127,6 +135,8 @@ public final class Host {
     node = null;
     endpoint = null;
     inbox.clear();
+    unreadDatagramBytes = 0;
+    unreadStreamBytes.clear();
   }
 
   /** Makes connections to a killed node time out, instead of being refused, until it restarts. */
@@ -148,11 +158,6 @@ public final class Host {
   /** Multiplies the time that each further piece of work takes, as a starved core does. */
   public void setSlowdown(int factor) {
     slowdown = factor;
-  }
-
-  /** Exempts the fill lane from the inbox limit, as TCP's flow control does for a small backlog. */
-  public void keepFillsWhenFull() {
-    keepsFills = true;
   }
 
   /** Stops an unpaused node together with its monotonic clock. */
@@ -202,17 +207,40 @@ public final class Host {
     return started;
   }
 
-  void receiveMessage(Peer sender, Message message, int byteCount) {
+  /** Queues a message. A full socket buffer drops datagrams, and only delays TCP's sender. */
+  void receiveMessage(SimulatedNetwork.Envelope envelope) {
     StateMachine receiver = node;
-    if (receiver != null
-        && (inbox.size() < MAX_INBOX_SIZE || (keepsFills && message.lane() == Lane.FILL))) {
-      getByteCounter(message.trafficKind()).addAndGet(byteCount);
-      receivedMessageCount++;
-      executeTask(
-          nowNanos -> {
-            chargeCpu(costs.messageNanos() + (long) (costs.byteNanos() * byteCount));
-            receiver.onMessage(sender, message, nowNanos);
-          });
+    boolean isDatagram = envelope.lane() == Lane.DATAGRAM;
+    if (receiver == null || (isDatagram && unreadDatagramBytes >= DATAGRAM_BUFFER_BYTES)) {
+      return;
+    }
+    getByteCounter(envelope.message().trafficKind()).addAndGet(envelope.byteCount());
+    receivedMessageCount++;
+    addUnreadBytes(envelope, 1);
+    executeTask(
+        nowNanos -> {
+          addUnreadBytes(envelope, -1);
+
+          chargeCpu(costs.messageNanos() + (long) (costs.byteNanos() * envelope.byteCount()));
+          receiver.onMessage(envelope.sender(), envelope.message(), nowNanos);
+        });
+  }
+
+  /** Returns the bytes that wait in the socket of the TCP connection from {@code key}. */
+  long getUnreadBytes(Endpoint.ConnectionKey key) {
+    MutableLong byteCount = unreadStreamBytes.get(key);
+    return byteCount == null ? 0 : byteCount.get();
+  }
+
+  private void addUnreadBytes(SimulatedNetwork.Envelope envelope, int sign) {
+    if (envelope.lane() == Lane.DATAGRAM) {
+      unreadDatagramBytes += sign * (envelope.byteCount() + DATAGRAM_BOOKKEEPING_BYTES);
+    } else {
+      unreadStreamBytes
+          .computeIfAbsent(
+              new Endpoint.ConnectionKey(envelope.source(), envelope.lane()),
+              _ -> new MutableLong())
+          .addAndGet((long) sign * envelope.byteCount());
     }
   }
 
@@ -221,8 +249,8 @@ public final class Host {
     chargeCpu(costs.handshakeNanos());
   }
 
-  void chargeSend(TrafficKind kind, int byteCount) {
-    sentFillBytes += kind == TrafficKind.FILL ? byteCount : 0;
+  void chargeSend(Message message, int byteCount) {
+    sentFillBytes += message.trafficKind() == TrafficKind.FILL ? byteCount : 0;
     chargeCpu(costs.messageNanos());
   }
 
@@ -259,8 +287,8 @@ public final class Host {
     }
     chargeCpu(costs.wakeUpNanos());
     long nowNanos = leaseClock.readNanos();
-    for (LongConsumer task = inbox.poll(); task != null; task = inbox.poll()) {
-      task.accept(nowNanos);
+    for (int count = 0; count < MAX_BATCH_SIZE && !inbox.isEmpty(); count++) {
+      inbox.remove().accept(nowNanos);
     }
     batchListener.run();
     long deadlineNanos = Math.max(running.poll(nowNanos), nowNanos + TIMER_RESOLUTION_NANOS);

@@ -23,7 +23,8 @@ public final class SimulatedNetwork {
   private static final int MAX_RETRANSMISSION_COUNT = 12;
 
   /** A message in flight. {@code byteCount} includes framing and packet headers. */
-  record Envelope(Host source, Peer sender, Host destination, Message message, int byteCount) {}
+  record Envelope(
+      Host source, Peer sender, Host destination, Message message, Lane lane, int byteCount) {}
 
   /** A fault that is in effect until {@code endNanos}. */
   record ActiveFault(LinkFault fault, long endNanos) {}
@@ -155,9 +156,8 @@ public final class SimulatedNetwork {
             envelope.destination.getName(),
             envelope.message);
       }
-      envelope.destination.receiveMessage(envelope.sender, envelope.message, envelope.byteCount);
-    } else if (envelope.message.lane() != Lane.DATAGRAM
-        && retransmissionCount < MAX_RETRANSMISSION_COUNT) {
+      envelope.destination.receiveMessage(envelope);
+    } else if (envelope.lane != Lane.DATAGRAM && retransmissionCount < MAX_RETRANSMISSION_COUNT) {
       scheduler.scheduleAfter(
           RETRANSMISSION_NANOS, () -> attemptDelivery(envelope, retransmissionCount + 1));
     }

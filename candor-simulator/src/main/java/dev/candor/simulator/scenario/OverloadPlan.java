@@ -32,7 +32,7 @@ final class OverloadPlan {
 
   /** Starts stalls and queueing during {@code periodNanos}, and runs until all have ended. */
   void runOverload(long periodNanos) {
-    edges.forEach(Host::keepFillsWhenFull);
+
     edges.stream()
         .gather(Gatherers.windowFixed(choices.drawInt(1, Math.max(1, edges.size() / 2))))
         .forEach(process -> scheduleStalls(process, periodNanos));

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 
 /** Checks that each fault has its effect, so that a passing scenario means something. */
 class SimulatedNetworkTest {
+  private static final int FLOOD_COUNT = 30_000;
   private static final List<Long> SENT = LongStream.range(0, 100).boxed().toList();
 
   private final Scheduler scheduler = new Scheduler();
@@ -52,6 +53,31 @@ class SimulatedNetworkTest {
     SENT.forEach(
         number -> source.output.send(receiver.getAddress(), new MembershipMessage(number, body)));
     scheduler.runFor(SECOND);
+  }
+
+  private void floodPausedReceiver(MembershipMessage.Body body) {
+    network.startNode(receiver, output -> new Recorder(output, received));
+    receiver.pauseFor(2 * SECOND);
+    for (long number = 0; number < FLOOD_COUNT; number++) {
+      source.output.send(receiver.getAddress(), new MembershipMessage(number, body));
+    }
+    scheduler.runFor(SECOND);
+  }
+
+  @Test
+  void fullSocketBufferDropsDatagrams() {
+    floodPausedReceiver(new MembershipMessage.Discover());
+    scheduler.runFor(2 * SECOND);
+    assertThat(received).hasSizeBetween(5_000, 10_000);
+  }
+
+  @Test
+  void fullSocketBufferBlocksTcpWithoutLoss() {
+    floodPausedReceiver(new MembershipMessage.State(List.of(), false, false));
+    assertThat(source.output.isWritable(receiver.getAddress(), Lane.BULK)).isFalse();
+    scheduler.runFor(2 * SECOND);
+    assertThat(source.output.isWritable(receiver.getAddress(), Lane.BULK)).isTrue();
+    assertThat(received).hasSize(FLOOD_COUNT).isSorted();
   }
 
   @Test
