@@ -292,8 +292,10 @@ final class PendingRead {
   }
 
   private ReadResult createAnswer() {
-    if (isBlocked(input -> getEntry(input).getValue().isWithheld())) {
-      return new ReadResult.Refused(ReadResult.Cause.ROW_WITHHELD, blockingShard);
+    for (Input input : inputs) {
+      if (getEntry(input).getValue().isWithheld()) {
+        return ReadResult.Refused.forWithheld(getEntry(input).getValue());
+      }
     }
     List<Value> values = new ArrayList<>(inputs.size());
     inputs.forEach(input -> values.add(getEntry(input).getValue()));

@@ -20,7 +20,7 @@ public sealed interface ReadResult {
     SHARD_UNREACHABLE("the edge has no path to the shard and cannot prove that a value is fresh"),
     TIMEOUT("no provably fresh and causally ordered value arrived before the read's deadline"),
     UNKNOWN_VERSION("Candor-After names a tick that no origin is known to have reached"),
-    ROW_WITHHELD("the key's database row is too large or incomplete; see the origin's log"),
+    ROW_WITHHELD("the key's database row cannot be served"),
     OVERLOADED("the limit on waiting reads or on origin fills is reached");
 
     private final String description;
@@ -38,5 +38,16 @@ public sealed interface ReadResult {
   record Served(List<Value> values, Source source) implements ReadResult {}
 
   /** A refusal, with a shard that the read was waiting for. */
-  record Refused(Cause cause, int shard) implements ReadResult {}
+  record Refused(Cause cause, int shard, String description) implements ReadResult {
+    public Refused(Cause cause, int shard) {
+      this(cause, shard, cause.description);
+    }
+
+    public static Refused forWithheld(Value marker) {
+      return new Refused(
+          Cause.ROW_WITHHELD,
+          marker.version().shard(),
+          Cause.ROW_WITHHELD.description + ": " + marker.getWithheldReason());
+    }
+  }
 }

@@ -1,6 +1,7 @@
 package dev.candor.core.fill;
 
 import dev.candor.client.Version;
+import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,12 +13,17 @@ import org.jspecify.annotations.Nullable;
 public record Value(Version version, String contentType, byte @Nullable [] body) {
   public static final int MAX_BODY_BYTES = 1 << 20;
 
-  /** Marks a database row that exists but could not be stored. No HTTP write can have this type. */
+  /** Marks a key whose database row cannot be served. No HTTP write can have this type. */
   public static final String WITHHELD_CONTENT_TYPE = "\0";
 
   /** Returns whether reads of this version must be refused. */
   public boolean isWithheld() {
     return contentType.equals(WITHHELD_CONTENT_TYPE);
+  }
+
+  /** Returns why a withheld version is refused: its body, up to the first NUL. */
+  public String getWithheldReason() {
+    return body == null ? "" : new String(body, StandardCharsets.UTF_8).split("\0", 2)[0];
   }
 
   public int getBodyLength() {

@@ -4,6 +4,7 @@ import dev.candor.client.Version;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,11 @@ import org.jspecify.annotations.Nullable;
 /** Converts the changes of one commit to records, and assigns and frees their key IDs. */
 final class RecordWriter {
   private static final KeyRecord DELETED = new KeyRecord(-1, 0, 0);
+
+  /** Bounds a commit's search for the keys of a withheld pattern to about 20 ms. */
+  private static final int MAX_SCAN_WEIGHT = 16 << 20;
+
+  private static final int RECORD_WEIGHT = 512;
 
   private final int shard;
   private final StoreView view;
@@ -28,6 +34,7 @@ final class RecordWriter {
   private final IntArrayList freedIds = new IntArrayList();
   private final List<SealedChange> changes = new ArrayList<>();
   private final WireWriter writer = new WireWriter();
+  private WithheldKeys withheldKeys;
 
   RecordWriter(
       int shard, StoreView view, KeyIndex keyIndex, ShardMetadata metadata, Mutations mutations) {
@@ -36,6 +43,7 @@ final class RecordWriter {
     this.view = view;
     this.metadata = metadata;
     this.mutations = mutations;
+    withheldKeys = WithheldKeys.load(view);
   }
 
   @Nullable Version findVersion(String key) {
@@ -44,6 +52,11 @@ final class RecordWriter {
   }
 
   void apply(Change change, Version version) {
+    WithheldKeys.Rule rule = WithheldKeys.parseChange(change, version.tick());
+    if (rule != null) {
+      applyRule(rule);
+      return;
+    }
     byte[] recordKey = StoreKeys.forRecord(change.key());
     KeyIndex.Slot slot = keyIndex.findSlot(recordKey);
     int keyId = keyIndex.getKeyId(slot);
@@ -77,8 +90,9 @@ final class RecordWriter {
     changedIds.addInt(keyId);
   }
 
-  /** Returns the applied changes, in order. */
+  /** Returns the applied changes that a reader may see, in order. */
   List<SealedChange> getChanges() {
+    changes.removeIf(applied -> withheldKeys.isWithheld(applied.change().key()));
     return changes;
   }
 
@@ -90,6 +104,38 @@ final class RecordWriter {
       mutations.put(StoreKeys.forFreeId(metadata.freeIdCount++), writer);
     }
     return changedIds.toIntArray();
+  }
+
+  /** Markers are cached under the absent-key IDs, like the 404s that they replace. */
+  private void applyRule(WithheldKeys.Rule rule) {
+    byte[] previousReason = withheldKeys.findReason(rule.pattern());
+    if (Arrays.equals(previousReason, rule.reason())) {
+      return;
+    }
+    withheldKeys = withheldKeys.withRule(rule);
+    withheldKeys.save(mutations);
+    int endId =
+        previousReason != null || invalidateMatchingKeys(rule)
+            ? StoreKeys.FIRST_KEY_ID
+            : metadata.nextKeyId;
+    changedIds.ensureCapacity(changedIds.size() + endId);
+    for (int keyId = 0; keyId < endId; keyId++) {
+      changedIds.addInt(keyId);
+    }
+  }
+
+  /** Returns false if there are too many to visit; then edges must revalidate the whole shard. */
+  private boolean invalidateMatchingKeys(WithheldKeys.Rule rule) {
+    long[] remainingWeight = {MAX_SCAN_WEIGHT};
+    view.scanWhile(
+        StoreKeys.forRecord(rule.getPrefix()),
+        StoreKeys.forRecord(rule.getPrefix() + Character.MAX_VALUE),
+        (_, encoded) -> {
+          changedIds.addInt(KeyRecord.decode(new WireReader(encoded)).keyId());
+          remainingWeight[0] -= RECORD_WEIGHT + encoded.length;
+          return remainingWeight[0] > 0;
+        });
+    return remainingWeight[0] > 0;
   }
 
   private void deleteRecord(byte[] recordKey, int keyId, Version version) {

@@ -20,6 +20,7 @@ final class SnapshotHistory {
   static final class Entry {
     final long tick;
     final StoreSnapshot snapshot;
+    private volatile @Nullable WithheldKeys withheldKeys;
     private long expiryNanos = Long.MAX_VALUE;
 
     /** The running reads that may use this entry and later ones. */
@@ -28,6 +29,16 @@ final class SnapshotHistory {
     Entry(long tick, StoreSnapshot snapshot) {
       this.tick = tick;
       this.snapshot = snapshot;
+    }
+
+    /** Reads the store at the first call. Thread-safe. */
+    WithheldKeys getWithheldKeys() {
+      WithheldKeys loaded = withheldKeys;
+      if (loaded == null) {
+        loaded = WithheldKeys.load(snapshot);
+        withheldKeys = loaded;
+      }
+      return loaded;
     }
   }
 

@@ -1,11 +1,13 @@
 package dev.candor.core.origin;
 
+import dev.candor.client.Version;
 import dev.candor.core.fill.ShardReader.Lookup;
 import dev.candor.core.fill.ShardReader.StoredVersion;
 import dev.candor.core.fill.Value;
 import dev.candor.core.wire.WireReader;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads versions from store snapshots, off the mesh thread.
@@ -40,7 +42,9 @@ record VersionReader(
     long byteCount = 0;
     for (SnapshotHistory.Entry entry : history.reversed()) {
       if (entry.tick <= tick) {
-        versions.addFirst(readVersion(entry.snapshot, recordKey, tick));
+        versions.addFirst(
+            readVersion(
+                entry.snapshot, recordKey, entry.getWithheldKeys().findRule(lookup.key()), tick));
         tick = versions.getFirst().value().version().tick() - 1;
         byteCount += versions.getFirst().value().getBodyLength();
         if (tick < lookup.fromTick() || byteCount >= MAX_HISTORY_BYTES) {
@@ -51,7 +55,14 @@ record VersionReader(
     return versions;
   }
 
-  private StoredVersion readVersion(StoreView view, byte[] recordKey, long currentThrough) {
+  private StoredVersion readVersion(
+      StoreView view, byte[] recordKey, WithheldKeys.@Nullable Rule rule, long currentThrough) {
+    long lowestTick = rule == null ? minimumTick : Math.max(minimumTick, rule.tick());
+    if (rule != null && rule.reason() != null) {
+      Value marker =
+          new Value(new Version(shard, lowestTick, 0), Value.WITHHELD_CONTENT_TYPE, rule.reason());
+      return new StoredVersion(StoreKeys.computeAbsentId(recordKey), marker, currentThrough);
+    }
     byte[] encoded = view.get(recordKey);
     if (encoded == null) {
       int absentId = StoreKeys.computeAbsentId(recordKey);
@@ -60,14 +71,14 @@ record VersionReader(
           lastDelete == null
               ? new KeyRecord(absentId, 0, 0)
               : KeyRecord.decode(new WireReader(lastDelete));
-      Value absent = new Value(header.toVersion(shard, minimumTick), "", null);
+      Value absent = new Value(header.toVersion(shard, lowestTick), "", null);
       return new StoredVersion(absentId, absent, currentThrough);
     }
     WireReader reader = new WireReader(encoded);
     KeyRecord header = KeyRecord.decode(reader);
     Value value =
         new Value(
-            header.toVersion(shard, minimumTick),
+            header.toVersion(shard, lowestTick),
             reader.readString(),
             reader.readRawBytes(reader.getRemainingBytes()));
     return new StoredVersion(header.keyId(), value, currentThrough);

@@ -182,6 +182,6 @@ public final class EdgeHandler implements HttpHandler {
     exchange.respond(
         Problem.createRefusal(
             refused.cause().name().toLowerCase(Locale.ROOT),
-            "shard " + refused.shard() + ": " + refused.cause().getDescription()));
+            "shard " + refused.shard() + ": " + refused.description()));
   }
 }

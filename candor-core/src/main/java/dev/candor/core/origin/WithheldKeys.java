@@ -1,0 +1,141 @@
+package dev.candor.core.origin;
+
+import dev.candor.client.Keys;
+import dev.candor.core.fill.Value;
+import dev.candor.core.wire.WireReader;
+import dev.candor.core.wire.WireWriter;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The key patterns whose reads a source has suspended, so that it can rewrite one table in many
+ * commits while the rest of the shard is served. In a pattern, {@code *} is one non-empty segment.
+ *
+ * <p>While a pattern is withheld, each of its keys reads as a {@linkplain Value#isWithheld marker}.
+ * After the release, its versions are raised to the release's tick, so none precedes the marker.
+ */
+public final class WithheldKeys {
+  /** No key that a client can name has this prefix. */
+  private static final String CHANGE_PREFIX = "withhold:";
+
+  private static final byte[] STORE_KEY = {'w'};
+  private static final WithheldKeys NONE = new WithheldKeys(List.of());
+
+  /** The state of {@code pattern} since {@code tick}. {@code reason} is null after a release. */
+  record Rule(String pattern, long tick, byte @Nullable [] reason) {
+    boolean matches(String key) {
+      int offset = 0;
+      for (int index = 0; index < pattern.length(); index++) {
+        int start = offset;
+        if (pattern.charAt(index) == '*') {
+          int slashOffset = key.indexOf('/', offset);
+          offset = slashOffset < 0 ? key.length() : slashOffset;
+        } else if (offset < key.length() && key.charAt(offset) == pattern.charAt(index)) {
+          offset++;
+        }
+        if (offset == start) {
+          return false;
+        }
+      }
+      return offset == key.length() && !Keys.isReserved(key);
+    }
+
+    String getPrefix() {
+      return pattern.substring(0, pattern.indexOf('*'));
+    }
+  }
+
+  private final List<Rule> rules;
+
+  private WithheldKeys(List<Rule> rules) {
+    this.rules = rules;
+  }
+
+  /** Returns the change that refuses the keys of {@code pattern}; clients see {@code reason}. */
+  public static Change createWithholding(String pattern, String reason) {
+    return new Change(CHANGE_PREFIX + pattern, "", reason.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Returns the change that serves {@code pattern} again. It has no effect on a served pattern. */
+  public static Change createRelease(String pattern) {
+    return Change.createDelete(CHANGE_PREFIX + pattern);
+  }
+
+  /** Returns the rule that {@code change} sets at {@code tick}, or null if it changes a key. */
+  static @Nullable Rule parseChange(Change change, long tick) {
+    return change.key().startsWith(CHANGE_PREFIX)
+        ? new Rule(change.key().substring(CHANGE_PREFIX.length()), tick, change.body())
+        : null;
+  }
+
+  static WithheldKeys load(StoreView view) {
+    byte[] encoded = view.get(STORE_KEY);
+    return encoded == null
+        ? NONE
+        : new WithheldKeys(
+            new WireReader(encoded)
+                .readList(
+                    reader ->
+                        new Rule(
+                            reader.readString(),
+                            reader.readVarLong(),
+                            reader.readBoolean() ? reader.readBytes() : null)));
+  }
+
+  void save(Mutations mutations) {
+    WireWriter writer = new WireWriter();
+    writer.writeList(
+        rules,
+        (rule, output) -> {
+          output.writeString(rule.pattern);
+          output.writeVarLong(rule.tick);
+          output.writeBoolean(rule.reason != null);
+          if (rule.reason != null) {
+            output.writeBytes(rule.reason);
+          }
+        });
+    mutations.put(STORE_KEY, writer);
+  }
+
+  WithheldKeys withRule(Rule added) {
+    return new WithheldKeys(
+        Stream.concat(
+                Stream.of(added),
+                rules.stream().filter(rule -> !rule.pattern.equals(added.pattern)))
+            .toList());
+  }
+
+  /** Returns why {@code pattern} is withheld, or null if it is served. */
+  byte @Nullable [] findReason(String pattern) {
+    for (Rule rule : rules) {
+      if (rule.pattern.equals(pattern)) {
+        return rule.reason;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns the latest tick of the rules that match {@code key}, with the reason of any of them.
+   */
+  @Nullable Rule findRule(String key) {
+    Rule latest = null;
+    for (int index = 0; index < rules.size(); index++) {
+      Rule rule = rules.get(index);
+      if (rule.matches(key)) {
+        if (rule.reason != null) {
+          return latest == null ? rule : new Rule(rule.pattern, latest.tick, rule.reason);
+        }
+        latest = latest == null ? rule : latest;
+      }
+    }
+    return latest;
+  }
+
+  boolean isWithheld(String key) {
+    Rule rule = findRule(key);
+    return rule != null && rule.reason != null;
+  }
+}
