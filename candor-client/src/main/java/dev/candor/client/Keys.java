@@ -46,15 +46,20 @@ public final class Keys {
    * @throws InvalidKeyException if the path is malformed or too long
    */
   public static String normalizePath(String path) {
-    if (!path.startsWith("/")) {
-      throw createSyntaxError(path, "does not start with /");
-    }
-    String normalized = isNormal(path) ? path : removeDotSegments(normalizeEscapes(path));
+    String normalized = normalizeUrlPath(path);
     if (normalized.length() > MAX_LENGTH) {
       throw new InvalidKeyException(
           "key has " + normalized.length() + " bytes; the limit is " + MAX_LENGTH, true);
     }
     return normalized;
+  }
+
+  /** As {@link #normalizePath}, for a path that is no key and so may have any length. */
+  public static String normalizeUrlPath(String path) {
+    if (!path.startsWith("/")) {
+      throw createSyntaxError(path, "does not start with /");
+    }
+    return isNormal(path) ? path : removeDotSegments(normalizeEscapes(path));
   }
 
   /** Returns whether a normalized path is under {@link #RESERVED_PREFIX}. */

@@ -1,6 +1,5 @@
 package dev.candor.server.access;
 
-import dev.candor.client.Keys;
 import dev.candor.core.node.Role;
 import dev.candor.server.config.AccessConfig;
 import dev.candor.server.config.ConfigException;
@@ -10,12 +9,15 @@ import dev.candor.server.config.NodeConfig;
 import dev.candor.server.config.PathPattern;
 import dev.candor.server.config.Ports;
 import dev.candor.server.config.RouteConfig;
+import dev.candor.server.http.DirectRequest;
 import dev.candor.server.http.Problem;
 import dev.candor.server.http.ProblemException;
 import dev.candor.server.security.FileReloader;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.cookie.Cookie;
+import io.netty.handler.codec.http.cookie.ServerCookieDecoder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +27,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,13 +42,15 @@ public final class AccessControl implements AutoCloseable {
   public static final AccessControl OPEN = create(ConfigLoader.parse("{}"));
 
   private static final String BEARER_PREFIX = "Bearer ";
-  private static final Pattern ENCODED_SEPARATOR = Pattern.compile("%2F|%5C");
-  private static final Pattern SEGMENT_PARAMETERS = Pattern.compile(";[^/]*");
-  private static final Pattern REPEATED_SLASHES = Pattern.compile("//+");
+  private static final List<String> PROXY_FIELD_NAMES =
+      List.of("forwarded", "x-forwarded-for", "x-real-ip", "via");
+  private static final Pattern LOOPBACK_ORIGIN =
+      Pattern.compile("https?://(?:localhost|127(?:\\.[0-9]+){3}|\\[::1])(?::[0-9]+)?");
 
-  private record Route(RouteConfig config, int ownerSegment) {}
+  private record Route(RouteConfig config, int index, int ownerSegment) {}
 
   private final Route[] routes;
+  private final @Nullable String cookieName;
   private final boolean clientPortIsLoopback;
   private final boolean adminPortIsLoopback;
   private final @Nullable FileReloader<TokenSet> writeTokens;
@@ -55,8 +60,13 @@ public final class AccessControl implements AutoCloseable {
   AccessControl(NodeConfig config, InstantSource clock) {
     AccessConfig access = config.access();
     routes =
-        config.routes().stream()
-            .map(route -> new Route(route, route.findOwnerSegment()))
+        IntStream.range(0, config.routes().size())
+            .mapToObj(
+                index ->
+                    new Route(
+                        config.routes().get(index),
+                        index,
+                        config.routes().get(index).findOwnerSegment()))
             .toArray(Route[]::new);
     clientPortIsLoopback = Ports.isLoopback(config.getHttpBindAddress());
     adminPortIsLoopback = Ports.isLoopback(config.getAdminBindAddress());
@@ -70,6 +80,7 @@ public final class AccessControl implements AutoCloseable {
             .map(RouteConfig::claim)
             .collect(Collectors.toSet());
     JwtConfig jwt = access.jwt();
+    cookieName = jwt == null ? null : jwt.cookie();
     ConfigException.require(
         jwt != null || claimNames.isEmpty(),
         "access.jwt",
@@ -102,21 +113,60 @@ public final class AccessControl implements AutoCloseable {
 
   /** Authorizes a read. Returns the reader's principal on a JWT route, and null on a public one. */
   public @Nullable String checkRead(String key, HttpHeaders headers) {
-    return checkRead(key, headers.get(HttpHeaderNames.AUTHORIZATION));
+    return checkRead(key, getAuthorization(headers));
   }
 
-  /** Authorizes a read, given the value of the request's Authorization field. */
+  public @Nullable String checkRead(String key, DirectRequest request) {
+    return checkRead(key, getAuthorization(request));
+  }
+
+  /** Authorizes a read, given the result of {@link #getAuthorization}. */
   public @Nullable String checkRead(String key, @Nullable String authorization) {
-    Route route = requireRoute(key);
-    String principal = authorizeReader(route, key, authorization);
-    if (isAmbiguous(key)) {
-      String alias = resolveLeniently(key);
-      boolean isProxied = route != null && route.config().upstream() != null;
-      var _ =
-          authorizeReader(
-              isProxied ? requireRoute(alias) : matchRoute(alias), alias, authorization);
+    return checkPath(key, key, authorization);
+  }
+
+  /**
+   * Authorizes every reading of a path, and returns the principal if one of them is on a JWT route.
+   *
+   * @param forwardedPath the spelling of the normalized {@code path} that an application receives
+   */
+  public @Nullable String checkPath(
+      String path, String forwardedPath, @Nullable String authorization) {
+    Route route = requireRoute(path);
+    boolean isProxied = route != null && route.config().upstream() != null;
+    String principal = authorizeReader(route, path, authorization);
+    if (PathReadings.isAmbiguous(path)) {
+      for (String reading : PathReadings.listReadings(path, isProxied)) {
+        Route match = isProxied ? requireRoute(reading) : matchRoute(reading);
+        principal = joinPrincipals(principal, authorizeReader(match, reading, authorization));
+        if (isProxied) {
+          principal =
+              joinPrincipals(principal, authorizeLooseMatches(match, reading, authorization));
+        }
+      }
+    } else if (isProxied) {
+      principal = joinPrincipals(principal, authorizeLooseMatches(route, path, authorization));
     }
-    return principal;
+    // Some routers compare their literals with the undecoded path.
+    return forwardedPath.equals(path)
+        ? principal
+        : joinPrincipals(
+            principal, authorizeReader(matchRoute(forwardedPath), forwardedPath, authorization));
+  }
+
+  /** Returns a read's Authorization field, or without one its JWT cookie in the same form. */
+  public @Nullable String getAuthorization(HttpHeaders headers) {
+    String authorization = headers.get(HttpHeaderNames.AUTHORIZATION);
+    return authorization != null || cookieName == null
+        ? authorization
+        : parseCookie(String.join("; ", headers.getAll(HttpHeaderNames.COOKIE)));
+  }
+
+  public @Nullable String getAuthorization(DirectRequest request) {
+    String authorization = request.getField(HttpHeaderNames.AUTHORIZATION);
+    return authorization != null || cookieName == null
+        ? authorization
+        : parseCookie(request.getField(HttpHeaderNames.COOKIE));
   }
 
   /** Requires a route for a key that is about to be written, unless the port is on loopback. */
@@ -157,6 +207,50 @@ public final class AccessControl implements AutoCloseable {
     return route;
   }
 
+  /**
+   * An application might choose another of two cookies than the one that selects the cached page.
+   */
+  private @Nullable String parseCookie(@Nullable String cookies) {
+    if (cookies == null) {
+      return null;
+    }
+    List<String> tokens =
+        ServerCookieDecoder.LAX.decodeAll(cookies).stream()
+            .filter(cookie -> cookie.name().equals(cookieName))
+            .map(Cookie::value)
+            .distinct()
+            .toList();
+    return tokens.size() == 1 ? BEARER_PREFIX + tokens.getFirst() : null;
+  }
+
+  /** Applies the routes before {@code exact} that match but for case, escapes or a final slash. */
+  private @Nullable String authorizeLooseMatches(
+      @Nullable Route exact, String path, @Nullable String authorization) {
+    String principal = null;
+    for (int index = 0; index < (exact == null ? routes.length : exact.index()); index++) {
+      Route route = routes[index];
+      if (route.config().access() == RouteConfig.Access.JWT) {
+        String alias = path.endsWith("/") ? path.substring(0, path.length() - 1) : path + "/";
+        PathPattern pattern = route.config().path();
+        if (pattern.matchesLoosely(path) || pattern.matchesLoosely(alias)) {
+          principal = joinPrincipals(principal, authorizeReader(route, path, authorization));
+        }
+      }
+    }
+    return principal;
+  }
+
+  /**
+   * Routes can use different claims. A page that several of them govern belongs to all their
+   * values.
+   */
+  private static @Nullable String joinPrincipals(@Nullable String joined, @Nullable String next) {
+    if (joined == null || next == null) {
+      return joined == null ? next : joined;
+    }
+    return List.of(joined.split("/", -1)).contains(next) ? joined : joined + "/" + next;
+  }
+
   private @Nullable String authorizeReader(
       @Nullable Route route, String key, @Nullable String authorization) {
     if (route == null || route.config().access() == RouteConfig.Access.PUBLIC) {
@@ -181,28 +275,27 @@ public final class AccessControl implements AutoCloseable {
       throw createForbidden("claim_mismatch", "the JWT has no string or integer claim " + claim);
     }
     if (route.ownerSegment() >= 0
-        && !principal.equals(PathPattern.getSegment(key, route.ownerSegment()))) {
+        && !isSameSegment(principal, PathPattern.getSegment(key, route.ownerSegment()))) {
       throw createForbidden(
           "claim_mismatch", "the JWT's claim " + claim + " does not match " + key);
     }
     return principal;
   }
 
-  private static boolean isAmbiguous(String key) {
-    return key.indexOf(';') >= 0
-        || key.contains("//")
-        || key.contains("%2F")
-        || key.contains("%5C");
+  private static boolean isSameSegment(String first, String second) {
+    return first.equals(second)
+        || PathPattern.decodeSegment(first).equals(PathPattern.decodeSegment(second));
   }
 
-  /**
-   * Returns the path as a lenient server or proxy would resolve it: with {@code %2F} and {@code
-   * %5C} as separators, and without segment parameters and empty segments.
-   */
-  private static String resolveLeniently(String key) {
-    String path = ENCODED_SEPARATOR.matcher(key).replaceAll("/");
-    path = SEGMENT_PARAMETERS.matcher(path).replaceAll("");
-    return Keys.normalizePath(REPEATED_SLASHES.matcher(path).replaceAll("/"));
+  /** A local proxy or browser connects from loopback on behalf of anyone. */
+  private static boolean isRelayed(HttpHeaders headers) {
+    for (String name : PROXY_FIELD_NAMES) {
+      if (headers.contains(name)) {
+        return true;
+      }
+    }
+    String origin = headers.get(HttpHeaderNames.ORIGIN);
+    return origin != null && !LOOPBACK_ORIGIN.matcher(origin).matches();
   }
 
   private static void checkToken(
@@ -215,6 +308,13 @@ public final class AccessControl implements AutoCloseable {
         throw createForbidden(
             "no_tokens_configured",
             "this port listens beyond loopback and " + setting + " is unset");
+      }
+      if (isRelayed(headers)) {
+        throw createForbidden(
+            "no_tokens_configured",
+            "the request comes through a proxy or from another site's page, and "
+                + setting
+                + " is unset");
       }
     } else if (!tokens
         .getValue()
@@ -244,7 +344,9 @@ public final class AccessControl implements AutoCloseable {
   }
 
   private static @Nullable FileReloader<TokenSet> loadTokens(String setting, @Nullable Path file) {
-    return file == null ? null : loadFile(setting, file, () -> TokenSet.load(file));
+    return file == null
+        ? null
+        : loadFile(setting, file, () -> Files.exists(file) ? TokenSet.load(file) : TokenSet.EMPTY);
   }
 
   private static <T> FileReloader<T> loadFile(

@@ -1,5 +1,7 @@
 package dev.candor.server.access;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.nimbusds.jose.JOSEException;
@@ -12,6 +14,7 @@ import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
 import com.nimbusds.jose.proc.JWSVerificationKeySelector;
 import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import dev.candor.client.Keys;
@@ -21,6 +24,7 @@ import dev.candor.server.http.ProblemException;
 import dev.candor.server.security.CredentialFiles;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.text.ParseException;
 import java.time.InstantSource;
@@ -36,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  * use. A changed key set gets a new verifier, so a removed key revokes its cached tokens.
  */
 final class JwtVerifier {
+  private static final ObjectMapper MAPPER = new ObjectMapper();
   private static final int ENTRY_OVERHEAD_BYTES = 256;
   private static final long CACHE_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
@@ -49,6 +54,7 @@ final class JwtVerifier {
   private final DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
   private final Set<String> claimNames;
   private final InstantSource clock;
+  private final String audience;
   private final Cache<String, VerifiedJwt> verifiedTokens =
       Caffeine.newBuilder()
           .maximumWeight(CACHE_BYTES)
@@ -59,6 +65,7 @@ final class JwtVerifier {
   JwtVerifier(JwtConfig config, Set<String> claimNames, InstantSource clock) throws IOException {
     this.claimNames = claimNames;
     this.clock = clock;
+    audience = config.audience();
     // The selector pairs each algorithm with keys of its own type only.
     Set<JWSAlgorithm> algorithms = new HashSet<>(JWSAlgorithm.Family.RSA);
     algorithms.addAll(JWSAlgorithm.Family.EC);
@@ -68,11 +75,14 @@ final class JwtVerifier {
             algorithms, new ImmutableJWKSet<>(loadKeys(config.jwksFile()))));
     processor.setJWSTypeVerifier(
         new DefaultJOSEObjectTypeVerifier<>(
-            JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
+            JOSEObjectType.JWT,
+            new JOSEObjectType("at+jwt"),
+            new JOSEObjectType("application/at+jwt"),
+            new JOSEObjectType("application/jwt"),
+            null));
     JWTClaimsSet exactClaims = new JWTClaimsSet.Builder().issuer(config.issuer()).build();
     processor.setJWTClaimsSetVerifier(
-        new DefaultJWTClaimsVerifier<SecurityContext>(
-            config.audience(), exactClaims, Set.of("exp")) {
+        new DefaultJWTClaimsVerifier<SecurityContext>(exactClaims, Set.of("exp")) {
           @Override
           protected Date currentTime() {
             return Date.from(clock.instant());
@@ -110,22 +120,37 @@ final class JwtVerifier {
 
   private VerifiedJwt verifySignature(String token) {
     JWTClaimsSet claims;
+    JsonNode payload;
     try {
-      claims = processor.process(token, null);
-    } catch (ParseException | BadJOSEException | JOSEException | RuntimeException e) {
+      SignedJWT jwt = SignedJWT.parse(token);
+      claims = processor.process(jwt, null);
+      // Nimbus rounds integers beyond 64 bits, which would merge principals.
+      payload = MAPPER.readTree(jwt.getPayload().toBytes());
+    } catch (IOException | ParseException | BadJOSEException | JOSEException | RuntimeException e) {
       throw createRejection(String.valueOf(e.getMessage()));
+    }
+    if (claims.getAudience().isEmpty()
+        ? !audience.equals(payload.path("client_id").textValue())
+        : !claims.getAudience().contains(audience)) {
+      throw createRejection("its aud, or without one its client_id, is not " + audience);
     }
     Map<String, String> segments = new HashMap<>();
     for (String name : claimNames) {
-      Object claim = claims.getClaim(name);
-      if ((claim instanceof String || claim instanceof Long)
-          && !Set.of("", ".", "..").contains(claim.toString())) {
-        segments.put(name, Keys.encodeSegment(claim.toString()));
+      JsonNode claim = payload.path(name);
+      if ((claim.isTextual() || claim.isIntegralNumber()) && hasOwnSegment(claim.asText())) {
+        segments.put(name, Keys.encodeSegment(claim.asText()));
       }
     }
     Date expiry = claims.getExpirationTime();
     return new VerifiedJwt(
         Map.copyOf(segments), expiry == null ? 0 : expiry.toInstant().toEpochMilli());
+  }
+
+  /** UTF-8 encodes a lone surrogate as {@code ?}, and decodes every invalid byte as U+FFFD. */
+  private static boolean hasOwnSegment(String text) {
+    return !Set.of("", ".", "..").contains(text)
+        && text.codePoints()
+            .noneMatch(code -> code == 0xFFFD || Character.getType(code) == Character.SURROGATE);
   }
 
   private static ProblemException createRejection(String reason) {
@@ -136,7 +161,7 @@ final class JwtVerifier {
 
   private static JWKSet loadKeys(Path file) throws IOException {
     try {
-      return JWKSet.parse(CredentialFiles.readText(file));
+      return Files.exists(file) ? JWKSet.parse(CredentialFiles.readText(file)) : new JWKSet();
     } catch (ParseException e) {
       throw new IOException(file + " is not a JWK Set: " + e.getMessage(), e);
     }

@@ -14,6 +14,8 @@ public final class TokenSet {
   /** The b64token of RFC 6750, long enough not to be guessed. */
   private static final Pattern SYNTAX = Pattern.compile("[\\w.~+/-]{16,}=*");
 
+  static final TokenSet EMPTY = new TokenSet(new byte[0][]);
+
   private final byte[][] tokens;
 
   private TokenSet(byte[][] tokens) {

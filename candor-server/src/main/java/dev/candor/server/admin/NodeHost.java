@@ -4,13 +4,13 @@ import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.Role;
 import dev.candor.server.config.NodeConfig;
-import dev.candor.server.http.HttpLoops;
 import dev.candor.server.transport.EventLoops;
 import dev.candor.server.transport.LinkShaper;
 import dev.candor.server.transport.MeshSettings;
 import dev.candor.server.transport.MeshTransport;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -101,10 +101,9 @@ public final class NodeHost implements AutoCloseable {
     int httpPriority = first.role() == Role.ORIGIN ? Thread.MIN_PRIORITY : Thread.NORM_PRIORITY;
     EventLoopGroup httpLoops =
         registerLoops(
-            HttpLoops.createGroup(
-                first.http().threads() > 0 ? first.http().threads() : processorCount,
-                first.http().ioUring(),
-                httpPriority));
+            EventLoops.createGroup(
+                new DefaultThreadFactory("http", httpPriority),
+                first.http().threads() > 0 ? first.http().threads() : processorCount));
     SecureRandom random = new SecureRandom();
     for (NodeConfig config : configs) {
       EventLoop meshLoop = meshLoops.next();

@@ -8,9 +8,6 @@ import org.jspecify.annotations.Nullable;
  * Settings of the client port.
  *
  * @param threads the number of event loops; 0 selects one per processor
- * @param ioUring whether HTTP uses io_uring in place of epoll. It saves system calls, but is off
- *     because it served 13% to 27% fewer hits; try it where CPU mitigations make system calls
- *     expensive (journal/hit-path.md)
  * @param maxConnections open connections above which a new one gets 503; 0 selects one per 256 KiB
  *     of heap, up to 65,536
  * @param clientTimeout how long a client may take to send a request head or the next 16 KiB of a
@@ -23,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record HttpConfig(
     @Default("0") int threads,
-    @Default("false") boolean ioUring,
     @Default("0") int maxConnections,
     @Default("10s") Duration clientTimeout,
     @Default("120s") Duration idleTimeout,

@@ -19,7 +19,7 @@ public record PagesConfig(
     @Default("1MiB") ByteSize maxPageSize,
     @Default("3600s") Duration taggedLifetime,
     @Default("2s") Duration connectTimeout,
-    @Default("15s") Duration responseTimeout,
+    @Default("60s") Duration responseTimeout,
     @Default("60s") Duration bodyTimeout,
     @Default("1024") int maxRequests) {
   public PagesConfig {
@@ -30,7 +30,7 @@ public record PagesConfig(
     requireTimeout(bodyTimeout, "body_timeout");
   }
 
-  private static void requireTimeout(Duration timeout, String setting) {
+  static void requireTimeout(Duration timeout, String setting) {
     ConfigException.require(
         timeout.toMillis() >= 100 && timeout.toSeconds() <= 3_600,
         setting,

@@ -2,6 +2,8 @@ package dev.candor.server.config;
 
 import dev.candor.client.InvalidKeyException;
 import dev.candor.client.Keys;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,15 @@ public final class PathPattern {
   }
 
   public boolean matches(String key) {
+    return matchSegments(key, false);
+  }
+
+  /** Returns whether a server that ignores case and decodes every escape would find a match. */
+  public boolean matchesLoosely(String path) {
+    return matchSegments(path, true);
+  }
+
+  private boolean matchSegments(String key, boolean isLoose) {
     int offset = 0;
     for (int i = 0; i < segments.size(); i++) {
       if (offset >= key.length()) {
@@ -46,7 +57,10 @@ public final class PathPattern {
       int length = end - offset - 1;
       if (isWildcard(segment)
           ? length == 0
-          : (length != segment.length() || !key.startsWith(segment, offset + 1))) {
+          : isLoose
+              ? !decodeSegment(segment)
+                  .equalsIgnoreCase(decodeSegment(key.substring(offset + 1, end)))
+              : (length != segment.length() || !key.startsWith(segment, offset + 1))) {
         return false;
       }
       offset = end;
@@ -74,6 +88,11 @@ public final class PathPattern {
       offset = findSegmentEnd(key, offset);
     }
     return key.substring(offset + 1, findSegmentEnd(key, offset));
+  }
+
+  /** Returns the text of a percent-encoded segment. */
+  public static String decodeSegment(String segment) {
+    return URLDecoder.decode(segment.replace("+", "%2B"), StandardCharsets.UTF_8);
   }
 
   /** A literal that is not in normal form would match no key, and so protect none. */

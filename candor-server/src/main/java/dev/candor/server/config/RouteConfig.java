@@ -2,6 +2,7 @@ package dev.candor.server.config;
 
 import dev.candor.core.fill.PushPolicy;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,10 @@ import org.jspecify.annotations.Nullable;
  * @param claim with {@code access: jwt}, the claim that must equal the path's variable
  * @param variable which variable that is; needed only if the path has several
  * @param push when new values of these keys are sent to a region before it asks
+ * @param corsOrigins the origins whose scripts may read these paths, or {@code *} for any origin
+ *     without cookies
+ * @param responseTimeout replaces {@code pages.response_timeout}
+ * @param cacheWithCookies whether the application's responses are known not to depend on Cookie
  */
 public record RouteConfig(
     PathPattern path,
@@ -21,7 +26,10 @@ public record RouteConfig(
     @Default("sub") String claim,
     @Nullable String variable,
     @Nullable PlacementConfig placement,
-    @Default("recent") PushPolicy push) {
+    @Default("recent") PushPolicy push,
+    @Default("[]") List<String> corsOrigins,
+    @Nullable Duration responseTimeout,
+    @Default("false") boolean cacheWithCookies) {
   /** Who may read a route. */
   public enum Access {
     PUBLIC,
@@ -29,6 +37,21 @@ public record RouteConfig(
   }
 
   public RouteConfig {
+    for (String origin : corsOrigins) {
+      ConfigException.require(
+          origin.matches("\\*|[a-z][a-z0-9+.-]*://[a-z0-9._:\\[\\]-]+")
+              && !origin.matches("http:.*:80|https:.*:443"),
+          "cors_origins",
+          "expected * or a lower-case origin without a path or a default port, such as https://app.example.com, but found '"
+              + origin
+              + "'");
+    }
+    ConfigException.require(
+        upstream != null || !cacheWithCookies, "cache_with_cookies", "needs an upstream");
+    if (responseTimeout != null) {
+      ConfigException.require(upstream != null, "response_timeout", "needs an upstream");
+      PagesConfig.requireTimeout(responseTimeout, "response_timeout");
+    }
     if (variable != null) {
       ConfigException.require(access == Access.JWT, "variable", "needs access: jwt");
       ConfigException.require(

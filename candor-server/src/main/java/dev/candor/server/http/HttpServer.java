@@ -1,5 +1,6 @@
 package dev.candor.server.http;
 
+import dev.candor.server.transport.EventLoops;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -48,7 +49,8 @@ public final class HttpServer implements AutoCloseable {
     refusingPipelines =
         new Pipelines(new ServerState(options), exchange -> exchange.respond(refusal));
     refusingPipelines.server().startDraining();
-    ServerBootstrap bootstrap = HttpLoops.createBootstrap(loops);
+    ServerBootstrap bootstrap =
+        new ServerBootstrap().group(loops).channel(EventLoops.getServerChannelClass());
     LongSupplier arrivalClock = handler.getArrivalClock();
     if (arrivalClock != null) {
       ArrivalTracker.install(bootstrap, arrivalClock);

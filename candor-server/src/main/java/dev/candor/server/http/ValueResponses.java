@@ -35,6 +35,7 @@ public final class ValueResponses {
   /** Returns directives that forbid reuse without validation, and sharing an authorized answer. */
   public static String getCacheControl(HttpHeaders requestHeaders) {
     return requestHeaders.contains(HttpHeaderNames.AUTHORIZATION)
+            || requestHeaders.contains(HttpHeaderNames.COOKIE)
         ? "no-cache, private"
         : "no-cache";
   }

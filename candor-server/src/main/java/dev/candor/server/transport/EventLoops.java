@@ -44,14 +44,8 @@ public final class EventLoops {
   }
 
   public static EventLoopGroup createGroup(ThreadFactory threads, int threadCount) {
-    return createGroup(
-        threads,
-        threadCount,
-        HAS_EPOLL ? PersistentEpollHandler.createFactory() : NioIoHandler.newFactory());
-  }
-
-  public static EventLoopGroup createGroup(
-      ThreadFactory threads, int threadCount, IoHandlerFactory factory) {
+    IoHandlerFactory factory =
+        HAS_EPOLL ? PersistentEpollHandler.createFactory() : NioIoHandler.newFactory();
     return new MultiThreadIoEventLoopGroup(threadCount, threads, factory) {
       @Override
       protected IoEventLoop newChild(

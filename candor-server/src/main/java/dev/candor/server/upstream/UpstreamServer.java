@@ -1,7 +1,7 @@
 package dev.candor.server.upstream;
 
 import dev.candor.server.config.PagesConfig;
-import dev.candor.server.http.HttpLoops;
+import dev.candor.server.transport.EventLoops;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
@@ -59,7 +59,7 @@ public final class UpstreamServer {
     Bootstrap bootstrap =
         new Bootstrap()
             .group(loop)
-            .channel(HttpLoops.getSocketChannelClass(loop))
+            .channel(EventLoops.getSocketChannelClass())
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) config.connectTimeout().toMillis())
             .resolver(BackgroundResolverGroup.INSTANCE)
             .remoteAddress(url.getHost(), port);

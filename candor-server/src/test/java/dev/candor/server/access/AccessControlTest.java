@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.JWSObject;
+import com.nimbusds.jose.Payload;
 import com.nimbusds.jose.crypto.ECDSASigner;
 import com.nimbusds.jose.crypto.MACSigner;
 import com.nimbusds.jose.jwk.Curve;
@@ -35,6 +38,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AccessControlTest {
@@ -60,7 +64,7 @@ class AccessControlTest {
             access:
               write_token_file: DIR/write
               admin_token_file: DIR/admin
-              jwt: {jwks_file: DIR/jwks.json, issuer: login, audience: candor}
+              jwt: {jwks_file: DIR/jwks.json, issuer: login, audience: candor, cookie: session}
             routes:
               - {path: "/accounts/{id}/**", access: jwt}
               - {path: "/équipes/{team}/{id}", access: jwt, claim: team, variable: team}
@@ -110,7 +114,11 @@ class AccessControlTest {
         "/accounts/alice/..;x/bob/balance",
         "/prices/../accounts/bob/balance",
         "/pages/..%2Faccounts/bob/balance",
-        "/%61ccounts/bob/balance"
+        "/%61ccounts/bob/balance",
+        "/pages/x%5Cy%2F..%2F..%2Faccounts/bob/balance",
+        "/pages/x%2Fy%5C..%5C..%5Caccounts/bob/balance",
+        "/pages/..%3Bx/accounts/bob/balance",
+        "/pages/%252e%252e%252faccounts/bob/balance"
       })
   void refusesAnotherAccount(String path) throws Exception {
     assertThat(getReadVerdict(path, signJwt(createClaims()))).isEqualTo("403 claim_mismatch");
@@ -197,6 +205,120 @@ class AccessControlTest {
     assertThatThrownBy(() -> createAccess("access: {write_token_file: DIR/weak}"))
         .hasMessageContaining("weak:2")
         .hasMessageNotContaining("secret");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "/%40admin/x",
+        "/@ADMIN",
+        "/Accounts/7",
+        "/accounts/7/",
+        "/account%C5%BF/7",
+        "//host/accounts/7",
+        "/accounts/7%3F/x",
+        "/Accounts%2F7/"
+      })
+  void publicCatchAllExposesNoReadingOfAPrivateRoute(String path) throws Exception {
+    access.close();
+    access =
+        createAccess(
+            """
+            access: {jwt: {jwks_file: DIR/jwks.json, issuer: login, audience: candor}}
+            routes:
+              - {path: "/@admin/**", access: jwt, upstream: "http://localhost:1"}
+              - {path: "/accounts/{id}", access: jwt, upstream: "http://localhost:1"}
+              - {path: "/**", access: public, upstream: "http://localhost:1"}
+            """);
+    assertThat(getReadVerdict(path, null)).isEqualTo("401 missing_token");
+    assertThat(access.checkRead(path, "Bearer " + signJwt(createClaims().subject("7"))))
+        .isEqualTo("7");
+    assertThat(getReadVerdict("/images/https%3A%2F%2Fa.example%2Fb%2520c%3Fd;e", null))
+        .isEqualTo("allowed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"7", "9223372036854775809", "9223372036854775810"})
+  void keepsEveryDigitOfAnIntegerSubject(String digits) throws Exception {
+    JWSObject token =
+        new JWSObject(
+            new JWSHeader(JWSAlgorithm.ES256),
+            new Payload(createClaims().build().toString().replace("\"alice\"", digits)));
+    token.sign(new ECDSASigner(signingKey));
+    assertThat(access.checkRead("/portfolio", "Bearer " + token.serialize())).isEqualTo(digits);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "at+jwt, allowed",
+    "application/at+jwt, allowed",
+    "JWT, allowed",
+    "logout+jwt, 401 invalid_token"
+  })
+  void acceptsOnlyAccessTokenTypes(String type, String expectedVerdict) throws Exception {
+    SignedJWT token =
+        new SignedJWT(
+            new JWSHeader.Builder(JWSAlgorithm.ES256).type(new JOSEObjectType(type)).build(),
+            createClaims().build());
+    token.sign(new ECDSASigner(signingKey));
+    assertThat(getReadVerdict(ALICE_KEY, token.serialize())).isEqualTo(expectedVerdict);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    ", candor, allowed",
+    ", other, 401 invalid_token",
+    "other, candor, 401 invalid_token",
+    ", , 401 invalid_token"
+  })
+  void clientIdReplacesOnlyAMissingAudience(
+      String audience, String clientId, String expectedVerdict) throws Exception {
+    assertThat(
+            getReadVerdict(
+                ALICE_KEY, signJwt(createClaims().audience(audience).claim("client_id", clientId))))
+        .isEqualTo(expectedVerdict);
+  }
+
+  @Test
+  void comparesTheClaimWithTheDecodedSegment() throws Exception {
+    String token = signJwt(createClaims().subject("a+b@example.com"));
+    assertThat(getReadVerdict("/accounts/a%2Bb%40example.com/", token)).isEqualTo("allowed");
+    assertThat(getReadVerdict("/accounts/a+b@example.com/", token)).isEqualTo("allowed");
+    assertThat(getReadVerdict("/accounts/a%20b@example.com/", token))
+        .isEqualTo("403 claim_mismatch");
+    assertThat(getReadVerdict("/accounts/a+b%2540example.com/", token))
+        .isEqualTo("403 claim_mismatch");
+  }
+
+  @Test
+  void acceptsOneJwtCookie() throws Exception {
+    String cookies = "theme=dark; session=" + signJwt(createClaims());
+    HttpHeaders headers = new DefaultHttpHeaders().set("Cookie", cookies);
+    assertThat(access.checkRead(ALICE_KEY, headers)).isEqualTo("alice");
+    headers.add("Cookie", "session=" + signJwt(createClaims().subject("bob")));
+    assertThatThrownBy(() -> access.checkRead("/portfolio", headers))
+        .isInstanceOf(ProblemException.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "X-Forwarded-For, 192.0.2.1, 403 no_tokens_configured",
+    "Origin, https://localhost.example, 403 no_tokens_configured",
+    "Origin, http://127.0.0.1:7402, allowed"
+  })
+  void loopbackPortIsOpenOnlyToLocalSenders(String name, String value, String expectedVerdict) {
+    assertThat(getVerdict(headers -> AccessControl.OPEN.checkWrite(headers.set(name, value)), null))
+        .isEqualTo(expectedVerdict);
+  }
+
+  @Test
+  void revokesCredentialsWhenTheirFilesAreDeleted() throws Exception {
+    String token = signJwt(createClaims());
+    assertThat(getReadVerdict(ALICE_KEY, token)).isEqualTo("allowed");
+    Files.delete(directory.resolve("jwks.json"));
+    Files.delete(directory.resolve("write"));
+    await().until(() -> getReadVerdict(ALICE_KEY, token).equals("401 invalid_token"));
+    await().until(() -> getVerdict(access::checkWrite, WRITE_TOKEN).equals("401 invalid_token"));
   }
 
   private AccessControl createAccess(String yaml) {

@@ -6,7 +6,6 @@ import static dev.candor.server.http.TestHandler.createText;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -19,25 +18,19 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(30)
-@ParameterizedClass(name = "io_uring: {0}")
-@ValueSource(booleans = {false, true})
 class HttpServerTest {
-  @Parameter boolean usesIoUring;
-  @AutoClose private TestServers servers;
+  @AutoClose private final TestServers servers = new TestServers();
   private final TestHandler handler = new TestHandler();
   private HttpServer server;
   private RawClient client;
 
   @BeforeEach
   void startServer() throws IOException {
-    assumeTrue(!usesIoUring || HttpLoops.isIoUringAvailable());
-    servers = new TestServers(usesIoUring);
+
     server = servers.startServer(HttpOptions.createDefault(), handler);
     client = servers.connectClient(server);
   }

@@ -10,25 +10,9 @@ import java.util.List;
 
 /** Starts servers and clients on loopback, and closes them all. */
 public final class TestServers implements AutoCloseable {
-  /** Never shut down, because that can corrupt the native heap (journal/structure-review.md). */
-  private static final class SharedIoUring {
-    static final EventLoopGroup LOOPS = HttpLoops.createGroup(1, true, Thread.NORM_PRIORITY);
-  }
-
-  private final boolean usesIoUring;
-  private final EventLoopGroup loops;
+  private final EventLoopGroup loops = EventLoops.createGroup("http", 1);
   private final List<HttpServer> servers = new ArrayList<>();
   private final List<RawClient> clients = new ArrayList<>();
-
-  public TestServers() {
-    this(false);
-  }
-
-  TestServers(boolean usesIoUring) {
-    this.usesIoUring = usesIoUring;
-    loops =
-        usesIoUring ? SharedIoUring.LOOPS : HttpLoops.createGroup(1, false, Thread.NORM_PRIORITY);
-  }
 
   public HttpServer startServer(HttpOptions options, HttpHandler handler) {
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
@@ -52,8 +36,6 @@ public final class TestServers implements AutoCloseable {
       client.close();
     }
     servers.forEach(HttpServer::close);
-    if (!usesIoUring) {
-      EventLoops.shutDown(loops);
-    }
+    EventLoops.shutDown(loops);
   }
 }

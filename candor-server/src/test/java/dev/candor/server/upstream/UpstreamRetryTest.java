@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.candor.core.page.PageFailure;
 import dev.candor.server.config.ByteSize;
 import dev.candor.server.config.PagesConfig;
-import dev.candor.server.http.HttpLoops;
+import dev.candor.server.transport.EventLoops;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
@@ -31,8 +31,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(30)
 class UpstreamRetryTest {
   @AutoClose("shutdownGracefully")
-  private final EventLoopGroup loops =
-      HttpLoops.createGroup(1, /* usesIoUring= */ false, Thread.NORM_PRIORITY);
+  private final EventLoopGroup loops = EventLoops.createGroup("http", 1);
 
   @Test
   void getSucceedsAlthoughTheServerClosesEveryPooledConnection() throws Exception {

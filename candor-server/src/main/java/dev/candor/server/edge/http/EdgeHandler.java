@@ -95,7 +95,7 @@ public final class EdgeHandler implements HttpHandler {
     if (Keys.isReserved(key) || request.hasField(HttpHeaderNames.IF_MATCH)) {
       return;
     }
-    access.checkRead(key, request.getField(HttpHeaderNames.AUTHORIZATION));
+    access.checkRead(key, request);
     Entry hit =
         reader.findHit(key, Requests.parseAfter(request.getField(CandorHeaders.AFTER), shardCount));
     if (hit != null && HitEncoder.canEncode(hit.getValue())) {

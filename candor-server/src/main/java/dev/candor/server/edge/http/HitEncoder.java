@@ -44,7 +44,8 @@ final class HitEncoder {
             && condition != null
             && EntityTags.isNotModified(List.of(condition), EntityTags.format(value.version()));
     response.append(body == null ? NOT_FOUND : notModified ? NOT_MODIFIED : OK);
-    if (request.hasField(HttpHeaderNames.AUTHORIZATION)) {
+    if (request.hasField(HttpHeaderNames.AUTHORIZATION)
+        || request.hasField(HttpHeaderNames.COOKIE)) {
       response.append(PRIVATE);
     }
     appendVersion(response.append(VERSION), value.version());
