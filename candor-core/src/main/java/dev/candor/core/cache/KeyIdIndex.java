@@ -20,10 +20,14 @@ final class KeyIdIndex {
   /** The first probe of a smaller key set builds a filter, which costs more than an iteration. */
   private static final int MIN_PROBED_SIZE = KeySet.MAX_FILTERED_SIZE + 1;
 
-  private final ShardStream stream;
-  private final Int2ObjectHashMap<Entry> heads = new Int2ObjectHashMap<>();
+  /** A segment covers this many bits of an ID, which bounds a rehash and a filter's rebuild. */
+  private static final int SEGMENT_ID_BITS = 19;
 
-  private final ResidencyFilter filter = new ResidencyFilter();
+  private record Segment(Int2ObjectHashMap<Entry> heads, ResidencyFilter filter) {}
+
+  private final ShardStream stream;
+  private final Int2ObjectHashMap<Segment> segments = new Int2ObjectHashMap<>();
+  private int entryCount;
 
   KeyIdIndex(ShardStream stream) {
     this.stream = stream;
@@ -31,6 +35,10 @@ final class KeyIdIndex {
 
   /** Makes an invalidated entry valid. */
   void add(Entry entry) {
+    Segment segment = getSegment(entry.keyId);
+    Int2ObjectHashMap<Entry> heads = segment.heads;
+    ResidencyFilter filter = segment.filter;
+    entryCount++;
     entry.nextWithSameId = heads.put(entry.keyId, entry);
     entry.isInvalidated = false;
     if (!filter.add(entry.keyId)) {
@@ -46,6 +54,8 @@ final class KeyIdIndex {
     }
     entry.isInvalidated = true;
     entry.validThrough = Math.max(entry.validThrough, stream.getReceivedTick());
+    entryCount--;
+    Int2ObjectHashMap<Entry> heads = getSegment(entry.keyId).heads;
     // The other entries keep their order, because invalidateId is iterating over them.
     Entry previous = null;
     for (Entry other = heads.get(entry.keyId);
@@ -64,32 +74,56 @@ final class KeyIdIndex {
   }
 
   void invalidate(KeySet keyIds, long toTick) {
-    if (heads.isEmpty()) {
+    if (entryCount == 0) {
       return;
     }
-    if (keyIds.size() >= MIN_PROBED_SIZE && keyIds.size() / PROBE_RATIO > heads.size()) {
+    if (keyIds.size() >= MIN_PROBED_SIZE && keyIds.size() / PROBE_RATIO > entryCount) {
       for (Entry entry : listEntries()) {
         if (entry.validThrough < toTick && keyIds.contains(entry.keyId)) {
           remove(entry);
         }
       }
     } else {
-      filter.forEachCandidate(keyIds, keyId -> invalidateId(keyId, toTick));
+      keyIds.forEachBatch((batch, idCount) -> invalidateBatch(batch, idCount, toTick));
     }
   }
 
   List<Entry> listEntries() {
-    List<Entry> entries = new ArrayList<>(heads.size());
-    for (Entry head : heads.values()) {
-      for (Entry entry = head; entry != null; entry = entry.nextWithSameId) {
-        entries.add(entry);
+    List<Entry> entries = new ArrayList<>(entryCount);
+    for (Segment segment : segments.values()) {
+      for (Entry head : segment.heads.values()) {
+        for (Entry entry = head; entry != null; entry = entry.nextWithSameId) {
+          entries.add(entry);
+        }
       }
     }
     return entries;
   }
 
-  private void invalidateId(int keyId, long toTick) {
-    Entry entry = heads.get(keyId);
+  private Segment getSegment(int keyId) {
+    return segments.computeIfAbsent(
+        keyId >>> SEGMENT_ID_BITS,
+        _ -> new Segment(new Int2ObjectHashMap<>(), new ResidencyFilter()));
+  }
+
+  private void invalidateBatch(int[] sortedIds, int idCount, long toTick) {
+    int end = 0;
+    while (end < idCount) {
+      int start = end;
+      int segmentIndex = sortedIds[start] >>> SEGMENT_ID_BITS;
+      while (end < idCount && sortedIds[end] >>> SEGMENT_ID_BITS == segmentIndex) {
+        end++;
+      }
+      Segment segment = segments.get(segmentIndex);
+      if (segment != null) {
+        segment.filter.forEachCandidate(
+            sortedIds, start, end, keyId -> invalidateId(segment, keyId, toTick));
+      }
+    }
+  }
+
+  private void invalidateId(Segment segment, int keyId, long toTick) {
+    Entry entry = segment.heads.get(keyId);
     while (entry != null) {
       Entry next = entry.nextWithSameId;
       if (entry.validThrough < toTick) {

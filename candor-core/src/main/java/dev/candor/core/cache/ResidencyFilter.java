@@ -1,6 +1,5 @@
 package dev.candor.core.cache;
 
-import dev.candor.core.delta.KeySet;
 import java.util.function.IntConsumer;
 
 /**
@@ -32,14 +31,11 @@ final class ResidencyFilter {
     idCount = 0;
   }
 
-  /** Visits the IDs of {@code keyIds} that may have been added. */
-  void forEachCandidate(KeySet keyIds, IntConsumer action) {
-    keyIds.forEachBatch(
-        (batch, idCount) -> {
-          for (int offset = 0; offset < idCount; offset += Long.SIZE) {
-            testBlock(batch, offset, Math.min(Long.SIZE, idCount - offset), action);
-          }
-        });
+  /** Visits the IDs in {@code keyIds[start, end)} that may have been added. */
+  void forEachCandidate(int[] keyIds, int start, int end, IntConsumer action) {
+    for (int offset = start; offset < end; offset += Long.SIZE) {
+      testBlock(keyIds, offset, Math.min(Long.SIZE, end - offset), action);
+    }
   }
 
   private void testBlock(int[] keyIds, int offset, int idCount, IntConsumer action) {

@@ -2,7 +2,6 @@ package dev.candor.core.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.candor.core.delta.KeySet;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -23,7 +22,8 @@ class ResidencyFilterTest {
     addedIds.forEach(filter::add);
 
     List<Integer> candidates = new ArrayList<>();
-    filter.forEachCandidate(KeySet.of(IntStream.range(0, probeCount).toArray()), candidates::add);
+    filter.forEachCandidate(
+        IntStream.range(0, probeCount).toArray(), 0, probeCount, candidates::add);
 
     List<Integer> expected = addedIds.stream().filter(keyId -> keyId < probeCount).toList();
     assertThat(candidates)
