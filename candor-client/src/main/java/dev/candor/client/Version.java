@@ -8,6 +8,9 @@ import com.fasterxml.jackson.annotation.JsonValue;
  * {@code (tick, index)}; the order between shards has no causal meaning.
  */
 public record Version(int shard, long tick, int index) implements Comparable<Version> {
+  /** The index that stands for a whole tick, which need not have a write. */
+  public static final int WHOLE_TICK_INDEX = 999_999_999;
+
   public Version {
     if (shard < 0 || tick < 0 || index < 0) {
       throw new IllegalArgumentException(

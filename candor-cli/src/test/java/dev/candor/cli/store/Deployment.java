@@ -109,6 +109,10 @@ final class Deployment implements AutoCloseable {
     return send(createRequest(nodeIndex, Ports.HTTP_OFFSET, key));
   }
 
+  HttpResponse<String> get(int nodeIndex, String key, String fieldName, String fieldValue) throws IOException, InterruptedException {
+    return send(createRequest(nodeIndex, Ports.HTTP_OFFSET, key).header(fieldName, fieldValue));
+  }
+
   HttpResponse<String> put(int nodeIndex, String key, String value)
       throws IOException, InterruptedException {
     return send(

@@ -74,6 +74,12 @@ public final class CausalState {
     return version.tick() <= floor || version.tick() <= getAppliedTick(version.shard());
   }
 
+  /** Returns whether the store of the version's shard lacks it. Thread-safe. */
+  public boolean isLost(Version version) {
+    EpochChain chain = streams[version.shard()].getChain();
+    return chain != null && chain.excludes(version);
+  }
+
   /** Raises the floor to {@code tick}, which must come from an origin and never from a reader. */
   public void raiseFloor(long tick) {
     if (tick > floor) {

@@ -1,5 +1,7 @@
 package dev.candor.core.causal;
 
+import dev.candor.client.Version;
+import java.util.ArrayList;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
 import java.util.List;
@@ -11,8 +13,13 @@ public record EpochChain(long incarnation, List<Link> links) {
    *
    * @param startTick at least every tick of earlier epochs, and below every write of this one
    * @param startWriteCount the writes that the store held when the epoch began
+   * @param inheritedTick no version of this history has a tick between this one and {@code startTick}
    */
-  public record Link(long epoch, long startTick, long startWriteCount) {}
+  public record Link(long epoch, long startTick, long startWriteCount, long inheritedTick) {
+    public Link(long epoch, long startTick, long startWriteCount) {
+      this(epoch, startTick, startWriteCount, startTick);
+    }
+  }
 
   public EpochChain {
     if (links.isEmpty()) {
@@ -50,10 +57,28 @@ public record EpochChain(long incarnation, List<Link> links) {
     return false;
   }
 
+  /**
+   * Returns whether {@code version} cannot belong to this history: an epoch began after it, on a
+   * store whose last write was before it.
+   */
+  public boolean excludes(Version version) {
+    for (int index = links.size() - 1; index >= 0 && version.tick() < links.get(index).startTick; index--) {
+      if (version.tick() > links.get(index).inheritedTick) {
+        return version.index() != Version.WHOLE_TICK_INDEX;
+      }
+    }
+    return false;
+  }
+
   public static EpochChain decode(WireReader reader) {
-    return new EpochChain(
-        reader.readVarLong(),
-        reader.readList(in -> new Link(in.readVarLong(), in.readVarLong(), in.readVarLong())));
+    return decodeLinks(reader).addInheritedTicks(reader);
+  }
+
+  /** Decodes a store's chain, which in format 2 ends before the inherited ticks. */
+  public static EpochChain decodeStored(byte[] encoded) {
+    WireReader reader = new WireReader(encoded);
+    EpochChain chain = decodeLinks(reader);
+    return reader.getRemainingBytes() == 0 ? chain : chain.addInheritedTicks(reader);
   }
 
   public void encode(WireWriter writer) {
@@ -65,5 +90,20 @@ public record EpochChain(long incarnation, List<Link> links) {
           out.writeVarLong(link.startTick);
           out.writeVarLong(link.startWriteCount);
         });
+    links.forEach(link -> writer.writeVarLong(link.startTick - link.inheritedTick));
+  }
+
+  private static EpochChain decodeLinks(WireReader reader) {
+    return new EpochChain(reader.readVarLong(),
+        reader.readList(in -> new Link(in.readVarLong(), in.readVarLong(), in.readVarLong())));
+  }
+
+  private EpochChain addInheritedTicks(WireReader reader) {
+    List<Link> completed = new ArrayList<>();
+    for (Link link : links) {
+      long inheritedTick = link.startTick - reader.readVarLong(link.startTick);
+      completed.add(new Link(link.epoch, link.startTick, link.startWriteCount, inheritedTick));
+    }
+    return new EpochChain(incarnation, completed);
   }
 }

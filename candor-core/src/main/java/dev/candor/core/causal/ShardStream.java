@@ -27,7 +27,7 @@ public final class ShardStream {
   volatile long stampNanos = Stamps.NONE;
   long highestTick;
   long advancedNanos = Stamps.NONE;
-  private @Nullable EpochChain chain;
+  private volatile @Nullable EpochChain chain;
 
   // The chain's current epoch and the witness are primitives: following a reference misses the
   // CPU's cache, and storing one makes the collector scan this object.
@@ -117,6 +117,7 @@ public final class ShardStream {
   }
 
   boolean isInHistory(Position position) {
+EpochChain chain = this.chain;
     return chain != null
         && position.isKnown()
         && position.lineage().incarnation() == currentIncarnation
@@ -136,7 +137,9 @@ public final class ShardStream {
 
   void setChain(EpochChain chain) {
     // Keeping the instance lets callers' comparisons end at the reference.
-    this.chain = chain.equals(this.chain) ? this.chain : chain;
+if (!chain.equals(this.chain)) {
+this.chain = chain;
+}
     currentIncarnation = chain.incarnation();
     currentEpoch = chain.getCurrentEpoch();
   }

@@ -128,6 +128,11 @@ final class PendingRead {
     if (isBlocked(input -> !input.stream.isLeaseLive(nowNanos))) {
       return null;
     }
+    for (Version version : after) {
+      if (state.isLost(version)) {
+        return new ReadResult.Refused(ReadResult.Cause.LOST_VERSION, version.shard());
+      }
+    }
     cause = ReadResult.Cause.TIMEOUT;
     if (phase == Phase.CHOOSE_TICKS && (nowNanos < retryNanos || !chooseTicks(nowNanos))) {
       return null;

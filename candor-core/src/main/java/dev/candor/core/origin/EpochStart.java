@@ -17,6 +17,9 @@ import java.util.List;
  *     so edges that were current cross into this epoch without a repair
  */
 record EpochStart(EpochChain chain, ShardMetadata metadata, Delta firstDelta) {
+  /** September 2001. Ticks start at the wall clock, so a lower one was never issued, nor lost. */
+  private static final long EARLIEST_ISSUED_TICK = 1_000_000_000_000L;
+
   /**
    * The parameters of that commit.
    *
@@ -32,7 +35,7 @@ record EpochStart(EpochChain chain, ShardMetadata metadata, Delta firstDelta) {
     long incarnation = 1;
     List<EpochChain.Link> links = new ArrayList<>();
     if (storedChain != null) {
-      EpochChain previous = EpochChain.decode(new WireReader(storedChain));
+      EpochChain previous = EpochChain.decodeStored(storedChain);
       incarnation = previous.incarnation();
       links.addAll(previous.links());
     }
@@ -45,7 +48,11 @@ record EpochStart(EpochChain chain, ShardMetadata metadata, Delta firstDelta) {
     if (links.isEmpty()) {
       metadata.publishedTick = startTick;
     }
-    links.add(new EpochChain.Link(plan.epoch, startTick, metadata.writeCount));
+    long inheritedTick = Math.max(metadata.lastWriteTick, metadata.minimumTick);
+    if (inheritedTick == 0) {
+      inheritedTick = Math.min(EARLIEST_ISSUED_TICK, startTick);
+    }
+    links.add(new EpochChain.Link(plan.epoch, startTick, metadata.writeCount, inheritedTick));
     EpochChain chain = new EpochChain(incarnation, links);
     WireWriter writer = new WireWriter();
     chain.encode(writer);

@@ -44,14 +44,18 @@ final class GroupCommit {
   }
 
   Mutations build(StoreView view, WriteIndexes indexes, ChangeIndex changeIndex, long nowNanos) {
-    KeyIndex keyIndex = indexes.keyIndex();
-    IdempotencyLog idempotencyLog = indexes.idempotencyLog();
+    KeyIndex keyIndex = indexes.keyIndex;
+    IdempotencyLog idempotencyLog = indexes.idempotencyLog;
     keyIndex.loadRecords(view, hasWrites() ? LOAD_WEIGHT : IDLE_LOAD_WEIGHT);
     idempotencyLog.begin(view, tick, nowNanos, mutations);
     metadata = ShardMetadata.load(view);
     RecordWriter records = new RecordWriter(shard, view, keyIndex, metadata, mutations);
     for (PendingWrite write : writes) {
       results.add(applyOnce(write.getRequest(), records, view, idempotencyLog));
+    }
+    // An inverse restores the counters of the previous commit with writes, so no other changes them.
+    if (indexes.nextTagKey != null && hasWrites()) {
+      indexes.nextTagKey = records.deleteTagRecords(indexes.nextTagKey);
     }
     idempotencyLog.finish(tick, nowNanos, mutations);
     if (sourcePosition != null) {
@@ -109,7 +113,10 @@ final class GroupCommit {
     if (key != null && idempotencyLog.isFull()) {
       return new WriteResult.Refused(WriteResult.Cause.TOO_MANY_IDEMPOTENCY_KEYS);
     }
-    Version version =
+    if (!records.hasKeyIdsFor(request.changes())) {
+return new WriteResult.Refused(WriteResult.Cause.SHARD_FULL);
+}
+Version version =
         request.precondition().isSatisfiedBy(records) ? apply(request, records) : null;
     if (key != null) {
       idempotencyLog.recordResult(key, version);

@@ -199,7 +199,7 @@ public final class OriginNode implements StateMachine {
     if (message instanceof PageMessage.Purge(long id, String key)
         && context.topology().getShard(key) == settings.shard()) {
       write(
-          new WriteRequest(List.of(PurgeKeys.createChange(key)), List.of()),
+          new WriteRequest(List.of(Change.createDelete(key)), List.of()),
           result -> {
             if (result instanceof WriteResult.Written(Version version)) {
               context.network().send(sender.address(), new PageMessage.Purged(id, version));

@@ -1,5 +1,6 @@
 package dev.candor.core.origin;
 
+import dev.candor.core.page.PurgeKeys;
 import dev.candor.client.Version;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
@@ -21,6 +22,11 @@ final class RecordWriter {
 
   private static final int RECORD_WEIGHT = 512;
 
+  /** A key ID is an int, and so is the end of its page of ticks. */
+  static final int MAX_KEY_ID = Integer.MAX_VALUE - (1 << 16);
+
+  private static final int TAG_DELETES_PER_COMMIT = 256;
+
   private final int shard;
   private final StoreView view;
   private final KeyIndex keyIndex;
@@ -30,7 +36,8 @@ final class RecordWriter {
   /** The changes of this commit, which {@link #view} does not show. */
   private final Map<String, KeyRecord> uncommitted = new HashMap<>();
 
-  private final IntArrayList changedIds = new IntArrayList();
+  private final Map<Integer, PurgeBucket> purgeBuckets = new HashMap<>();
+private final IntArrayList changedIds = new IntArrayList();
   private final IntArrayList freedIds = new IntArrayList();
   private final List<SealedChange> changes = new ArrayList<>();
   private final WireWriter writer = new WireWriter();
@@ -51,10 +58,44 @@ final class RecordWriter {
     return current == null ? null : current.toVersion(shard, metadata.minimumTick);
   }
 
+  /** Returns whether there is a key ID for each key that {@code requested} creates. */
+  boolean hasKeyIdsFor(List<Change> requested) {
+    long idCount = (long) MAX_KEY_ID - metadata.nextKeyId;
+    idCount = Math.max(0, idCount) + metadata.freeIdCount + freedIds.size();
+    return requested.size() <= idCount
+        || requested.stream().filter(change -> change.body() != null && findVersion(change.key()) == null).count() <= idCount;
+  }
+
+  /**
+   * Deletes some of the records that store format 2 kept for purged tags, from {@code fromKey} on.
+   * Returns the key at which to continue, or null at the end.
+   */
+  byte @Nullable [] deleteTagRecords(byte[] fromKey) {
+    List<byte[]> recordKeys = new ArrayList<>();
+    view.scanWhile(
+        fromKey,
+        StoreKeys.forRecord(PurgeKeys.forTag(String.valueOf(Character.MAX_VALUE))),
+        (recordKey, encoded) -> {
+          recordKeys.add(recordKey);
+          mutations.delete(recordKey);
+          keyIndex.remove(keyIndex.findSlot(recordKey));
+          freedIds.addInt(KeyRecord.decode(new WireReader(encoded)).keyId());
+          return recordKeys.size() < TAG_DELETES_PER_COMMIT;
+        });
+    return recordKeys.size() < TAG_DELETES_PER_COMMIT ? null : recordKeys.getLast();
+  }
+
   void apply(Change change, Version version) {
     WithheldKeys.Rule rule = WithheldKeys.parseChange(change, version.tick());
     if (rule != null) {
       applyRule(rule);
+return;
+}
+    if (PurgeKeys.isPurgeKey(change.key())) {
+      int absentId = StoreKeys.computeAbsentId(change.key());
+      purgeBuckets.computeIfAbsent(absentId, _ -> new PurgeBucket(view, absentId)).addPurge(change.key(), version);
+      changedIds.addInt(absentId);
+      changes.add(new SealedChange(change, absentId, version));
       return;
     }
     byte[] recordKey = StoreKeys.forRecord(change.key());
@@ -70,13 +111,13 @@ final class RecordWriter {
       uncommitted.put(change.key(), DELETED);
       keyIndex.remove(slot);
       deleteRecord(recordKey, keyId, version);
-      changes.add(new SealedChange(change, StoreKeys.computeAbsentId(recordKey), version));
+      changes.add(new SealedChange(change, StoreKeys.computeAbsentId(change.key()), version));
       return;
     }
     // A create invalidates the key's cached 404s. Their stored version stays valid for the other
     // keys under the absent-key ID, whose revalidation therefore finds them unchanged.
     if (keyId == KeyIndex.ABSENT) {
-      changedIds.addInt(StoreKeys.computeAbsentId(recordKey));
+      changedIds.addInt(StoreKeys.toAbsentId(StoreKeys.computeAbsentSlot(recordKey)));
       keyId = allocateKeyId();
     }
     keyIndex.put(slot, keyId);
@@ -98,6 +139,7 @@ final class RecordWriter {
 
   /** Stores the freed IDs, and returns the changed ones, unsorted and with repetitions. */
   int[] finish() {
+purgeBuckets.values().forEach(bucket -> bucket.save(mutations));
     for (int index = 0; index < freedIds.size(); index++) {
       writer.clear();
       writer.writeInt(freedIds.getInt(index));
@@ -139,10 +181,10 @@ final class RecordWriter {
   }
 
   private void deleteRecord(byte[] recordKey, int keyId, Version version) {
-    int absentId = StoreKeys.computeAbsentId(recordKey);
-    new KeyRecord(absentId, version.tick(), version.index()).encode(writer);
-    mutations.put(StoreKeys.forAbsentId(absentId), writer);
-    changedIds.addInt(absentId);
+    int absentSlot = StoreKeys.computeAbsentSlot(recordKey);
+    new KeyRecord(absentSlot, version.tick(), version.index()).encode(writer);
+    mutations.put(StoreKeys.forAbsentSlot(absentSlot), writer);
+    changedIds.addInt(StoreKeys.toAbsentId(absentSlot));
     if (keyId != KeyIndex.ABSENT) {
       mutations.delete(recordKey);
       changedIds.addInt(keyId);

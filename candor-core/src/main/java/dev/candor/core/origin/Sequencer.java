@@ -78,6 +78,10 @@ final class Sequencer {
 
   void write(WriteRequest request, Consumer<WriteResult> callback, long nowNanos) {
     for (Version dependency : request.after()) {
+      if (dependency.shard() == context.shard() && chain.excludes(dependency) && request.sourcePosition() == null) {
+        callback.accept(new WriteResult.Refused(WriteResult.Cause.LOST_VERSION));
+        return;
+      }
       if (dependency.shard() == context.shard() && dependency.tick() > sealedTick) {
         dependencies.refuseFutureTick(
             cause -> callback.accept(new WriteResult.Refused(cause)), authority, nowNanos);

@@ -1,5 +1,6 @@
 package dev.candor.core.origin;
 
+import dev.candor.core.page.PurgeKeys;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.nio.ByteBuffer;
@@ -13,16 +14,35 @@ public final class StoreKeys {
   /** Absent keys hash into the IDs below this one, and stored keys are numbered from it. */
   public static final int FIRST_KEY_ID = 1 << 18;
 
+  /** The absent-key IDs from this one are those of tags and paths, which no delete disturbs. */
+  static final int FIRST_PURGE_ID = FIRST_KEY_ID / 4 * 3;
+
   private static final Hasher64 HASHER = Hashing.komihash5_0();
 
   private StoreKeys() {}
 
+  /** Returns the ID under which deltas announce a change of {@code key} while it has no record. */
   public static int computeAbsentId(String key) {
-    return computeAbsentId(forRecord(key));
+    int slot = computeAbsentSlot(forRecord(key));
+    return PurgeKeys.isPurgeKey(key) ? FIRST_PURGE_ID + slot / 4 : toAbsentId(slot);
   }
 
-  static int computeAbsentId(byte[] recordKey) {
-    return HASHER.hashBytesToInt(recordKey) & (FIRST_KEY_ID - 1);
+  /** Returns the slot in which an absent key shares the version of the last delete. */
+  static int computeAbsentSlot(byte[] recordKey) {
+    return (int) computeHash(recordKey) & (FIRST_KEY_ID - 1);
+  }
+
+  static int toAbsentId(int absentSlot) {
+    return absentSlot * 3 / 4;
+  }
+
+  static long computeHash(byte[] recordKey) {
+    return HASHER.hashBytesToLong(recordKey);
+  }
+
+  /** Maps to the recent purges under {@code absentId}; see {@link PurgeBucket}. */
+  static byte[] forPurgeBucket(int absentId) {
+    return createKey('t', absentId);
   }
 
   /** Maps to a {@link KeyRecord}. */
@@ -34,9 +54,9 @@ public final class StoreKeys {
     return new byte[] {'v' + 1};
   }
 
-  /** Maps to a {@link KeyRecord} with the version of the last delete under {@code absentId}. */
-  static byte[] forAbsentId(int absentId) {
-    return createKey('a', absentId);
+  /** Maps to a {@link KeyRecord} with the version of the last delete in {@code absentSlot}. */
+  static byte[] forAbsentSlot(int absentSlot) {
+    return createKey('a', absentSlot);
   }
 
   /** Maps to one element of the stack of freed key IDs. */

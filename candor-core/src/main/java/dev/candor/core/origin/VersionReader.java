@@ -1,6 +1,7 @@
 package dev.candor.core.origin;
 
 import dev.candor.client.Version;
+import dev.candor.core.page.PurgeKeys;
 import dev.candor.core.fill.ShardReader.Lookup;
 import dev.candor.core.fill.ShardReader.StoredVersion;
 import dev.candor.core.fill.Value;
@@ -36,7 +37,7 @@ record VersionReader(
 
   /** Returns the retained versions that {@code lookup} selects, oldest first. */
   private List<StoredVersion> readVersions(Lookup lookup) {
-    byte[] recordKey = StoreKeys.forRecord(lookup.key());
+    
     List<StoredVersion> versions = new ArrayList<>(1);
     long tick = sealedTick;
     long byteCount = 0;
@@ -44,7 +45,7 @@ record VersionReader(
       if (entry.tick <= tick) {
         versions.addFirst(
             readVersion(
-                entry.snapshot, recordKey, entry.getWithheldKeys().findRule(lookup.key()), tick));
+                entry.snapshot, lookup.key(), entry.getWithheldKeys().findRule(lookup.key()), tick));
         tick = versions.getFirst().value().version().tick() - 1;
         byteCount += versions.getFirst().value().getBodyLength();
         if (tick < lookup.fromTick() || byteCount >= MAX_HISTORY_BYTES) {
@@ -55,22 +56,27 @@ record VersionReader(
     return versions;
   }
 
-  private StoredVersion readVersion(
-      StoreView view, byte[] recordKey, WithheldKeys.@Nullable Rule rule, long currentThrough) {
+  private static KeyRecord readLastDelete(StoreView view, String key, int absentId) {
+    if (PurgeKeys.isPurgeKey(key)) {
+      return new PurgeBucket(view, absentId).getRecord(key);
+    }
+    byte[] encoded = view.get(StoreKeys.forAbsentSlot(StoreKeys.computeAbsentSlot(StoreKeys.forRecord(key))));
+    return encoded == null ? new KeyRecord(absentId, 0, 0) : KeyRecord.decode(new WireReader(encoded));
+  }
+
+    private StoredVersion readVersion(
+      StoreView view, String key, WithheldKeys.@Nullable Rule rule, long currentThrough) {
     long lowestTick = rule == null ? minimumTick : Math.max(minimumTick, rule.tick());
     if (rule != null && rule.reason() != null) {
       Value marker =
           new Value(new Version(shard, lowestTick, 0), Value.WITHHELD_CONTENT_TYPE, rule.reason());
-      return new StoredVersion(StoreKeys.computeAbsentId(recordKey), marker, currentThrough);
+      return new StoredVersion(StoreKeys.computeAbsentId(key), marker, currentThrough);
     }
-    byte[] encoded = view.get(recordKey);
+    
+    byte[] encoded = PurgeKeys.isPurgeKey(key) ? null : view.get(StoreKeys.forRecord(key));
     if (encoded == null) {
-      int absentId = StoreKeys.computeAbsentId(recordKey);
-      byte[] lastDelete = view.get(StoreKeys.forAbsentId(absentId));
-      KeyRecord header =
-          lastDelete == null
-              ? new KeyRecord(absentId, 0, 0)
-              : KeyRecord.decode(new WireReader(lastDelete));
+      int absentId = StoreKeys.computeAbsentId(key);
+      KeyRecord header = readLastDelete(view, key, absentId);
       Value absent = new Value(header.toVersion(shard, lowestTick), "", null);
       return new StoredVersion(absentId, absent, currentThrough);
     }

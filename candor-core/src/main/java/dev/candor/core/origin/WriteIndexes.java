@@ -1,8 +1,17 @@
 package dev.candor.core.origin;
 
+import org.jspecify.annotations.Nullable;
+import dev.candor.core.page.PurgeKeys;
 /** What the commit tasks keep on the heap. It mirrors the store, and can be rebuilt from it. */
-record WriteIndexes(KeyIndex keyIndex, IdempotencyLog idempotencyLog) {
+final class WriteIndexes {
+  final KeyIndex keyIndex;
+  final IdempotencyLog idempotencyLog;
+
+  /** Where {@link RecordWriter#deleteTagRecords} continues. */
+  byte @Nullable [] nextTagKey = StoreKeys.forRecord(PurgeKeys.forTag(""));
+
   WriteIndexes(int shard, long seed, long keyIndexBytes) {
-    this(new KeyIndex(seed, keyIndexBytes), new IdempotencyLog(shard, keyIndexBytes / 2));
+    keyIndex = new KeyIndex(seed, keyIndexBytes);
+    idempotencyLog = new IdempotencyLog(shard, keyIndexBytes / 2);
   }
 }

@@ -5,7 +5,7 @@ import dev.candor.core.node.Topology;
 import dev.candor.core.origin.Change;
 
 /**
- * The reserved keys that purges write. A page depends on the key of its path and on the key of each
+ * The reserved keys that purges delete. A page depends on the key of its path and on the key of each
  * of its tags, so a purge is ordered, durable and announced like any other write.
  */
 public final class PurgeKeys {
@@ -30,12 +30,5 @@ public final class PurgeKeys {
     return (isPathKey(key) || key.startsWith(TAG_PREFIX)) && key.length() <= 2 * Keys.MAX_LENGTH;
   }
 
-  /**
-   * Returns the write that purges {@code key}. A tag gets a record, so that its purges leave the
-   * other keys of its absent-key ID alone. A path is deleted instead, because anonymous requests
-   * can purge any number of paths and must not grow the store.
-   */
-  public static Change createChange(String key) {
-    return isPathKey(key) ? Change.createDelete(key) : new Change(key, "", new byte[0]);
-  }
+  
 }

@@ -41,7 +41,7 @@ public final class SealedTicks {
     return new VersionVector(
         IntStream.range(0, ticks.length)
             .filter(shard -> ticks[shard] > 0)
-            .mapToObj(shard -> new Version(shard, ticks[shard], 0))
+            .mapToObj(shard -> new Version(shard, ticks[shard], Version.WHOLE_TICK_INDEX))
             .toList());
   }
 

@@ -98,6 +98,21 @@ class OriginNodeTest {
   }
 
   @Test
+  void oldDiskWithoutAWitnessRefusesOnlyTheLostVersions() {
+    Version saved = ((Written) write(0)).version();
+    MemoryStore oldDisk = storages[0].store.createCopy();
+    Version lost = ((Written) write(0)).version();
+
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      start(0, oldDisk);
+      advanceMillis(200);
+      assertThat(write(0, lost)).isEqualTo(new Refused(Cause.LOST_VERSION));
+      assertThat(write(0, saved)).isInstanceOf(Written.class);
+      assertThat(write(0, new Version(0, lost.tick(), Version.WHOLE_TICK_INDEX))).isInstanceOf(Written.class);
+    }
+  }
+
+  @Test
   void deposedLeaderDoesNotReportItsSuccessorsWritesAsLost() {
     write(0);
     MemoryStore deposedDisk = storages[0].store.createCopy();

@@ -1,5 +1,8 @@
 package dev.candor.core.origin;
 
+import dev.candor.core.wire.WireWriter;
+import dev.candor.core.page.PurgeKeys;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.client.TickRange;
@@ -338,6 +341,61 @@ class SequencerTest {
       assertThat(results).containsExactly(new Refused(Cause.WRITE_EXPIRED));
     }
     assertThat(read("/a").value().body()).isNull();
+  }
+
+  @Test
+  void purgedTagsTakeBoundedSpaceAndKeepTheirOrder() {
+    int absentId = StoreKeys.computeAbsentId(PurgeKeys.forTag("0"));
+    List<String> tags =
+        IntStream.iterate(0, number -> number + 1)
+            .mapToObj(number -> PurgeKeys.forTag(Integer.toString(number)))
+            .filter(key -> StoreKeys.computeAbsentId(key) == absentId)
+            .limit(PurgeBucket.MAX_PURGE_COUNT + 3)
+            .toList();
+    List<Version> versions = new ArrayList<>();
+    for (String tag : tags.subList(0, tags.size() - 1)) {
+      versions.add(write(Change.createDelete(tag)));
+      if (versions.size() <= PurgeBucket.MAX_PURGE_COUNT) {
+        assertThat(read(tags.getLast()).value().version().tick()).isZero();
+      }
+    }
+
+    assertThat(deltas.getLast().keyIds()).isEqualTo(KeySet.of(absentId));
+    assertThat(read(tags.getFirst()).value().version()).isEqualTo(versions.get(1));
+    assertThat(read(tags.get(2)).value().version()).isEqualTo(versions.get(2));
+    assertThat(leadership.getStatus().keyCount()).isZero();
+  }
+
+  @Test
+  void deletesOfKeysNeitherAnnounceNorChangeATag() {
+    List<String> tags = IntStream.range(0, 200).mapToObj(number -> PurgeKeys.forTag("t" + number)).toList();
+    for (int batchIndex = 0; batchIndex < 10; batchIndex++) {
+      String prefix = "/orders/" + batchIndex + "/";
+      write(IntStream.range(0, 2_000).mapToObj(number -> Change.createDelete(prefix + number)).toArray(Change[]::new));
+      assertThat(tags).noneMatch(tag -> deltas.getLast().keyIds().contains(read(tag).keyId()));
+    }
+    assertThat(tags).allMatch(tag -> read(tag).value().version().tick() == 0);
+  }
+
+  @Test
+  void reusesTheIdOfAFormat2TagAndRefusesACreateWithoutAFreeId() {
+    Mutations mutations = new Mutations();
+    WireWriter tagRecord = new WireWriter();
+    new KeyRecord(StoreKeys.FIRST_KEY_ID, 1, 0).encode(tagRecord);
+    mutations.put(StoreKeys.forRecord(PurgeKeys.forTag("old")), tagRecord);
+    ShardMetadata metadata = ShardMetadata.load(storage.store.openSnapshot());
+    metadata.nextKeyId = Integer.MAX_VALUE;
+    metadata.save(mutations);
+    storage.store.apply(mutations);
+    restart();
+    write(Change.createDelete("/absent"));
+
+    put("/a", "1");
+    List<WriteResult> create = submit(Precondition.NONE, createPut("/b", "1"));
+    put("/a", "2");
+
+    assertThat(read("/a").keyId()).isEqualTo(StoreKeys.FIRST_KEY_ID);
+    assertThat(create).containsExactly(new Refused(Cause.SHARD_FULL));
   }
 
   private List<WriteResult> submitKeyed(IdempotencyKey key, Precondition precondition) {

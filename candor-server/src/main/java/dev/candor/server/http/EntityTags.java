@@ -1,5 +1,6 @@
 package dev.candor.server.http;
 
+import org.jspecify.annotations.Nullable;
 import dev.candor.client.Version;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -11,7 +12,26 @@ import java.util.regex.Pattern;
 public final class EntityTags {
   private static final Pattern TAG = Pattern.compile("(W/)?(\"[^\"]*\")");
 
+  private static final Pattern VERSION_TAG = Pattern.compile("\"([0-9]{1,9}:[0-9]{1,18}:[0-9]{1,9})\"");
+
   private EntityTags() {}
+
+  /**
+   * Returns the newest version that If-None-Match lists, if it is a later version of the shard than
+   * {@code served}. The client then holds a newer value, and the read must wait for that version.
+   */
+  public static @Nullable Version findNewerVersion(HttpHeaders requestHeaders, Version served) {
+    Version newest = served;
+    for (String condition : requestHeaders.getAll(HttpHeaderNames.IF_NONE_MATCH)) {
+      for (Matcher matcher = VERSION_TAG.matcher(condition); matcher.find(); ) {
+        Version listed = Version.parse(matcher.group(1));
+        if (listed.shard() == served.shard() && listed.compareTo(newest) > 0) {
+          newest = listed;
+        }
+      }
+    }
+    return newest.equals(served) ? null : newest;
+  }
 
   /** Returns the tag of a stored version: the version in double quotes. */
   public static String format(Version version) {

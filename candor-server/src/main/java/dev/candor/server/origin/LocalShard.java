@@ -1,5 +1,6 @@
 package dev.candor.server.origin;
 
+import dev.candor.core.causal.EpochChain;
 import dev.candor.client.Version;
 import dev.candor.core.fill.ShardReader;
 import dev.candor.core.fill.Value;
@@ -53,6 +54,7 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
   private volatile OriginStatus status;
 
   private volatile long nextTick;
+private volatile @Nullable EpochChain chain;
 
   /** Taken at the next poll. A write waits for its tick anyway, so it need not wake the thread. */
   private final Queue<LongConsumer> submittedWrites = new ConcurrentLinkedQueue<>();
@@ -191,6 +193,12 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
     return true;
   }
 
+  /** Returns whether {@code version} names a write to this shard that its store lacks. */
+  boolean isLost(Version version) {
+    EpochChain current = chain;
+    return version.shard() == getShard() && current != null && current.excludes(version);
+  }
+
   /** Explains why this replica does not serve. */
   Problem describeUnavailability() {
     return problems.describeUnavailability(status);
@@ -246,6 +254,7 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
       }
     }
     status = current;
+chain = node.getDeltaSource().getChain();
     nextTick = node.getNextTick(nowNanos);
 
     if (drained != null && pendingWriteCount == 0) {

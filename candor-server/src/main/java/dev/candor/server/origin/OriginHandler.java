@@ -155,7 +155,9 @@ final class OriginHandler implements HttpHandler {
           long nowNanos = context.clock().readNanos();
           if (result == null || !Stamps.isFresh(result.seal().stampNanos(), arrivalNanos)) {
             exchange.respond(localShard.describeUnavailability());
-          } else if (covers(result.seal(), after, arrivalNanos)) {
+          } else if (after.stream().anyMatch(localShard::isLost)) {
+            exchange.respond(Problem.createRefusal("lost_version", ReadResult.Cause.LOST_VERSION.getDescription()));
+          } else if (covers(result.seal(), after, arrivalNanos) && coversEntityTags(result.seal(), exchange.getHeaders(), arrivalNanos)) {
             Value value = result.versions().getFirst().getLast().value();
             exchange.respond(
                 value.isWithheld()
@@ -173,6 +175,12 @@ final class OriginHandler implements HttpHandler {
           }
         };
     localShard.read(key, exchange::execute, answer);
+  }
+
+  /** A later entity tag may be a successor's, until this replica proves that it still leads. */
+  private boolean coversEntityTags(ShardReader.Seal seal, HttpHeaders headers, long arrivalNanos) {
+    var sealed = new Version(localShard.getShard(), seal.tick(), Version.WHOLE_TICK_INDEX);
+    return seal.stampNanos() >= arrivalNanos || EntityTags.findNewerVersion(headers, sealed) == null;
   }
 
   /**

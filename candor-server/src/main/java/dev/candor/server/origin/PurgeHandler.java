@@ -1,5 +1,6 @@
 package dev.candor.server.origin;
 
+import dev.candor.core.origin.Change;
 import dev.candor.core.page.PurgeKeys;
 import dev.candor.server.admin.NodeContext;
 import dev.candor.server.http.CandorHeaders;
@@ -64,7 +65,7 @@ final class PurgeHandler implements HttpHandler {
     HttpHeaders headers = exchange.getHeaders();
     List<ConditionalChange> changes =
         Stream.concat(keys.stream(), parseTags(headers).stream().map(PurgeKeys::forTag))
-            .map(PurgeKeys::createChange)
+            .map(Change::createDelete)
             .map(ConditionalChange::new)
             .toList();
     if (changes.isEmpty()) {
