@@ -109,7 +109,8 @@ final class Deployment implements AutoCloseable {
     return send(createRequest(nodeIndex, Ports.HTTP_OFFSET, key));
   }
 
-  HttpResponse<String> get(int nodeIndex, String key, String fieldName, String fieldValue) throws IOException, InterruptedException {
+  HttpResponse<String> get(int nodeIndex, String key, String fieldName, String fieldValue)
+      throws IOException, InterruptedException {
     return send(createRequest(nodeIndex, Ports.HTTP_OFFSET, key).header(fieldName, fieldValue));
   }
 

@@ -1,9 +1,9 @@
 package dev.candor.core.causal;
 
 import dev.candor.client.Version;
-import java.util.ArrayList;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The epochs of one incarnation of a shard, oldest first. The last one is current. */
@@ -13,7 +13,8 @@ public record EpochChain(long incarnation, List<Link> links) {
    *
    * @param startTick at least every tick of earlier epochs, and below every write of this one
    * @param startWriteCount the writes that the store held when the epoch began
-   * @param inheritedTick no version of this history has a tick between this one and {@code startTick}
+   * @param inheritedTick no version of this history has a tick between this one and {@code
+   *     startTick}
    */
   public record Link(long epoch, long startTick, long startWriteCount, long inheritedTick) {
     public Link(long epoch, long startTick, long startWriteCount) {
@@ -62,7 +63,9 @@ public record EpochChain(long incarnation, List<Link> links) {
    * store whose last write was before it.
    */
   public boolean excludes(Version version) {
-    for (int index = links.size() - 1; index >= 0 && version.tick() < links.get(index).startTick; index--) {
+    for (int index = links.size() - 1;
+        index >= 0 && version.tick() < links.get(index).startTick;
+        index--) {
       if (version.tick() > links.get(index).inheritedTick) {
         return version.index() != Version.WHOLE_TICK_INDEX;
       }
@@ -94,7 +97,8 @@ public record EpochChain(long incarnation, List<Link> links) {
   }
 
   private static EpochChain decodeLinks(WireReader reader) {
-    return new EpochChain(reader.readVarLong(),
+    return new EpochChain(
+        reader.readVarLong(),
         reader.readList(in -> new Link(in.readVarLong(), in.readVarLong(), in.readVarLong())));
   }
 

@@ -117,7 +117,7 @@ public final class ShardStream {
   }
 
   boolean isInHistory(Position position) {
-EpochChain chain = this.chain;
+    EpochChain chain = this.chain;
     return chain != null
         && position.isKnown()
         && position.lineage().incarnation() == currentIncarnation
@@ -137,9 +137,9 @@ EpochChain chain = this.chain;
 
   void setChain(EpochChain chain) {
     // Keeping the instance lets callers' comparisons end at the reference.
-if (!chain.equals(this.chain)) {
-this.chain = chain;
-}
+    if (!chain.equals(this.chain)) {
+      this.chain = chain;
+    }
     currentIncarnation = chain.incarnation();
     currentEpoch = chain.getCurrentEpoch();
   }

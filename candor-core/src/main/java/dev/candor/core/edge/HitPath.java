@@ -60,9 +60,9 @@ public final class HitPath {
       if (version.tick() > stream.getReceivedTick() && !isApplied(version)) {
         return false;
       }
-if (state.isLost(version)) {
-return false;
-}
+      if (state.isLost(version)) {
+        return false;
+      }
     }
     return stream.isLeaseLive(nowNanos)
         && state.getFloor() <= stream.getReceivedTick()

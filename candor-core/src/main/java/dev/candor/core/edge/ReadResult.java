@@ -20,7 +20,8 @@ public sealed interface ReadResult {
     SHARD_UNREACHABLE("the edge has no path to the shard and cannot prove that a value is fresh"),
     TIMEOUT("no provably fresh and causally ordered value arrived before the read's deadline"),
     UNKNOWN_VERSION("Candor-After names a tick that no origin is known to have reached"),
-    LOST_VERSION("Candor-After names a write that its shard's store lacks: restart that origin on its current data directory, or begin a new session"),
+    LOST_VERSION(
+        "Candor-After names a write that its shard's store lacks: restart that origin on its current data directory, or begin a new session"),
     ROW_WITHHELD("the key's database row cannot be served"),
     OVERLOADED("the limit on waiting reads or on origin fills is reached");
 

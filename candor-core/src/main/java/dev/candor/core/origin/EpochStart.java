@@ -5,7 +5,6 @@ import dev.candor.core.causal.Lineage;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.fill.ShardReader;
 import dev.candor.core.lease.Stamps;
-import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;

@@ -53,7 +53,8 @@ final class GroupCommit {
     for (PendingWrite write : writes) {
       results.add(applyOnce(write.getRequest(), records, view, idempotencyLog));
     }
-    // An inverse restores the counters of the previous commit with writes, so no other changes them.
+    // An inverse restores the counters of the previous commit with writes, so no other changes
+    // them.
     if (indexes.nextTagKey != null && hasWrites()) {
       indexes.nextTagKey = records.deleteTagRecords(indexes.nextTagKey);
     }
@@ -114,9 +115,9 @@ final class GroupCommit {
       return new WriteResult.Refused(WriteResult.Cause.TOO_MANY_IDEMPOTENCY_KEYS);
     }
     if (!records.hasKeyIdsFor(request.changes())) {
-return new WriteResult.Refused(WriteResult.Cause.SHARD_FULL);
-}
-Version version =
+      return new WriteResult.Refused(WriteResult.Cause.SHARD_FULL);
+    }
+    Version version =
         request.precondition().isSatisfiedBy(records) ? apply(request, records) : null;
     if (key != null) {
       idempotencyLog.recordResult(key, version);

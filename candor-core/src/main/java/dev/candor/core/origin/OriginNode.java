@@ -21,7 +21,6 @@ import dev.candor.core.node.Role;
 import dev.candor.core.node.StateMachine;
 import dev.candor.core.node.Topology;
 import dev.candor.core.page.PageMessage;
-import dev.candor.core.page.PurgeKeys;
 import dev.candor.core.wire.Message;
 import java.util.List;
 import java.util.function.Consumer;

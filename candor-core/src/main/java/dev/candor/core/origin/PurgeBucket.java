@@ -1,10 +1,11 @@
 package dev.candor.core.origin;
 
 import dev.candor.client.Version;
-import java.util.ArrayList;
-import dev.candor.core.wire.WireWriter;
-import java.util.List;
 import dev.candor.core.wire.WireReader;
+import dev.candor.core.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * The versions of the tags and paths that share one absent-key ID, in a bounded size.
  *
@@ -18,7 +19,8 @@ final class PurgeBucket {
   /** Keys with equal hashes share a version, which only purges more. */
   private record Purge(int keyHash, long tick, int index) {
     static Purge decode(WireReader reader) {
-      return new Purge(reader.readInt(), reader.readVarLong(), reader.readVarInt(Integer.MAX_VALUE));
+      return new Purge(
+          reader.readInt(), reader.readVarLong(), reader.readVarInt(Integer.MAX_VALUE));
     }
 
     void encode(WireWriter writer) {
@@ -44,7 +46,8 @@ final class PurgeBucket {
 
   KeyRecord getRecord(String key) {
     int keyHash = computeHash(key);
-    Purge last = purges.stream().filter(purge -> purge.keyHash == keyHash).findAny().orElse(lastDropped);
+    Purge last =
+        purges.stream().filter(purge -> purge.keyHash == keyHash).findAny().orElse(lastDropped);
     return new KeyRecord(absentId, last.tick, last.index);
   }
 

@@ -1,7 +1,7 @@
 package dev.candor.core.origin;
 
-import dev.candor.core.page.PurgeKeys;
 import dev.candor.client.Version;
+import dev.candor.core.page.PurgeKeys;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
 import java.util.ArrayList;
@@ -37,7 +37,7 @@ final class RecordWriter {
   private final Map<String, KeyRecord> uncommitted = new HashMap<>();
 
   private final Map<Integer, PurgeBucket> purgeBuckets = new HashMap<>();
-private final IntArrayList changedIds = new IntArrayList();
+  private final IntArrayList changedIds = new IntArrayList();
   private final IntArrayList freedIds = new IntArrayList();
   private final List<SealedChange> changes = new ArrayList<>();
   private final WireWriter writer = new WireWriter();
@@ -63,7 +63,10 @@ private final IntArrayList changedIds = new IntArrayList();
     long idCount = (long) MAX_KEY_ID - metadata.nextKeyId;
     idCount = Math.max(0, idCount) + metadata.freeIdCount + freedIds.size();
     return requested.size() <= idCount
-        || requested.stream().filter(change -> change.body() != null && findVersion(change.key()) == null).count() <= idCount;
+        || requested.stream()
+                .filter(change -> change.body() != null && findVersion(change.key()) == null)
+                .count()
+            <= idCount;
   }
 
   /**
@@ -89,11 +92,13 @@ private final IntArrayList changedIds = new IntArrayList();
     WithheldKeys.Rule rule = WithheldKeys.parseChange(change, version.tick());
     if (rule != null) {
       applyRule(rule);
-return;
-}
+      return;
+    }
     if (PurgeKeys.isPurgeKey(change.key())) {
       int absentId = StoreKeys.computeAbsentId(change.key());
-      purgeBuckets.computeIfAbsent(absentId, _ -> new PurgeBucket(view, absentId)).addPurge(change.key(), version);
+      purgeBuckets
+          .computeIfAbsent(absentId, _ -> new PurgeBucket(view, absentId))
+          .addPurge(change.key(), version);
       changedIds.addInt(absentId);
       changes.add(new SealedChange(change, absentId, version));
       return;
@@ -139,7 +144,7 @@ return;
 
   /** Stores the freed IDs, and returns the changed ones, unsorted and with repetitions. */
   int[] finish() {
-purgeBuckets.values().forEach(bucket -> bucket.save(mutations));
+    purgeBuckets.values().forEach(bucket -> bucket.save(mutations));
     for (int index = 0; index < freedIds.size(); index++) {
       writer.clear();
       writer.writeInt(freedIds.getInt(index));

@@ -78,7 +78,9 @@ final class Sequencer {
 
   void write(WriteRequest request, Consumer<WriteResult> callback, long nowNanos) {
     for (Version dependency : request.after()) {
-      if (dependency.shard() == context.shard() && chain.excludes(dependency) && request.sourcePosition() == null) {
+      if (dependency.shard() == context.shard()
+          && chain.excludes(dependency)
+          && request.sourcePosition() == null) {
         callback.accept(new WriteResult.Refused(WriteResult.Cause.LOST_VERSION));
         return;
       }

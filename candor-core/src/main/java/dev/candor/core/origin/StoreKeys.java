@@ -1,8 +1,8 @@
 package dev.candor.core.origin;
 
-import dev.candor.core.page.PurgeKeys;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.candor.core.page.PurgeKeys;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 

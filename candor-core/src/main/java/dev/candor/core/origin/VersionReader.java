@@ -1,10 +1,10 @@
 package dev.candor.core.origin;
 
 import dev.candor.client.Version;
-import dev.candor.core.page.PurgeKeys;
 import dev.candor.core.fill.ShardReader.Lookup;
 import dev.candor.core.fill.ShardReader.StoredVersion;
 import dev.candor.core.fill.Value;
+import dev.candor.core.page.PurgeKeys;
 import dev.candor.core.wire.WireReader;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +37,7 @@ record VersionReader(
 
   /** Returns the retained versions that {@code lookup} selects, oldest first. */
   private List<StoredVersion> readVersions(Lookup lookup) {
-    
+
     List<StoredVersion> versions = new ArrayList<>(1);
     long tick = sealedTick;
     long byteCount = 0;
@@ -45,7 +45,10 @@ record VersionReader(
       if (entry.tick <= tick) {
         versions.addFirst(
             readVersion(
-                entry.snapshot, lookup.key(), entry.getWithheldKeys().findRule(lookup.key()), tick));
+                entry.snapshot,
+                lookup.key(),
+                entry.getWithheldKeys().findRule(lookup.key()),
+                tick));
         tick = versions.getFirst().value().version().tick() - 1;
         byteCount += versions.getFirst().value().getBodyLength();
         if (tick < lookup.fromTick() || byteCount >= MAX_HISTORY_BYTES) {
@@ -60,11 +63,14 @@ record VersionReader(
     if (PurgeKeys.isPurgeKey(key)) {
       return new PurgeBucket(view, absentId).getRecord(key);
     }
-    byte[] encoded = view.get(StoreKeys.forAbsentSlot(StoreKeys.computeAbsentSlot(StoreKeys.forRecord(key))));
-    return encoded == null ? new KeyRecord(absentId, 0, 0) : KeyRecord.decode(new WireReader(encoded));
+    byte[] encoded =
+        view.get(StoreKeys.forAbsentSlot(StoreKeys.computeAbsentSlot(StoreKeys.forRecord(key))));
+    return encoded == null
+        ? new KeyRecord(absentId, 0, 0)
+        : KeyRecord.decode(new WireReader(encoded));
   }
 
-    private StoredVersion readVersion(
+  private StoredVersion readVersion(
       StoreView view, String key, WithheldKeys.@Nullable Rule rule, long currentThrough) {
     long lowestTick = rule == null ? minimumTick : Math.max(minimumTick, rule.tick());
     if (rule != null && rule.reason() != null) {
@@ -72,7 +78,7 @@ record VersionReader(
           new Value(new Version(shard, lowestTick, 0), Value.WITHHELD_CONTENT_TYPE, rule.reason());
       return new StoredVersion(StoreKeys.computeAbsentId(key), marker, currentThrough);
     }
-    
+
     byte[] encoded = PurgeKeys.isPurgeKey(key) ? null : view.get(StoreKeys.forRecord(key));
     if (encoded == null) {
       int absentId = StoreKeys.computeAbsentId(key);

@@ -1,7 +1,8 @@
 package dev.candor.core.origin;
 
-import org.jspecify.annotations.Nullable;
 import dev.candor.core.page.PurgeKeys;
+import org.jspecify.annotations.Nullable;
+
 /** What the commit tasks keep on the heap. It mirrors the store, and can be rebuilt from it. */
 final class WriteIndexes {
   final KeyIndex keyIndex;

@@ -9,9 +9,10 @@ public sealed interface WriteResult {
     NOT_SERVING("this replica does not serve the shard"),
     PRECONDITION_FAILED("the key's current version does not satisfy If-Match or If-None-Match"),
     UNKNOWN_DEPENDENCY("Candor-After names a tick that its shard has not reached"),
-    LOST_VERSION("Candor-After names a write that this shard's store lacks: restart the origin on its current data directory, or begin a new session"),
-SHARD_FULL("the shard has no free key ID; it holds about 2^31 keys"),
-UNCONFIRMED_DEPENDENCY("Candor-After names a future tick, and its shard did not confirm it"),
+    LOST_VERSION(
+        "Candor-After names a write that this shard's store lacks: restart the origin on its current data directory, or begin a new session"),
+    SHARD_FULL("the shard has no free key ID; it holds about 2^31 keys"),
+    UNCONFIRMED_DEPENDENCY("Candor-After names a future tick, and its shard did not confirm it"),
     WRITE_EXPIRED(
         "the write waited over 5 s since it reached an origin, or is outside its Candor-Ticks"),
     IDEMPOTENCY_KEY_REUSED("a recent write with other content had this Idempotency-Key"),

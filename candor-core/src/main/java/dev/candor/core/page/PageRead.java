@@ -130,7 +130,8 @@ final class PageRead {
     if (required == null) {
       for (Version version : client.after) {
         if (context.state().isLost(version)) {
-          return new PageResult.Refused(new ReadResult.Refused(ReadResult.Cause.LOST_VERSION, version.shard()));
+          return new PageResult.Refused(
+              new ReadResult.Refused(ReadResult.Cause.LOST_VERSION, version.shard()));
         }
         if (!context.state().isApplied(version)) {
           return nowNanos - arrivalNanos < ReadRequest.TIMEOUT_NANOS

@@ -2,11 +2,10 @@ package dev.candor.core.page;
 
 import dev.candor.client.Keys;
 import dev.candor.core.node.Topology;
-import dev.candor.core.origin.Change;
 
 /**
- * The reserved keys that purges delete. A page depends on the key of its path and on the key of each
- * of its tags, so a purge is ordered, durable and announced like any other write.
+ * The reserved keys that purges delete. A page depends on the key of its path and on the key of
+ * each of its tags, so a purge is ordered, durable and announced like any other write.
  */
 public final class PurgeKeys {
   private static final String TAG_PREFIX = Keys.RESERVED_PREFIX + "tag/";
@@ -29,6 +28,4 @@ public final class PurgeKeys {
   public static boolean isPurgeKey(String key) {
     return (isPathKey(key) || key.startsWith(TAG_PREFIX)) && key.length() <= 2 * Keys.MAX_LENGTH;
   }
-
-  
 }

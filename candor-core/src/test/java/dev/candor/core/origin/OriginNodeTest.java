@@ -108,7 +108,8 @@ class OriginNodeTest {
       advanceMillis(200);
       assertThat(write(0, lost)).isEqualTo(new Refused(Cause.LOST_VERSION));
       assertThat(write(0, saved)).isInstanceOf(Written.class);
-      assertThat(write(0, new Version(0, lost.tick(), Version.WHOLE_TICK_INDEX))).isInstanceOf(Written.class);
+      assertThat(write(0, new Version(0, lost.tick(), Version.WHOLE_TICK_INDEX)))
+          .isInstanceOf(Written.class);
     }
   }
 

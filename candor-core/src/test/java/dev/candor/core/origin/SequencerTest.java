@@ -1,8 +1,5 @@
 package dev.candor.core.origin;
 
-import dev.candor.core.wire.WireWriter;
-import dev.candor.core.page.PurgeKeys;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.client.TickRange;
@@ -17,12 +14,15 @@ import dev.candor.core.fill.Value;
 import dev.candor.core.origin.WriteResult.Cause;
 import dev.candor.core.origin.WriteResult.Refused;
 import dev.candor.core.origin.WriteResult.Written;
+import dev.candor.core.page.PurgeKeys;
+import dev.candor.core.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -368,10 +368,14 @@ class SequencerTest {
 
   @Test
   void deletesOfKeysNeitherAnnounceNorChangeATag() {
-    List<String> tags = IntStream.range(0, 200).mapToObj(number -> PurgeKeys.forTag("t" + number)).toList();
+    List<String> tags =
+        IntStream.range(0, 200).mapToObj(number -> PurgeKeys.forTag("t" + number)).toList();
     for (int batchIndex = 0; batchIndex < 10; batchIndex++) {
       String prefix = "/orders/" + batchIndex + "/";
-      write(IntStream.range(0, 2_000).mapToObj(number -> Change.createDelete(prefix + number)).toArray(Change[]::new));
+      write(
+          IntStream.range(0, 2_000)
+              .mapToObj(number -> Change.createDelete(prefix + number))
+              .toArray(Change[]::new));
       assertThat(tags).noneMatch(tag -> deltas.getLast().keyIds().contains(read(tag).keyId()));
     }
     assertThat(tags).allMatch(tag -> read(tag).value().version().tick() == 0);

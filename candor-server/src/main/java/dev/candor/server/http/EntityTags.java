@@ -1,18 +1,19 @@
 package dev.candor.server.http;
 
-import org.jspecify.annotations.Nullable;
 import dev.candor.client.Version;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Entity tags and the conditions that list them (RFC 9110, 8.8.3 and 13.1). */
 public final class EntityTags {
   private static final Pattern TAG = Pattern.compile("(W/)?(\"[^\"]*\")");
 
-  private static final Pattern VERSION_TAG = Pattern.compile("\"([0-9]{1,9}:[0-9]{1,18}:[0-9]{1,9})\"");
+  private static final Pattern VERSION_TAG =
+      Pattern.compile("\"([0-9]{1,9}:[0-9]{1,18}:[0-9]{1,9})\"");
 
   private EntityTags() {}
 
@@ -20,9 +21,9 @@ public final class EntityTags {
    * Returns the newest version that If-None-Match lists, if it is a later version of the shard than
    * {@code served}. The client then holds a newer value, and the read must wait for that version.
    */
-  public static @Nullable Version findNewerVersion(HttpHeaders requestHeaders, Version served) {
+  public static @Nullable Version findNewerVersion(List<String> ifNoneMatch, Version served) {
     Version newest = served;
-    for (String condition : requestHeaders.getAll(HttpHeaderNames.IF_NONE_MATCH)) {
+    for (String condition : ifNoneMatch) {
       for (Matcher matcher = VERSION_TAG.matcher(condition); matcher.find(); ) {
         Version listed = Version.parse(matcher.group(1));
         if (listed.shard() == served.shard() && listed.compareTo(newest) > 0) {

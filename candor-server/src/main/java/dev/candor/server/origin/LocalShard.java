@@ -1,7 +1,7 @@
 package dev.candor.server.origin;
 
-import dev.candor.core.causal.EpochChain;
 import dev.candor.client.Version;
+import dev.candor.core.causal.EpochChain;
 import dev.candor.core.fill.ShardReader;
 import dev.candor.core.fill.Value;
 import dev.candor.core.node.Peer;
@@ -54,7 +54,7 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
   private volatile OriginStatus status;
 
   private volatile long nextTick;
-private volatile @Nullable EpochChain chain;
+  private volatile @Nullable EpochChain chain;
 
   /** Taken at the next poll. A write waits for its tick anyway, so it need not wake the thread. */
   private final Queue<LongConsumer> submittedWrites = new ConcurrentLinkedQueue<>();
@@ -254,7 +254,7 @@ private volatile @Nullable EpochChain chain;
       }
     }
     status = current;
-chain = node.getDeltaSource().getChain();
+    chain = node.getDeltaSource().getChain();
     nextTick = node.getNextTick(nowNanos);
 
     if (drained != null && pendingWriteCount == 0) {

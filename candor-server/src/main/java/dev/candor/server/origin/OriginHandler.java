@@ -156,8 +156,11 @@ final class OriginHandler implements HttpHandler {
           if (result == null || !Stamps.isFresh(result.seal().stampNanos(), arrivalNanos)) {
             exchange.respond(localShard.describeUnavailability());
           } else if (after.stream().anyMatch(localShard::isLost)) {
-            exchange.respond(Problem.createRefusal("lost_version", ReadResult.Cause.LOST_VERSION.getDescription()));
-          } else if (covers(result.seal(), after, arrivalNanos) && coversEntityTags(result.seal(), exchange.getHeaders(), arrivalNanos)) {
+            exchange.respond(
+                Problem.createRefusal(
+                    "lost_version", ReadResult.Cause.LOST_VERSION.getDescription()));
+          } else if (covers(result.seal(), after, arrivalNanos)
+              && coversEntityTags(result.seal(), exchange.getHeaders(), arrivalNanos)) {
             Value value = result.versions().getFirst().getLast().value();
             exchange.respond(
                 value.isWithheld()
@@ -180,7 +183,9 @@ final class OriginHandler implements HttpHandler {
   /** A later entity tag may be a successor's, until this replica proves that it still leads. */
   private boolean coversEntityTags(ShardReader.Seal seal, HttpHeaders headers, long arrivalNanos) {
     var sealed = new Version(localShard.getShard(), seal.tick(), Version.WHOLE_TICK_INDEX);
-    return seal.stampNanos() >= arrivalNanos || EntityTags.findNewerVersion(headers, sealed) == null;
+    return seal.stampNanos() >= arrivalNanos
+        || EntityTags.findNewerVersion(headers.getAll(HttpHeaderNames.IF_NONE_MATCH), sealed)
+            == null;
   }
 
   /**

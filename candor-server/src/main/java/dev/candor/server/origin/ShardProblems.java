@@ -50,7 +50,12 @@ final class ShardProblems {
       case UNKNOWN_DEPENDENCY -> Problem.createBadRequest(label, cause.getDescription());
       case IDEMPOTENCY_KEY_REUSED ->
           new Problem(HttpResponseStatus.UNPROCESSABLE_ENTITY, label, cause.getDescription());
-      case UNCONFIRMED_DEPENDENCY, LOST_VERSION, SHARD_FULL, OVERLOADED, WRITE_EXPIRED, TOO_MANY_IDEMPOTENCY_KEYS ->
+      case UNCONFIRMED_DEPENDENCY,
+          LOST_VERSION,
+          SHARD_FULL,
+          OVERLOADED,
+          WRITE_EXPIRED,
+          TOO_MANY_IDEMPOTENCY_KEYS ->
           Problem.createRefusal(label, cause.getDescription());
     };
   }

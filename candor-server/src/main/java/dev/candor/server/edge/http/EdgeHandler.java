@@ -12,6 +12,7 @@ import dev.candor.server.edge.EdgeReader;
 import dev.candor.server.http.CandorHeaders;
 import dev.candor.server.http.DirectRequest;
 import dev.candor.server.http.DirectResponse;
+import dev.candor.server.http.EntityTags;
 import dev.candor.server.http.HttpExchange;
 import dev.candor.server.http.HttpHandler;
 import dev.candor.server.http.Problem;
@@ -98,7 +99,9 @@ public final class EdgeHandler implements HttpHandler {
     access.checkRead(key, request);
     Entry hit =
         reader.findHit(key, Requests.parseAfter(request.getField(CandorHeaders.AFTER), shardCount));
-    if (hit != null && HitEncoder.canEncode(hit.getValue())) {
+    if (hit != null
+        && HitEncoder.canEncode(hit.getValue())
+        && !holdsNewerVersion(request, hit.getVersion())) {
       metrics.recordServed(ReadResult.Source.HIT);
       HitEncoder.encode(hit.getValue(), request, response);
     }
@@ -110,13 +113,50 @@ public final class EdgeHandler implements HttpHandler {
     Entry hit = reader.findHit(key, after);
     exchange.allowPipelining();
     if (hit != null) {
-      sendValue(exchange, hit.getValue(), ReadResult.Source.HIT);
+      sendNewestValue(exchange, key, hit.getValue(), ReadResult.Source.HIT);
       return;
     }
     readThroughMesh(
         exchange,
         new ReadRequest(List.of(key), after),
-        served -> sendValue(exchange, served.values().getFirst(), served.source()));
+        served -> sendNewestValue(exchange, key, served.values().getFirst(), served.source()));
+  }
+
+  private static boolean holdsNewerVersion(DirectRequest request, Version served) {
+    String tags = request.getField(HttpHeaderNames.IF_NONE_MATCH);
+    return tags != null
+        && !tags.equals(EntityTags.format(served))
+        && EntityTags.findNewerVersion(List.of(tags), served) != null;
+  }
+
+  /**
+   * Sends {@code value}, or reads again after a newer version in {@code If-None-Match}. A browser
+   * cannot drop its entity tag, so one that the live stream does not know is ignored.
+   */
+  private void sendNewestValue(
+      HttpExchange exchange, String key, Value value, ReadResult.Source source) {
+    Version held =
+        EntityTags.findNewerVersion(
+            exchange.getHeaders().getAll(HttpHeaderNames.IF_NONE_MATCH), value.version());
+    if (held == null) {
+      sendValue(exchange, value, source);
+      return;
+    }
+    Consumer<ReadResult> answer =
+        result -> {
+          switch (result) {
+            case ReadResult.Served served ->
+                sendValue(exchange, served.values().getFirst(), served.source());
+            case ReadResult.Refused refused
+                when refused.cause() == ReadResult.Cause.LOST_VERSION
+                    || refused.cause() == ReadResult.Cause.UNKNOWN_VERSION ->
+                sendValue(exchange, value, source);
+            case ReadResult.Refused refused -> sendRefusal(exchange, refused);
+          }
+        };
+    reader.read(
+        new ReadRequest(List.of(key), List.of(held)),
+        result -> exchange.execute(() -> answer.accept(result)));
   }
 
   private void readSnapshot(HttpExchange exchange) {

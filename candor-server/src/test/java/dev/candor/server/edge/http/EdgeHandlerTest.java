@@ -45,6 +45,22 @@ class EdgeHandlerTest {
         .containsEntry("cache-status", "candor; hit");
   }
 
+  @Test
+  void waitsForANewerEntityTagUnlessNoOriginKnowsIt() throws IOException {
+    reader.readListener = () -> reader.putValue("/a", "1:30:0", "", new byte[0]);
+    assertThat(client.sendRequest("GET /a", "If-None-Match: W/\"1:30:0\"").status()).isEqualTo(304);
+    assertThat(reader.lastAfter).containsExactly(new Version(1, 30, 0));
+
+    reader.readListener =
+        () -> reader.refusal = new ReadResult.Refused(ReadResult.Cause.UNKNOWN_VERSION, 1);
+    assertThat(client.sendRequest("GET /a", "If-None-Match: \"1:90:0\"").status()).isEqualTo(200);
+
+    reader.refusal = null;
+    reader.readListener =
+        () -> reader.refusal = new ReadResult.Refused(ReadResult.Cause.SHARD_UNREACHABLE, 1);
+    assertThat(client.sendRequest("GET /a", "If-None-Match: \"1:40:0\"").status()).isEqualTo(503);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

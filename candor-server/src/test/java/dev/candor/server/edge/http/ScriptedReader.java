@@ -21,6 +21,7 @@ final class ScriptedReader implements EdgeReader {
   volatile ReadResult.Source source = ReadResult.Source.HIT;
   volatile ReadResult.Refused refusal;
   volatile List<Version> lastAfter;
+  volatile Runnable readListener = () -> {};
 
   void putValue(String key, String version, String contentType, byte[] body) {
     Value value = new Value(Version.parse(version), contentType, body);
@@ -41,6 +42,7 @@ final class ScriptedReader implements EdgeReader {
   @Override
   public void read(ReadRequest request, Consumer<ReadResult> callback) {
     lastAfter = request.after();
+    readListener.run();
     List<Value> values = request.keys().stream().map(key -> entries.get(key).getValue()).toList();
     ReadResult result = refusal != null ? refusal : new ReadResult.Served(values, source);
     Thread.startVirtualThread(() -> callback.accept(result));
