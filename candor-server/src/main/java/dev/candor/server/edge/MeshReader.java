@@ -10,28 +10,25 @@ import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.node.Topology;
 import dev.candor.server.transport.MeshTransport;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Answers hits on the calling thread, and hands every other read to the mesh thread. */
 final class MeshReader implements EdgeReader {
-  /** Bounds the mesh thread's task queue while that thread is slow. */
-  private static final int MAX_QUEUED_COUNT = 32_768;
-
-  private final EdgeNode node;
   private final HitPath hitPath;
   private final Topology topology;
   private final LeaseClock clock;
-  private final MeshTransport transport;
-  private final AtomicInteger queuedCount = new AtomicInteger();
+  private final ReadQueue queue;
 
   MeshReader(EdgeNode node, Topology topology, LeaseClock clock, MeshTransport transport) {
-    this.node = node;
     this.hitPath = node.getHitPath();
     this.topology = topology;
     this.clock = clock;
-    this.transport = transport;
+    this.queue =
+        new ReadQueue(
+            transport,
+            clock::readNanos,
+            read -> node.read(read.request(), read.callback(), clock.readNanos()));
   }
 
   @Override
@@ -41,16 +38,9 @@ final class MeshReader implements EdgeReader {
 
   @Override
   public void read(ReadRequest request, Consumer<ReadResult> callback) {
-    if (queuedCount.get() >= MAX_QUEUED_COUNT) {
+    if (!queue.offer(new ReadQueue.Read(request, callback))) {
       int shard = topology.getShard(request.keys().getFirst());
       callback.accept(new ReadResult.Refused(ReadResult.Cause.OVERLOADED, shard));
-      return;
     }
-    queuedCount.incrementAndGet();
-    transport.execute(
-        () -> {
-          queuedCount.decrementAndGet();
-          node.read(request, callback, clock.readNanos());
-        });
   }
 }
