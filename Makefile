@@ -5,7 +5,7 @@ TEST_THREADS = $$(($$(nproc 2>/dev/null || sysctl -n hw.ncpu) >= 16 ? 3 : 1))
 # The compile phase does nothing here except let modules find each other's classes.
 MAVEN_PREBUILT = $(MAVEN) --threads $(TEST_THREADS) --fail-at-end -Dmaven.main.skip -Dmaven.resources.skip compile
 
-.PHONY: build demo test run-unit-tests run-integration-tests dist install-client format clean check-maven
+.PHONY: build demo test audit run-unit-tests run-integration-tests dist install-client format clean check-maven
 
 build: check-maven
 	@echo "Building Candor..." >&2
@@ -26,6 +26,17 @@ run-unit-tests:
 
 run-integration-tests:
 	@$(MAVEN_PREBUILT) failsafe:integration-test failsafe:verify
+
+# The long fault audit (docs/checking.md). MAVEN_FLAGS takes its properties, such as -Daudit.seed=2.
+AUDIT_ROUNDS = 1
+AUDIT_CLUSTER = --shards 2
+RUN_AUDIT = $(MAVEN_PREBUILT) --quiet failsafe:integration-test failsafe:verify -Dfailsafe.failIfNoSpecifiedTests=false -Daudit.rounds=$(AUDIT_ROUNDS)
+
+audit: build
+	@rm -f */target/failsafe-reports/failsafe-summary.xml
+	@$(RUN_AUDIT) -Dit.test='FaultAuditIT#*EveryFault' -Daudit.cluster='$(AUDIT_CLUSTER) --replicas 3 --secure'
+	@$(RUN_AUDIT) -Dit.test='FaultAuditIT#*EveryFault' -Daudit.cluster='$(AUDIT_CLUSTER)'
+	@$(RUN_AUDIT) -Dit.test=AddressChangeAuditIT,PostgresAuditIT
 
 dist: build
 	@packaging/create-archive

@@ -23,6 +23,9 @@ final class RefetchCheck {
   /** How long an answer or a delta may be under way when no fault delays it. */
   private static final long TRANSIT_NANOS = Promise.FRESHNESS_NANOS;
 
+  /** An owner that is silent for this long counts as crashed. */
+  private static final long CRASH_SILENCE_NANOS = 8_000_000_000L;
+
   private record Subject(String region, String key, Version version) {}
 
   /**
@@ -86,7 +89,11 @@ final class RefetchCheck {
             Map.entry(fill.region(), fill.version().shard()),
             entry -> selectFaults(entry.getKey(), entry.getValue()));
     long fromNanos = previous.timeNanos() - Promise.CONVERGENCE_NANOS;
-    if (mayAnyOverlap(faults.ownerFaults, fromNanos, fill.timeNanos())) {
+    if (faults.ownerFaults.stream()
+        .anyMatch(
+            fault ->
+                fault.mayOverlap(fromNanos, fill.timeNanos())
+                    && !(hasBody(fill) && isExcludedPause(fault)))) {
       return "owner fault";
     }
     long arrivalNanos = Math.min(previous.timeNanos() + TRANSIT_NANOS, fill.timeNanos());
@@ -104,6 +111,12 @@ final class RefetchCheck {
     return cause == null || history.excludedCauses.contains(cause)
         ? null
         : "stated " + cause.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+  }
+
+  private boolean isExcludedPause(Fault fault) {
+    return history.excludedCauses.contains(Exclusion.Cause.SHORT_PAUSE)
+        && fault.kind() == Fault.Kind.PAUSE
+        && fault.recoveredNanos() - fault.requestedNanos() < CRASH_SILENCE_NANOS;
   }
 
   private static Exclusion.@Nullable Cause getStatedCause(Fill fill) {

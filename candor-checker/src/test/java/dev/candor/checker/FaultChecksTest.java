@@ -196,4 +196,16 @@ class FaultChecksTest {
         .addFill(7_000, "west", "value", "retry")
         .assertValid();
   }
+
+  @Test
+  void rejectsSecondBodyAfterPauseUnderEightSeconds() {
+    history
+        .add(new Exclusion(Exclusion.Cause.SHORT_PAUSE))
+        .addFill(10, "west", "value", "first_read")
+        .addFill(20_000, "west", "value", "owner_changed")
+        .addFault(1_000, 8_900, Fault.Kind.PAUSE, "west-0")
+        .assertViolates(ONE_REFETCH)
+        .addFault(10_000, 18_000, Fault.Kind.PAUSE, "west-0")
+        .assertValid();
+  }
 }

@@ -9,6 +9,7 @@ import dev.candor.bench.cluster.Node;
 import dev.candor.bench.http.Response;
 import dev.candor.bench.http.SnapshotBody;
 import dev.candor.checker.Event;
+import dev.candor.checker.Exclusion;
 import dev.candor.checker.Item;
 import dev.candor.checker.Preload;
 import dev.candor.checker.Read;
@@ -27,6 +28,7 @@ public record HistoryRecorder(Consumer<Event> events, int samplingPeriod) {
   /** Declares the nodes, and that keys may have been written before the history began. */
   public void declareCluster(Cluster cluster) {
     events.accept(new Preload("/bench/", List.of()));
+    events.accept(new Exclusion(Exclusion.Cause.SHORT_PAUSE));
     cluster
         .origins()
         .forEach(node -> events.accept(createOrigin(node.name(), node.region(), node.shard())));

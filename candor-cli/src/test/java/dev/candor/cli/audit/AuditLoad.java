@@ -104,12 +104,16 @@ final class AuditLoad implements AutoCloseable {
     awaitResponses();
     Thread.sleep(Duration.ofNanos(Promise.FRESHNESS_NANOS));
     for (int index = 0; index < AuditWorkload.KEY_COUNT; index++) {
-      int keyIndex = index;
-      Worker worker = workers.get(index % workers.size());
-      worker.loop.execute(() -> worker.workload.readEverywhere(keyIndex));
+      readEverywhere(AuditWorkload.formatKey(index));
       Thread.sleep(sweepInterval);
     }
     awaitResponses();
+  }
+
+  /** Starts a read of {@code key} at every node that can serve it. */
+  void readEverywhere(String key) {
+    Worker worker = workers.get(Math.floorMod(key.hashCode(), workers.size()));
+    worker.loop.execute(() -> worker.workload.readEverywhere(key));
   }
 
   @Override

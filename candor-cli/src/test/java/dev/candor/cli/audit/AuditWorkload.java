@@ -18,12 +18,13 @@ import java.util.stream.Stream;
  */
 final class AuditWorkload {
   static final int KEY_COUNT = Integer.getInteger("audit.keys", 500);
+  static final boolean HAS_DISTINCT_IDS = Boolean.getBoolean("audit.distinct-ids");
   private static final int MAX_CHAIN_LENGTH = 4;
   private static final int PAGE_COUNT = 20;
 
   /** Keys with one absent-key ID, and on one shard if the shard count divides 12. */
   private static final List<String> SHARED_ID_KEYS =
-      Boolean.getBoolean("audit.distinct-ids")
+      HAS_DISTINCT_IDS
           ? List.of()
           : List.of(
               "/shared/0",
@@ -70,7 +71,7 @@ final class AuditWorkload {
                 switch (cause) {
                   case EVICTION -> !System.getProperty("audit.cluster", "").contains("cache_size");
                   case SHARED_ABSENT_ID -> absentIdCount == KEY_COUNT;
-                  case LAPSED_LEASE -> true;
+                  case LAPSED_LEASE, SHORT_PAUSE -> true;
                 })
         .map(Exclusion::new)
         .toList();
@@ -108,8 +109,7 @@ final class AuditWorkload {
   }
 
   /** Reads one key at every node that can serve it. */
-  void readEverywhere(int keyIndex) {
-    String key = formatKey(keyIndex);
+  void readEverywhere(String key) {
     readAtOrigins(key);
     manifest.edges().forEach(edge -> readKeys(edge.name(), List.of(key), VersionVector.EMPTY));
   }
@@ -192,7 +192,7 @@ final class AuditWorkload {
     return elements.get(random.nextInt(elements.size()));
   }
 
-  private static String formatKey(int index) {
+  static String formatKey(int index) {
     int sharedIndex = index - FIRST_SHARED_ID_INDEX;
     return sharedIndex >= 0 && sharedIndex < SHARED_ID_KEYS.size()
         ? SHARED_ID_KEYS.get(sharedIndex)

@@ -5,13 +5,16 @@ import static org.awaitility.Awaitility.await;
 
 import dev.candor.checker.Fault;
 import dev.candor.cli.Candor;
+import dev.candor.cli.CommandException;
 import dev.candor.cli.LocalCluster;
 import dev.candor.cli.cluster.ClusterManifest;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.awaitility.core.ConditionTimeoutException;
 
 /** Fault scenarios on an origin's disk. None needs root or touches a file outside the cluster. */
 final class DiskFaults {
@@ -103,8 +106,8 @@ final class DiskFaults {
         });
   }
 
-  private static void swapDirectories(
-      FaultContext context, ClusterManifest.Node origin, Path replacement) throws IOException {
+  static void swapDirectories(FaultContext context, ClusterManifest.Node origin, Path replacement)
+      throws IOException {
     Files.move(Path.of(origin.dataDir()), createScratchPath(context));
     Files.move(replacement, Path.of(origin.dataDir()));
   }
@@ -144,17 +147,33 @@ final class DiskFaults {
                 () -> awaitReady(context, origin)));
   }
 
-  private static void awaitReady(FaultContext context, ClusterManifest.Node origin) {
+  static void awaitReady(FaultContext context, ClusterManifest.Node origin) {
     await(origin.name() + " is ready")
         .atMost(Duration.ofSeconds(30))
         .until(() -> context.cluster().getAdmin(origin, "/readyz").statusCode() == 200);
   }
 
-  private static Path createScratchPath(FaultContext context) throws IOException {
+  /**
+   * Starts {@code origin}, and returns whether it keeps running and is ready within {@code
+   * timeout}.
+   */
+  static boolean tryStart(FaultContext context, ClusterManifest.Node origin, Duration timeout) {
+    try {
+      context.cluster().getControl().startNode(origin.name());
+      await()
+          .atMost(timeout)
+          .until(() -> context.cluster().getAdmin(origin, "/readyz").statusCode() == 200);
+      return true;
+    } catch (CommandException | UncheckedIOException | ConditionTimeoutException _) {
+      return false;
+    }
+  }
+
+  static Path createScratchPath(FaultContext context) throws IOException {
     return Files.createTempDirectory(context.cluster().getDataDirectory(), "disk").resolve("data");
   }
 
-  private static void runCommand(String... command) {
+  static void runCommand(String... command) {
     requireSuccess(Candor.run(new ProcessBuilder(command)));
   }
 

@@ -27,6 +27,18 @@ final class FaultAudit {
       List<List<FaultScenario>> phases,
       Set<Promise> exercisedPromises)
       throws Exception {
+    runAudit(directory, clusterFlags, phases, exercisedPromises, Set.of());
+  }
+
+  /** Also runs the {@link SessionWorkload}, unless {@code exercisedGuarantees} is empty. */
+  static void runAudit(
+      Path directory,
+      String clusterFlags,
+      List<List<FaultScenario>> phases,
+      Set<Promise> exercisedPromises,
+      Set<Guarantees.Guarantee> exercisedGuarantees)
+      throws Exception {
+    Guarantees guarantees = new Guarantees();
     System.out.println("Auditing with audit.seed=" + SEED + " in " + directory);
     Path history = directory.resolve("history");
     try (var application = new SnapshotApplication();
@@ -41,26 +53,45 @@ final class FaultAudit {
         var schedule = new HistoryWriter(history.resolve("faults.jsonl"))) {
       application.servePages(cluster);
       var context =
-          new FaultContext(cluster, load.getClock(), schedule, new SplittableRandom(SEED));
+          new FaultContext(
+              cluster, load.getClock(), schedule, new SplittableRandom(SEED), guarantees);
       NetworkFaults.writeLargeValue(context);
-      for (List<FaultScenario> phase : phases) {
-        for (FaultScenario scenario : phase) {
-          boolean isSupported = scenario.isSupported(context);
-          System.out.println(
-              Instant.now()
-                  + " "
-                  + scenario
-                  + (isSupported ? "" : " SKIPPED: not possible on this machine or cluster"));
-          if (isSupported) {
-            scenario.run(context);
-          }
+      try (var sessions = new SessionWorkload(context, load)) {
+        if (!exercisedGuarantees.isEmpty()) {
+          sessions.startClients();
         }
-        NetworkFaults.stallReaders(context, context::awaitConvergence);
+        for (List<FaultScenario> phase : phases) {
+          runPhase(context, phase);
+        }
       }
       load.sweepKeys();
       assertThat(load.countServedPages()).as("pages served").isPositive();
       System.out.println(load.countServedPages() + " rendered pages served");
     }
+    System.out.println(guarantees.formatTable());
+    checkHistory(directory, exercisedPromises);
+    assertThat(guarantees.getExamples()).isEmpty();
+    exercisedGuarantees.forEach(
+        guarantee -> assertThat(guarantees.getCheckedGuarantees()).contains(guarantee));
+  }
+
+  private static void runPhase(FaultContext context, List<FaultScenario> phase) throws Exception {
+    for (FaultScenario scenario : phase) {
+      boolean isSupported = scenario.isSupported(context);
+      System.out.println(
+          Instant.now()
+              + " "
+              + scenario
+              + (isSupported ? "" : " SKIPPED: not possible on this machine or cluster"));
+      if (isSupported) {
+        scenario.run(context);
+      }
+    }
+    NetworkFaults.stallReaders(context, context::awaitConvergence);
+  }
+
+  /** Requires no violation in the files under {@code directory}, and a case of each promise. */
+  static void checkHistory(Path directory, Set<Promise> exercisedPromises) {
     Candor.Result result = Candor.run("check", directory);
     System.out.println(result.stdout());
     assertThat(result.exitCode()).as("candor check %s %s", directory, result.stderr()).isZero();

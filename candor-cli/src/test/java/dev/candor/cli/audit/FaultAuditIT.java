@@ -64,6 +64,9 @@ class FaultAuditIT {
         directory,
         "--origin-regions 2 --round-trip 80ms " + System.getProperty("audit.cluster", ""),
         phases,
-        selection.equals(".*") ? EnumSet.allOf(Promise.class) : Set.of(Promise.CONVERGENCE));
+        selection.equals(".*") ? EnumSet.allOf(Promise.class) : Set.of(Promise.CONVERGENCE),
+        selection.equals(".*") && !AuditWorkload.HAS_DISTINCT_IDS
+            ? EnumSet.allOf(Guarantees.Guarantee.class)
+            : Set.of(Guarantees.Guarantee.CONDITIONAL_WRITE));
   }
 }

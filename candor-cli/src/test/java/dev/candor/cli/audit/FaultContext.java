@@ -17,7 +17,16 @@ import java.util.random.RandomGenerator;
 
 /** What fault scenarios share: the cluster, random targets and the recorded schedule. */
 record FaultContext(
-    LocalCluster cluster, RunClock clock, Consumer<Event> schedule, RandomGenerator random) {
+    LocalCluster cluster,
+    RunClock clock,
+    Consumer<Event> schedule,
+    RandomGenerator random,
+    Guarantees guarantees) {
+  FaultContext(
+      LocalCluster cluster, RunClock clock, Consumer<Event> schedule, RandomGenerator random) {
+    this(cluster, clock, schedule, random, new Guarantees());
+  }
+
   /** One step of a scenario. */
   interface Step {
     void run() throws Exception;
@@ -125,7 +134,7 @@ record FaultContext(
         .toList();
   }
 
-  private <T> T drawElement(List<T> elements) {
+  <T> T drawElement(List<T> elements) {
     return elements.get(random.nextInt(elements.size()));
   }
 }

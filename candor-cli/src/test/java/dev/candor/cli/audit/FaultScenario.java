@@ -32,7 +32,23 @@ enum FaultScenario {
   SLOW_DISK,
   OLD_DISK,
   EMPTY_DISK,
-  STALE_MAJORITY;
+  STALE_MAJORITY,
+  FOREIGN_DIRECTORY,
+  FOREIGN_SEED,
+  FLIPPED_BIT,
+  TORN_LOGS,
+  LATE_WRITE_AT_LEADER,
+  LATE_WRITE_AT_FOLLOWER,
+  CUT_REMOTE_LINKS,
+  CUT_EDGE_OUTBOUND,
+  CUT_EDGE_INBOUND,
+  SLOW_UPLINK,
+  SLOW_LOSSY_LINKS,
+  PAUSE_EDGE_INTERMITTENTLY,
+  PAUSE_LEADER_INTERMITTENTLY,
+  PAUSE_EDGE_LONG,
+  STOP_LEADER,
+  OVERLOAD;
 
   void run(FaultContext context) throws Exception {
     var edge = context.drawEdge();
@@ -40,14 +56,16 @@ enum FaultScenario {
     var control = context.cluster().getControl();
     switch (this) {
       case KILL_EDGE -> context.killNodes(List.of(edge.name()), context::holdFault);
-      case STOP_EDGE ->
-          context.recordFault(
-              Fault.Kind.KILL,
-              List.of(edge.name()),
-              List.of(),
-              () -> control.stopNode(edge.name()),
-              () -> {},
-              () -> control.startNode(edge.name()));
+      case STOP_EDGE, STOP_LEADER -> {
+        String name = (this == STOP_EDGE ? edge : leader).name();
+        context.recordFault(
+            Fault.Kind.KILL,
+            List.of(name),
+            List.of(),
+            () -> control.stopNode(name),
+            () -> {},
+            () -> control.startNode(name));
+      }
       case PAUSE_EDGE -> context.pauseNode(edge.name(), context::holdFault);
       case ISOLATE_EDGE -> NetworkFaults.isolateNode(context, edge);
       case KILL_REGION_EDGES ->
@@ -78,6 +96,23 @@ enum FaultScenario {
       case OLD_DISK -> DiskFaults.restoreOldDisk(context);
       case EMPTY_DISK -> DiskFaults.wipeDisks(context);
       case STALE_MAJORITY -> DiskFaults.restartStaleMajority(context);
+      case FOREIGN_DIRECTORY -> ForeignFaults.mountForeignDirectory(context);
+      case FOREIGN_SEED -> ForeignFaults.replaceSeed(context);
+      case FLIPPED_BIT -> DamageFaults.flipBit(context);
+      case TORN_LOGS -> DamageFaults.tearLogs(context);
+      case LATE_WRITE_AT_LEADER -> LateWriteFault.delayWrites(context, leader);
+      case LATE_WRITE_AT_FOLLOWER ->
+          LateWriteFault.delayWrites(
+              context, context.listReplicas(leader.shard()).get(leader.replica() == 0 ? 1 : 0));
+      case CUT_REMOTE_LINKS -> PartialFaults.cutRemoteLinks(context);
+      case CUT_EDGE_OUTBOUND -> PartialFaults.cutEdgeOneWay(context, true);
+      case CUT_EDGE_INBOUND -> PartialFaults.cutEdgeOneWay(context, false);
+      case SLOW_UPLINK -> PartialFaults.slowUplink(context);
+      case SLOW_LOSSY_LINKS -> PartialFaults.degradeRegionLinks(context);
+      case PAUSE_EDGE_INTERMITTENTLY -> PartialFaults.pauseIntermittently(context, edge.name());
+      case PAUSE_LEADER_INTERMITTENTLY -> PartialFaults.pauseIntermittently(context, leader.name());
+      case PAUSE_EDGE_LONG -> context.pauseNode(edge.name(), context::awaitConvergence);
+      case OVERLOAD -> PartialFaults.overloadEdge(context);
     }
   }
 
@@ -92,6 +127,9 @@ enum FaultScenario {
                   || !Files.exists(ptraceScope)
                   || Files.readString(ptraceScope).startsWith("0"));
       case STALE_MAJORITY -> context.listReplicas(0).size() == 3;
+      case TORN_LOGS, LATE_WRITE_AT_FOLLOWER -> context.listReplicas(0).size() > 1;
+      // With TLS, the other cluster's authority alone would keep its edge out.
+      case FOREIGN_SEED -> context.cluster().getManifest().caFile() == null;
       default -> true;
     };
   }

@@ -120,11 +120,7 @@ final class NetworkFaults {
     byte[] requests =
         "GET /large HTTP/1.1\r\nHost: edge\r\n\r\n".repeat(100).getBytes(StandardCharsets.US_ASCII);
     URI edge = context.drawEdge().url();
-    String caFile = context.cluster().getManifest().caFile();
-    SocketFactory factory =
-        caFile == null
-            ? SocketFactory.getDefault()
-            : TrustStores.createContext(Path.of(caFile)).getSocketFactory();
+    SocketFactory factory = createSocketFactory(context);
     List<Socket> sockets = new ArrayList<>();
     try {
       while (sockets.size() < 32) {
@@ -145,6 +141,21 @@ final class NetworkFaults {
   private static void cutLinks(
       FaultContext context, List<String> senders, List<String> receivers, boolean isTwoWay)
       throws Exception {
+    cutLinks(
+        context,
+        senders,
+        receivers,
+        isTwoWay,
+        () -> Thread.sleep(context.random().nextLong(1_500, 3_500)));
+  }
+
+  static void cutLinks(
+      FaultContext context,
+      List<String> senders,
+      List<String> receivers,
+      boolean isTwoWay,
+      FaultContext.Step during)
+      throws Exception {
     ClusterControl control = context.cluster().getControl();
     long requestedNanos = context.clock().getNanos();
     for (String sender : senders) {
@@ -156,7 +167,7 @@ final class NetworkFaults {
       }
     }
     long startNanos = context.clock().getNanos();
-    Thread.sleep(context.random().nextLong(1_500, 3_500));
+    during.run();
     long endNanos = context.clock().getNanos();
     control.healLinks();
     BiConsumer<List<String>, List<String>> recordCut =
@@ -176,5 +187,12 @@ final class NetworkFaults {
     if (isTwoWay) {
       recordCut.accept(receivers, senders);
     }
+  }
+
+  static SocketFactory createSocketFactory(FaultContext context) throws IOException {
+    String caFile = context.cluster().getManifest().caFile();
+    return caFile == null
+        ? SocketFactory.getDefault()
+        : TrustStores.createContext(Path.of(caFile)).getSocketFactory();
   }
 }

@@ -1,0 +1,129 @@
+package dev.candor.cli.audit;
+
+import dev.candor.checker.Item;
+import dev.candor.checker.Read;
+import dev.candor.cli.audit.Guarantees.Guarantee;
+import dev.candor.cli.cluster.ClusterManifest;
+import dev.candor.client.Snapshot;
+import dev.candor.client.TrustStores;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/**
+ * Records what watches show as reads. A comment line confirms the last snapshot unless a {@code
+ * stale} event followed it. Comments are 500 ms apart, which bounds from below when each was sent.
+ */
+final class WatchClient implements AutoCloseable {
+  private static final Duration COMMENT_INTERVAL = Duration.ofMillis(500);
+  private static final int COMMENTS_PER_WATCH = 12;
+
+  /** One comment may open the stream, and the next may follow at once on a shared timer. */
+  private static final int IMMEDIATE_COMMENT_COUNT = 2;
+
+  private final FaultContext context;
+  private final List<ClusterManifest.Node> edges;
+  private final HttpClient client;
+
+  WatchClient(FaultContext context) throws IOException {
+    this.context = context;
+    edges = context.cluster().getEdges();
+    String caFile = context.cluster().getManifest().caFile();
+    client =
+        (caFile == null
+                ? HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1)
+                : HttpClient.newBuilder().sslContext(TrustStores.createContext(Path.of(caFile))))
+            .build();
+  }
+
+  /** Watches three keys at a random edge for about 6 s. */
+  void watchKeys() throws InterruptedException {
+    RandomGenerator random = ThreadLocalRandom.current();
+    ClusterManifest.Node edge = edges.get(random.nextInt(edges.size()));
+    List<String> keys =
+        random.ints(0, 30).distinct().limit(3).mapToObj(AuditWorkload::formatKey).toList();
+    HttpRequest request =
+        HttpRequest.newBuilder(
+                edge.url().resolve("/_candor/watch?key=" + String.join("&key=", keys)))
+            .build();
+    long startNanos = context.clock().getNanos();
+    try {
+      HttpResponse<Stream<String>> response =
+          client.send(request, HttpResponse.BodyHandlers.ofLines());
+      try (Stream<String> lines = response.body()) {
+        if (response.statusCode() == 200) {
+          recordEvents(edge.name(), startNanos, lines.iterator());
+        }
+      }
+    } catch (IOException | UncheckedIOException _) {
+      // A killed edge ends its watches; the events until then are recorded.
+    }
+  }
+
+  private void recordEvents(String edgeName, long startNanos, Iterator<String> lines) {
+    List<Item> items = List.of();
+    String eventType = "";
+    for (int commentCount = 0; commentCount < COMMENTS_PER_WATCH && lines.hasNext(); ) {
+      String line = lines.next();
+      if (line.startsWith("event:")) {
+        eventType = line.substring("event:".length()).strip();
+      } else if (line.startsWith("data:") && eventType.equals("snapshot")) {
+        items = parseSnapshot(line.substring("data:".length()), items);
+        recordRead(edgeName, startNanos, items);
+      } else if (line.startsWith(":")
+          && ++commentCount > IMMEDIATE_COMMENT_COUNT
+          && eventType.equals("snapshot")) {
+        // A separate node name, because a watch is not ordered with the edge's other reads.
+        recordRead(
+            edgeName + " watch " + startNanos,
+            startNanos + (commentCount - IMMEDIATE_COMMENT_COUNT) * COMMENT_INTERVAL.toNanos(),
+            items);
+      }
+    }
+  }
+
+  private List<Item> parseSnapshot(String json, List<Item> previous) {
+    List<Item> items =
+        Snapshot.parse(json.getBytes(StandardCharsets.UTF_8), "").entries().stream()
+            .map(entry -> Item.of(entry.key(), entry.version(), entry.body()))
+            .toList();
+    for (int index = 0; index < previous.size(); index++) {
+      context
+          .guarantees()
+          .addCase(
+              Guarantee.WATCH_ORDER,
+              items.get(index).version().compareTo(previous.get(index).version()) >= 0,
+              items.get(index) + " followed " + previous.get(index));
+    }
+    return items;
+  }
+
+  private void recordRead(String node, long invokedNanos, List<Item> items) {
+    long nowNanos = context.clock().getNanos();
+    context
+        .schedule()
+        .accept(
+            new Read(
+                node,
+                Math.min(invokedNanos, nowNanos),
+                nowNanos,
+                Read.Outcome.SERVED,
+                items,
+                List.of()));
+  }
+
+  @Override
+  public void close() {
+    client.shutdownNow();
+  }
+}
