@@ -61,21 +61,25 @@ final class FaultAudit {
           sessions.startClients();
         }
         for (List<FaultScenario> phase : phases) {
-          runPhase(context, phase);
+          runPhase(context, sessions, phase);
         }
       }
       load.sweepKeys();
       assertThat(load.countServedPages()).as("pages served").isPositive();
       System.out.println(load.countServedPages() + " rendered pages served");
+    } finally {
+      if (!exercisedGuarantees.isEmpty()) {
+        System.out.println(guarantees.formatTable());
+      }
     }
-    System.out.println(guarantees.formatTable());
     checkHistory(directory, exercisedPromises);
     assertThat(guarantees.getExamples()).isEmpty();
     exercisedGuarantees.forEach(
         guarantee -> assertThat(guarantees.getCheckedGuarantees()).contains(guarantee));
   }
 
-  private static void runPhase(FaultContext context, List<FaultScenario> phase) throws Exception {
+  private static void runPhase(
+      FaultContext context, SessionWorkload sessions, List<FaultScenario> phase) throws Exception {
     for (FaultScenario scenario : phase) {
       boolean isSupported = scenario.isSupported(context);
       System.out.println(
@@ -83,7 +87,9 @@ final class FaultAudit {
               + " "
               + scenario
               + (isSupported ? "" : " SKIPPED: not possible on this machine or cluster"));
-      if (isSupported) {
+      if (scenario.acceptsLoss(context)) {
+        sessions.runSuspended(() -> scenario.run(context));
+      } else if (isSupported) {
         scenario.run(context);
       }
     }

@@ -138,4 +138,9 @@ enum FaultScenario {
     return Stream.of(System.getenv("PATH").split(File.pathSeparator, -1))
         .anyMatch(directory -> Files.isExecutable(Path.of(directory, tool)));
   }
+
+  /** Returns whether a single copy loses writes, and with them its idempotency keys. */
+  boolean acceptsLoss(FaultContext context) {
+    return (this == OLD_DISK || this == EMPTY_DISK) && context.listReplicas(0).size() == 1;
+  }
 }

@@ -15,6 +15,9 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 
 /**
  * Closed-loop clients beside the {@link AuditLoad}: conditional writes, repeated writes and
@@ -34,6 +37,7 @@ final class SessionWorkload implements AutoCloseable {
   /** Each key and version that an acknowledged conditional write has replaced. */
   private final Set<String> replacedVersions = ConcurrentHashMap.newKeySet();
 
+  private final ReadWriteLock suspension = new ReentrantReadWriteLock(true);
   private volatile boolean isRunning = true;
 
   SessionWorkload(FaultContext context, AuditLoad load) throws IOException {
@@ -46,7 +50,7 @@ final class SessionWorkload implements AutoCloseable {
   void startClients() {
     for (int shard = 0; shard < context.cluster().getShardCount(); shard++) {
       String key = context.cluster().findKey("/balances/", shard);
-      client.writeOnce(Request.createWrite(key, "initial", false, null).withIdempotencyKey());
+
       startLoop(() -> compareAndSet(key, false));
       startLoop(() -> compareAndSet(key, true));
     }
@@ -59,9 +63,30 @@ final class SessionWorkload implements AutoCloseable {
     }
   }
 
-  /** Two clients race on {@code key}, which only conditional writes change. */
+  /** Runs {@code step} while no client has an operation in progress. */
+  void runSuspended(FaultContext.Step step) throws Exception {
+    runLocked(suspension.writeLock(), step);
+  }
+
+  private static void runLocked(Lock lock, FaultContext.Step step) throws Exception {
+    lock.lock();
+    try {
+      step.run();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Two clients race on {@code key}. */
   private void compareAndSet(String key, boolean isBatch) {
-    Version expected = BlockingClient.parseVersion(client.readAtOrigin(key));
+    HttpResponse<String> current = client.readAtOrigin(key);
+    if (current.statusCode() == 404) {
+      client.writeOnce(
+          Request.createWrite(key, UUID.randomUUID().toString(), isBatch, null)
+              .withIdempotencyKey());
+      return;
+    }
+    Version expected = BlockingClient.parseVersion(current);
     Request request =
         Request.createWrite(key, UUID.randomUUID().toString(), isBatch, "\"" + expected + "\"")
             .withIdempotencyKey();
@@ -105,7 +130,7 @@ final class SessionWorkload implements AutoCloseable {
         threads.submit(
             () -> {
               while (isRunning) {
-                step.run();
+                runLocked(suspension.readLock(), step);
                 Thread.sleep(PAUSE);
               }
               return null;
