@@ -63,7 +63,7 @@ final class GroupCommit {
       mutations.put(StoreKeys.forSourcePosition(), sourcePosition);
     }
     int[] changedIds = records.finish();
-    changeIndex.append(view, tick, changedIds, mutations);
+    changeIndex.append(tick, changedIds, mutations);
     keyIds = KeySet.of(changedIds);
     changes = records.getChanges();
     metadata.ceilingTick = Math.max(metadata.ceilingTick, tick + RESERVED_TICKS);

@@ -257,7 +257,13 @@ class SequencerTest {
                   number ->
                       new Change("/" + number, "", random.nextInt(10) == 0 ? null : new byte[1]))
               .toArray(Change[]::new));
-      // The first restart interrupts a checkpoint, and the second follows a complete one.
+      if (commitIndex % 35 == 0) {
+        // A crash keeps any prefix of a fold's writes.
+        List<Mutations> steps = new ArrayList<>();
+        ChangeFolder.foldLog(storage.store.openSnapshot(), 1, steps::add);
+        int keptCount = commitIndex % 105 == 0 ? steps.size() : random.nextInt(steps.size());
+        steps.subList(0, keptCount).forEach(storage.store::apply);
+      }
       if (commitIndex == 70 || commitIndex == 400) {
         restart();
       }
