@@ -20,6 +20,31 @@ The headline figure must not depend on what a node says about itself. [Benchmark
 - **A slow heal passed the guards.** On a fleet the network is healed from outside, and a region counts as disconnected
   until 10 s after the end of `--partition`. A heal that came early and took 16.3 s was therefore reported with no violation.
   The measured heal time is now a guard of its own.
+- **Checks that could not fail.** A 503 write was recorded as indeterminate, so its effect would have been accepted. A run without
+  fill logs passed with no case of one refetch. A leader loss dropped all guards but two. Now a rejected write is recorded as such and read
+  back, each promise needs a case, and a failover exempts only its own shards for its first second, by the schedule and not by how long it took.
+
+## Which reads are recent
+
+The read targets distinguish keys that the region read in the last minute, and a fleet's worker sees only its own edge.
+
+| Option | Result |
+| --- | --- |
+| Ask the edge, through `Cache-Status` | Rejected: the product would choose which of its reads are judged |
+| Classify the history afterwards | Rejected: it has one key in N, so it holds no whole snapshot, and the hottest key decides the figure if it is sampled |
+| **Every worker generates its region's whole schedule from the seed** | Exact, with no messages. Other edges' reads are skipped ahead of their time, so they cause no wake-up. Its CPU cost in a large region is not measured |
+
+## The generator's cost
+
+One edge with TLS, 1,300 reads/s, no writes or probes, the JVM options of a 2-core fleet machine, on an idle 32-core virtual machine. Three alternating runs of 12 s:
+
+| Generator | Its cores | Read p50; p99, ms |
+| --- | --- | --- |
+| Reads sent each 1 ms | 0.21, 0.20, 0.22 | 0.9; 3.7 |
+| The region's schedule, sent each 2 ms, as on a fleet | 0.17, 0.17, 0.17 | 1.5; 4.4 to 4.5 |
+
+The two changes were not measured apart. The edge's own CPU also fell, from 0.55 to 0.63 cores to 0.42 to 0.52, since its requests arrive in larger
+groups. Compare fleet figures only at the same `--read-interval`.
 
 ## Open
 
