@@ -6,20 +6,27 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.candor.client.Version;
 import dev.candor.core.causal.Lineage;
 import dev.candor.core.causal.Position;
+import dev.candor.core.fill.Copy;
 import dev.candor.core.fill.Fill;
-import dev.candor.core.fill.FillAnswer;
 import dev.candor.core.fill.FillMessage;
 import dev.candor.core.fill.FillQuery;
 import dev.candor.core.fill.FillReason;
-import dev.candor.core.fill.FillStatus;
+import dev.candor.core.fill.Grant;
+import dev.candor.core.fill.LogMessage;
+import dev.candor.core.fill.Ownership;
+import dev.candor.core.fill.RegionMessage;
+import dev.candor.core.fill.Report;
 import dev.candor.core.fill.ShardReader;
 import dev.candor.core.fill.Value;
 import dev.candor.core.node.Address;
+import dev.candor.core.node.Peer;
+import dev.candor.core.node.Role;
 import dev.candor.core.node.Topology;
 import dev.candor.core.wire.MalformedMessageException;
 import dev.candor.core.wire.Message;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -56,7 +63,7 @@ class FillCodecTest {
     Version version = new Version(shard, random.nextLong(1L << 50), random.nextInt(100_000));
     Position position =
         new Position(new Lineage(1, Lineage.createEpoch(random, 2), 3), version.tick());
-    Address relayedFor = random.nextBoolean() ? null : new Address("::1", random.nextInt(65_536));
+    Address detour = random.nextBoolean() ? null : new Address("::1", random.nextInt(65_536));
     byte[] body = new byte[random.nextInt(200)];
     random.nextBytes(body);
     Value value =
@@ -65,30 +72,62 @@ class FillCodecTest {
             : new Value(version, "text/plain", body);
     Fill fill =
         new Fill(
+            "/key",
             new ShardReader.StoredVersion(random.nextInt(Integer.MAX_VALUE), value, version.tick()),
             random.nextBoolean());
     FillQuery query =
         new FillQuery(
-            random.nextLong(),
-            pickConstant(FillQuery.Mode.values(), random),
             "/key",
             version.tick(),
+            random.nextBoolean(),
             List.of(version),
             pickConstant(FillReason.values(), random));
-    FillAnswer answer =
-        new FillAnswer(random.nextLong(), pickConstant(FillStatus.values(), random), List.of(fill));
-    return switch (random.nextInt(4)) {
-      case 0 ->
-          new FillMessage.Request(
+    Peer peer = new Peer("edge", Role.EDGE, "région", new Address("::1", 1), random.nextLong());
+    Ownership ownership = new Ownership(version.tick(), random.nextBoolean() ? peer : null);
+    BitSet bits = BitSet.valueOf(body);
+    var request = new LogMessage.Request(shard, 1, 2, 3, 4, random.nextBoolean(), List.of(query));
+    return switch (pickConstant(FillMessage.Type.values(), random)) {
+      case REPORT ->
+          new Report(
               shard,
-              pickConstant(FillMessage.Target.values(), random),
-              "région",
               8,
-              relayedFor,
-              List.of(query));
-      case 1 -> new FillMessage.Response(shard, position, relayedFor, List.of(answer, answer));
-      case 2 -> new FillMessage.Exemption(shard, random.nextLong());
-      default -> new FillMessage.Handover(shard, position, "/key", fill);
+              random.nextLong(),
+              detour,
+              new Report.Receipt(1, random.nextLong(), 2, bits, 3, 4),
+              new Report.Candidacy(
+                  5, Report.Standing.PREFERRED, 2, 6, true, Report.NO_CURSOR, peer),
+              List.of(random.nextInt()));
+      case GRANT ->
+          new Grant(
+              shard,
+              random.nextLong(),
+              random.nextLong(),
+              random.nextLong(),
+              new Grant.LogState(1, 2, 3),
+              ownership,
+              List.of(peer),
+              4,
+              random.nextBoolean(),
+              random.nextBoolean());
+      case REQUEST -> request;
+      case SEGMENT -> new LogMessage.Segment(shard, 1, 2, 3, body);
+      case DETOUR -> new LogMessage.Detour(peer, request);
+      case QUERY -> new RegionMessage.Query(shard, 1, 2, query);
+      case ANSWER -> new RegionMessage.Answer(shard, position, fill);
+      case REFUSAL -> new RegionMessage.Refusal(shard, "/key");
+      case NOTICE -> new RegionMessage.Notice(shard, ownership, random.nextBoolean());
+      case PING ->
+          new RegionMessage.Ping(random.nextLong(), random.nextBoolean(), random.nextBoolean());
+      case COPY ->
+          new Copy(
+              shard,
+              random.nextLong(),
+              1,
+              new Copy.Progress(ownership, 2, true),
+              position,
+              List.of(fill, fill),
+              bits);
+      case COPY_ACK -> new Copy.Ack(shard, random.nextLong(), 1, random.nextBoolean());
     };
   }
 

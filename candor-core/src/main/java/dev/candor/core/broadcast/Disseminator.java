@@ -2,7 +2,6 @@ package dev.candor.core.broadcast;
 
 import dev.candor.core.causal.DeltaSink;
 import dev.candor.core.delta.Delta;
-import dev.candor.core.fill.DetourSource;
 import dev.candor.core.lease.PeerClocks;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Address;
@@ -23,7 +22,7 @@ import java.util.concurrent.TimeUnit;
  * and relays it. The overlay affects only latency. The one step here that safety depends on is that
  * each stamp is translated into this node's clock before anything else sees it.
  */
-public final class Disseminator implements StateMachine, DetourSource {
+public final class Disseminator implements StateMachine {
   private static final long MAINTENANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** A deadline missed by more than this means that this node was not running. */
@@ -207,7 +206,7 @@ public final class Disseminator implements StateMachine, DetourSource {
     silenceTimeout.decay();
   }
 
-  @Override
+  /** Lists edges of other regions through which {@code shard} can be reached, best first. */
   public List<Address> getDetours(int shard) {
     return getStripe(shard).listDetours(shard, lastPollNanos);
   }

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One version of a key in an edge's memory. Until it is invalidated, it is current through {@code
  * max(validThrough, received)}; from then on, through {@code validThrough}. Other threads may use
- * only the key, the value, {@link #isInvalidated} and {@link #markRead}.
+ * only the key, the value and {@link #isInvalidated}.
  */
 public final class Entry {
   /** The approximate heap cost of an entry and its indexes, without its key and body. */
@@ -24,9 +24,8 @@ public final class Entry {
   @Nullable Entry nextWithSameId;
   boolean isCached;
   int pinCount;
-  private boolean isHot;
+
   private boolean isOwned;
-  private boolean isRead;
 
   Entry(String key, int keyId, Value value) {
     this.key = key;
@@ -63,29 +62,9 @@ public final class Entry {
     return isInvalidated;
   }
 
-  /** Returns whether the origin was pushing this key to its owner when the entry arrived. */
-  public boolean isHot() {
-    return isHot;
-  }
-
-  public void setHot(boolean isHot) {
-    this.isHot = isHot;
-  }
-
   /** Returns whether this edge holds the entry for its region. */
   public boolean isOwned() {
     return isOwned;
-  }
-
-  /** Returns whether the entry has answered anyone. It is a hint, and may lag across threads. */
-  public boolean isRead() {
-    return isRead;
-  }
-
-  public void markRead() {
-    if (!isRead) {
-      isRead = true;
-    }
   }
 
   void markOwned() {

@@ -60,7 +60,6 @@ public final class EntryStore implements Invalidator {
       return null;
     }
     if (covers(newest, tick, isExact)) {
-      newest.markRead();
       return newest;
     }
     Map.Entry<Long, Entry> older = pinned.getVersions(key).floorEntry(tick);

@@ -4,7 +4,6 @@ import dev.candor.core.broadcast.Disseminator;
 import dev.candor.core.cache.EntryCache;
 import dev.candor.core.causal.CausalState;
 import dev.candor.core.causal.DeltaReceiver;
-import dev.candor.core.fill.EdgeFills;
 import dev.candor.core.lease.PeerClocks;
 import dev.candor.core.membership.EligibilityTimer;
 import dev.candor.core.membership.Membership;
@@ -15,9 +14,9 @@ import dev.candor.core.node.StateMachine;
 import dev.candor.core.node.Topology;
 import dev.candor.core.page.EdgePages;
 import dev.candor.core.page.PageCache;
+import dev.candor.core.region.EdgeFills;
 import dev.candor.core.wire.Message;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -61,15 +60,8 @@ public final class EdgeNode implements StateMachine {
     membership.setEligible(false);
     eligibilityTimer = new EligibilityTimer(startNanos);
     state = new CausalState(topology.shardCount(), startNanos);
-    environment =
-        new EdgeFills.Environment(self, topology, network, clocks, membership, this::getDetours);
-    fills =
-        new EdgeFills(
-            environment,
-            state,
-            cache,
-            settings.isHotKeyPushEnabled(),
-            settings.broadcast().prefersSeeds() ? Set.copyOf(topology.seeds()) : Set.of());
+    environment = new EdgeFills.Environment(self, topology, network, membership, this::getDetours);
+    fills = new EdgeFills(environment, state, cache);
     receiver = new DeltaReceiver(state, fills.getStore(), startNanos);
     disseminator =
         new Disseminator(
@@ -110,6 +102,11 @@ public final class EdgeNode implements StateMachine {
   /** Returns the key IDs in all deltas that advanced a stream. Thread-safe. */
   public long getInvalidationCount() {
     return receiver.getInvalidationCount();
+  }
+
+  /** Lists the shards whose slots are granted to this edge. */
+  public List<Integer> listOwnedShards() {
+    return fills.listOwnedShards();
   }
 
   public int getWaitingReadCount() {

@@ -3,7 +3,7 @@ package dev.candor.core.edge;
 import dev.candor.core.cache.Entry;
 import dev.candor.core.causal.CausalState;
 import dev.candor.core.causal.ShardStream;
-import dev.candor.core.fill.EdgeFills;
+import dev.candor.core.region.EdgeFills;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +57,7 @@ public record Explanation(
         state.getAppliedTick(shard),
         state.getFloor(),
         TimeUnit.NANOSECONDS.toMillis(stream.getLeaseAgeNanos(nowNanos)),
-        fills.getOwner(key, nowNanos).toString());
+        fills.getSlotOwner(shard).toString());
   }
 
   private static Situation classify(

@@ -38,7 +38,6 @@ public final class HitPath {
     if (entry == null || !isHit(entry, after, nowNanos)) {
       return null;
     }
-    entry.markRead();
     return entry;
   }
 

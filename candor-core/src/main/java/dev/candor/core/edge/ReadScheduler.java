@@ -2,9 +2,9 @@ package dev.candor.core.edge;
 
 import dev.candor.core.cache.EntryStore;
 import dev.candor.core.causal.CausalState;
-import dev.candor.core.fill.Fetcher;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Topology;
+import dev.candor.core.region.Fetcher;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Objects;

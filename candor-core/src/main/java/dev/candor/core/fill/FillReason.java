@@ -11,10 +11,10 @@ public enum FillReason {
   EVICTED,
   /** Set by the origin: an owner that crashed or is unreachable was sent this version. */
   OWNER_CHANGED,
-  /** An earlier request got no answer: the path broke, or the origin restarted. */
+  /** An earlier request got no answer: its log was lost with the leader. */
   RETRY;
 
-  boolean isRepeat() {
+  public boolean isRepeat() {
     return compareTo(INVALIDATED) > 0;
   }
 }

@@ -3,6 +3,7 @@ package dev.candor.core.origin;
 import dev.candor.client.Version;
 import dev.candor.core.delta.Dependencies;
 import dev.candor.core.delta.KeySet;
+import dev.candor.core.fill.Fill;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,7 @@ final class GroupCommit {
   private final Mutations mutations = new Mutations();
   private ShardMetadata metadata = new ShardMetadata();
   private KeySet keyIds = KeySet.EMPTY;
-  private List<SealedChange> changes = List.of();
+  private List<Fill> changes = List.of();
   private byte @Nullable [] sourcePosition;
 
   GroupCommit(int shard, int shardCount, long publishedTick, long tick, List<PendingWrite> writes) {
@@ -169,7 +170,7 @@ final class GroupCommit {
     return metadata;
   }
 
-  List<SealedChange> getChanges() {
+  List<Fill> getChanges() {
     return changes;
   }
 

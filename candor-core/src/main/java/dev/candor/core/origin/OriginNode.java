@@ -9,7 +9,7 @@ import dev.candor.core.causal.Lineage;
 import dev.candor.core.causal.Position;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.fill.FillObserver;
-import dev.candor.core.fill.FillService;
+import dev.candor.core.fill.PushPolicy;
 import dev.candor.core.fill.ShardReader;
 import dev.candor.core.fill.ShardReader.Lookup;
 import dev.candor.core.fill.ShardReader.Seal;
@@ -20,10 +20,14 @@ import dev.candor.core.node.Peer;
 import dev.candor.core.node.Role;
 import dev.candor.core.node.StateMachine;
 import dev.candor.core.node.Topology;
+import dev.candor.core.origin.values.FillService;
+import dev.candor.core.origin.values.GrantStore;
 import dev.candor.core.page.PageMessage;
 import dev.candor.core.wire.Message;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +75,8 @@ public final class OriginNode implements StateMachine {
             this::onSealed);
     leaders = new LeaderDirectory(context);
     peerClocks = new PeerClocks(self, network);
-    fillService = new FillService(network, sealedShard, fillObserver);
+    fillService =
+        new FillService(settings.shard(), network, sealedShard, sealedShard, fillObserver);
   }
 
   /** Begins an epoch on {@code storage}, which must show every commit of earlier leaders. */
@@ -133,6 +138,11 @@ public final class OriginNode implements StateMachine {
     return sealedShard;
   }
 
+  /** Sets the function that returns a key's push policy. Without one, every key has the default. */
+  public void setPushPolicies(Function<String, PushPolicy> pushPolicies) {
+    fillService.setPushPolicies(pushPolicies);
+  }
+
   public ShardReader getReader() {
     return sealedShard;
   }
@@ -189,7 +199,7 @@ public final class OriginNode implements StateMachine {
 
   private void onSealed(Delta delta, long nowNanos) {
     publisher.publish(delta, nowNanos);
-    fillService.onSealed(delta);
+    fillService.onSealed(delta, Objects.requireNonNull(getSequencer()).getSealedChanges());
     leaders.onSealed(delta, nowNanos);
   }
 
@@ -234,7 +244,17 @@ public final class OriginNode implements StateMachine {
   }
 
   /** The shard as the publisher and the fill service see it, across epochs. */
-  private final class SealedShard implements ShardReader, DeltaSource {
+  private final class SealedShard implements ShardReader, GrantStore, DeltaSource {
+    @Override
+    public void loadGrant(String region, Consumer<byte @Nullable []> callback) {
+      Objects.requireNonNull(getSequencer()).loadGrant(region, callback, lastNanos);
+    }
+
+    @Override
+    public void storeGrant(String region, byte[] grant, Runnable onDurable) {
+      Objects.requireNonNull(getSequencer()).storeGrant(region, grant, onDurable);
+    }
+
     @Override
     public @Nullable Seal getSeal() {
       Sequencer sequencer = getSequencer();

@@ -1,6 +1,9 @@
 package dev.candor.core.origin;
 
 import dev.candor.client.Version;
+import dev.candor.core.fill.Fill;
+import dev.candor.core.fill.ShardReader;
+import dev.candor.core.fill.Value;
 import dev.candor.core.page.PurgeKeys;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
@@ -39,7 +42,7 @@ final class RecordWriter {
   private final Map<Integer, PurgeBucket> purgeBuckets = new HashMap<>();
   private final IntArrayList changedIds = new IntArrayList();
   private final IntArrayList freedIds = new IntArrayList();
-  private final List<SealedChange> changes = new ArrayList<>();
+  private final List<Fill> changes = new ArrayList<>();
   private final WireWriter writer = new WireWriter();
   private WithheldKeys withheldKeys;
 
@@ -100,7 +103,7 @@ final class RecordWriter {
           .computeIfAbsent(absentId, _ -> new PurgeBucket(view, absentId))
           .addPurge(change.key(), version);
       changedIds.addInt(absentId);
-      changes.add(new SealedChange(change, absentId, version));
+      changes.add(createFill(change, absentId, version));
       return;
     }
     byte[] recordKey = StoreKeys.forRecord(change.key());
@@ -116,7 +119,7 @@ final class RecordWriter {
       uncommitted.put(change.key(), DELETED);
       keyIndex.remove(slot);
       deleteRecord(recordKey, keyId, version);
-      changes.add(new SealedChange(change, StoreKeys.computeAbsentId(change.key()), version));
+      changes.add(createFill(change, StoreKeys.computeAbsentId(change.key()), version));
       return;
     }
     // A create invalidates the key's cached 404s. Their stored version stays valid for the other
@@ -132,13 +135,13 @@ final class RecordWriter {
     writer.writeRawBytes(body, 0, body.length);
     mutations.put(recordKey, writer);
     uncommitted.put(change.key(), header);
-    changes.add(new SealedChange(change, keyId, version));
+    changes.add(createFill(change, keyId, version));
     changedIds.addInt(keyId);
   }
 
   /** Returns the applied changes that a reader may see, in order. */
-  List<SealedChange> getChanges() {
-    changes.removeIf(applied -> withheldKeys.isWithheld(applied.change().key()));
+  List<Fill> getChanges() {
+    changes.removeIf(applied -> withheldKeys.isWithheld(applied.key()));
     return changes;
   }
 
@@ -215,5 +218,12 @@ final class RecordWriter {
     }
     byte[] encoded = view.get(recordKey);
     return encoded == null ? null : KeyRecord.decode(new WireReader(encoded));
+  }
+
+  private static Fill createFill(Change change, int keyId, Version version) {
+    Value value =
+        new Value(version, change.body() == null ? "" : change.contentType(), change.body());
+    return new Fill(
+        change.key(), new ShardReader.StoredVersion(keyId, value, version.tick()), false);
   }
 }

@@ -7,6 +7,7 @@ import dev.candor.core.causal.Position;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.delta.Dependencies;
 import dev.candor.core.delta.KeySet;
+import dev.candor.core.fill.Fill;
 import dev.candor.core.fill.ShardReader;
 import dev.candor.core.fill.ShardReader.Seal;
 import java.util.List;
@@ -45,7 +46,7 @@ final class Sequencer {
   private Lineage lineage;
   private long sealedTick;
   private long polledTick;
-  private List<SealedChange> sealedChanges = List.of();
+  private List<Fill> sealedChanges = List.of();
   private @Nullable GroupCommit runningCommit;
   private long commitStartNanos;
   private long renewalDeadlineNanos = Long.MAX_VALUE;
@@ -173,7 +174,7 @@ final class Sequencer {
   }
 
   /** Returns the changes of the delta that the seal listener is being called with. */
-  List<SealedChange> getSealedChanges() {
+  List<Fill> getSealedChanges() {
     return sealedChanges;
   }
 

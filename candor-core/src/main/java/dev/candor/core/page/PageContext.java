@@ -1,8 +1,8 @@
 package dev.candor.core.page;
 
 import dev.candor.core.causal.CausalState;
-import dev.candor.core.fill.EdgeFills;
 import dev.candor.core.node.Address;
+import dev.candor.core.region.EdgeFills;
 import java.util.concurrent.TimeUnit;
 
 /** What the parts of an edge's page logic share. */

@@ -96,7 +96,7 @@ final class PurgeClient {
     int shard = context.environment().topology().getShard(purge.message.key());
     List<Address> hops = new ArrayList<>(List.of(context.fills().getLeader(shard)));
     if (purge.attemptCount > 0) {
-      hops.addAll(context.environment().detours().getDetours(shard));
+      hops.addAll(context.environment().detours().apply(shard));
     }
     purge.sentNanos = nowNanos;
     context.send(hops.get(purge.attemptCount++ % hops.size()), purge.message);

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads what {@link WireWriter} wrote. Truncated or out-of-range input throws {@link
@@ -86,6 +87,10 @@ public final class WireReader {
   public String readString() {
     int length = readVarInt(getRemainingBytes());
     return new String(buffer, advance(length), length, StandardCharsets.UTF_8);
+  }
+
+  public <T> @Nullable T readOptional(Function<WireReader, T> decoder) {
+    return readBoolean() ? decoder.apply(this) : null;
   }
 
   /** Reads a list whose elements take at least one byte each. */

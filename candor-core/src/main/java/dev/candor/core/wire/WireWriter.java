@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** A growable, reusable buffer that writes the primitives of the wire format. */
 public final class WireWriter {
@@ -86,6 +87,13 @@ public final class WireWriter {
 
   public void writeString(String value) {
     writeBytes(value.getBytes(StandardCharsets.UTF_8));
+  }
+
+  public <T> void writeOptional(@Nullable T value, BiConsumer<T, WireWriter> encoder) {
+    writeBoolean(value != null);
+    if (value != null) {
+      encoder.accept(value, this);
+    }
   }
 
   public <T> void writeList(List<T> elements, BiConsumer<T, WireWriter> encoder) {

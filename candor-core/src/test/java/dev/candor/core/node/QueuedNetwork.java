@@ -4,6 +4,7 @@ import dev.candor.core.WireCopies;
 import dev.candor.core.wire.Lane;
 import dev.candor.core.wire.Message;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -45,8 +46,11 @@ public final class QueuedNetwork {
 
   /** Removes and returns the messages in transit that match {@code condition}. */
   public List<Envelope> takeMessages(Predicate<Envelope> condition) {
-    List<Envelope> taken = envelopes.stream().filter(condition).toList();
-    envelopes.removeIf(condition);
+    List<Envelope> taken = new ArrayList<>();
+    for (int remaining = envelopes.size(); remaining > 0; remaining--) {
+      Envelope envelope = envelopes.removeFirst();
+      (condition.test(envelope) ? taken : envelopes).add(envelope);
+    }
     return taken;
   }
 }

@@ -3,6 +3,7 @@ package dev.candor.core.origin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.client.Version;
+import dev.candor.core.fill.Fill;
 import dev.candor.core.fill.ShardReader;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +16,7 @@ class WithheldKeysTest {
   private final ShardMetadata metadata = new ShardMetadata();
   private final KeyIndex keyIndex = new KeyIndex(1, 1 << 17);
   private final List<SnapshotHistory.Entry> history = new ArrayList<>();
-  private List<SealedChange> sealedChanges;
+  private List<Fill> sealedChanges;
   private long tick;
 
   @Test
@@ -48,9 +49,7 @@ class WithheldKeysTest {
         createPut("/prices/a"),
         WithheldKeys.createWithholding(PATTERN, "copying"),
         createPut("/other"));
-    assertThat(sealedChanges)
-        .extracting(applied -> applied.change().key())
-        .containsExactly("/other");
+    assertThat(sealedChanges).extracting(applied -> applied.key()).containsExactly("/other");
   }
 
   @Test

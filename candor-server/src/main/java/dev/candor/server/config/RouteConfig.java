@@ -4,6 +4,7 @@ import dev.candor.core.fill.PushPolicy;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,5 +72,18 @@ public record RouteConfig(
   public int findOwnerSegment() {
     List<String> names = variable == null ? path.getVariables() : List.of(variable);
     return names.isEmpty() ? -1 : path.findVariable(names.getFirst());
+  }
+
+  /** Returns the function that finds the push policy of a key among {@code routes}. */
+  public static Function<String, PushPolicy> createPushPolicies(List<RouteConfig> routes) {
+    if (routes.stream().allMatch(route -> route.push == PushPolicy.RECENT)) {
+      return _ -> PushPolicy.RECENT;
+    }
+    return key ->
+        routes.stream()
+            .filter(route -> route.path.matches(key))
+            .findFirst()
+            .map(RouteConfig::push)
+            .orElse(PushPolicy.RECENT);
   }
 }

@@ -48,7 +48,7 @@ public final class EdgeServer implements ManagedNode {
             transport,
             cache,
             new SplittableRandom(context.self().bootId()),
-            new EdgeSettings(config.mesh().toBroadcastSettings(), config.edge().hotKeyPush()),
+            new EdgeSettings(config.mesh().toBroadcastSettings()),
             context.clock().readNanos());
     EdgeReader reader = new MeshReader(node, topology, context.clock(), transport);
     var keyHandler =
@@ -104,6 +104,7 @@ public final class EdgeServer implements ManagedNode {
     details.put("cache_entries", cache.getEntryCount());
     details.put("eligible", node.getMembership().isEligible());
     details.put("floor", state.getFloor());
+    details.put("owned_shards", node.listOwnedShards());
     details.put("waiting_reads", node.getWaitingReadCount());
     details.put("broadcast", node.getDisseminator().getStatus());
     return new MeshStatus(node.getMembership().getLiveMembers(), List.of(), shards, details);

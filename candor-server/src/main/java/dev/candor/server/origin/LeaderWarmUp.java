@@ -2,9 +2,11 @@ package dev.candor.server.origin;
 
 import dev.candor.core.MessageCodec;
 import dev.candor.core.broadcast.BroadcastMessage;
-import dev.candor.core.fill.FillMessage;
 import dev.candor.core.fill.FillQuery;
 import dev.candor.core.fill.FillReason;
+import dev.candor.core.fill.Grant;
+import dev.candor.core.fill.LogMessage;
+import dev.candor.core.fill.Report;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Network;
 import dev.candor.core.node.Peer;
@@ -26,6 +28,7 @@ import dev.candor.core.wire.Message;
 import dev.candor.core.wire.WireWriter;
 import dev.candor.server.http.Problem;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -52,6 +55,8 @@ final class LeaderWarmUp implements Storage, Network {
   private final SplittableRandom random = new SplittableRandom(1);
   private long nowNanos;
   private int fillCount;
+  private Grant.LogState log = new Grant.LogState(0, 0, 0);
+  private long generation;
 
   /** Returns the number of fills that the node answered. */
   int runWorkload() {
@@ -75,7 +80,7 @@ final class LeaderWarmUp implements Storage, Network {
       Change change =
           new Change("/" + random.nextInt(KEY_COUNT), "", index % 50 == 0 ? null : new byte[100]);
       node.write(new WriteRequest(List.of(change), List.of()), _ -> {}, nowNanos);
-      node.onMessage(EDGE, createFillRequest(index, cursor), nowNanos);
+      node.onMessage(EDGE, createFillMessage(index, cursor), nowNanos);
       nowNanos += TimeUnit.MILLISECONDS.toNanos(1);
       node.poll(nowNanos);
       while (!callbacks.isEmpty()) {
@@ -101,6 +106,10 @@ final class LeaderWarmUp implements Storage, Network {
   @Override
   public void send(Address destination, Message message) {
     MessageCodec.encode(message, new WireWriter());
+    if (message instanceof Grant grant) {
+      log = grant.log();
+      generation = grant.ownership().generation();
+    }
   }
 
   @Override
@@ -108,17 +117,23 @@ final class LeaderWarmUp implements Storage, Network {
     return true;
   }
 
-  private Message createFillRequest(int queryId, Cursor cursor) {
-    FillQuery.Mode mode = queryId % 100 == 99 ? FillQuery.Mode.SUBSCRIBE : FillQuery.Mode.LATEST;
+  private Message createFillMessage(int index, Cursor cursor) {
+    if (index % 10 == 0) {
+      var receipt =
+          new Report.Receipt(
+              log.id(), nowNanos, log.end(), new BitSet(), Integer.MAX_VALUE, Integer.MAX_VALUE);
+      var candidacy =
+          new Report.Candidacy(
+              generation, Report.Standing.PREFERRED, 0, 0, false, Report.NO_CURSOR, null);
+      return new Report(0, cursor.epoch(), nowNanos, null, receipt, candidacy, List.of());
+    }
     FillQuery query =
         new FillQuery(
-            queryId,
-            mode,
             "/" + random.nextInt(KEY_COUNT),
             cursor.tick(),
+            false,
             List.of(),
             FillReason.FIRST_READ);
-    return new FillMessage.Request(
-        0, FillMessage.Target.ORIGIN, EDGE.region(), cursor.epoch(), null, List.of(query));
+    return new LogMessage.Request(0, log.id(), generation, index, log.end(), false, List.of(query));
   }
 }

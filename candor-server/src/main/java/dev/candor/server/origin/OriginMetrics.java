@@ -22,6 +22,7 @@ final class OriginMetrics implements FillObserver {
   private final PrometheusRegistry registry;
   private final Counter fills;
   private final Counter fillReasons;
+  private final Counter logEvents;
   private final Counter writes;
   private final CounterDataPoint successfulWrites;
   private final Counter writtenKeys;
@@ -32,6 +33,12 @@ final class OriginMetrics implements FillObserver {
     this.registry = registry;
     fills = createCounter("fills", "Keys sent to a region", "region", "result");
     fillReasons = createCounter("fill_reasons", "Why regions asked for keys", "region", "reason");
+    logEvents =
+        createCounter(
+            "value_log_events",
+            "Grants, discarded and split requests, and skipped pushes",
+            "region",
+            "event");
     writes = createCounter("writes", "Write requests for this shard", "result");
     successfulWrites = writes.labelValues("written");
     writtenKeys = createCounter("written_keys", "Acknowledged puts and deletes of keys");
@@ -75,6 +82,11 @@ final class OriginMetrics implements FillObserver {
   public void onFill(String region, String key, Version version, Result result, FillReason reason) {
     fills.labelValues(region, formatLabel(result)).inc();
     fillReasons.labelValues(region, formatLabel(reason)).inc();
+  }
+
+  @Override
+  public void onLogEvents(String region, LogEvent event, int count) {
+    logEvents.labelValues(region, formatLabel(event)).inc(count);
   }
 
   void recordWrite(WriteRequest request, WriteResult result) {

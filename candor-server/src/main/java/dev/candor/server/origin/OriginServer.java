@@ -13,6 +13,7 @@ import dev.candor.server.admin.NodeContext;
 import dev.candor.server.admin.ResourceStack;
 import dev.candor.server.config.NodeConfig;
 import dev.candor.server.config.OriginConfig;
+import dev.candor.server.config.RouteConfig;
 import dev.candor.server.http.HttpHandler;
 import dev.candor.server.metrics.Meters;
 import dev.candor.server.postgres.PostgresSource;
@@ -58,6 +59,7 @@ public final class OriginServer implements ManagedNode {
             context.transport(),
             createFillObserver(config.origin().fillLog(), metrics),
             new SecureRandom());
+    node.setPushPolicies(RouteConfig.createPushPolicies(config.routes()));
     store = resources.push(openStore(context, directory));
     // Leases depend on a PostgreSQL source's commits, and Raft's threads could inherit a priority.
     int commitPriority =
@@ -206,9 +208,6 @@ public final class OriginServer implements ManagedNode {
     FillLog log = resources.push(new FillLog(file));
     metrics.registerGauge(
         "fill_log_dropped_lines", "Fills missing from the log", log::getDroppedCount);
-    return (region, key, version, result, reason) -> {
-      metrics.onFill(region, key, version, result, reason);
-      log.onFill(region, key, version, result, reason);
-    };
+    return metrics.andThen(log);
   }
 }

@@ -1,6 +1,8 @@
 package dev.candor.server.transport;
 
-import dev.candor.core.fill.FillMessage;
+import dev.candor.core.fill.FillQuery;
+import dev.candor.core.fill.FillReason;
+import dev.candor.core.fill.RegionMessage;
 import dev.candor.core.wire.Lane;
 import dev.candor.core.wire.Message;
 import dev.candor.core.wire.Protocol;
@@ -11,7 +13,7 @@ import java.util.List;
 /** A message of any size for any lane, which arrives as a fill request. */
 record TestMessage(Lane lane, long index, int paddingBytes) implements Message {
   static long getIndex(Message received) {
-    return ((FillMessage.Request) received).epoch();
+    return ((RegionMessage.Query) received).generation();
   }
 
   @Override
@@ -26,8 +28,11 @@ record TestMessage(Lane lane, long index, int paddingBytes) implements Message {
 
   @Override
   public void encode(WireWriter writer) {
-    new FillMessage.Request(
-            0, FillMessage.Target.OWNER, "x".repeat(paddingBytes), index, null, List.of())
+    new RegionMessage.Query(
+            0,
+            index,
+            0,
+            new FillQuery("x".repeat(paddingBytes), 0, false, List.of(), FillReason.FIRST_READ))
         .encode(writer);
   }
 }

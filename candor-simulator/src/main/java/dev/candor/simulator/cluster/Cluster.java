@@ -2,6 +2,7 @@ package dev.candor.simulator.cluster;
 
 import dev.candor.client.Keys;
 import dev.candor.core.fill.FillObserver;
+import dev.candor.core.fill.PushPolicy;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Role;
 import dev.candor.core.node.Topology;
@@ -30,6 +31,7 @@ public final class Cluster {
   private final List<SimulatedShard> shards = new ArrayList<>();
   private final List<SimulatedEdge> edges = new ArrayList<>();
   private final int[] createdEdgeCounts;
+  private PushPolicy pushPolicy = PushPolicy.RECENT;
   private FillObserver fillObserver = (_, _, _, _, _) -> {};
 
   public Cluster(ClusterSpec spec, SplittableRandom random) {
@@ -156,6 +158,14 @@ public final class Cluster {
   /** Sets the observer of the origins that start from now on. */
   public void setFillObserver(FillObserver observer) {
     fillObserver = observer;
+  }
+
+  public void setPushPolicy(PushPolicy policy) {
+    pushPolicy = policy;
+  }
+
+  PushPolicy getPushPolicy() {
+    return pushPolicy;
   }
 
   public ClusterSpec getSpec() {

@@ -134,7 +134,6 @@ public final class SimulatedEdge {
       Entry hit =
           running.getHitPath().findHit(request.keys().getFirst(), request.after(), nowNanos);
       if (hit != null) {
-        hit.markRead();
         callback.accept(new ReadResult.Served(List.of(hit.getValue()), ReadResult.Source.HIT));
         return;
       }

@@ -122,6 +122,7 @@ public final class SimulatedShard {
                 cluster.getFillObserver(),
                 cluster.splitRandom());
     nodes.put(host, cluster.getNetwork().startNode(host, factory));
+    getNode(host).setPushPolicies(_ -> cluster.getPushPolicy());
     if (hosts.size() == 1) {
       beginTerm(host);
     }

@@ -1,5 +1,6 @@
 package dev.candor.simulator.hotkeys;
 
+import dev.candor.core.fill.PushPolicy;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -50,6 +51,6 @@ public final class HotKeyOptions {
       description = "Broadcast settings.")
   public Map<String, String> broadcastSettings = new LinkedHashMap<>();
 
-  @Option(names = "--no-push", description = "Refetch every version on demand.")
-  public boolean isPushDisabled;
+  @Option(names = "--push", paramLabel = "POLICY", description = "recent, always or never.")
+  public PushPolicy pushPolicy = PushPolicy.RECENT;
 }

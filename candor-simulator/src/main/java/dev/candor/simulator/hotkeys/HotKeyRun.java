@@ -58,8 +58,7 @@ public final class HotKeyRun {
             new ClusterSpec.Origins(
                 options.shardCount, 1, 1, OriginSettings.DEFAULT_TICK_MILLIS, 2 * MILLISECOND),
             new Geography(DISTANCE_SCALE, 1_000_000_000, options.lossPercent / 100),
-            new EdgeSettings(
-                BroadcastSettings.parse(options.broadcastSettings), !options.isPushDisabled),
+            new EdgeSettings(BroadcastSettings.parse(options.broadcastSettings)),
             Integer.MAX_VALUE,
             CpuCosts.DEFAULT);
     cluster = new Cluster(spec, random.split());
@@ -73,6 +72,7 @@ public final class HotKeyRun {
                 result == FillObserver.Result.VALUE || result == FillObserver.Result.PUSHED
                     ? 1
                     : 0);
+    cluster.setPushPolicy(options.pushPolicy);
     cluster.startOrigins();
     cluster.startEdges();
     startArrivals(options.writesPerSecond, this::writeKey);

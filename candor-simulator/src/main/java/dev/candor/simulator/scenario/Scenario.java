@@ -67,7 +67,7 @@ public record Scenario(
         ClusterSpec.spreadEdges(edges, regions),
         origins,
         new Geography(choices.drawElement(List.of(0.1, 0.5, 1.0)), 250_000_000, 0),
-        new EdgeSettings(broadcast, choices.drawChance(0.8)),
+        new EdgeSettings(broadcast),
         // An eviction at a former owner permits a refetch, but the new owner cannot report it.
         choices.drawChance(0.25)
                 && drawnProfile != Profile.CHURN

@@ -8,6 +8,7 @@ import dev.candor.checker.HistoryChecker;
 import dev.candor.checker.Node;
 import dev.candor.checker.Promise;
 import dev.candor.checker.Violation;
+import dev.candor.core.fill.PushPolicy;
 import dev.candor.core.node.Role;
 import dev.candor.simulator.cluster.Cluster;
 import dev.candor.simulator.cluster.Invariant;
@@ -88,6 +89,9 @@ public final class ScenarioRun {
     for (Host host : cluster.listHosts()) {
       host.getHostClock().stepWallClock(choices.random().nextLong(maxSkewNanos));
     }
+    cluster.setPushPolicy(
+        choices.drawElement(
+            List.of(PushPolicy.RECENT, PushPolicy.RECENT, PushPolicy.ALWAYS, PushPolicy.NEVER)));
     cluster.startOrigins();
     cluster.startEdges();
     scheduler.runFor(SECOND);

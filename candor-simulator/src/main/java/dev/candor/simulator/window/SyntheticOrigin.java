@@ -9,7 +9,6 @@ import dev.candor.core.causal.Position;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.delta.Dependencies;
 import dev.candor.core.delta.KeySet;
-import dev.candor.core.fill.FillService;
 import dev.candor.core.fill.ShardReader;
 import dev.candor.core.fill.ShardReader.Lookup;
 import dev.candor.core.fill.ShardReader.Seal;
@@ -21,6 +20,8 @@ import dev.candor.core.node.Network;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.StateMachine;
 import dev.candor.core.origin.StoreKeys;
+import dev.candor.core.origin.values.FillService;
+import dev.candor.core.origin.values.MemoryGrantStore;
 import dev.candor.core.wire.Message;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -78,7 +79,7 @@ public final class SyntheticOrigin implements StateMachine, DeltaSource, ShardRe
     seal = new Seal(new Lineage(1, epoch, storedKeyCount), startTick, Stamps.NONE);
     clocks = new PeerClocks(self, network);
     publisher = new Publisher(self, shard, network, this, options.parseBroadcastSettings());
-    fills = new FillService(network, this, (_, _, _, _, _) -> {});
+    fills = new FillService(shard, network, this, new MemoryGrantStore(), (_, _, _, _, _) -> {});
   }
 
   /** Sets the write rate of all shards together. */
@@ -125,6 +126,7 @@ public final class SyntheticOrigin implements StateMachine, DeltaSource, ShardRe
     }
     deltas.add(delta);
     publisher.publish(delta, nowNanos);
+    fills.onSealed(delta, List.of());
     pendingProbes.values().forEach(Runnable::run);
     pendingProbes.clear();
   }

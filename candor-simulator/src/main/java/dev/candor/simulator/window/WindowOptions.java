@@ -179,7 +179,7 @@ public final class WindowOptions {
             tickMillis,
             2 * Scheduler.MILLISECOND),
         new Geography(1, megabitsPerSecond * 1_000_000L, lossPercent / 100, sites),
-        new EdgeSettings(parseBroadcastSettings(), true),
+        new EdgeSettings(parseBroadcastSettings()),
         probeCount,
         new CpuCosts(wakeUpNanos, messageNanos, byteNanos, 0));
   }

@@ -2,6 +2,7 @@ package dev.candor.simulator.hotkeys;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.candor.core.fill.PushPolicy;
 import dev.candor.core.origin.OriginSettings;
 import java.time.Duration;
 import java.util.SplittableRandom;
@@ -29,7 +30,7 @@ class HotKeyRunTest {
     assertThat(pushed.snapshots().p99()).isLessThan(20);
     assertThat(pushed.bodiesPerSecond())
         .isLessThanOrEqualTo(2_000 / OriginSettings.DEFAULT_TICK_MILLIS);
-    assertThat(measureReads(options -> options.isPushDisabled = true).reads().p99())
+    assertThat(measureReads(options -> options.pushPolicy = PushPolicy.NEVER).reads().p99())
         .isGreaterThan(150);
   }
 
@@ -39,13 +40,13 @@ class HotKeyRunTest {
   }
 
   @Test
-  void rarelyReadKeyIsMostlyRefetched() {
+  void rarelyReadKeyIsAnsweredInTheRegion() {
     HotKeyReport report =
         measureReads(
             options -> {
-              options.readsPerSecond = 2;
+              options.readsPerSecond = 5;
               options.duration = Duration.ofSeconds(30);
             });
-    assertThat(report.bodiesPerSecond()).isLessThan(40);
+    assertThat(report.reads().p99()).isLessThan(20);
   }
 }

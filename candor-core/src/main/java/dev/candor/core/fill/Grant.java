@@ -1,0 +1,74 @@
+package dev.candor.core.fill;
+
+import dev.candor.core.node.Peer;
+import dev.candor.core.wire.WireReader;
+import dev.candor.core.wire.WireWriter;
+import java.util.List;
+
+/**
+ * The leader's view of a slot, for an edge that reports on it.
+ *
+ * @param bootId the run of the edge that this is meant for
+ * @param sentNanos the leader's time, which reports echo
+ * @param echoNanos {@link Report#sentNanos} of the report that this answers, or {@code Stamps.NONE}
+ * @param formerOwners the edges that a new owner awaits; empty for any other receiver
+ * @param suffixEnd the cursor at which the owner has the whole suffix, or {@link Report#NO_CURSOR}
+ *     if it gets none
+ * @param isContested whether the leader considers a takeover, and needs frequent reports
+ * @param isOverloaded whether a new request would be answered too late for its read
+ */
+public record Grant(
+    int shard,
+    long bootId,
+    long sentNanos,
+    long echoNanos,
+    LogState log,
+    Ownership ownership,
+    List<Peer> formerOwners,
+    long suffixEnd,
+    boolean isContested,
+    boolean isOverloaded)
+    implements LogMessage {
+  /**
+   * The receiver's log.
+   *
+   * @param id higher than that of every earlier log of the shard
+   * @param end the number of segments appended
+   * @param sentCount the number of datagrams sent, from which the receiver computes the loss
+   */
+  public record LogState(long id, long end, long sentCount) {}
+
+  static Grant decode(int shard, WireReader reader) {
+    return new Grant(
+        shard,
+        reader.readLong(),
+        reader.readSignedVarLong(),
+        reader.readSignedVarLong(),
+        new LogState(reader.readVarLong(), reader.readVarLong(), reader.readVarLong()),
+        Ownership.decode(reader),
+        reader.readList(Peer::decode),
+        reader.readSignedVarLong(),
+        reader.readBoolean(),
+        reader.readBoolean());
+  }
+
+  @Override
+  public Type type() {
+    return Type.GRANT;
+  }
+
+  @Override
+  public void encodeFields(WireWriter writer) {
+    writer.writeLong(bootId);
+    writer.writeSignedVarLong(sentNanos);
+    writer.writeSignedVarLong(echoNanos);
+    writer.writeVarLong(log.id);
+    writer.writeVarLong(log.end);
+    writer.writeVarLong(log.sentCount);
+    ownership.encode(writer);
+    writer.writeList(formerOwners, Peer::encode);
+    writer.writeSignedVarLong(suffixEnd);
+    writer.writeBoolean(isContested);
+    writer.writeBoolean(isOverloaded);
+  }
+}

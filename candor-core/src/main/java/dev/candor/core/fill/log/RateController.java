@@ -1,0 +1,91 @@
+package dev.candor.core.fill.log;
+
+import dev.candor.core.fill.LogMessage;
+import dev.candor.core.fill.Report;
+import dev.candor.core.lease.Stamps;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Chooses the rate that a receiver grants to its log. It backs off to below the delivered rate when
+ * a queue stands on the path or the loss is heavy, and ignores light random loss. The round trip
+ * includes the receiver's own backlog, so an overloaded owner also gets fewer pushes.
+ */
+public final class RateController {
+  static final int INITIAL_BYTES_PER_SECOND = 8 << 20;
+  private static final int MAX_BYTES_PER_SECOND = 128 << 20;
+  private static final long MAX_QUEUEING_NANOS = Report.INTERVAL_NANOS;
+
+  /** A longer round trip that lasts for one to two such periods counts as a new path. */
+  private static final long BASE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  private static final double HEAVY_LOSS_RATIO = 0.2;
+  private static final int MIN_HEAVY_LOSS_COUNT = 8;
+  private static final double DECREASE_FACTOR = 0.8;
+  private static final double INCREASE_FACTOR = 1.1;
+
+  /** After this many intervals without congestion, the limit doubles in each. */
+  private static final int CAUTIOUS_INTERVAL_COUNT = 8;
+
+  private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
+  private long clearIntervalCount = CAUTIOUS_INTERVAL_COUNT;
+  private long baseNanos = Long.MAX_VALUE;
+  private long previousBaseNanos = Long.MAX_VALUE;
+  private long basePeriodStartNanos = Stamps.NONE;
+  private long intervalStartNanos = Stamps.NONE;
+  private long intervalMinNanos = Long.MAX_VALUE;
+  private int sampleCount;
+  private long startSentCount;
+  private long receivedCount;
+  private long receivedBytes;
+
+  public int getBytesPerSecond() {
+    return (int) bytesPerSecond;
+  }
+
+  public void recordSegment(LogMessage.Segment segment) {
+    receivedCount++;
+    receivedBytes += segment.payload().length;
+  }
+
+  /**
+   * Records the round trip of a report, at whose answer {@code sentCount} segments had been sent.
+   */
+  public void recordRoundTrip(
+      long roundTripNanos, long sentCount, int minBytesPerSecond, long nowNanos) {
+    if (nowNanos - basePeriodStartNanos > BASE_PERIOD_NANOS) {
+      basePeriodStartNanos = nowNanos;
+      previousBaseNanos = baseNanos;
+      baseNanos = Long.MAX_VALUE;
+    }
+    baseNanos = Math.min(baseNanos, roundTripNanos);
+    intervalMinNanos = Math.min(intervalMinNanos, roundTripNanos);
+    long pathNanos = Math.min(baseNanos, previousBaseNanos);
+    long elapsedNanos = nowNanos - intervalStartNanos;
+    // One late sample is a pause of either node, not a standing queue.
+    if (++sampleCount < 2 || elapsedNanos < pathNanos + Report.INTERVAL_NANOS) {
+      return;
+    }
+    long expectedCount = sentCount - startSentCount;
+    boolean isCongested =
+        intervalMinNanos - pathNanos > MAX_QUEUEING_NANOS
+            || expectedCount - receivedCount
+                > Math.max(MIN_HEAVY_LOSS_COUNT, HEAVY_LOSS_RATIO * (double) expectedCount);
+    adjustRate(isCongested, 1e9 * (double) receivedBytes / (double) elapsedNanos);
+    bytesPerSecond = Math.clamp(bytesPerSecond, minBytesPerSecond, MAX_BYTES_PER_SECOND);
+    intervalStartNanos = nowNanos;
+    intervalMinNanos = Long.MAX_VALUE;
+    startSentCount = sentCount;
+    sampleCount = 0;
+    receivedCount = 0;
+    receivedBytes = 0;
+  }
+
+  private void adjustRate(boolean isCongested, double deliveredBytesPerSecond) {
+    clearIntervalCount = isCongested ? 0 : clearIntervalCount + 1;
+    if (isCongested) {
+      bytesPerSecond = Math.min(bytesPerSecond, DECREASE_FACTOR * deliveredBytesPerSecond);
+    } else if (bytesPerSecond < Math.max(INITIAL_BYTES_PER_SECOND, 2 * deliveredBytesPerSecond)) {
+      bytesPerSecond *= clearIntervalCount > CAUTIOUS_INTERVAL_COUNT ? 2 : INCREASE_FACTOR;
+    }
+  }
+}

@@ -1,0 +1,156 @@
+package dev.candor.core.origin.values;
+
+import dev.candor.core.causal.Position;
+import dev.candor.core.delta.Delta;
+import dev.candor.core.fill.Fill;
+import dev.candor.core.fill.FillMessage;
+import dev.candor.core.fill.FillObserver;
+import dev.candor.core.fill.LogMessage;
+import dev.candor.core.fill.PushPolicy;
+import dev.candor.core.fill.Report;
+import dev.candor.core.fill.ShardReader;
+import dev.candor.core.node.Address;
+import dev.candor.core.node.Network;
+import dev.candor.core.node.Peer;
+import dev.candor.core.node.StateMachine;
+import dev.candor.core.wire.Message;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A leader's side of fills: one {@link RegionSlot} for each region that reports in this epoch. */
+public final class FillService implements StateMachine {
+  /** Reports of further regions are ignored. */
+  private static final int MAX_REGION_COUNT = 256;
+
+  private record SealedTick(Position position, List<Fill> changes) {}
+
+  private final LeaderContext context;
+  private final Map<String, RegionSlot> slots = new LinkedHashMap<>();
+  private final Set<String> loadingRegions = new HashSet<>();
+  private final List<SealedTick> unpushedTicks = new ArrayList<>();
+  private Function<String, PushPolicy> pushPolicies = _ -> PushPolicy.RECENT;
+  private long epoch;
+  private boolean hasUnflushedDelta;
+
+  public FillService(
+      int shard, Network network, ShardReader reader, GrantStore grants, FillObserver observer) {
+    context = new LeaderContext(shard, network, reader, grants, observer, new SentVersions());
+  }
+
+  /** Sets the function that returns the push policy of a key. */
+  public void setPushPolicies(Function<String, PushPolicy> pushPolicies) {
+    this.pushPolicies = pushPolicies;
+  }
+
+  /** Takes each sealed delta, with its changes in the order of their writes. */
+  public void onSealed(Delta delta, List<Fill> changes) {
+    setEpoch(delta.lineage().epoch());
+    context.sentVersions().onSealed(delta);
+    if (!changes.isEmpty() && !slots.isEmpty()) {
+      hasUnflushedDelta = unpushedTicks.isEmpty();
+      unpushedTicks.add(new SealedTick(new Position(delta.lineage(), delta.toTick()), changes));
+    }
+  }
+
+  @Override
+  public void onMessage(Peer sender, Message message, long nowNanos) {
+    if (message instanceof FillMessage fill && fill.shard() == context.shard() && isServing()) {
+      if (fill instanceof LogMessage.Detour(Peer edge, FillMessage relayed)) {
+        dispatchMessage(edge, relayed, sender.address(), nowNanos);
+      } else {
+        dispatchMessage(sender, fill, null, nowNanos);
+      }
+    }
+  }
+
+  @Override
+  public long poll(long nowNanos) {
+    if (!isServing()) {
+      setEpoch(0);
+      return Long.MAX_VALUE;
+    }
+    if (hasUnflushedDelta) {
+      // The driver flushes after this poll, so no push delays the delta. No read of the store
+      // starts before the pushes either, or its answer and the push would both carry a body.
+      hasUnflushedDelta = false;
+      return nowNanos;
+    }
+    for (SealedTick tick : unpushedTicks) {
+      List<PushFilter.Offer> offers = listOffers(tick.changes);
+      slots.values().forEach(slot -> slot.pushValues(tick.position, offers, nowNanos));
+    }
+    unpushedTicks.clear();
+    long deadlineNanos = Long.MAX_VALUE;
+    for (RegionSlot slot : slots.values()) {
+      deadlineNanos = Math.min(deadlineNanos, slot.poll(nowNanos));
+    }
+    return deadlineNanos;
+  }
+
+  private void dispatchMessage(
+      Peer edge, FillMessage message, @Nullable Address detour, long nowNanos) {
+    RegionSlot slot = slots.get(edge.region());
+    if (message instanceof Report report && report.epoch() == epoch) {
+      if (slot == null) {
+        loadSlot(edge.region(), nowNanos);
+      } else {
+        slot.onReport(edge, report, detour, nowNanos);
+      }
+    } else if (message instanceof LogMessage.Request request && slot != null) {
+      slot.onRequest(edge, request, nowNanos);
+    }
+  }
+
+  private void loadSlot(String region, long nowNanos) {
+    long loadEpoch = epoch;
+    if (slots.size() + loadingRegions.size() < MAX_REGION_COUNT && loadingRegions.add(region)) {
+      context
+          .grants()
+          .loadGrant(
+              region,
+              stored -> {
+                if (epoch == loadEpoch
+                    && loadingRegions.remove(region)
+                    && stored != null
+                    && isServing()) {
+                  slots.put(
+                      region,
+                      new RegionSlot(context, region, StoredGrant.decode(stored), nowNanos));
+                }
+              });
+    }
+  }
+
+  /** Only the last change of a key in a tick is ever read. */
+  private List<PushFilter.Offer> listOffers(List<Fill> changes) {
+    Set<String> keys = HashSet.newHashSet(changes.size());
+    List<PushFilter.Offer> offers = new ArrayList<>(changes.size());
+    for (Fill fill : changes.reversed()) {
+      String key = fill.key();
+      PushPolicy policy = keys.add(key) ? pushPolicies.apply(key) : PushPolicy.NEVER;
+      if (policy != PushPolicy.NEVER) {
+        offers.add(new PushFilter.Offer(fill, policy == PushPolicy.RECENT));
+      }
+    }
+    return offers;
+  }
+
+  private boolean isServing() {
+    return context.reader().getSeal() != null;
+  }
+
+  private void setEpoch(long newEpoch) {
+    if (epoch != newEpoch) {
+      epoch = newEpoch;
+      slots.clear();
+      loadingRegions.clear();
+      unpushedTicks.clear();
+    }
+  }
+}

@@ -1,0 +1,234 @@
+package dev.candor.core.origin.values;
+
+import dev.candor.core.causal.Position;
+import dev.candor.core.fill.Fill;
+import dev.candor.core.fill.FillObserver;
+import dev.candor.core.fill.FillReason;
+import dev.candor.core.fill.Grant;
+import dev.candor.core.fill.LogMessage;
+import dev.candor.core.fill.Report;
+import dev.candor.core.fill.log.LogRecord;
+import dev.candor.core.lease.Stamps;
+import dev.candor.core.node.Address;
+import dev.candor.core.node.Peer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** A leader's side of one region's slot: the grant, the logs, and what is appended to them. */
+final class RegionSlot {
+  /** Exceeds the 8 s after which a paused edge counts as crashed, and so loses its log. */
+  private static final long REPORTER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(12);
+
+  private static final int MAX_REPORTER_COUNT = 2_048;
+
+  /** Pushes may delay a requested value by this time. */
+  private static final long MAX_PUSH_QUEUEING_NANOS = Report.INTERVAL_NANOS / 2;
+
+  /** A longer queue makes the owner refuse new misses. */
+  private static final long MAX_QUEUEING_NANOS = Stamps.LEASE_NANOS / 2;
+
+  /** Log IDs start at the tick shifted by this, so those of a later leader are higher. */
+  private static final int LOG_ID_SHIFT = 12;
+
+  private final LeaderContext context;
+  private final String region;
+  private final Map<Peer, Reporter> reporters = new LinkedHashMap<>();
+  private final PushFilter pushes;
+  private final RequestQueue requests;
+  private StoredGrant grant;
+  private Election election = new Election();
+  private long suffixEnd = Report.NO_CURSOR;
+  private long lastLogId;
+  private boolean isStoring;
+
+  /** Completes a takeover whose grant has become durable. */
+  private @Nullable LongConsumer durableTakeover;
+
+  private long nextCheckNanos = Stamps.NONE;
+
+  RegionSlot(LeaderContext context, String region, StoredGrant stored, long nowNanos) {
+    this.context = context;
+    this.region = region;
+    grant = stored.renew(context.getPosition().tick());
+    pushes = new PushFilter(nowNanos);
+    requests = new RequestQueue(context, region, this::isValid);
+  }
+
+  /** Handles a report that came through {@code detour}, or directly if that is null. */
+  void onReport(Peer edge, Report report, @Nullable Address detour, long nowNanos) {
+    if (!reporters.containsKey(edge) && reporters.size() < MAX_REPORTER_COUNT) {
+      lastLogId = Math.max(lastLogId + 1, context.getPosition().tick() << LOG_ID_SHIFT);
+      reporters.put(edge, new Reporter(edge, report, lastLogId, context.network()));
+    }
+    Reporter reporter = reporters.get(edge);
+    if (reporter != null && reporter.acceptReport(report, nowNanos)) {
+      report.interest().forEach(pushes::addInterest);
+      if (election.isContested() || getOwner() == null) {
+        runElection(nowNanos);
+      }
+      sendGrant(reporter, report.sentNanos(), detour, nowNanos);
+    }
+  }
+
+  void onRequest(Peer edge, LogMessage.Request request, long nowNanos) {
+    Reporter reporter = reporters.get(edge);
+    if (reporter == null || !reporter.addRequest(request.sequence())) {
+      return;
+    }
+    if (!isValid(reporter, request)) {
+      context
+          .observer()
+          .onLogEvents(region, FillObserver.LogEvent.DISCARDED_REQUEST, request.queries().size());
+      return;
+    }
+    if (request.isSplit()) {
+      context
+          .observer()
+          .onLogEvents(region, FillObserver.LogEvent.SPLIT_REQUEST, request.queries().size());
+    }
+    request.queries().forEach(query -> pushes.addInterest(query.key().hashCode()));
+    requests.add(reporter, request, nowNanos);
+  }
+
+  void pushValues(Position position, List<PushFilter.Offer> offers, long nowNanos) {
+    List<Fill> fills = pushes.selectByInterest(offers, nowNanos);
+    int skippedCount = fills.size();
+    Reporter owner = getOwner();
+    if (owner != null
+        && owner.getOverdueNanos(nowNanos) < Report.SILENCE_NANOS
+        && owner.report.candidacy().roundTripNanos() < Stamps.LEASE_NANOS) {
+      fills =
+          pushes.selectByBudget(
+              fills,
+              owner.report.receipt().pushBytesPerSecond(),
+              owner.sender.getSpareBytes(MAX_PUSH_QUEUEING_NANOS),
+              nowNanos);
+      fills.forEach(
+          fill ->
+              context.recordFill(region, fill, FillObserver.Result.PUSHED, FillReason.INVALIDATED));
+      owner.log.append(LogRecord.Kind.PUSH, position, fills, nowNanos);
+      skippedCount -= fills.size();
+    }
+    if (skippedCount > 0) {
+      context.observer().onLogEvents(region, FillObserver.LogEvent.SKIPPED_PUSH, skippedCount);
+    }
+  }
+
+  /** Returns the time of the next send. Checks need no deadline, because every tick is a poll. */
+  long poll(long nowNanos) {
+    if (durableTakeover != null) {
+      durableTakeover.accept(nowNanos);
+      durableTakeover = null;
+    }
+    if (nowNanos >= nextCheckNanos) {
+      nextCheckNanos = nowNanos + Report.INTERVAL_NANOS / 4;
+      checkReporters(nowNanos);
+    }
+    requests.startRead(nowNanos);
+    long deadlineNanos = Long.MAX_VALUE;
+    for (Reporter reporter : reporters.values()) {
+      deadlineNanos = Math.min(deadlineNanos, reporter.sender.poll(nowNanos));
+    }
+    return deadlineNanos;
+  }
+
+  private void checkReporters(long nowNanos) {
+    reporters
+        .values()
+        .removeIf(
+            reporter ->
+                nowNanos - reporter.reportNanos > REPORTER_TIMEOUT_NANOS && !isOwner(reporter));
+    runElection(nowNanos);
+    for (Reporter reporter : reporters.values()) {
+      if (election.isContested()
+          && reporter.report.candidacy().isIdle()
+          && nowNanos - reporter.grantNanos >= Report.INTERVAL_NANOS
+          && reporter.getOverdueNanos(nowNanos) < 2 * Report.IDLE_INTERVAL_NANOS) {
+        sendGrant(reporter, Stamps.NONE, reporter.report.detour(), nowNanos);
+      }
+    }
+  }
+
+  private void runElection(long nowNanos) {
+    Reporter successor =
+        election.selectSuccessor(grant.ownership(), getOwner(), reporters.values(), nowNanos);
+    if (successor != null && !isStoring) {
+      isStoring = true;
+      long cursor = successor.report.candidacy().standbyCursor();
+      StoredGrant next =
+          grant.transferTo(
+              successor.peer,
+              Election.hasValidCursor(successor, getOwner()),
+              context.getPosition().tick());
+      context
+          .grants()
+          .storeGrant(
+              region,
+              next.encode(),
+              () ->
+                  durableTakeover =
+                      durableNanos -> completeTakeover(next, successor, cursor, durableNanos));
+    }
+  }
+
+  private void completeTakeover(StoredGrant next, Reporter successor, long cursor, long nowNanos) {
+    Reporter deposed = getOwner();
+    suffixEnd = Report.NO_CURSOR;
+    if (deposed != null
+        && deposed.log.containsCursor(cursor)
+        && successor.equals(reporters.get(successor.peer))) {
+      List<Fill> suffix = new ArrayList<>();
+      deposed.log.forEachAfter(cursor, (fill, _) -> suffix.add(fill));
+      successor.log.append(LogRecord.Kind.SUFFIX, context.getPosition(), suffix, nowNanos);
+      suffixEnd = successor.sender.getState().end();
+    }
+    grant = next;
+    context.observer().onLogEvents(region, FillObserver.LogEvent.GRANT, 1);
+    isStoring = false;
+    election = new Election();
+    reporters
+        .values()
+        .forEach(reporter -> sendGrant(reporter, Stamps.NONE, reporter.report.detour(), nowNanos));
+  }
+
+  private void sendGrant(
+      Reporter reporter, long echoNanos, @Nullable Address detour, long nowNanos) {
+    reporter.grantNanos = nowNanos;
+    boolean isOverloaded =
+        reporter.sender.getSpareBytes(MAX_QUEUEING_NANOS) < 0
+            || requests.getQueueingNanos() > MAX_QUEUEING_NANOS;
+    reporter.send(
+        new Grant(
+            context.shard(),
+            reporter.peer.bootId(),
+            nowNanos,
+            echoNanos,
+            reporter.sender.getState(),
+            grant.ownership(),
+            isOwner(reporter) ? grant.formerOwners() : List.of(),
+            suffixEnd,
+            election.isContested(),
+            isOverloaded),
+        detour);
+  }
+
+  private boolean isValid(Reporter reporter, LogMessage.Request request) {
+    return request.generation() == grant.ownership().generation()
+        && (request.isSplit() || isOwner(reporter))
+        && request.logId() == reporter.logId
+        && reporter.log.containsCursor(request.cursor());
+  }
+
+  private boolean isOwner(Reporter reporter) {
+    return reporter.peer.equals(grant.ownership().owner());
+  }
+
+  private @Nullable Reporter getOwner() {
+    return reporters.get(grant.ownership().owner());
+  }
+}

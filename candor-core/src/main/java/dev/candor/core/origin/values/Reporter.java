@@ -1,0 +1,85 @@
+package dev.candor.core.origin.values;
+
+import dev.candor.core.fill.FillMessage;
+import dev.candor.core.fill.LogMessage;
+import dev.candor.core.fill.Report;
+import dev.candor.core.fill.log.LogSender;
+import dev.candor.core.lease.Stamps;
+import dev.candor.core.node.Address;
+import dev.candor.core.node.Network;
+import dev.candor.core.node.Peer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's state for one edge that reports on a slot. Its log stays empty unless the edge owns
+ * the slot or fetches without a grant, and is still delivered after the edge is deposed.
+ */
+final class Reporter {
+  private static final int RECENT_SEQUENCE_COUNT = 256;
+
+  final Peer peer;
+  final long logId;
+  final LogSender sender;
+  final ValueLog log;
+
+  /** The latest report, and the time of its arrival. */
+  Report report;
+
+  long reportNanos;
+
+  /** The latest time at which this leader sent a message that is known to have arrived. */
+  long echoNanos = Stamps.NONE;
+
+  /** When the last grant was sent. */
+  long grantNanos;
+
+  private final Network network;
+  private final long[] recentSequences = new long[RECENT_SEQUENCE_COUNT];
+
+  Reporter(Peer peer, Report report, long logId, Network network) {
+    this.peer = peer;
+    this.report = report;
+    this.logId = logId;
+    this.network = network;
+    sender = new LogSender(report.shard(), logId, segment -> send(segment, this.report.detour()));
+    log = new ValueLog(sender);
+  }
+
+  /** Returns false if a later report has overtaken {@code received}. */
+  boolean acceptReport(Report received, long nowNanos) {
+    if (received.sentNanos() < report.sentNanos()) {
+      return false;
+    }
+    report = received;
+    reportNanos = nowNanos;
+    if (received.receipt().logId() == logId) {
+      echoNanos = received.receipt().echoNanos();
+      sender.onReceipt(received.receipt());
+      log.removeExpired(nowNanos);
+    }
+    return true;
+  }
+
+  /** Returns false for the second copy of a request, which would cost a read of the store. */
+  boolean addRequest(long sequence) {
+    int index = (int) (sequence % RECENT_SEQUENCE_COUNT);
+    boolean isNew = recentSequences[index] != sequence;
+    recentSequences[index] = sequence;
+    return isNew;
+  }
+
+  /** Returns the time since the next report was due; negative before that. */
+  long getOverdueNanos(long nowNanos) {
+    return nowNanos
+        - reportNanos
+        - (report.candidacy().isIdle() ? Report.IDLE_INTERVAL_NANOS : Report.INTERVAL_NANOS);
+  }
+
+  void send(FillMessage message, @Nullable Address detour) {
+    if (detour == null) {
+      network.send(peer.address(), message);
+    } else {
+      network.send(detour, new LogMessage.Detour(peer, message));
+    }
+  }
+}

@@ -1,0 +1,158 @@
+package dev.candor.core.origin.values;
+
+import dev.candor.core.causal.Position;
+import dev.candor.core.fill.Fill;
+import dev.candor.core.fill.FillObserver;
+import dev.candor.core.fill.FillQuery;
+import dev.candor.core.fill.LogMessage;
+import dev.candor.core.fill.ShardReader;
+import dev.candor.core.fill.log.LogRecord;
+import dev.candor.core.lease.Stamps;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes one region's requests. The region has at most one read of the store in progress, which
+ * shares the store evenly among regions and leaves it to writes between reads.
+ */
+final class RequestQueue {
+  private static final int MAX_QUEUED_COUNT = 16_384;
+  private static final int MAX_READ_SIZE = 128;
+
+  /**
+   * A version that was replaced longer ago is fresh for no read. An owner that asks for one after a
+   * pause may have had it, because it pins replaced versions only briefly.
+   */
+  private static final long MAX_HISTORY_TICKS = 1_000;
+
+  private record Subject(Reporter reporter, String key) {}
+
+  private record Queued(
+      Subject subject, LogMessage.Request request, FillQuery query, long arrivalNanos) {}
+
+  private final LeaderContext context;
+  private final String region;
+  private final BiPredicate<Reporter, LogMessage.Request> isValid;
+
+  /** A retransmission replaces its original, and keeps that one's position. */
+  private final LinkedHashMap<Subject, Queued> queue = new LinkedHashMap<>();
+
+  private boolean isReading;
+  private long queueingNanos;
+
+  /** Creates a queue that appends the answer to a request only while it {@code isValid}. */
+  RequestQueue(
+      LeaderContext context, String region, BiPredicate<Reporter, LogMessage.Request> isValid) {
+    this.context = context;
+    this.region = region;
+    this.isValid = isValid;
+  }
+
+  /** Returns how long the last executed request was queued, or 0 if the queue is empty. */
+  long getQueueingNanos() {
+    return queue.isEmpty() ? 0 : queueingNanos;
+  }
+
+  void add(Reporter reporter, LogMessage.Request request, long nowNanos) {
+    for (FillQuery query : request.queries()) {
+      if (queue.size() < MAX_QUEUED_COUNT) {
+        Subject subject = new Subject(reporter, query.key());
+        queue.compute(
+            subject,
+            (_, original) ->
+                new Queued(
+                    subject, request, query, original == null ? nowNanos : original.arrivalNanos));
+      }
+    }
+  }
+
+  /** Starts the next read of the store, unless one is in progress. */
+  void startRead(long nowNanos) {
+    if (isReading || queue.isEmpty()) {
+      return;
+    }
+    long oldestTick = context.getPosition().tick() - MAX_HISTORY_TICKS;
+    List<Queued> batch = new ArrayList<>();
+    List<ShardReader.Lookup> lookups = new ArrayList<>();
+    while (!queue.isEmpty() && batch.size() < MAX_READ_SIZE) {
+      Queued queued = queue.sequencedValues().removeFirst();
+      long fromTick = queued.query.isExact() ? queued.query.tick() : ShardReader.Lookup.LATEST;
+      queueingNanos = nowNanos - queued.arrivalNanos;
+      // An answer that waits in the log for longer than a lease is fresh for no read.
+      if (fromTick >= oldestTick
+          && queueingNanos < Stamps.LEASE_NANOS
+          && queued.subject.reporter.sender.getSpareBytes(Stamps.LEASE_NANOS) > 0) {
+        batch.add(queued);
+        lookups.add(new ShardReader.Lookup(queued.query.key(), fromTick));
+      }
+    }
+    if (!batch.isEmpty()) {
+      isReading = true;
+      context.reader().read(lookups, result -> onRead(batch, result, nowNanos));
+    }
+  }
+
+  private void onRead(List<Queued> batch, ShardReader.@Nullable Result result, long nowNanos) {
+    isReading = false;
+    if (result == null) {
+      return;
+    }
+    Map<Reporter, Map<String, Reply>> replies = new LinkedHashMap<>();
+    for (int index = 0; index < result.versions().size(); index++) {
+      Queued queued = batch.get(index);
+      if (isValid.test(queued.subject.reporter, queued.request)) {
+        replies
+            .computeIfAbsent(queued.subject.reporter, _ -> new LinkedHashMap<>())
+            .put(
+                queued.query.key(),
+                new Reply(
+                    queued.query,
+                    queued.request.cursor(),
+                    new ArrayList<>(result.versions().get(index))));
+      } else {
+        context.observer().onLogEvents(region, FillObserver.LogEvent.DISCARDED_REQUEST, 1);
+      }
+    }
+    batch
+        .subList(result.versions().size(), batch.size())
+        .reversed()
+        .forEach(unread -> queue.putFirst(unread.subject, unread));
+    Position position = new Position(result.seal().lineage(), result.seal().tick());
+    replies.forEach(
+        (reporter, byKey) ->
+            reporter.log.append(
+                LogRecord.Kind.ANSWER, position, createFills(reporter.log, byKey), nowNanos));
+  }
+
+  private record Reply(FillQuery query, long cursor, List<ShardReader.StoredVersion> versions) {}
+
+  /** Leaves out the versions that are in transit, and the bodies that the edge holds. */
+  private List<Fill> createFills(ValueLog log, Map<String, Reply> replies) {
+    long lowestCursor = replies.values().stream().mapToLong(Reply::cursor).min().orElseThrow();
+    log.forEachAfter(
+        lowestCursor,
+        (logged, end) -> {
+          Reply reply = replies.get(logged.key());
+          if (reply != null && end > reply.cursor) {
+            reply.versions.removeIf(stored -> stored.value().version().equals(logged.getVersion()));
+          }
+        });
+    List<Fill> fills = new ArrayList<>();
+    for (Reply reply : replies.values()) {
+      for (ShardReader.StoredVersion stored : reply.versions) {
+        Fill fill = new Fill(reply.query.key(), stored, false);
+        boolean isHeld = reply.query.heldVersions().contains(fill.getVersion());
+        if (!isHeld || fill.getVersion().tick() <= reply.query.tick()) {
+          fills.add(isHeld ? fill.omitBody() : fill);
+          context.recordFill(
+              region, fills.getLast(), FillObserver.Result.VALUE, reply.query.reason());
+        }
+      }
+    }
+    return fills;
+  }
+}

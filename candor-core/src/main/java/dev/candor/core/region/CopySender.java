@@ -1,0 +1,162 @@
+package dev.candor.core.region;
+
+import dev.candor.core.cache.Entry;
+import dev.candor.core.causal.Position;
+import dev.candor.core.fill.Copy;
+import dev.candor.core.fill.Fill;
+import dev.candor.core.fill.Ownership;
+import dev.candor.core.fill.Report;
+import dev.candor.core.lease.Stamps;
+import dev.candor.core.node.Peer;
+import dev.candor.core.wire.Lane;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * One session that copies a slot's values to another edge: first what this edge holds, then each
+ * entry that it receives. Nothing waits for it.
+ */
+final class CopySender {
+  private static final int MAX_COPY_BYTES = 64 << 10;
+  private static final int MAX_UNACKNOWLEDGED_COUNT = 8;
+
+  /** A session that falls this far behind is closed, and a new one starts from the cache. */
+  private static final long MAX_QUEUED_BYTES = 16 << 20;
+
+  private final RegionContext context;
+  private final int shard;
+  private final Peer receiver;
+  private final long session;
+  private final long incarnation;
+  private final ArrayDeque<Entry> queue = new ArrayDeque<>();
+  private final ArrayDeque<Copy> unacknowledged = new ArrayDeque<>();
+  private long queuedBytes;
+  private long nextSequence;
+  private long progressNanos;
+  private long sentNanos = Stamps.NONE;
+  private Copy.Progress sentProgress = Copy.Progress.createPartial(Ownership.UNKNOWN);
+  private Copy.Progress acknowledgedProgress = sentProgress;
+  private boolean isScanning = true;
+  private boolean areEvictedKeysDue;
+  private boolean isClosed;
+
+  CopySender(RegionContext context, int shard, Peer receiver, long nowNanos) {
+    this.context = context;
+    this.shard = shard;
+    this.receiver = receiver;
+    session = nowNanos;
+    incarnation = context.state().getStream(shard).getWitness().lineage().incarnation();
+  }
+
+  int getShard() {
+    return shard;
+  }
+
+  Peer getReceiver() {
+    return receiver;
+  }
+
+  Copy.Progress getAcknowledgedProgress() {
+    return acknowledgedProgress;
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  boolean isBacklogged() {
+    return queuedBytes > 2 * MAX_COPY_BYTES;
+  }
+
+  /** Queues {@code entry}, and returns whether the session takes more without falling behind. */
+  boolean add(Entry entry) {
+    queue.add(entry);
+    queuedBytes += entry.getWeight();
+    if (isClosed || queuedBytes > MAX_QUEUED_BYTES) {
+      close();
+    }
+    return !isBacklogged();
+  }
+
+  void onScanEnd() {
+    isScanning = false;
+    areEvictedKeysDue = true;
+  }
+
+  void close() {
+    isClosed = true;
+    queue.clear();
+    queuedBytes = 0;
+  }
+
+  void onAck(Copy.Ack ack, long nowNanos) {
+    if (ack.session() != session) {
+      return;
+    }
+    if (ack.nextSequence() == 0 && nextSequence > unacknowledged.size()) {
+      // The receiver has forgotten this session.
+      close();
+    }
+    while (!unacknowledged.isEmpty() && unacknowledged.getFirst().sequence() < ack.nextSequence()) {
+      acknowledgedProgress = unacknowledged.removeFirst().progress();
+      progressNanos = nowNanos;
+    }
+  }
+
+  /** Sends the copies that are due. The one that empties the queue carries {@code progress}. */
+  void sendCopies(Copy.Progress progress, long nowNanos) {
+    Position position = context.state().getStream(shard).getWitness();
+    if (position.lineage().incarnation() != incarnation) {
+      // The new position must not vouch for values of a history that was given up.
+      close();
+    }
+    if (!unacknowledged.isEmpty() && nowNanos - progressNanos > Report.SILENCE_NANOS) {
+      progressNanos = nowNanos;
+      context.peers().watch(receiver);
+      if (isWritable()) {
+        unacknowledged.forEach(copy -> context.send(receiver.address(), copy));
+      }
+    }
+    while (unacknowledged.size() < MAX_UNACKNOWLEDGED_COUNT
+        && isCopyDue(progress, nowNanos)
+        && isWritable()) {
+      sendCopy(position, progress, nowNanos);
+    }
+  }
+
+  private boolean isCopyDue(Copy.Progress progress, long nowNanos) {
+    boolean hasNews = !queue.isEmpty() || !progress.equals(sentProgress);
+    return queuedBytes >= MAX_COPY_BYTES
+        || (!isScanning && progress.isHandoverEnd() && hasNews)
+        || nowNanos
+            >= RegionContext.alignNanos(
+                sentNanos, hasNews ? Report.INTERVAL_NANOS : Report.IDLE_INTERVAL_NANOS);
+  }
+
+  private void sendCopy(Position position, Copy.Progress progress, long nowNanos) {
+    List<Fill> fills = new ArrayList<>();
+    for (long endBytes = queuedBytes - MAX_COPY_BYTES;
+        !queue.isEmpty() && queuedBytes > endBytes; ) {
+      queuedBytes -= queue.getFirst().getWeight();
+      fills.add(context.createFill(queue.removeFirst()));
+    }
+    sentProgress =
+        isScanning || !queue.isEmpty()
+            ? Copy.Progress.createPartial(progress.ownership())
+            : progress;
+    BitSet evictedKeys =
+        areEvictedKeysDue ? (BitSet) context.evictedKeys().getBits(shard).clone() : new BitSet(0);
+    areEvictedKeysDue = false;
+    sentNanos = nowNanos;
+    progressNanos = unacknowledged.isEmpty() ? nowNanos : progressNanos;
+    unacknowledged.add(
+        new Copy(shard, session, nextSequence++, sentProgress, position, fills, evictedKeys));
+    context.send(receiver.address(), unacknowledged.getLast());
+  }
+
+  private boolean isWritable() {
+    return !isClosed && context.environment().network().isWritable(receiver.address(), Lane.FILL);
+  }
+}

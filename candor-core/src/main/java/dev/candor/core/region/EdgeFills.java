@@ -1,0 +1,199 @@
+package dev.candor.core.region;
+
+import dev.candor.core.cache.EntryCache;
+import dev.candor.core.cache.EntryStore;
+import dev.candor.core.causal.CausalState;
+import dev.candor.core.fill.FillMessage;
+import dev.candor.core.fill.LogMessage;
+import dev.candor.core.fill.RegionMessage;
+import dev.candor.core.fill.Report;
+import dev.candor.core.lease.Stamps;
+import dev.candor.core.node.Address;
+import dev.candor.core.node.MemberView;
+import dev.candor.core.node.Network;
+import dev.candor.core.node.Peer;
+import dev.candor.core.node.Role;
+import dev.candor.core.node.StateMachine;
+import dev.candor.core.node.Topology;
+import dev.candor.core.wire.Message;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** An edge's side of fills: a {@link Slot} for each shard that it reads or is a candidate for. */
+public final class EdgeFills implements StateMachine {
+  private static final long SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  private final RegionContext context;
+  private final PageOwners pageOwners;
+  private final @Nullable Slot[] slots;
+  private boolean hasPeer;
+  private boolean isLeaving;
+  private long pollNanos;
+  private long nextCheckNanos = Stamps.NONE;
+  private long nextScanNanos = Stamps.NONE;
+
+  /**
+   * What an edge knows of the nodes around it.
+   *
+   * @param detours for a shard that this region does not receive directly, edges of other regions
+   *     that do
+   */
+  public record Environment(
+      Peer self,
+      Topology topology,
+      Network network,
+      MemberView members,
+      IntFunction<List<Address>> detours) {}
+
+  public EdgeFills(Environment environment, CausalState state, EntryCache cache) {
+    int shardCount = environment.topology.shardCount();
+    EvictedKeys evictedKeys = new EvictedKeys(shardCount);
+    EntryStore store = new EntryStore(state, cache, evictedKeys::onEvicted);
+    PeerMonitor peers = new PeerMonitor(environment.self, environment.network, environment.members);
+    context =
+        new RegionContext(
+            environment,
+            state,
+            store,
+            new Assignment(environment.members, shardCount),
+            peers,
+            evictedKeys,
+            new AnswerOutbox(environment.network),
+            new CacheScans(store));
+    pageOwners = new PageOwners(environment, peers);
+    slots = new Slot[shardCount];
+  }
+
+  public EntryStore getStore() {
+    return context.store();
+  }
+
+  public Fetcher getFetcher() {
+    return (demand, callback, nowNanos) ->
+        getSlot(demand.shard()).fetch(demand, callback, nowNanos);
+  }
+
+  /**
+   * Returns the edge that fetches {@code shard} for this region: the last known owner, or else the
+   * preferred one.
+   */
+  public Address getSlotOwner(int shard) {
+    return Stream.concat(
+            Stream.ofNullable(getSlot(shard).getOwner()),
+            context.assignment().getCandidates(shard).stream())
+        .findFirst()
+        .orElse(context.self())
+        .address();
+  }
+
+  /** Lists the shards whose slots are granted to this edge. */
+  public List<Integer> listOwnedShards() {
+    return IntStream.range(0, slots.length)
+        .filter(shard -> slots[shard] != null && getSlot(shard).isOwner())
+        .boxed()
+        .toList();
+  }
+
+  /**
+   * Returns the edge that renders the page {@code key}, apart from {@code excluded}, which are
+   * other edges.
+   */
+  public Address getOwner(String key, List<Address> excluded, long nowNanos) {
+    return pageOwners.selectOwner(key, excluded, isLeaving);
+  }
+
+  /** Pings another edge, so that {@link #getOwner} skips it if it stays silent. */
+  public void pingPeer(Address address, long nowNanos) {
+    pageOwners.pingOwner(address);
+  }
+
+  /** Returns the replica that last led {@code shard}, as far as this edge knows. */
+  public Address getLeader(int shard) {
+    return context.getLeader(shard);
+  }
+
+  /** Yields every slot to its standby. */
+  public void leave() {
+    isLeaving = true;
+    Stream.of(slots).filter(Objects::nonNull).forEach(Slot::leave);
+  }
+
+  public boolean isHandoverComplete() {
+    return Stream.of(slots)
+        .filter(Objects::nonNull)
+        .allMatch(slot -> slot.isHandoverComplete(pollNanos));
+  }
+
+  @Override
+  public void onMessage(Peer sender, Message message, long nowNanos) {
+    if (!(message instanceof FillMessage fill) || fill.shard() >= slots.length) {
+      return;
+    }
+    switch (fill) {
+      case RegionMessage.Ping ping -> context.peers().onPing(sender, ping);
+      case LogMessage.Detour detour when sender.role() == Role.ORIGIN ->
+          context.send(detour.edge().address(), detour.message());
+      case LogMessage.Detour detour ->
+          context.send(
+              context.getLeader(fill.shard()), new LogMessage.Detour(sender, detour.message()));
+      case RegionMessage _ when !sender.region().equals(context.self().region()) -> {}
+      default -> getSlot(fill.shard()).onMessage(sender, fill, nowNanos);
+    }
+  }
+
+  @Override
+  public long poll(long nowNanos) {
+    pollNanos = nowNanos;
+    context.peers().advanceClock(nowNanos);
+    if (nowNanos >= nextCheckNanos) {
+      nextCheckNanos = RegionContext.alignNanos(nowNanos, Report.INTERVAL_NANOS);
+      checkPeers(nowNanos);
+    }
+    boolean isScanDue = !context.scans().isIdle() && nowNanos >= nextScanNanos;
+    if (isScanDue) {
+      nextScanNanos = nowNanos + SCAN_INTERVAL_NANOS;
+      context.scans().runSteps();
+    }
+    context.store().removeExpired(nowNanos);
+    long deadlineNanos = nextCheckNanos;
+    for (Slot slot : slots) {
+      if (slot != null) {
+        deadlineNanos = Math.min(deadlineNanos, slot.poll(hasPeer, isScanDue, nowNanos));
+      }
+    }
+    context.answers().flush(nowNanos);
+    return context.scans().isIdle()
+        ? deadlineNanos
+        : Math.min(deadlineNanos, Math.max(nowNanos, nextScanNanos));
+  }
+
+  private void checkPeers(long nowNanos) {
+    boolean isReassigned = context.assignment().update(nowNanos);
+    boolean isReporting = false;
+    for (int shard = 0; shard < slots.length; shard++) {
+      if (isReassigned && context.assignment().getCandidates(shard).contains(context.self())) {
+        getSlot(shard).scheduleDuties();
+      }
+      isReporting |= slots[shard] != null && getSlot(shard).hasDuties();
+    }
+    context.peers().repeatPings();
+    hasPeer = !isReporting || context.peers().checkHasPeer();
+  }
+
+  private Slot getSlot(int shard) {
+    Slot slot = slots[shard];
+    if (slot == null) {
+      slot = new Slot(context, shard);
+      slots[shard] = slot;
+      if (isLeaving) {
+        slot.leave();
+      }
+    }
+    return slot;
+  }
+}

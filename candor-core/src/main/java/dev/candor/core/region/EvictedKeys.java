@@ -1,0 +1,40 @@
+package dev.candor.core.region;
+
+import dev.candor.core.cache.Entry;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/**
+ * Remembers, approximately, the keys that this edge held for its region and evicted, so that asking
+ * for one again is counted under that reason. The leader drops the reason unless the fill is a
+ * repeat.
+ */
+final class EvictedKeys {
+  private static final int TOTAL_BIT_COUNT = 1 << 22;
+
+  private final BitSet[] bitsByShard;
+
+  EvictedKeys(int shardCount) {
+    bitsByShard = new BitSet[shardCount];
+    Arrays.setAll(bitsByShard, _ -> new BitSet(0));
+  }
+
+  void onEvicted(Entry entry) {
+    if (entry.isOwned()) {
+      bitsByShard[entry.getShard()].set(getBitIndex(entry.getKey()));
+    }
+  }
+
+  boolean contains(int shard, String key) {
+    return bitsByShard[shard].get(getBitIndex(key));
+  }
+
+  /** Returns the modifiable set of {@code shard}, which moves with the slot's values. */
+  BitSet getBits(int shard) {
+    return bitsByShard[shard];
+  }
+
+  private int getBitIndex(String key) {
+    return Math.floorMod(key.hashCode(), TOTAL_BIT_COUNT / bitsByShard.length);
+  }
+}

@@ -1,0 +1,197 @@
+package dev.candor.core.region;
+
+import dev.candor.core.cache.Entry;
+import dev.candor.core.fill.FillQuery;
+import dev.candor.core.fill.FillReason;
+import dev.candor.core.fill.RegionMessage;
+import dev.candor.core.fill.Report;
+import dev.candor.core.node.Peer;
+import dev.candor.core.node.Rendezvous;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes the next step for a version that this edge lacks: it asks an edge or the leader, or waits.
+ */
+final class FlightRouter {
+  /** Ends a loop among edges that disagree on the owner. */
+  private static final int MAX_HOP_COUNT = 3;
+
+  /** The edges that share one relay for a hot key. */
+  private static final int RELAY_BLOCK_SIZE = 32;
+
+  /** A key is hot if this edge misses it again within this time of an invalidation. */
+  private static final long HOT_TICKS = 250;
+
+  /** A push arrives within this time of its delta, also if parity has to restore it. */
+  private static final long PUSH_DELAY_TICKS = 40;
+
+  /** What became of a flight. */
+  enum Step {
+    /** It is routed again at its retry time, or when the ownership changes. */
+    WAIT,
+    /** It is also routed again when the stream advances. */
+    AWAIT_STREAM,
+    REFUSE
+  }
+
+  private final RegionContext context;
+  private final SlotState slot;
+  private final LeaderLink link;
+  private final RequestSender requests;
+  private long pushedTick;
+
+  FlightRouter(RegionContext context, SlotState slot, LeaderLink link, RequestSender requests) {
+    this.context = context;
+    this.slot = slot;
+    this.link = link;
+    this.requests = requests;
+  }
+
+  void onPush(long tick) {
+    pushedTick = Math.max(pushedTick, tick);
+  }
+
+  /**
+   * Routes {@code flight}. With {@code hasOtherRequest}, another flight of its key has asked the
+   * leader.
+   */
+  Step route(Flight flight, boolean hasOtherRequest, long nowNanos) {
+    Peer target = slot.isOwner() ? context.self() : selectTarget(flight);
+    if (context.self().equals(target)) {
+      link.markActive(nowNanos);
+      return hasOtherRequest || !slot.mayRequest() ? Step.WAIT : requestVersion(flight, nowNanos);
+    }
+    flight.requestLogId = 0;
+    if (target != null && flight.hopCount < MAX_HOP_COUNT) {
+      sendQuery(flight, target, nowNanos);
+    }
+    return Step.WAIT;
+  }
+
+  /** Returns the edge to ask: this one to fetch without a grant, and null to wait for a grant. */
+  private @Nullable Peer selectTarget(Flight flight) {
+    PeerMonitor peers = context.peers();
+    Peer owner = slot.getOwnership().owner();
+    if (context.self().equals(owner)) {
+      return null;
+    }
+    if (owner != null && !isDoubtful(owner)) {
+      return flight.hopCount == 0 && flight.queryCount == 0
+          ? selectRelay(flight.demand, owner)
+          : owner;
+    }
+    if (owner != null) {
+      slot.getCandidates().forEach(peers::watch);
+    }
+    if (owner != null && peers.isGone(owner)) {
+      return slot.getCandidates().stream()
+          .filter(peer -> !peers.isGone(peer))
+          .findFirst()
+          .orElse(context.self());
+    }
+    // The candidates are the first to learn of a takeover, and may have a path to the owner.
+    Peer candidate =
+        slot.getCandidates().stream()
+            .filter(peer -> !peer.equals(context.self()) && !isDoubtful(peer))
+            .findFirst()
+            .orElse(owner);
+    return flight.hopCount == 0 ? candidate : owner;
+  }
+
+  private boolean isDoubtful(Peer peer) {
+    if (context.environment().members().isSuspected(peer.address())) {
+      context.peers().watch(peer);
+      return true;
+    }
+    return context.peers().isSilent(peer, Report.SILENCE_NANOS / 2);
+  }
+
+  /** In a large region, a hot key is asked of a relay, so that its owner answers once per block. */
+  private Peer selectRelay(Demand demand, Peer owner) {
+    List<Peer> members = context.environment().members().getMembers();
+    Entry held =
+        members.size() > 2 * RELAY_BLOCK_SIZE ? context.store().getNewest(demand.key()) : null;
+    if (held == null || demand.tick() - context.store().getCurrentThrough(held) > HOT_TICKS) {
+      return owner;
+    }
+    long block =
+        Math.floorMod(
+            Rendezvous.computeWeight(context.self().address(), 0),
+            members.size() / RELAY_BLOCK_SIZE);
+    Peer relay =
+        members.get(
+            Math.floorMod(demand.key().hashCode() + block * RELAY_BLOCK_SIZE, members.size()));
+    return relay.equals(context.self()) || isDoubtful(relay) ? owner : relay;
+  }
+
+  private void sendQuery(Flight flight, Peer target, long nowNanos) {
+    Demand demand = flight.demand;
+    Entry held = context.store().getNewest(demand.key());
+    FillQuery query =
+        new FillQuery(
+            demand.key(),
+            demand.tick(),
+            demand.isExact(),
+            held == null ? List.of() : List.of(held.getVersion()),
+            FillReason.FIRST_READ);
+    context.send(
+        target.address(),
+        new RegionMessage.Query(slot.shard, slot.getGeneration(), flight.hopCount + 1, query));
+    flight.target = target;
+    // The owner may have to ask the leader, whose round trip the lease's age estimates.
+    flight.retryNanos =
+        nowNanos
+            + ++flight.queryCount * Report.INTERVAL_NANOS
+            + Math.min(slot.stream.getLeaseAgeNanos(nowNanos), Report.SILENCE_NANOS);
+  }
+
+  private Step requestVersion(Flight flight, long nowNanos) {
+    Demand demand = flight.demand;
+    List<Entry> held = new ArrayList<>(context.store().listVersions(demand.key(), demand.tick()));
+    held.addAll(slot.getPlaceholders(demand.key()));
+    for (Entry entry : held) {
+      if (context.store().covers(entry, demand.tick(), demand.isExact())) {
+        // Only a former owner has the body of this placeholder.
+        return Step.WAIT;
+      }
+      // The stream may yet show that the version is current, or a push may replace it.
+      if (entry.getVersion().tick() <= demand.tick()
+          && (!entry.isInvalidated() || isPushExpected(entry))) {
+        return Step.AWAIT_STREAM;
+      }
+    }
+    if (link.isOverloaded() && !flight.isRequested()) {
+      return Step.REFUSE;
+    }
+    if (link.getLogId() != 0) {
+      requests.add(
+          new FillQuery(
+              demand.key(),
+              demand.tick(),
+              demand.isExact(),
+              held.stream().map(Entry::getVersion).toList(),
+              getReason(flight, held)));
+      flight.requestLogId = link.getLogId();
+      flight.target = null;
+      flight.retryNanos = nowNanos + link.getRoundTripNanos() + Report.INTERVAL_NANOS;
+    }
+    return Step.WAIT;
+  }
+
+  private boolean isPushExpected(Entry invalidated) {
+    long oldestTick = slot.stream.getReceivedTick() - PUSH_DELAY_TICKS;
+    return pushedTick > oldestTick && context.store().getCurrentThrough(invalidated) > oldestTick;
+  }
+
+  private FillReason getReason(Flight flight, List<Entry> held) {
+    if (context.evictedKeys().contains(slot.shard, flight.demand.key())) {
+      return FillReason.EVICTED;
+    }
+    if (flight.isRequested() && flight.requestLogId != link.getLogId()) {
+      return FillReason.RETRY;
+    }
+    return held.isEmpty() ? FillReason.FIRST_READ : FillReason.INVALIDATED;
+  }
+}

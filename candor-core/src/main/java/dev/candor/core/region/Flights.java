@@ -1,0 +1,244 @@
+package dev.candor.core.region;
+
+import dev.candor.core.cache.Entry;
+import dev.candor.core.fill.Fill;
+import dev.candor.core.fill.FillQuery;
+import dev.candor.core.fill.RegionMessage;
+import dev.candor.core.fill.Report;
+import dev.candor.core.lease.Stamps;
+import dev.candor.core.node.Address;
+import dev.candor.core.node.Peer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The versions of one shard that this edge waits for. Messages need no IDs: a flight ends when the
+ * store covers it, whether by an answer, a push, a copy or the stream.
+ */
+final class Flights {
+  static final int MAX_FLIGHT_COUNT = 16_384;
+
+  /** A version for an older tick may no longer be fresh, so the read starts again. */
+  private static final long TIMEOUT_NANOS = Stamps.LEASE_NANOS;
+
+  private static final long CHECK_INTERVAL_NANOS = Report.INTERVAL_NANOS / 2;
+
+  private final RegionContext context;
+  private final SlotState slot;
+  private final FlightRouter router;
+  private final Map<String, List<Flight>> flightsByKey = new LinkedHashMap<>();
+  private final ArrayDeque<Flight> deferred = new ArrayDeque<>(0);
+  private int flightCount;
+  private long routedRevision;
+  private long routedTick;
+  private long nextCheckNanos;
+
+  Flights(RegionContext context, SlotState slot, FlightRouter router) {
+    this.context = context;
+    this.slot = slot;
+    this.router = router;
+  }
+
+  boolean isIdle() {
+    return flightCount == 0;
+  }
+
+  /** Returns whether the stream has advanced for a flight that waits for it. */
+  boolean hasStreamAdvanced() {
+    return !deferred.isEmpty() && routedTick != slot.stream.getReceivedTick();
+  }
+
+  void fetch(Demand demand, Fetcher.Callback callback, long nowNanos) {
+    if (!joinFlight(demand, 0, flight -> flight.callbacks.add(callback), nowNanos)) {
+      callback.onFetched(FillStatus.OVERLOADED, null, nowNanos);
+    }
+  }
+
+  void onQuery(Address sender, RegionMessage.Query message, long nowNanos) {
+    FillQuery query = message.query();
+    var asker = new Flight.Asker(sender, query.heldVersions());
+    Entry entry = context.store().find(query.key(), query.tick(), query.isExact());
+    if (entry == null && slot.isOwner()) {
+      entry = findProbableVersion(query);
+    }
+    if (entry != null) {
+      sendAnswer(asker, entry, nowNanos);
+    } else if (!joinFlight(
+        new Demand(query.key(), slot.shard, query.tick(), query.isExact(), Long.MAX_VALUE),
+        message.hopCount(),
+        flight -> flight.askers.add(asker),
+        nowNanos)) {
+      context.send(sender, new RegionMessage.Refusal(slot.shard, query.key()));
+    }
+  }
+
+  /** Ends the flights that {@code entry} covers, and routes those that it has unblocked. */
+  void onEntry(Entry entry, long nowNanos) {
+    List<Flight> flights = flightsByKey.get(entry.getKey());
+    if (flights == null) {
+      return;
+    }
+    for (Flight flight : List.copyOf(flights)) {
+      if (context.store().covers(entry, flight.demand.tick(), flight.demand.isExact())) {
+        endFlight(flight, FillStatus.OK, entry, nowNanos);
+      }
+    }
+    for (Flight flight : List.copyOf(flights)) {
+      // The owner's first answer may be a probable version, which this edge's stream has refuted.
+      boolean isRefuted =
+          flight.target != null
+              && flight.queryCount == 1
+              && entry.getVersion().tick() <= flight.demand.tick();
+      if (isRefuted || flight.retryNanos <= nowNanos) {
+        routeFlight(flight, nowNanos);
+      }
+    }
+  }
+
+  void onRefusal(Peer sender, String key, long nowNanos) {
+    for (Flight flight : List.copyOf(flightsByKey.getOrDefault(key, List.of()))) {
+      if (sender.equals(flight.target)) {
+        endFlight(flight, FillStatus.OVERLOADED, null, nowNanos);
+      }
+    }
+  }
+
+  /** Returns the time by which it must be called again. */
+  long poll(long nowNanos) {
+    for (int remaining = hasStreamAdvanced() ? deferred.size() : 0; remaining > 0; remaining--) {
+      Flight flight = deferred.removeFirst();
+      flight.isDeferred = false;
+      routeFlight(flight, nowNanos);
+    }
+    routedTick = slot.stream.getReceivedTick();
+    boolean isRerouted = routedRevision != slot.getRevision();
+    routedRevision = slot.getRevision();
+    if (isRerouted || nowNanos >= nextCheckNanos) {
+      nextCheckNanos = RegionContext.alignNanos(nowNanos, CHECK_INTERVAL_NANOS);
+      List<Flight> flights = new ArrayList<>(flightCount);
+      flightsByKey.values().forEach(flights::addAll);
+      flights.forEach(flight -> checkFlight(flight, isRerouted, nowNanos));
+    }
+    return isIdle() ? Long.MAX_VALUE : nextCheckNanos;
+  }
+
+  private void checkFlight(Flight flight, boolean isRerouted, long nowNanos) {
+    if (nowNanos >= flight.demand.deadlineNanos()) {
+      endFlight(flight, FillStatus.OK, null, nowNanos);
+    } else if (isRerouted
+        || nowNanos >= flight.retryNanos
+        || (flight.target != null && context.peers().isGone(flight.target))) {
+      if (flight.target != null && !isRerouted) {
+        context.peers().watch(flight.target);
+      }
+      routeFlight(flight, nowNanos);
+    }
+  }
+
+  /**
+   * Returns a version that is current as far as this edge's stream has come, and that the asker
+   * lacks. Its own stream is ahead and usually confirms the version, which saves the wait for this
+   * one.
+   */
+  private @Nullable Entry findProbableVersion(FillQuery query) {
+    Entry newest = context.store().getNewest(query.key());
+    return newest != null
+            && !newest.isInvalidated()
+            && newest.getVersion().tick() <= query.tick()
+            && query.heldVersions().stream()
+                .allMatch(held -> held.compareTo(newest.getVersion()) < 0)
+        ? newest
+        : null;
+  }
+
+  /** Returns false if the demand needs a new flight and the limit is reached. */
+  private boolean joinFlight(Demand demand, int hopCount, Consumer<Flight> joiner, long nowNanos) {
+    for (Flight flight : flightsByKey.getOrDefault(demand.key(), List.of())) {
+      if (flight.demand.tick() == demand.tick() && flight.demand.isExact() == demand.isExact()) {
+        flight.hopCount = Math.min(flight.hopCount, hopCount);
+        joiner.accept(flight);
+        return true;
+      }
+    }
+    if (flightCount >= MAX_FLIGHT_COUNT) {
+      return false;
+    }
+    long deadlineNanos = Math.min(demand.deadlineNanos(), nowNanos + TIMEOUT_NANOS);
+    Flight flight =
+        new Flight(
+            new Demand(demand.key(), slot.shard, demand.tick(), demand.isExact(), deadlineNanos));
+    flight.hopCount = hopCount;
+    joiner.accept(flight);
+    flightsByKey.computeIfAbsent(demand.key(), _ -> new ArrayList<>(1)).add(flight);
+    flightCount++;
+    routeFlight(flight, nowNanos);
+    return true;
+  }
+
+  private void routeFlight(Flight flight, long nowNanos) {
+    if (flight.isEnded) {
+      return;
+    }
+    Demand demand = flight.demand;
+    Entry entry = context.store().find(demand.key(), demand.tick(), demand.isExact());
+    if (entry != null) {
+      endFlight(flight, FillStatus.OK, entry, nowNanos);
+      return;
+    }
+    boolean hasOtherRequest = false;
+    for (Flight other : getSiblings(flight)) {
+      hasOtherRequest |=
+          other.isRequested() && other.retryNanos > nowNanos && !other.equals(flight);
+    }
+    FlightRouter.Step step = router.route(flight, hasOtherRequest, nowNanos);
+    if (step == FlightRouter.Step.REFUSE) {
+      endFlight(flight, FillStatus.OVERLOADED, null, nowNanos);
+    } else if (step == FlightRouter.Step.AWAIT_STREAM && !flight.isDeferred) {
+      flight.isDeferred = true;
+      deferred.add(flight);
+    }
+  }
+
+  private void endFlight(Flight flight, FillStatus status, @Nullable Entry entry, long nowNanos) {
+    if (flight.isEnded) {
+      return;
+    }
+    flight.isEnded = true;
+    flightCount--;
+    List<Flight> siblings = getSiblings(flight);
+    siblings.remove(flight);
+    if (siblings.isEmpty()) {
+      flightsByKey.remove(flight.demand.key());
+    }
+    for (Flight.Asker asker : flight.askers) {
+      if (entry != null) {
+        sendAnswer(asker, entry, nowNanos);
+      } else if (status == FillStatus.OVERLOADED) {
+        context.send(asker.address(), new RegionMessage.Refusal(slot.shard, flight.demand.key()));
+      }
+    }
+    flight.callbacks.forEach(callback -> callback.onFetched(status, entry, nowNanos));
+  }
+
+  private List<Flight> getSiblings(Flight flight) {
+    return Objects.requireNonNull(flightsByKey.get(flight.demand.key()));
+  }
+
+  private void sendAnswer(Flight.Asker asker, Entry entry, long nowNanos) {
+    Fill fill = context.createFill(entry);
+    boolean isHeld = asker.heldVersions().contains(entry.getVersion());
+    context
+        .answers()
+        .send(
+            asker.address(),
+            new RegionMessage.Answer(
+                slot.shard, slot.stream.getWitness(), isHeld ? fill.omitBody() : fill),
+            nowNanos);
+  }
+}

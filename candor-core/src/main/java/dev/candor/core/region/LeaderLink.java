@@ -1,0 +1,204 @@
+package dev.candor.core.region;
+
+import dev.candor.core.fill.Grant;
+import dev.candor.core.fill.LogMessage;
+import dev.candor.core.fill.Report;
+import dev.candor.core.fill.log.LogReceiver;
+import dev.candor.core.fill.log.LogRecord;
+import dev.candor.core.fill.log.RateController;
+import dev.candor.core.lease.Stamps;
+import dev.candor.core.node.Peer;
+import dev.candor.core.node.Role;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An edge's end of its log of one slot: it reports to the leader, and receives grants and segments.
+ */
+final class LeaderLink {
+  /** After this long without an answer, the rest of the log counts as lost with its connection. */
+  private static final long CONNECTION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  /** The logs of one edge together never back off below this. */
+  private static final int MIN_EDGE_BYTES_PER_SECOND = 192 << 10;
+
+  private static final long ANSWERED = Long.MAX_VALUE;
+
+  private final RegionContext context;
+  private final SlotState slot;
+  private final LeaderRoute route;
+  private final ReadInterest interest;
+  private LogReceiver log = new LogReceiver(0);
+  private RateController rate = new RateController();
+  private @Nullable Grant grant;
+  private long reportedEpoch;
+  private long reportNanos = Stamps.NONE;
+  private long activityNanos = Stamps.NONE;
+  private long roundTripNanos;
+  private boolean hasReportedIdle;
+
+  /** The running time at which the first report since the last grant was sent. */
+  private long unansweredSinceNanos = ANSWERED;
+
+  LeaderLink(RegionContext context, SlotState slot, LeaderRoute route, ReadInterest interest) {
+    this.context = context;
+    this.slot = slot;
+    this.route = route;
+    this.interest = interest;
+  }
+
+  long getLogId() {
+    return log.getLogId();
+  }
+
+  long getCursor() {
+    return log.getCursor();
+  }
+
+  long getRoundTripNanos() {
+    return roundTripNanos;
+  }
+
+  boolean isOverloaded() {
+    return grant != null && grant.isOverloaded();
+  }
+
+  /** Records a use of the log, during which reports are frequent. */
+  void markActive(long nowNanos) {
+    activityNanos = nowNanos;
+  }
+
+  boolean isActive(long nowNanos) {
+    return nowNanos - activityNanos < 4 * Report.IDLE_INTERVAL_NANOS;
+  }
+
+  /** Returns whether this deposed owner has received the rest of its log, or never will. */
+  boolean isLogClosed() {
+    return getSilenceNanos() > CONNECTION_TIMEOUT_NANOS
+        || (grant != null
+            && grant.ownership().generation() == slot.getGeneration()
+            && getCursor() >= grant.log().end());
+  }
+
+  void onGrant(Peer sender, Grant received, long nowNanos) {
+    if (received.bootId() != context.self().bootId() || received.log().id() < getLogId()) {
+      return;
+    }
+    if (sender.role() == Role.ORIGIN && Stamps.isFresh(received.echoNanos(), nowNanos)) {
+      route.onDirectGrant();
+    }
+    if (received.log().id() > getLogId()) {
+      log = new LogReceiver(received.log().id());
+      rate = new RateController();
+      slot.stream.extendRetention();
+      reportNanos = Stamps.NONE;
+    } else if (grant != null
+        && (received.sentNanos() < grant.sentNanos()
+            || received.ownership().generation() < grant.ownership().generation())) {
+      return;
+    }
+    grant = received;
+    if (received.echoNanos() != Stamps.NONE) {
+      unansweredSinceNanos = ANSWERED;
+      roundTripNanos = Math.clamp(nowNanos - received.echoNanos(), 0, Stamps.LEASE_NANOS);
+      rate.recordRoundTrip(
+          nowNanos - received.echoNanos(),
+          received.log().sentCount(),
+          MIN_EDGE_BYTES_PER_SECOND / context.assignment().getMaxSlotCount(),
+          nowNanos);
+    }
+    slot.applyGrant(received, getCursor());
+  }
+
+  /**
+   * Passes the record that {@code segment} completes, if it is in the stream's history, to {@code
+   * installer}.
+   */
+  void onSegment(LogMessage.Segment segment, Consumer<LogRecord> installer, long nowNanos) {
+    if (grant == null || segment.logId() != getLogId()) {
+      return;
+    }
+    markActive(nowNanos);
+    rate.recordSegment(segment);
+    LogRecord record = log.addSegment(segment);
+    if (record != null && slot.stream.acceptPosition(record.position())) {
+      installer.accept(record);
+    }
+    if (!slot.mayRequest()) {
+      slot.applyGrant(grant, getCursor());
+    }
+  }
+
+  /** Returns the time at which the next report is due. */
+  long getReportNanos(long nowNanos) {
+    return reportedEpoch != getEpoch()
+        ? nowNanos
+        : RegionContext.alignNanos(
+            reportNanos,
+            hasReportedIdle && isIdle(nowNanos)
+                ? Report.IDLE_INTERVAL_NANOS
+                : Report.INTERVAL_NANOS);
+  }
+
+  void sendReport(
+      Report.Standing standing, boolean hasPeer, @Nullable Peer successor, long nowNanos) {
+    route.update(getSilenceNanos(), nowNanos);
+    if (reportedEpoch != getEpoch()) {
+      markActive(nowNanos);
+    }
+    reportedEpoch = getEpoch();
+    reportNanos = nowNanos;
+    hasReportedIdle = isIdle(nowNanos);
+    var receipt =
+        new Report.Receipt(
+            getLogId(),
+            grant == null ? Stamps.NONE : grant.sentNanos(),
+            getCursor(),
+            log.getReceivedOffsets(),
+            rate.getBytesPerSecond(),
+            interest.computePushBytesPerSecond(context.assignment().getMaxSlotCount(), nowNanos));
+    int health = (hasPeer ? 1 : 0) + (slot.stream.isLeaseLive(nowNanos) ? 1 : 0);
+    var candidacy =
+        new Report.Candidacy(
+            slot.getGeneration(),
+            standing,
+            health,
+            Math.max(roundTripNanos, getSilenceNanos()),
+            hasReportedIdle,
+            slot.getStandbyCursor(),
+            successor);
+    route.sendReport(
+        new Report(
+            slot.shard,
+            reportedEpoch,
+            nowNanos,
+            route.getDetour(),
+            receipt,
+            candidacy,
+            interest.takeRenewals(slot.getGeneration(), nowNanos)),
+        nowNanos);
+    unansweredSinceNanos = Math.min(unansweredSinceNanos, context.peers().getRunningNanos());
+  }
+
+  /** Records that this edge has stopped reporting, so that the leader's silence means nothing. */
+  void stopReporting() {
+    unansweredSinceNanos = ANSWERED;
+  }
+
+  private boolean isIdle(long nowNanos) {
+    return !isActive(nowNanos)
+        && !slot.isLeaving
+        && (grant == null || (!grant.isContested() && getCursor() >= grant.log().end()));
+  }
+
+  private long getSilenceNanos() {
+    return unansweredSinceNanos == ANSWERED
+        ? 0
+        : context.peers().getRunningNanos() - unansweredSinceNanos;
+  }
+
+  private long getEpoch() {
+    return slot.stream.getWitness().lineage().epoch();
+  }
+}

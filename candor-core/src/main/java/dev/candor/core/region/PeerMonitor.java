@@ -1,0 +1,184 @@
+package dev.candor.core.region;
+
+import dev.candor.core.fill.RegionMessage;
+import dev.candor.core.fill.Report;
+import dev.candor.core.lease.Stamps;
+import dev.candor.core.node.MemberView;
+import dev.candor.core.node.Network;
+import dev.candor.core.node.Peer;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Pings the edges that this one waits for. It never decides who owns a slot: a silent edge is only
+ * routed around, and the values of one that is gone are fetched again.
+ *
+ * <p>A silent edge whose kernel still acknowledges the pings has not crashed, so it gets as much
+ * time as the promise to serve again after 10 s allows (journal/one-refetch.md).
+ */
+final class PeerMonitor {
+  /** A silence after which an edge's duties without a grant, as a standby or for pages, move. */
+  static final long LONG_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final long UNACKNOWLEDGED_GONE_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long PAUSED_GONE_NANOS = TimeUnit.SECONDS.toNanos(8);
+
+  /** A longer time between two polls is this edge's own pause, not a peer's silence. */
+  private static final long PING_INTERVAL_NANOS = 2 * Report.INTERVAL_NANOS;
+
+  private static final int MAX_WITNESS_COUNT = 8;
+  private static final long ANSWERED = Long.MAX_VALUE;
+
+  /** Times are readings of {@link #getRunningNanos}. */
+  private static final class Probe {
+    long sentNanos = Stamps.NONE;
+    long neededNanos;
+    long unansweredSinceNanos = ANSWERED;
+    long acknowledgedNanos;
+
+    /** Whether another run answers at the peer's address. */
+    boolean isReplaced;
+  }
+
+  private final Peer self;
+  private final Network network;
+  private final MemberView members;
+  private final Map<Peer, Probe> probes = new LinkedHashMap<>();
+  private long pollNanos = Stamps.NONE;
+  private long runningNanos;
+
+  PeerMonitor(Peer self, Network network, MemberView members) {
+    this.self = self;
+    this.network = network;
+    this.members = members;
+    // The random start keeps a replayed reply to an earlier run from matching a ping of this one.
+    runningNanos = self.bootId() >>> 4;
+  }
+
+  /** Reads a clock that stops while this edge is paused, and so receives nothing. */
+  long getRunningNanos() {
+    return runningNanos;
+  }
+
+  /** Pings {@code peer} until it answers, or has not been needed for 8 s. */
+  void watch(Peer peer) {
+    if (!peer.address().equals(self.address())) {
+      Probe probe = probes.computeIfAbsent(peer, _ -> new Probe());
+      probe.neededNanos = runningNanos;
+      sendPingIfDue(peer, probe);
+    }
+  }
+
+  /** Returns how long a ping to {@code peer} has been unanswered. */
+  long getSilenceNanos(Peer peer) {
+    Probe probe = probes.get(peer);
+    if (probe == null || probe.unansweredSinceNanos == ANSWERED) {
+      return 0;
+    }
+    probe.neededNanos = runningNanos;
+    return runningNanos - probe.unansweredSinceNanos;
+  }
+
+  /** Returns whether {@code peer} is gone, or has been silent for {@code durationNanos}. */
+  boolean isSilent(Peer peer, long durationNanos) {
+    return getSilenceNanos(peer) >= durationNanos || isGone(peer);
+  }
+
+  /** Returns whether {@code peer} counts as crashed, or is cut off from this edge. */
+  boolean isGone(Peer peer) {
+    if (peer.address().equals(self.address())) {
+      return peer.bootId() != self.bootId();
+    }
+    Probe probe = probes.get(peer);
+    if (probe == null || probe.unansweredSinceNanos == ANSWERED) {
+      return network.isRefusing(peer.address());
+    }
+    long unacknowledgedNanos = runningNanos - probe.acknowledgedNanos;
+    return getSilenceNanos(peer) >= PAUSED_GONE_NANOS
+        || probe.isReplaced
+        || network.isRefusing(peer.address())
+        || unacknowledgedNanos >= UNACKNOWLEDGED_GONE_NANOS
+        || (unacknowledgedNanos >= LONG_SILENCE_NANOS && isSuspected(peer));
+  }
+
+  /** Returns whether the membership suspects {@code peer}, or gives it no duties. */
+  boolean isSuspected(Peer peer) {
+    return members.isSuspected(peer.address()) || !members.getMembers().contains(peer);
+  }
+
+  /** Pings the next members in order until one answers, and returns whether one may still do so. */
+  boolean checkHasPeer() {
+    List<Peer> peers = members.getMembers();
+    int firstIndex = peers.indexOf(self) + 1;
+    boolean hasPeer = false;
+    for (int offset = 0; offset < Math.min(MAX_WITNESS_COUNT, peers.size()); offset++) {
+      Peer witness = peers.get((firstIndex + offset) % peers.size());
+      if (!witness.address().equals(self.address())) {
+        watch(witness);
+        if (!hasPeer && offset == 0 && getSilenceNanos(witness) < Report.INTERVAL_NANOS) {
+          return true;
+        }
+        hasPeer |= getSilenceNanos(witness) < Report.SILENCE_NANOS;
+      }
+    }
+    return hasPeer;
+  }
+
+  void onPing(Peer sender, RegionMessage.Ping ping) {
+    if (!ping.isReply()) {
+      network.send(
+          sender.address(), new RegionMessage.Ping(ping.sentNanos(), ping.usesTcp(), true));
+      return;
+    }
+    probes.forEach(
+        (peer, probe) -> {
+          if (peer.address().equals(sender.address())
+              && ping.sentNanos() >= probe.unansweredSinceNanos
+              && ping.sentNanos() <= runningNanos) {
+            probe.isReplaced = peer.bootId() != sender.bootId();
+            probe.unansweredSinceNanos = probe.isReplaced ? probe.unansweredSinceNanos : ANSWERED;
+          }
+        });
+  }
+
+  void advanceClock(long nowNanos) {
+    runningNanos += Math.clamp(nowNanos - pollNanos, 0, PING_INTERVAL_NANOS);
+    pollNanos = nowNanos;
+  }
+
+  void repeatPings() {
+    probes
+        .values()
+        .removeIf(
+            probe ->
+                runningNanos - probe.neededNanos
+                    > (probe.unansweredSinceNanos == ANSWERED
+                        ? 2 * PING_INTERVAL_NANOS
+                        : PAUSED_GONE_NANOS));
+    probes.forEach(
+        (peer, probe) -> {
+          if (probe.unansweredSinceNanos != ANSWERED) {
+            if (network.isAcknowledging(peer.address())) {
+              probe.acknowledgedNanos = runningNanos;
+            }
+            sendPingIfDue(peer, probe);
+          }
+        });
+  }
+
+  /** Only a repeated ping takes TCP, which may cost a handshake. */
+  private void sendPingIfDue(Peer peer, Probe probe) {
+    if (runningNanos - probe.sentNanos < PING_INTERVAL_NANOS) {
+      return;
+    }
+    boolean isRepeat = probe.unansweredSinceNanos != ANSWERED;
+    if (!isRepeat) {
+      probe.unansweredSinceNanos = runningNanos;
+      probe.acknowledgedNanos = runningNanos;
+    }
+    probe.sentNanos = runningNanos;
+    network.send(peer.address(), new RegionMessage.Ping(runningNanos, isRepeat, false));
+  }
+}

@@ -1,0 +1,67 @@
+package dev.candor.core.region;
+
+import dev.candor.core.lease.Stamps;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.IntHashSet;
+
+/**
+ * What an owner tells the leader about its region's reads: which keys to push, and how many bytes.
+ */
+final class ReadInterest {
+  /** Well below the time for which the leader keeps an interest. */
+  private static final long RENEWAL_PERIOD_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  private static final int MAX_RENEWED_COUNT = 8_192;
+  private static final int MAX_RENEWALS_PER_REPORT = 128;
+
+  /**
+   * Pushed values stay pinned for 2 s at the owner and the standby, which bounds them for an edge.
+   */
+  private static final int MAX_EDGE_PUSH_BYTES_PER_SECOND = 8 << 20;
+
+  private static final int MIN_PUSH_BYTES_PER_SECOND = 256 << 10;
+  private static final int PUSH_BYTES_PER_READ = 16 << 10;
+
+  private final IntHashSet renewed = new IntHashSet();
+  private List<Integer> renewals = new ArrayList<>(0);
+  private long generation;
+  private long periodStartNanos;
+  private double readsPerSecond;
+  private long decayNanos = Stamps.NONE;
+
+  /** A renewal that does not fit the next report is left to a later read of the key. */
+  void recordRead(String key) {
+    readsPerSecond++;
+    if (renewals.size() < MAX_RENEWALS_PER_REPORT && renewed.add(key.hashCode())) {
+      renewals.add(key.hashCode());
+    }
+  }
+
+  /** Returns the hash codes of the keys whose interest is to be renewed. */
+  List<Integer> takeRenewals(long currentGeneration, long nowNanos) {
+    if (generation != currentGeneration
+        || renewed.size() > MAX_RENEWED_COUNT
+        || nowNanos - periodStartNanos > RENEWAL_PERIOD_NANOS) {
+      generation = currentGeneration;
+      periodStartNanos = nowNanos;
+      renewed.clear();
+    }
+    List<Integer> taken = renewals;
+    renewals = new ArrayList<>(0);
+    return taken;
+  }
+
+  /**
+   * Returns the push budget of one of this edge's {@code slotCount} slots. It grows with the reads.
+   */
+  int computePushBytesPerSecond(int slotCount, long nowNanos) {
+    readsPerSecond *= StrictMath.exp((double) (decayNanos - nowNanos) / 1e9);
+    decayNanos = nowNanos;
+    return (int)
+        Math.min(
+            MIN_PUSH_BYTES_PER_SECOND + PUSH_BYTES_PER_READ * readsPerSecond,
+            (double) MAX_EDGE_PUSH_BYTES_PER_SECOND / slotCount);
+  }
+}

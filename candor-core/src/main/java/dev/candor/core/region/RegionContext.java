@@ -1,0 +1,72 @@
+package dev.candor.core.region;
+
+import dev.candor.core.cache.Entry;
+import dev.candor.core.cache.EntryStore;
+import dev.candor.core.causal.CausalState;
+import dev.candor.core.fill.Fill;
+import dev.candor.core.fill.FillMessage;
+import dev.candor.core.fill.ShardReader;
+import dev.candor.core.node.Address;
+import dev.candor.core.node.Peer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the slots of one edge share. */
+record RegionContext(
+    EdgeFills.Environment environment,
+    CausalState state,
+    EntryStore store,
+    Assignment assignment,
+    PeerMonitor peers,
+    EvictedKeys evictedKeys,
+    AnswerOutbox answers,
+    CacheScans scans) {
+  Peer self() {
+    return environment.self();
+  }
+
+  void send(Address address, FillMessage message) {
+    environment.network().send(address, message);
+  }
+
+  /** Returns the replica that leads the latest epoch that this edge has seen of {@code shard}. */
+  Address getLeader(int shard) {
+    List<Address> replicas = environment.topology().origins().get(shard);
+    return replicas.get(
+        state.getStream(shard).getWitness().lineage().replicaIndex() % replicas.size());
+  }
+
+  /**
+   * Installs {@code fill}. Returns null if its body was omitted and is not held, or its key belongs
+   * to another shard.
+   */
+  @Nullable Entry install(Fill fill, boolean isOwned, long nowNanos) {
+    if (environment.topology().getShard(fill.key()) != fill.getVersion().shard()) {
+      return null;
+    }
+    if (!fill.isBodyOmitted()) {
+      return store.install(fill.key(), fill.stored(), isOwned, nowNanos);
+    }
+    for (Entry held : store.listVersions(fill.key(), fill.getVersion().tick())) {
+      if (held.getVersion().equals(fill.getVersion())) {
+        return store.install(fill.key(), fill.replaceValue(held.getValue()), isOwned, nowNanos);
+      }
+    }
+    return null;
+  }
+
+  Fill createFill(Entry entry) {
+    return new Fill(
+        entry.getKey(),
+        new ShardReader.StoredVersion(
+            entry.getKeyId(), entry.getValue(), store.getCurrentThrough(entry)),
+        false);
+  }
+
+  /**
+   * Returns the next multiple of {@code intervalNanos}, so that the slots' timers share wake-ups.
+   */
+  static long alignNanos(long timeNanos, long intervalNanos) {
+    return (Math.floorDiv(timeNanos, intervalNanos) + 1) * intervalNanos;
+  }
+}

@@ -1,0 +1,198 @@
+package dev.candor.core.region;
+
+import dev.candor.core.cache.Entry;
+import dev.candor.core.fill.Copy;
+import dev.candor.core.fill.Fill;
+import dev.candor.core.fill.FillMessage;
+import dev.candor.core.fill.Grant;
+import dev.candor.core.fill.LogMessage;
+import dev.candor.core.fill.RegionMessage;
+import dev.candor.core.fill.Report;
+import dev.candor.core.fill.log.LogRecord;
+import dev.candor.core.lease.Stamps;
+import dev.candor.core.node.Peer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One edge's part in one shard's fills, as a reader, a candidate, the standby or the owner. */
+final class Slot {
+  private final RegionContext context;
+  private final SlotState state;
+  private final ReadInterest interest = new ReadInterest();
+  private final LeaderLink link;
+  private final RequestSender requests;
+  private final FlightRouter router;
+  private final Flights flights;
+  private final Replication replication;
+  private long dueNanos = Stamps.NONE;
+  private long dutyDueNanos = Stamps.NONE;
+  private long dutyRevision;
+  private boolean wasActive;
+
+  Slot(RegionContext context, int shard) {
+    this.context = context;
+    state = new SlotState(context, shard);
+    LeaderRoute route = new LeaderRoute(context, state);
+    link = new LeaderLink(context, state, route, interest);
+    requests = new RequestSender(state, link, route);
+    router = new FlightRouter(context, state, link, requests);
+    flights = new Flights(context, state, router);
+    replication = new Replication(context, state, link);
+  }
+
+  @Nullable Peer getOwner() {
+    return state.getOwnership().owner();
+  }
+
+  boolean isOwner() {
+    return state.isOwner();
+  }
+
+  void leave() {
+    state.isLeaving = true;
+    scheduleDuties();
+  }
+
+  /** Without the shard's leader, the slot cannot be handed over. */
+  boolean isHandoverComplete(long nowNanos) {
+    return flights.isIdle()
+        && !(replication.isHandoverPending() && state.stream.isLeaseLive(nowNanos));
+  }
+
+  boolean hasDuties() {
+    return dutyDueNanos != Long.MAX_VALUE;
+  }
+
+  void scheduleDuties() {
+    dutyDueNanos = Stamps.NONE;
+    dueNanos = Stamps.NONE;
+  }
+
+  void fetch(Demand demand, Fetcher.Callback callback, long nowNanos) {
+    recordRead(demand.key(), nowNanos);
+    flights.fetch(demand, callback, nowNanos);
+  }
+
+  void onMessage(Peer sender, FillMessage message, long nowNanos) {
+    dueNanos = Stamps.NONE;
+    switch (message) {
+      case RegionMessage.Query query -> {
+        recordRead(query.query().key(), nowNanos);
+        flights.onQuery(sender.address(), query, nowNanos);
+        if (query.generation() < state.getGeneration()) {
+          context.send(
+              sender.address(), new RegionMessage.Notice(state.shard, state.getOwnership(), false));
+        }
+      }
+      case RegionMessage.Answer answer when state.stream.acceptPosition(answer.position()) ->
+          installFill(sender, answer.fill(), false, nowNanos);
+      case RegionMessage.Refusal refusal -> flights.onRefusal(sender, refusal.key(), nowNanos);
+      case LogMessage.Segment segment ->
+          link.onSegment(segment, record -> installRecord(record, nowNanos), nowNanos);
+      default -> onControlMessage(sender, message, nowNanos);
+    }
+  }
+
+  /** Returns the time by which it must be called again. */
+  long poll(boolean hasPeer, boolean hasScanned, long nowNanos) {
+    if (nowNanos < dueNanos && !hasScanned && !flights.hasStreamAdvanced()) {
+      return dueNanos;
+    }
+    if (nowNanos >= dutyDueNanos
+        || hasScanned
+        || dutyRevision != state.getRevision()
+        || link.isActive(nowNanos) != wasActive) {
+      dutyDueNanos = runDuties(hasPeer, nowNanos);
+      dutyRevision = state.getRevision();
+      wasActive = link.isActive(nowNanos);
+    }
+    dueNanos = Math.min(flights.poll(nowNanos), dutyDueNanos);
+    dueNanos = Math.min(dueNanos, requests.flush(nowNanos));
+    return dueNanos;
+  }
+
+  private void onControlMessage(Peer sender, FillMessage message, long nowNanos) {
+    scheduleDuties();
+    switch (message) {
+      case Grant grant -> link.onGrant(sender, grant, nowNanos);
+      case RegionMessage.Notice notice -> {
+        state.learnOwnership(notice.ownership());
+        if (notice.isHandoverRequest()) {
+          replication.onHandoverRequest(notice.ownership().generation());
+        }
+      }
+      case Copy copy -> {
+        state.learnOwnership(copy.progress().ownership());
+        replication.onCopy(sender, copy, fill -> installFill(sender, fill, true, nowNanos));
+      }
+      case Copy.Ack ack -> replication.onAck(sender, ack, nowNanos);
+      default -> {}
+    }
+  }
+
+  private long runDuties(boolean hasPeer, long nowNanos) {
+    state.requestHandovers(nowNanos);
+    replication.poll(nowNanos);
+    int rank = state.getCandidates().indexOf(context.self());
+    boolean isCandidate = rank >= 0 || replication.isStandby();
+    Peer owner = getOwner();
+    if (!isCandidate
+        && !context.self().equals(owner)
+        && !replication.isSending()
+        && !link.isActive(nowNanos)) {
+      link.stopReporting();
+      return Long.MAX_VALUE;
+    }
+    if (state.stream.getReceivedTick() > 0 && nowNanos >= link.getReportNanos(nowNanos)) {
+      Report.Standing standing = rank == 0 ? Report.Standing.PREFERRED : Report.Standing.CANDIDATE;
+      link.sendReport(
+          isCandidate && !state.isLeaving ? standing : Report.Standing.INELIGIBLE,
+          hasPeer,
+          replication.getSuccessor(),
+          nowNanos);
+      if (owner != null && !state.isOwner() && context.peers().isSuspected(owner)) {
+        // In a split region, the first read must not have to wait until the owner is gone.
+        context.peers().watch(owner);
+      }
+    }
+    return RegionContext.alignNanos(nowNanos, Report.INTERVAL_NANOS);
+  }
+
+  private void recordRead(String key, long nowNanos) {
+    dueNanos = Stamps.NONE;
+    if (state.isOwner()) {
+      interest.recordRead(key);
+      link.markActive(nowNanos);
+    }
+  }
+
+  private void installRecord(LogRecord record, long nowNanos) {
+    if (record.kind() == LogRecord.Kind.PUSH) {
+      router.onPush(record.position().tick());
+    }
+    List<Entry> entries = new ArrayList<>(record.fills().size());
+    for (Fill fill : record.fills()) {
+      Entry entry = context.install(fill, true, nowNanos);
+      if (entry != null) {
+        entries.add(entry);
+      } else if (record.kind() == LogRecord.Kind.SUFFIX
+          || !state.getPlaceholders(fill.key()).isEmpty()) {
+        state.addPlaceholder(fill);
+      }
+    }
+    // The cursor includes the whole record, so no request may list only a part of it as held.
+    entries.forEach(replication::addEntry);
+    entries.forEach(entry -> flights.onEntry(entry, nowNanos));
+  }
+
+  private void installFill(Peer sender, Fill fill, boolean isCopy, long nowNanos) {
+    Entry entry = context.install(fill, isCopy, nowNanos);
+    if (entry != null) {
+      if (isCopy) {
+        replication.addCopiedEntry(sender, entry);
+      }
+      flights.onEntry(entry, nowNanos);
+    }
+  }
+}

@@ -1,0 +1,278 @@
+package dev.candor.core.region;
+
+import static dev.candor.core.region.RegionFixture.KEY;
+import static dev.candor.core.region.RegionFixture.ORIGIN;
+import static dev.candor.core.region.RegionFixture.OTHER_KEY;
+import static dev.candor.core.region.RegionFixture.matchLink;
+import static dev.candor.core.region.RegionFixture.matchType;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.candor.core.fill.Copy;
+import dev.candor.core.fill.FillObserver;
+import dev.candor.core.fill.Grant;
+import dev.candor.core.fill.LogMessage;
+import dev.candor.core.fill.RegionMessage;
+import dev.candor.core.node.Peer;
+import dev.candor.core.node.QueuedNetwork;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * The change of a slot's owner. A name in brackets is the rule whose removal from the model gave
+ * the case.
+ */
+class TakeoverTest {
+  private final RegionFixture region = new RegionFixture(4);
+  private final RegionFixture.Edge owner = region.getOwner();
+  private final RegionFixture.Edge standby = region.getCandidate(1);
+  private final RegionFixture.Edge spare = region.getCandidate(2);
+  private final RegionFixture.Edge reader =
+      region.edges.stream()
+          .filter(edge -> !List.of(owner, standby, spare).contains(edge))
+          .findFirst()
+          .orElseThrow();
+
+  @BeforeEach
+  void fillRegion() {
+    region.assertReads(reader, KEY, 100);
+  }
+
+  /** [Takeover, Standby, Suffix, PreferHighestCursor, ReportEcho, ReportPeerFlag] */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"pause", "crash", "wan-in", "wan-out", "region-in", "region-out", "stream"})
+  void standbyTakesOverWithoutASecondBody(String fault) {
+    Predicate<QueuedNetwork.Envelope> isRegional = matchType(RegionMessage.class);
+    switch (fault) {
+      case "pause" -> region.pauseEdge(owner);
+      case "crash" -> region.crashEdge(owner);
+      case "wan-in" -> region.isLost = matchLink(ORIGIN, owner.peer());
+      case "wan-out" -> region.isLost = matchLink(owner.peer(), ORIGIN);
+      case "region-in" ->
+          region.isLost =
+              isRegional.and(envelope -> envelope.destination().equals(owner.peer().address()));
+      case "region-out" ->
+          region.isLost = isRegional.and(envelope -> envelope.sender().equals(owner.peer()));
+      default -> {
+        region.laggingEdges.add(owner);
+        region.runMillis(900);
+      }
+    }
+
+    region.runMillis(700);
+    region.assertReads(reader, OTHER_KEY, 400);
+    region.assertReads(spare, KEY, 10);
+
+    assertThat(standby.fills().listOwnedShards()).containsExactly(0);
+    assertThat(region.fillLog).containsExactly("VALUE FIRST_READ", "VALUE FIRST_READ");
+  }
+
+  /** [SuffixWithoutBodies, SuffixException, DrainClosedLog, Handover] */
+  @Test
+  void onlyPlaceholdersWaitForAPausedOwner() {
+    region.pauseEdge(owner);
+    region.isDelayed = matchType(LogMessage.Segment.class).and(matchLink(ORIGIN, owner.peer()));
+    region.writeKeys(KEY);
+    List<Object> read = region.startRead(reader, KEY);
+    region.assertReads(reader, OTHER_KEY, 7_000);
+    region.resumeEdge(owner);
+    region.runMillis(500);
+    assertThat(read).isEmpty();
+
+    region.isDelayed = _ -> false;
+    region.runMillis(100);
+
+    assertThat(read).containsExactly(region.getVersion(KEY));
+    assertThat(region.fillLog)
+        .containsExactly("VALUE FIRST_READ", "PUSHED INVALIDATED", "VALUE FIRST_READ");
+  }
+
+  /** [GoneTimeout, CloseOnLostConnection, DropPlaceholders] */
+  @ParameterizedTest
+  @CsvSource({"crash, 700", "wan-in, 4500", "pause, 9000"})
+  void placeholderIsFetchedAgainOnceItsBodyIsLost(String fault, long millis) {
+    switch (fault) {
+      case "pause" -> region.pauseEdge(owner);
+      case "crash" -> region.crashEdge(owner);
+      default -> region.isLost = matchLink(ORIGIN, owner.peer());
+    }
+    region.writeKeys(KEY);
+    region.runMillis(500);
+
+    region.assertReads(reader, KEY, millis - 500);
+
+    assertThat(region.fillLog)
+        .containsExactly("VALUE FIRST_READ", "PUSHED INVALIDATED", "VALUE OWNER_CHANGED");
+  }
+
+  /** [RequestGeneration] */
+  @Test
+  void deposedOwnersRequestIsDiscarded() {
+    region.isDelayed = matchLink(owner.peer(), ORIGIN);
+    region.assertReads(reader, OTHER_KEY, 700);
+    region.isDelayed = _ -> false;
+    region.runMillis(100);
+
+    assertThat(region.fillLog).containsExactly("VALUE FIRST_READ", "VALUE FIRST_READ");
+    assertThat(region.logEvents).contains(FillObserver.LogEvent.DISCARDED_REQUEST);
+  }
+
+  /** [ReportCursorBound, AwaitFormerOwners, TransferGeneration] */
+  @Test
+  void standbyWithACursorBelowTheLogAwaitsTheOwner() {
+    region.isDelayed = matchType(Copy.class);
+    region.runMillis(1_000);
+    region.isLost = envelope -> envelope.message() instanceof Copy copy && !copy.fills().isEmpty();
+    region.writeKeys(KEY);
+    region.runMillis(3_000);
+    region.pauseEdge(owner);
+    region.runMillis(2_000);
+    region.isDelayed = _ -> false;
+
+    assertReadAwaits(owner, KEY);
+  }
+
+  /** [ReportGeneration, DurableOwner] */
+  @Test
+  void newLeaderIgnoresCursorsOfItsPredecessor() {
+    region.isLost = matchType(Copy.class);
+    region.assertReads(owner, OTHER_KEY, 10);
+    region.pauseEdge(owner);
+    region.changeLeader();
+
+    assertReadAwaits(owner, OTHER_KEY);
+  }
+
+  /** [DurableFormerOwners] */
+  @Test
+  void newLeaderRepeatsAGrantThatWasLost() {
+    region.isLost =
+        matchType(Copy.class)
+            .or(
+                envelope ->
+                    envelope.message() instanceof Grant grant
+                        && standby.peer().equals(grant.ownership().owner()));
+    region.assertReads(owner, OTHER_KEY, 10);
+    region.pauseEdge(owner);
+    while (region.logEvents.isEmpty()) {
+      region.runMillis(10);
+    }
+    region.changeLeader();
+    region.isLost = _ -> false;
+
+    assertReadAwaits(owner, OTHER_KEY);
+  }
+
+  /** [NoCursorDuringHandover, FormerOwnerSet] */
+  @Test
+  void secondTakeoverStillAwaitsTheFirstOwner() {
+    region.pauseEdge(owner);
+    region.writeKeys(KEY);
+    region.runMillis(2_500);
+    region.isLost = matchLink(standby.peer(), ORIGIN);
+    region.runMillis(2_000);
+    region.isLost = _ -> false;
+    assertThat(region.getOwner()).isEqualTo(spare);
+
+    assertReadAwaits(owner, KEY);
+  }
+
+  /** [InitialCopy] */
+  @Test
+  void joiningEdgeGetsTheSlotWithItsValues() {
+    List<String> keys = IntStream.range(0, 5_000).mapToObj(index -> "/" + index).toList();
+    keys.forEach(key -> region.startRead(owner, key));
+    region.runMillis(3_000);
+    while (!region.addEdge().equals(region.getCandidate(0))) {
+      assertThat(region.edges).hasSizeLessThan(500);
+    }
+    region.runMillis(2_000);
+    region.crashEdge(owner);
+
+    assertThat(region.getOwner()).isEqualTo(region.edges.getLast());
+    keys.forEach(key -> region.assertReads(region.edges.getLast(), key, 0));
+    assertThat(region.fillLog).hasSize(keys.size() + 1);
+  }
+
+  @Test
+  void leavingOwnerYieldsToItsStandby() {
+    owner.fills().leave();
+    assertThat(owner.fills().isHandoverComplete()).isFalse();
+    for (int count = 0; count < 40; count++) {
+      region.writeKeys(KEY);
+    }
+    assertThat(owner.fills().isHandoverComplete()).isTrue();
+    region.crashEdge(owner);
+
+    region.assertReads(reader, KEY, 300);
+    assertThat(region.fillLog).hasSize(41);
+  }
+
+  @Test
+  void recoveredOwnerGetsItsSlotBackAfterAProbation() {
+    region.pauseEdge(owner);
+    region.runMillis(1_000);
+    region.resumeEdge(owner);
+    region.runMillis(5_000);
+    assertThat(region.getOwner()).isEqualTo(standby);
+
+    region.runMillis(7_000);
+
+    assertThat(region.getOwner()).isEqualTo(owner);
+  }
+
+  /** [RequireBetterCandidate, DirectFetch] */
+  @Test
+  void splitRegionKeepsItsOwnerAndFetchesOnBothSides() {
+    region.isLost = matchType(RegionMessage.class);
+    region.network.acknowledgingAddresses.clear();
+
+    region.assertReads(spare, KEY, 7_000);
+
+    assertThat(region.logEvents).containsExactly(FillObserver.LogEvent.SPLIT_REQUEST);
+    assertThat(region.fillLog).containsExactly("VALUE FIRST_READ", "VALUE OWNER_CHANGED");
+  }
+
+  @Test
+  void logContinuesThroughADetour() {
+    Peer detour = region.createEdge("other").peer();
+    region.detours.add(detour.address());
+    region.isLost =
+        envelope ->
+            !envelope.sender().equals(detour)
+                && !envelope.destination().equals(detour.address())
+                && envelope.message() instanceof LogMessage;
+    region.writeKeys(KEY);
+
+    region.assertReads(reader, KEY, 1_000);
+    region.assertReads(reader, OTHER_KEY, 10);
+
+    assertThat(region.fillLog)
+        .containsExactly("VALUE FIRST_READ", "PUSHED INVALIDATED", "VALUE FIRST_READ");
+  }
+
+  /**
+   * Asserts that a read of {@code key} waits until {@code paused} resumes, and causes no second
+   * body.
+   */
+  private void assertReadAwaits(RegionFixture.Edge paused, String key) {
+    region.fillLog.clear();
+    List<Object> read = region.startRead(reader, key);
+    region.runMillis(2_000);
+    assertThat(region.getOwner()).isNotEqualTo(paused);
+    assertThat(read).isEmpty();
+
+    region.isLost = _ -> false;
+    region.resumeEdge(paused);
+    region.runMillis(1_000);
+
+    assertThat(read).containsExactly(region.getVersion(key));
+    assertThat(region.fillLog).noneMatch(line -> line.startsWith("VALUE"));
+  }
+}

@@ -1,0 +1,272 @@
+package dev.candor.core.region;
+
+import static dev.candor.core.region.RegionFixture.KEY;
+import static dev.candor.core.region.RegionFixture.LARGE_KEY;
+import static dev.candor.core.region.RegionFixture.ORIGIN;
+import static dev.candor.core.region.RegionFixture.OTHER_KEY;
+import static dev.candor.core.region.RegionFixture.matchLink;
+import static dev.candor.core.region.RegionFixture.matchType;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.candor.client.Version;
+import dev.candor.core.fill.FillMessage;
+import dev.candor.core.fill.FillObserver;
+import dev.candor.core.fill.LogMessage;
+import dev.candor.core.fill.PushPolicy;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * The log's rules under one owner. A name in brackets is the rule whose removal from the model gave
+ * the case.
+ */
+class ValueLogTest {
+  private final RegionFixture region = new RegionFixture(4);
+  private final RegionFixture.Edge owner = region.getOwner();
+  private final RegionFixture.Edge reader = region.getCandidate(2);
+
+  /** [SingleFlight] */
+  @Test
+  void regionRequestsEachVersionOnce() {
+    region.pushPolicy = PushPolicy.NEVER;
+    assertEveryEdgeReads();
+    region.writeKeys(KEY);
+    assertEveryEdgeReads();
+
+    assertThat(region.fillLog).containsExactly("VALUE FIRST_READ", "VALUE INVALIDATED");
+    assertThat(
+            region.deliveredMessages.stream()
+                .filter(LogMessage.Request.class::isInstance)
+                .distinct()
+                .flatMap(request -> ((LogMessage.Request) request).queries().stream()))
+        .hasSize(2);
+  }
+
+  /** [PushOnlyAtSeal, KeyInEntry] */
+  @ParameterizedTest
+  @CsvSource({"NEVER, 0", "RECENT, 1", "ALWAYS, 2"})
+  void policySelectsThePushedKeys(PushPolicy policy, int expectedCount) {
+    region.pushPolicy = policy;
+    region.assertReads(reader, KEY, 10);
+    region.writeKeys(KEY, OTHER_KEY, KEY);
+    region.assertReads(reader, OTHER_KEY, 1_000);
+
+    assertThat(region.fillLog).filteredOn("PUSHED INVALIDATED"::equals).hasSize(expectedCount);
+  }
+
+  @Test
+  void regionalMissIsOneQueryAndOneAnswer() {
+    region.assertReads(owner, KEY, 10);
+    region.writeKeys(KEY);
+    region.runMillis(100);
+    region.deliveredMessages.clear();
+    region.laggingEdges.add(owner);
+    region.runMillis(20);
+
+    region.assertReads(reader, KEY, 10);
+
+    assertThat(region.deliveredMessages)
+        .map(message -> ((FillMessage) message).type())
+        .filteredOn(
+            Set.of(
+                    FillMessage.Type.QUERY,
+                    FillMessage.Type.ANSWER,
+                    FillMessage.Type.REQUEST,
+                    FillMessage.Type.NOTICE)
+                ::contains)
+        .containsExactly(FillMessage.Type.QUERY, FillMessage.Type.ANSWER);
+  }
+
+  /** [CurrentThrough] */
+  @Test
+  void laggingOwnersVersionDoesNotAnswerALaterRead() {
+    region.pushPolicy = PushPolicy.NEVER;
+    region.assertReads(owner, KEY, 10);
+    region.laggingEdges.add(owner);
+    region.writeKeys(KEY);
+    List<Object> read = region.startRead(reader, KEY);
+    region.runMillis(20);
+    assertThat(read).isEmpty();
+
+    region.laggingEdges.clear();
+    region.runMillis(10);
+
+    assertThat(read).containsExactly(region.getVersion(KEY));
+  }
+
+  /** [CurrentThrough] */
+  @Test
+  void lateEntryDoesNotAnswerALaterRead() {
+    region.pushPolicy = PushPolicy.NEVER;
+    region.isDelayed = matchLink(ORIGIN, owner.peer());
+    region.startRead(reader, KEY);
+    region.runMillis(10);
+    region.writeKeys(KEY);
+    region.isDelayed = _ -> false;
+
+    region.assertReads(reader, KEY, 100);
+  }
+
+  /** [HeldVersions] */
+  @Test
+  void mergedDeltaCostsNoBody() {
+    assertEveryEdgeReads();
+    region.invalidateKey(KEY);
+    assertEveryEdgeReads();
+
+    assertThat(region.fillLog).containsExactly("VALUE FIRST_READ", "NOT_MODIFIED INVALIDATED");
+  }
+
+  /** [LogLookup, RepeatWithNewCursor] */
+  @Test
+  void requestThatCrossesAPushIsRepeatedWithoutASecondBody() {
+    region.pushPolicy = PushPolicy.ALWAYS;
+    region.isDelayed = matchType(LogMessage.Segment.class);
+    region.writeKeys(KEY);
+    region.invalidateKey(KEY);
+    List<Object> read = region.startRead(owner, KEY);
+    region.runMillis(100);
+    region.isDelayed = _ -> false;
+    region.runMillis(100);
+
+    assertThat(read).containsExactly(region.getVersion(KEY));
+    assertThat(region.fillLog).containsExactly("PUSHED INVALIDATED", "NOT_MODIFIED INVALIDATED");
+  }
+
+  /** [RequestCursorBound] */
+  @Test
+  void requestWithACursorBelowTheLogIsDiscarded() {
+    region.pushPolicy = PushPolicy.ALWAYS;
+    region.isDelayed = matchType(LogMessage.Request.class);
+    region.startRead(owner, KEY);
+    region.writeKeys(KEY);
+    region.runMillis(3_000);
+    region.isDelayed = _ -> false;
+    region.runMillis(10);
+
+    assertThat(region.fillLog).containsExactly("PUSHED INVALIDATED");
+    assertThat(region.logEvents).containsExactly(FillObserver.LogEvent.DISCARDED_REQUEST);
+  }
+
+  /** [ContiguousCursor] */
+  @Test
+  void versionInAGapIsNotSentAgain() {
+    region.pushPolicy = PushPolicy.ALWAYS;
+    region.isDelayed =
+        envelope ->
+            envelope.message() instanceof LogMessage.Segment segment && segment.index() == 0;
+    region.writeKeys(KEY);
+    Version first = region.getVersion(KEY);
+    region.writeKeys(KEY);
+    List<Object> read = region.startExactRead(reader, KEY, first.tick());
+    region.runMillis(200);
+    region.isDelayed = _ -> false;
+    region.runMillis(10);
+
+    assertThat(read).containsExactly(first);
+    assertThat(region.fillLog).containsExactly("PUSHED INVALIDATED", "PUSHED INVALIDATED");
+  }
+
+  @Test
+  void snapshotNeedsNoRequestWhenAPushOvertakesTheStream() {
+    region.assertReads(owner, KEY, 10);
+    Version replaced = region.getVersion(KEY);
+    region.laggingEdges.add(owner);
+    region.runMillis(30);
+    long snapshotTick = region.getSeal().tick();
+    region.writeKeys(KEY);
+    List<Object> read = region.startExactRead(reader, KEY, snapshotTick);
+    region.runMillis(10);
+    region.laggingEdges.clear();
+    region.runMillis(10);
+
+    assertThat(read).containsExactly(replaced);
+    assertThat(region.fillLog).containsExactly("VALUE FIRST_READ", "PUSHED INVALIDATED");
+  }
+
+  @Test
+  void outdatedSnapshotFetchesNoUnpinnedVersion() {
+    region.assertReads(owner, KEY, 10);
+    long oldTick = region.getSeal().tick();
+    region.writeKeys(KEY);
+    region.runMillis(2_500);
+    region.startExactRead(owner, KEY, oldTick);
+    region.runMillis(100);
+
+    assertThat(region.fillLog).containsExactly("VALUE FIRST_READ", "PUSHED INVALIDATED");
+  }
+
+  @Test
+  void largestValueArrivesDespiteLoss() {
+    SplittableRandom random = new SplittableRandom(1);
+    region.isLost = matchType(LogMessage.Segment.class).and(_ -> random.nextInt(20) == 0);
+
+    region.assertReads(reader, LARGE_KEY, 800);
+
+    assertThat(region.fillLog).containsExactly("VALUE FIRST_READ");
+  }
+
+  @Test
+  void evictionCostsAFillOnlyAfterThePinExpires() {
+    region.assertReads(owner, KEY, 10);
+    owner.cache().evictKey(KEY);
+    region.runMillis(10);
+    region.assertReads(owner, KEY, 2_500);
+    region.assertReads(owner, KEY, 10);
+
+    assertThat(region.fillLog).containsExactly("VALUE FIRST_READ", "VALUE EVICTED");
+  }
+
+  @Test
+  void interestExpiresUnlessReadsRenewIt() {
+    region.assertReads(reader, OTHER_KEY, 10);
+    for (int minute = 0; minute < 12; minute++) {
+      region.writeKeys(KEY);
+      region.assertReads(reader, KEY, 60_000);
+    }
+    region.fillLog.clear();
+    region.writeKeys(KEY, OTHER_KEY);
+    region.assertReads(reader, KEY, 10);
+
+    assertThat(region.fillLog).containsExactly("PUSHED INVALIDATED");
+  }
+
+  @Test
+  void stormStaysWithinThePushBudget() {
+    region.pushPolicy = PushPolicy.ALWAYS;
+    for (int batch = 0; batch < 100; batch++) {
+      region.writeKeys(
+          IntStream.range(500 * batch, 500 * (batch + 1))
+              .mapToObj(index -> "/" + index)
+              .toArray(String[]::new));
+    }
+
+    // An unread slot may be pushed 256 KiB in a second, and as much from the second before.
+    assertThat(150 * region.fillLog.size()).isBetween(128 << 10, 512 << 10);
+    assertThat(region.logEvents).hasSize(50_000 - region.fillLog.size());
+    region.assertReads(reader, "/49500", 100);
+  }
+
+  @Test
+  void overloadIsRefusedAtOnceAndRecovers() {
+    for (int index = 0; index < Flights.MAX_FLIGHT_COUNT; index++) {
+      region.startRead(owner, "/key/" + index);
+    }
+
+    assertThat(region.startRead(owner, KEY)).containsExactly(FillStatus.OVERLOADED);
+    region.runMillis(1_000);
+    assertEveryEdgeReads();
+  }
+
+  private void assertEveryEdgeReads() {
+    List<List<Object>> reads =
+        region.edges.stream().map(edge -> region.startRead(edge, KEY)).toList();
+    region.runMillis(100);
+    assertThat(reads).containsOnly(List.of(region.getVersion(KEY)));
+  }
+}
