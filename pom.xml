@@ -31,7 +31,7 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <ratis.version>3.2.1</ratis.version>
+    <ratis.version>3.3.1</ratis.version>
     <slf4j.version>2.0.20</slf4j.version>
     <surefire.version>3.6.1</surefire.version>
     <!-- Test JVMs per core, and at least one. An integration test starts a whole cluster. -->
@@ -132,13 +132,9 @@
       </dependency>
       <dependency>
         <groupId>org.apache.ratis</groupId>
-        <artifactId>ratis-grpc</artifactId>
-        <version>${ratis.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>org.apache.ratis</groupId>
         <artifactId>ratis-metrics-default</artifactId>
-        <version>${ratis.version}</version>
+        <!-- Its classes are the same up to 3.3.1, for which this artifact does not resolve. -->
+        <version>3.2.1</version>
       </dependency>
       <dependency>
         <groupId>com.github.ben-manes.caffeine</groupId>

@@ -126,7 +126,8 @@ public final class OriginServer implements ManagedNode {
     if (seal != null) {
       return Stamps.isFresh(seal.stampNanos(), nowNanos);
     }
-    return store.getLeaderIndex() != ShardStore.NO_LEADER
+    return store.isCurrent()
+        && store.getLeaderIndex() != ShardStore.NO_LEADER
         && !localShard.isLeaderOf(localShard.getShard());
   }
 

@@ -94,26 +94,30 @@ public final class StoreAdmin implements AutoCloseable {
   }
 
   private void sendBackup(HttpExchange exchange) {
-    var head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
-    head.headers().set(HttpHeaderNames.CONTENT_TYPE, "application/zip");
-    exchange.execute(() -> exchange.startResponse(head));
+    ChunkStream chunks = new ChunkStream(exchange);
     Runnable finish = exchange::abort;
     try {
-      OutputStream output =
-          new BufferedOutputStream(new ChunkStream(exchange), HttpExchange.SLICE_BYTES);
-      BackupArchive.write(store, directory, output);
+      BackupArchive.write(
+          store, directory, new BufferedOutputStream(chunks, HttpExchange.SLICE_BYTES));
       finish = exchange::endResponse;
     } catch (IOException | RuntimeException e) {
       LOGGER.warn("A backup failed: {}", e.toString());
+      if (!chunks.isStarted) {
+        Problem problem = Problem.createRefusal("backup_failed", String.valueOf(e.getMessage()));
+        finish = () -> exchange.respond(problem.toResponse());
+      }
     } finally {
       backupPermit.release();
       exchange.execute(finish);
     }
   }
 
-  /** Blocks each write until the socket has taken it. */
+  /**
+   * Starts the response at the first write, and blocks each write until the socket has taken it.
+   */
   private static final class ChunkStream extends OutputStream {
     private final HttpExchange exchange;
+    private boolean isStarted;
 
     ChunkStream(HttpExchange exchange) {
       this.exchange = exchange;
@@ -126,6 +130,12 @@ public final class StoreAdmin implements AutoCloseable {
 
     @Override
     public void write(byte[] bytes, int offset, int length) throws IOException {
+      if (!isStarted) {
+        isStarted = true;
+        var head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+        head.headers().set(HttpHeaderNames.CONTENT_TYPE, "application/zip");
+        exchange.execute(() -> exchange.startResponse(head));
+      }
       ByteBuf chunk = Unpooled.copiedBuffer(bytes, offset, length);
       CompletableFuture<Boolean> isWritten = new CompletableFuture<>();
       exchange.execute(

@@ -45,8 +45,25 @@ final class HostMemory {
     }
   }
 
-  /** Maps {@code file}. Where that is impossible, returns a memory that ends with the process. */
-  static HostMemory open(Path file) {
+  /**
+   * Maps {@code file} if it is in a tmpfs. Otherwise returns a memory that ends with the process.
+   */
+  static HostMemory openInTmpfs(Path file) {
+    try {
+      String type = Files.getFileStore(file.toAbsolutePath().getParent()).type();
+      if (!Set.of("tmpfs", "ramfs").contains(type)) {
+        throw new IOException(
+            "its file system is " + type + ", which can return to an earlier state");
+      }
+      return open(file);
+    } catch (IOException e) {
+      LOGGER.warn(
+          "Each restart of this replica will need the others, without {}: {}", file, e.toString());
+      return new HostMemory(MemorySegment.ofArray(new long[SLOT_COUNT]));
+    }
+  }
+
+  static HostMemory open(Path file) throws IOException {
     Set<OpenOption> options =
         Set.of(
             StandardOpenOption.CREATE,
@@ -63,10 +80,6 @@ final class HostMemory {
       channel.write(ByteBuffer.allocate(1), byteCount);
       return new HostMemory(
           channel.map(FileChannel.MapMode.READ_WRITE, 0, byteCount, Arena.ofAuto()));
-    } catch (IOException e) {
-      LOGGER.warn(
-          "Each restart of this replica will need the others, without {}: {}", file, e.toString());
-      return new HostMemory(MemorySegment.ofArray(new long[SLOT_COUNT]));
     }
   }
 

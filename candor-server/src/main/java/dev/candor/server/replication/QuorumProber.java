@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 final class QuorumProber implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(QuorumProber.class);
   private static final Duration INTERVAL = Duration.ofMillis(40);
-  private static final Duration FOLLOWER_INTERVAL = Duration.ofMillis(250);
+  private static final Duration FOLLOWER_INTERVAL = Duration.ofMillis(100);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   /** Neither this replica nor the peer had left {@code term} at {@code sendNanos}. */
@@ -40,7 +40,8 @@ final class QuorumProber implements AutoCloseable {
       ReplicaLinks links,
       RecoveryGate gate,
       ShardStateMachine stateMachine,
-      RaftTransport transport) {}
+      RaftTransport transport,
+      ReplicationLag lag) {}
 
   private final ReplicaGroup group;
   private final Parts parts;
@@ -65,6 +66,12 @@ final class QuorumProber implements AutoCloseable {
               .daemon()
               .unstarted(() -> runProbes(peerIndex)));
     }
+  }
+
+  static ReplicaReport callPeer(ReplicaLinks links, int peerIndex, ReplicaProbe probe)
+      throws IOException {
+    var request = new ReplicaLinks.Frame(RaftTransport.PROBE, probe.encode());
+    return ReplicaReport.decode(links.call(peerIndex, request, TIMEOUT));
   }
 
   void start() {
@@ -118,20 +125,20 @@ final class QuorumProber implements AutoCloseable {
       parts.transport.recordResponse(peerIndex);
       addConfirmation(peerIndex, new Confirmation(term, sendNanos));
     }
+    LogBounds disk = parts.stateMachine.getBounds();
     if (report != null && report.state() == RecoveryGate.State.CURRENT) {
       currentSinceNanos.putIfAbsent(peerIndex, sendNanos);
+      parts.lag.addReport(peerIndex, sendNanos, report.bounds().max(disk));
     } else {
       currentSinceNanos.remove(peerIndex);
     }
-    parts.gate.update(peerIndex, report, parts.stateMachine.getBounds());
+    parts.gate.update(peerIndex, report, disk);
   }
 
   private @Nullable ReplicaReport fetchReport(int peerIndex) {
-    var request =
-        new ReplicaLinks.Frame(
-            RaftTransport.PROBE, parts.gate.createProbe(group.getOwnIndex()).encode());
     try {
-      ReplicaReport report = ReplicaReport.decode(parts.links.call(peerIndex, request, TIMEOUT));
+      ReplicaReport report =
+          callPeer(parts.links, peerIndex, parts.gate.createProbe(group.getOwnIndex()));
       if (unreachableIndexes.remove(peerIndex)) {
         LOGGER.info("Replica {} answers", peerIndex);
       }

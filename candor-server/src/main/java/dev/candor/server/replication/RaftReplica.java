@@ -5,18 +5,20 @@ import dev.candor.core.origin.Mutations;
 import dev.candor.core.origin.StampAuthority;
 import dev.candor.core.origin.StoreSnapshot;
 import dev.candor.server.store.CommitLog;
+import dev.candor.server.store.DamagedStoreException;
 import dev.candor.server.store.DataDirectory;
-import dev.candor.server.store.RocksStore;
 import dev.candor.server.store.ShardStore;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -38,9 +40,12 @@ final class RaftReplica implements AutoCloseable {
   private static final long HANDOVER_TIMEOUT_MILLIS = 5_000;
   private static final long POLL_MILLIS = 100;
   private static final long STALL_TIMEOUT_MILLIS = 2_000;
+  private static final long MAX_LAG_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long BACKUP_TIMEOUT_MILLIS = 2_000;
 
   private final ReplicaGroup group;
-
+  private final LeaseClock clock;
+  private final ReplicationLag lag;
   private final RecoveryGate gate;
   private final ShardStateMachine stateMachine;
   private final ReplicaLinks links;
@@ -55,14 +60,16 @@ final class RaftReplica implements AutoCloseable {
       ReplicaGroup group, DataDirectory directory, LeaseClock clock, Runnable changeListener)
       throws IOException {
     this.group = group;
-
-    gate = new RecoveryGate(group.getReplicaCount(), HostMemory.open(group.getMemoryFile()));
+    this.clock = clock;
+    LogSegments.recover(Files.createDirectories(directory.resolve(DataDirectory.RAFT_DIRECTORY)));
+    gate = new RecoveryGate(group.getReplicaCount(), HostMemory.openInTmpfs(group.getMemoryFile()));
     stateMachine = new ShardStateMachine(group.config(), directory, changeListener);
     links = new ReplicaLinks(group);
     transport = new RaftTransport(group.getReplicaCount(), links, gate, stateMachine);
+    lag = new ReplicationLag(group.getReplicaCount(), stateMachine::getLastAppliedTermIndex);
     prober =
         new QuorumProber(
-            group, new QuorumProber.Parts(links, gate, stateMachine, transport), clock);
+            group, new QuorumProber.Parts(links, gate, stateMachine, transport, lag), clock);
     server =
         RaftServer.newBuilder()
             .setServerId(ReplicaGroup.toPeerId(group.getOwnIndex()))
@@ -78,6 +85,9 @@ final class RaftReplica implements AutoCloseable {
       server.close();
       stateMachine.close();
       Throwable cause = JavaUtils.unwrapCompletionException(e);
+      if (cause instanceof DamagedStoreException damage) {
+        throw damage;
+      }
       throw new IOException(
           "cannot start the replica in " + directory.getRoot() + ": " + cause.getMessage(), e);
     }
@@ -101,9 +111,12 @@ final class RaftReplica implements AutoCloseable {
 
   /** Records that the replica has caught up, and throws if it has failed. */
   void checkProgress() throws IOException {
-    if (stateMachine.getFailure() != null || !division.getInfo().isAlive()) {
-      throw new IOException(
-          Objects.requireNonNullElse(stateMachine.getFailure(), "the Raft server stopped"));
+    IOException failure = stateMachine.getFailure();
+    if (failure != null) {
+      throw failure;
+    }
+    if (!division.getInfo().isAlive()) {
+      throw new IOException("the Raft server stopped");
     }
     if (!isCaughtUp && gate.isReachedBy(stateMachine.getLastAppliedTermIndex())) {
       isCaughtUp = true;
@@ -115,7 +128,7 @@ final class RaftReplica implements AutoCloseable {
     Map<String, Object> details = new LinkedHashMap<>();
     boolean isRecovering = gate.getState() == RecoveryGate.State.RECOVERING;
     details.put(
-        "replica_state", isCaughtUp ? "current" : isRecovering ? "recovering" : "catching_up");
+        "replica_state", isCurrent() ? "current" : isRecovering ? "recovering" : "catching_up");
     details.put("term", division.getInfo().getCurrentTerm());
     details.put("applied_index", stateMachine.getLastAppliedTermIndex().getIndex());
     details.put("unreachable_replicas", prober.getUnreachableIndexes());
@@ -130,8 +143,23 @@ final class RaftReplica implements AutoCloseable {
     return details;
   }
 
-  RocksStore getStore() {
-    return stateMachine.getStore();
+  boolean isCurrent() {
+    return isCaughtUp && lag.hasWritesBefore(clock.readNanos() - MAX_LAG_NANOS);
+  }
+
+  /** Waits for every write that has been acknowledged, then verifies and copies the store. */
+  void createCheckpoint(Path target) throws IOException {
+    long startNanos = clock.readNanos();
+    Timestamp start = Timestamp.currentTime();
+    while (!isCaughtUp || !lag.hasWritesBefore(startNanos)) {
+      if (start.elapsedTimeMs() > BACKUP_TIMEOUT_MILLIS) {
+        throw new IOException("this replica cannot confirm that it holds every acknowledged write");
+      }
+      prober.startRound();
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(POLL_MILLIS));
+    }
+    stateMachine.getStore().verifyChecksums();
+    stateMachine.getStore().createCheckpoint(target);
   }
 
   StampAuthority createAuthority(long term) {
@@ -143,7 +171,7 @@ final class RaftReplica implements AutoCloseable {
     return new CommitLog() {
       @Override
       public StoreSnapshot openSnapshot() {
-        StoreSnapshot snapshot = getStore().openSnapshot();
+        StoreSnapshot snapshot = stateMachine.getStore().openSnapshot();
         if (division.getInfo().getCurrentTerm() != term) {
           snapshot.close();
           throw new LeadershipException("the store may hold commits of a term after " + term);

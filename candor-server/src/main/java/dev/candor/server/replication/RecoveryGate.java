@@ -1,6 +1,7 @@
 package dev.candor.server.replication;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -36,6 +37,8 @@ final class RecoveryGate {
   private final Map<Integer, ReplicaReport> reports = new HashMap<>();
   private @Nullable LogBounds bounds;
   private boolean isCurrent;
+  private long votedTerm;
+  private int votedIndex;
 
   RecoveryGate(int replicaCount, HostMemory memory) {
     this.majority = replicaCount / 2 + 1;
@@ -106,6 +109,28 @@ final class RecoveryGate {
 
   synchronized boolean allowsVote(long term, TermIndex candidateLastEntry) {
     return bounds != null && term > bounds.term() && (isCurrent || isReachedBy(candidateLastEntry));
+  }
+
+  /**
+   * Returns false for a second candidate in one term. Ratis votes for itself under another lock
+   * than for others (RATIS-2761).
+   */
+  synchronized boolean recordVote(long term, int candidateIndex) {
+    if (term > votedTerm) {
+      votedTerm = term;
+      votedIndex = candidateIndex;
+    }
+    return term == votedTerm && candidateIndex == votedIndex;
+  }
+
+  /** Returns whether the senders of {@code peerReports} can replace this replica's disk. */
+  synchronized boolean allowsDiscard(List<ReplicaReport> peerReports) {
+    LogBounds remembered = memory.getBounds();
+    return remembered == null
+        ? peerReports.size() == 2 * (majority - 1)
+            && peerReports.stream().anyMatch(report -> report.bounds().lastEntry().getIndex() > 0)
+        : peerReports.stream()
+            .anyMatch(report -> remembered.isReachedBy(report.bounds().lastEntry()));
   }
 
   private @Nullable LogBounds findBounds(LogBounds disk) {

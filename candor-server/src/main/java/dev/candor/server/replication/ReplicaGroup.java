@@ -106,6 +106,8 @@ public record ReplicaGroup(
     // Ratis preallocates by writing zeros inside a commit; its default of 4 MB takes 30 ms.
     RaftServerConfigKeys.Log.setPreallocatedSize(properties, SizeInBytes.valueOf("256KB"));
     RaftServerConfigKeys.Log.setSegmentCacheNumMax(properties, 1);
+    // Appends arrive one at a time, so they need no second thread to order them.
+    RaftServerConfigKeys.Log.setAppendEntriesComposeEnabled(properties, false);
     // Otherwise each commit is followed by a second entry, and sync, that records the commit index.
     RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
 

@@ -1,6 +1,7 @@
 package dev.candor.server.replication;
 
 import dev.candor.core.lease.LeaseClock;
+import dev.candor.server.store.DamagedStoreException;
 import dev.candor.server.store.DataDirectory;
 import dev.candor.server.store.ShardStore;
 import dev.candor.server.store.StorageThreads;
@@ -14,13 +15,15 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * One replica of a shard's Raft group. Its thread reports changes of leadership, and restarts the
- * Raft server after a failure, such as a full disk, from which Ratis does not recover.
+ * Raft server after a failure, such as a full disk, from which Ratis does not recover. If its files
+ * are damaged, it restarts without them.
  */
 public final class ReplicatedStore implements ShardStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicatedStore.class);
@@ -35,6 +38,7 @@ public final class ReplicatedStore implements ShardStore {
   private final ExecutorService supervisor = StorageThreads.createPool("replica-supervisor", 1);
   private volatile @Nullable RaftReplica replica;
   private volatile @Nullable String failure;
+  private @Nullable DamagedStoreException damage;
 
   public ReplicatedStore(ReplicaGroup group, DataDirectory directory, LeaseClock clock) {
     this.group = group;
@@ -51,7 +55,11 @@ public final class ReplicatedStore implements ShardStore {
         throw directory.createReplicaCountError(group.getReplicaCount());
       }
     }
-    replica = startReplica();
+    try {
+      replica = startReplica();
+    } catch (DamagedStoreException e) {
+      recordFailure(e);
+    }
     supervisor.execute(() -> superviseReplica(listener));
   }
 
@@ -59,6 +67,12 @@ public final class ReplicatedStore implements ShardStore {
   public int getLeaderIndex() {
     RaftReplica current = replica;
     return current == null ? NO_LEADER : current.getLeaderIndex();
+  }
+
+  @Override
+  public boolean isCurrent() {
+    RaftReplica current = replica;
+    return current != null && current.isCurrent();
   }
 
   @Override
@@ -73,10 +87,8 @@ public final class ReplicatedStore implements ShardStore {
   }
 
   @Override
-  public void createCheckpoint(Path target) {
-    Objects.requireNonNull(replica, "the replica is restarting")
-        .getStore()
-        .createCheckpoint(target);
+  public void createCheckpoint(Path target) throws IOException {
+    Objects.requireNonNull(replica, "the replica is restarting").createCheckpoint(target);
   }
 
   @Override
@@ -99,7 +111,19 @@ public final class ReplicatedStore implements ShardStore {
   }
 
   private RaftReplica startReplica() throws IOException {
+    if (damage != null) {
+      DamageRepair.discardFiles(group, directory, damage);
+      damage = null;
+    }
     return new RaftReplica(group, directory, clock, changes::release);
+  }
+
+  private void recordFailure(Exception cause) {
+    if (cause instanceof DamagedStoreException found) {
+      damage = found;
+    }
+    failure = cause.getMessage();
+    LOGGER.error("Restarting the replica in {} ms: {}", RESTART_DELAY_MILLIS, cause.toString());
   }
 
   private void superviseReplica(Listener listener) {
@@ -123,10 +147,15 @@ public final class ReplicatedStore implements ShardStore {
   private void reportLeadership(RaftReplica current, Listener listener)
       throws IOException, InterruptedException {
     long reportedTerm = 0;
+    boolean wasCurrent = false;
     try {
       while (closed.getCount() > 0) {
         long term = current.getLeadingTerm();
         current.checkProgress();
+        if (!wasCurrent && current.isCurrent()) {
+          wasCurrent = true;
+          FileUtils.deleteFully(directory.resolve(DamageRepair.DAMAGED_DIRECTORY));
+        }
         if (term != reportedTerm) {
           reportedTerm = term;
           listener.onLeadershipEnded();

@@ -5,9 +5,11 @@ import dev.candor.core.origin.ShardMetadata;
 import dev.candor.core.origin.StoreKeys;
 import dev.candor.core.origin.StoreSnapshot;
 import dev.candor.server.config.NodeConfig;
+import dev.candor.server.store.DamagedStoreException;
 import dev.candor.server.store.DataDirectory;
 import dev.candor.server.store.RocksStore;
 import dev.candor.server.store.StorageThreads;
+import dev.candor.server.store.StoreFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -60,7 +62,7 @@ final class ShardStateMachine extends BaseStateMachine {
   private final List<ByteBuffer> pendingFragments = new ArrayList<>();
   private volatile @Nullable SnapshotDirectory snapshots;
   private volatile @Nullable RocksStore store;
-  private volatile @Nullable String failure;
+  private volatile @Nullable IOException failure;
   private volatile long earliestSnapshotNanos = System.nanoTime();
   private long reportedSnapshotIndex;
   private long entriesSinceSnapshot;
@@ -159,9 +161,8 @@ final class ShardStateMachine extends BaseStateMachine {
 
   @Override
   public void notifyLogFailed(Throwable cause, LogEntryProto failedEntry) {
-    failure =
-        "the Raft log failed: " + Objects.requireNonNullElse(cause.getCause(), cause).getMessage();
-    changeListener.run();
+    Throwable rootCause = Objects.requireNonNullElse(cause.getCause(), cause);
+    recordFailure(new IOException("the Raft log failed: " + rootCause.getMessage(), cause));
   }
 
   @Override
@@ -179,8 +180,31 @@ final class ShardStateMachine extends BaseStateMachine {
     return Objects.requireNonNull(store);
   }
 
-  @Nullable String getFailure() {
-    return failure;
+  /** Verifies a snapshot in the background, so that no damaged file is copied to a follower. */
+  CompletableFuture<Void> verifySnapshot(SnapshotInfo snapshot) {
+    return CompletableFuture.runAsync(
+        () -> {
+          try {
+            getSnapshots().verifyLatest(snapshot);
+          } catch (IOException e) {
+            if (e instanceof DamagedStoreException) {
+              recordFailure(e);
+            }
+            throw new UncheckedIOException(e);
+          }
+        },
+        snapshotThread);
+  }
+
+  /** Makes the replica restart. */
+  void recordFailure(IOException cause) {
+    failure = cause;
+    changeListener.run();
+  }
+
+  @Nullable IOException getFailure() {
+    IOException damage = getStore().getDamage();
+    return damage == null ? failure : damage;
   }
 
   RaftServer.Division getDivision() {
@@ -189,11 +213,6 @@ final class ShardStateMachine extends BaseStateMachine {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  boolean isTermKnown(long index) {
-    return index == Objects.requireNonNull(getLatestSnapshot()).getIndex()
-        || getDivision().getRaftLog().getTermIndex(index) != null;
   }
 
   LogBounds getBounds() {
@@ -217,7 +236,7 @@ final class ShardStateMachine extends BaseStateMachine {
             .write(
                 fragment.mutationCount() + 1, false, pendingFragments.toArray(ByteBuffer[]::new));
       } catch (UncheckedIOException e) {
-        failure = e.getMessage();
+        recordFailure(new IOException(e.getMessage(), e));
         throw e;
       }
       pendingFragments.clear();
@@ -253,7 +272,7 @@ final class ShardStateMachine extends BaseStateMachine {
     Path checkpoint = directory.resolve("checkpoint");
     FileUtils.deleteFully(checkpoint);
     getStore().createCheckpoint(checkpoint);
-    byte[] encoded = RocksStore.readCheckpoint(checkpoint, StoreKeys.forAppliedEntry());
+    byte[] encoded = StoreFiles.readKey(checkpoint, StoreKeys.forAppliedEntry());
     ByteBuffer position = ByteBuffer.wrap(Objects.requireNonNull(encoded));
     getSnapshots().add(checkpoint, TermIndex.valueOf(position.getLong(), position.getLong()));
   }

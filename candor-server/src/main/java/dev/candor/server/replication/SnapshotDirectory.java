@@ -1,6 +1,7 @@
 package dev.candor.server.replication;
 
 import dev.candor.server.store.DataDirectory;
+import dev.candor.server.store.StoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,12 +61,17 @@ final class SnapshotDirectory {
     }
   }
 
+  /** Verifies the checksums of {@code snapshot}, and throws if it is no longer the latest. */
+  void verifyLatest(SnapshotInfo snapshot) throws IOException {
+    if (!snapshot.equals(latest)) {
+      throw new IOException("the snapshot at log index " + snapshot.getIndex() + " was replaced");
+    }
+    StoreFiles.verifyChecksums(resolveDirectory(snapshot.getTermIndex()));
+  }
+
   /** Moves a durable checkpoint into this directory. */
   void add(Path checkpoint, TermIndex position) throws IOException {
-    Files.move(
-        checkpoint,
-        root.resolve(position.getTerm() + "_" + position.getIndex()),
-        StandardCopyOption.ATOMIC_MOVE);
+    Files.move(checkpoint, resolveDirectory(position), StandardCopyOption.ATOMIC_MOVE);
     DataDirectory.sync(root);
     refresh();
   }
@@ -92,6 +98,10 @@ final class SnapshotDirectory {
         parent = parent.getParent()) {
       DataDirectory.sync(parent);
     }
+  }
+
+  private Path resolveDirectory(TermIndex position) {
+    return root.resolve(position.getTerm() + "_" + position.getIndex());
   }
 
   /** Omits the checksum files that Ratis adds to a received snapshot. */

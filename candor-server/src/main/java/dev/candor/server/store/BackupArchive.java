@@ -34,7 +34,7 @@ public final class BackupArchive {
     Path checkpoint = directory.resolve("backup");
     FileUtils.deleteFully(checkpoint);
     try {
-      store.createCheckpoint(checkpoint);
+      createCompactCheckpoint(store, directory, checkpoint);
       ZipOutputStream zip = new ZipOutputStream(output);
       zip.setLevel(Deflater.NO_COMPRESSION);
       zip.putNextEntry(new ZipEntry(DataDirectory.IDENTITY_FILE));
@@ -64,16 +64,37 @@ public final class BackupArchive {
     try {
       Path stagedStore = Files.createDirectories(staging.resolve(DataDirectory.STORE_DIRECTORY));
       extract(archive, staging);
+      StoreFiles.loadLibrary(directory);
+      StoreFiles.verifyChecksums(stagedStore);
       DataDirectory.sync(stagedStore);
       directory.writeFile(
           DataDirectory.IDENTITY_FILE,
           Files.readString(staging.resolve(DataDirectory.IDENTITY_FILE)));
       Files.move(stagedStore, store, StandardCopyOption.ATOMIC_MOVE);
       DataDirectory.sync(directory.getRoot());
-    } catch (ZipException e) {
+    } catch (ZipException | DamagedStoreException e) {
       throw new IOException(archive + " is not a complete Candor backup: " + e.getMessage(), e);
     } finally {
       FileUtils.deleteFully(staging);
+    }
+  }
+
+  /** Rewrites a checkpoint, which verifies it and leaves out deleted and replaced values. */
+  private static void createCompactCheckpoint(
+      ShardStore store, DataDirectory directory, Path target) throws IOException {
+    Path source = directory.resolve("backup-source");
+    FileUtils.deleteFully(source);
+    try {
+      store.createCheckpoint(source);
+      try (RocksStore copy = RocksStore.openDirectory(source, 0)) {
+        copy.compactFully();
+      }
+      // Reopening starts a manifest that names no key of the replaced files.
+      try (RocksStore copy = RocksStore.openDirectory(source, 0)) {
+        copy.createCheckpoint(target);
+      }
+    } finally {
+      FileUtils.deleteFully(source);
     }
   }
 

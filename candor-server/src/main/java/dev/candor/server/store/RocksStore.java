@@ -16,16 +16,17 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.BiPredicate;
+import org.apache.ratis.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.DataBlockIndexType;
 import org.rocksdb.LRUCache;
-import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.Priority;
 import org.rocksdb.ReadOptions;
@@ -36,16 +37,19 @@ import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A shard's RocksDB database. Thread-safe: after {@link #close}, every operation, on snapshots too,
  * throws instead of touching freed native memory.
  */
 public final class RocksStore implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RocksStore.class);
   private static final int BATCH_HEADER_BYTES = Long.BYTES + Integer.BYTES;
 
   private interface Operation<T extends @Nullable Object> {
-    T run() throws RocksDBException;
+    T run() throws RocksDBException, IOException;
   }
 
   private final Path directory;
@@ -53,22 +57,35 @@ public final class RocksStore implements AutoCloseable {
   private final Set<RocksSnapshot> snapshots = ConcurrentHashMap.newKeySet();
   private final Queue<RocksSnapshot> closedSnapshots = new ConcurrentLinkedQueue<>();
   private final StampedLock closeLock = new StampedLock();
+  private final SyncedSequence syncedSequence;
+  private final StoreMaintenance maintenance = new StoreMaintenance();
+  private final CompactRangeOptions compaction =
+      new CompactRangeOptions()
+          .setBottommostLevelCompaction(
+              CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
+  private volatile @Nullable DamagedStoreException damage;
   private boolean isClosed;
 
-  private RocksStore(Path directory, RocksDB database) {
+  private RocksStore(Path directory, RocksDB database, SyncedSequence syncedSequence) {
     this.directory = directory;
     this.database = database;
+    this.syncedSequence = syncedSequence;
   }
 
   /** Opens or creates the database, and replays its write-ahead log. */
   public static RocksStore open(DataDirectory dataDirectory, long blockCacheBytes)
       throws IOException {
-    // By default the library is extracted to a new temporary file, which each crash would leak.
-    NativeLibraryLoader.getInstance().loadLibrary(dataDirectory.getRoot().toString());
-    RocksDB.loadLibrary();
+    StoreFiles.loadLibrary(dataDirectory);
     Path directory = dataDirectory.resolve(DataDirectory.STORE_DIRECTORY);
     Files.createDirectories(directory);
     DataDirectory.sync(dataDirectory.getRoot());
+    RocksStore store = openDirectory(directory, blockCacheBytes);
+    store.maintenance.start(store);
+    return store;
+  }
+
+  static RocksStore openDirectory(Path directory, long blockCacheBytes) throws IOException {
+    SyncedSequence syncedSequence = new SyncedSequence(directory);
     // Shards fill at the same rate. With equal sizes, those of a host would all compact at once.
     long memtableBytes = ThreadLocalRandom.current().nextLong(6 << 20, 10 << 20);
     try (LRUCache cache = new LRUCache(blockCacheBytes);
@@ -104,9 +121,14 @@ public final class RocksStore implements AutoCloseable {
                   .setFilterPolicy(filter)
                   .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash));
       options.getEnv().lowerThreadPoolCPUPriority(Priority.LOW);
-      return new RocksStore(directory, RocksDB.open(options, directory.toString()));
+      RocksDB database = StoreFiles.openDatabase(directory, options, syncedSequence.readBound());
+      return new RocksStore(directory, database, syncedSequence);
     } catch (RocksDBException e) {
-      throw new IOException("cannot open the store " + directory + ": " + e.getMessage(), e);
+      syncedSequence.close();
+      throw StoreFiles.convertFailure(directory, e);
+    } catch (IOException e) {
+      syncedSequence.close();
+      throw e;
     }
   }
 
@@ -132,6 +154,9 @@ public final class RocksStore implements AutoCloseable {
               WriteOptions options = new WriteOptions()) {
             database.write(options.setSync(isDurable).setDisableWAL(!isDurable), batch);
           }
+          if (isDurable) {
+            syncedSequence.raiseBound(database.getLatestSequenceNumber());
+          }
           return true;
         });
   }
@@ -156,26 +181,44 @@ public final class RocksStore implements AutoCloseable {
         });
   }
 
-  /** Reads one key of a checkpoint without changing its files. */
-  public static byte @Nullable [] readCheckpoint(Path checkpoint, byte[] key) throws IOException {
-    try (Options options = new Options();
-        RocksDB copy = RocksDB.openReadOnly(options, checkpoint.toString())) {
-      return copy.get(key);
-    } catch (RocksDBException e) {
-      throw new IOException("cannot read the checkpoint " + checkpoint + ": " + e.getMessage(), e);
-    }
+  /** Returns the damage that any operation has found, or null. */
+  public @Nullable DamagedStoreException getDamage() {
+    return damage;
+  }
+
+  /** Reads every block of every table file. */
+  public void verifyChecksums() {
+    run(
+        () -> {
+          database.verifyChecksum();
+          return true;
+        });
+  }
+
+  /** Rewrites every file, without the deleted and replaced values that no open snapshot shows. */
+  void compactFully() {
+    run(
+        () -> {
+          database.compactRange(database.getDefaultColumnFamily(), null, null, compaction);
+          return true;
+        });
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
+    if (isClosed) {
+      return;
+    }
+    maintenance.close();
+    compaction.setCanceled(true);
     long stamp = closeLock.writeLock();
     try {
-      if (!isClosed) {
-        isClosed = true;
-        closedSnapshots.addAll(snapshots);
-        releaseClosedSnapshots();
-        database.close();
-      }
+      isClosed = true;
+      closedSnapshots.addAll(snapshots);
+      releaseClosedSnapshots();
+      database.close();
+      compaction.close();
+      IOUtils.cleanup(LOGGER, syncedSequence);
     } finally {
       closeLock.unlockWrite(stamp);
     }
@@ -209,8 +252,13 @@ public final class RocksStore implements AutoCloseable {
       }
       return operation.run();
     } catch (RocksDBException e) {
-      String message = "the store " + directory + " failed: " + e.getMessage();
-      throw new UncheckedIOException(message, new IOException(e));
+      IOException failure = StoreFiles.convertFailure(directory, e);
+      if (failure instanceof DamagedStoreException found) {
+        damage = found;
+      }
+      throw new UncheckedIOException(failure.getMessage(), failure);
+    } catch (IOException e) {
+      throw new UncheckedIOException("the store " + directory + " failed: " + e.getMessage(), e);
     } finally {
       closeLock.unlockRead(stamp);
     }

@@ -22,14 +22,22 @@ public interface ShardStore extends AutoCloseable {
   /** Returns the index of the replica that is believed to lead, or {@link #NO_LEADER}. */
   int getLeaderIndex();
 
+  /** Returns whether this replica holds every write that was acknowledged over a second ago. */
+  default boolean isCurrent() {
+    return true;
+  }
+
   /** Returns why the disk does not take writes now, or null if it does. */
   @Nullable String getFailure();
 
   /** Returns figures for the status page. */
   Map<String, Object> getDetails();
 
-  /** Creates a consistent copy of the store in the new directory {@code target}. */
-  void createCheckpoint(Path target);
+  /**
+   * Verifies the store, and copies it into the new directory {@code target}. The copy is
+   * consistent, and holds every write that was acknowledged before the call.
+   */
+  void createCheckpoint(Path target) throws IOException;
 
   /** Hands the leadership to another replica, if there is one. */
   default void transferLeadership() {}

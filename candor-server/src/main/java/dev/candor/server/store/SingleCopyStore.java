@@ -85,11 +85,15 @@ public final class SingleCopyStore implements ShardStore, CommitLog {
 
   @Override
   public Map<String, Object> getDetails() {
-    return Map.of();
+    DamagedStoreException damage = store.getDamage();
+    return damage == null
+        ? Map.of()
+        : Map.of("problem", damage.getMessage() + "; restore a backup");
   }
 
   @Override
   public void createCheckpoint(Path target) {
+    store.verifyChecksums();
     store.createCheckpoint(target);
   }
 

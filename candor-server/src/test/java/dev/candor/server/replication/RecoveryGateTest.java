@@ -3,10 +3,11 @@ package dev.candor.server.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.server.replication.RecoveryGate.State;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,7 +21,8 @@ class RecoveryGateTest {
     final RecoveryGate gate;
     LogBounds disk;
 
-    Run(int replicaCount, int index, String hostName, long term, long lastIndex) {
+    Run(int replicaCount, int index, String hostName, long term, long lastIndex)
+        throws IOException {
       this.index = index;
       gate = new RecoveryGate(replicaCount, HostMemory.open(directory.resolve(hostName)));
       disk = new LogBounds(term, TermIndex.valueOf(term, lastIndex));
@@ -41,7 +43,16 @@ class RecoveryGateTest {
   }
 
   @Test
-  void rebootedReplicaTakesNoPartUntilBothOthersHaveReported() {
+  void boundsAreRememberedOnlyInATmpfs() throws IOException {
+    HostMemory.openInTmpfs(directory.resolve("a"))
+        .raiseBounds(new LogBounds(2, TermIndex.valueOf(2, 10)));
+
+    assertThat(HostMemory.openInTmpfs(directory.resolve("a")).getBounds() != null)
+        .isEqualTo(Files.getFileStore(directory).type().equals("tmpfs"));
+  }
+
+  @Test
+  void rebootedReplicaTakesNoPartUntilBothOthersHaveReported() throws IOException {
     Run old = new Run(3, 0, "a", 2, 10);
     old.probePeers(new Run(3, 1, "b", 2, 20));
     assertThat(old.gate.allowsLeader(2)).isFalse();
@@ -56,7 +67,7 @@ class RecoveryGateTest {
   }
 
   @Test
-  void catchesUpWithALeaderThatKeepsWriting() {
+  void catchesUpWithALeaderThatKeepsWriting() throws IOException {
     Run follower = new Run(3, 0, "a", 2, 10);
     Run leader = new Run(3, 1, "b", 2, 20);
     assertThat(follower.probePeers(leader, new Run(3, 2, "c", 2, 20))).isEqualTo(State.CATCHING_UP);
@@ -67,7 +78,7 @@ class RecoveryGateTest {
   }
 
   @Test
-  void hostMemoryReplacesTheThirdReplicaAndExposesAnOldDisk() {
+  void hostMemoryReplacesTheThirdReplicaAndExposesAnOldDisk() throws IOException {
     Run lagging = new Run(3, 1, "b", 2, 10);
     Run first = new Run(3, 0, "a", 2, 10);
     first.probePeers(lagging, new Run(3, 2, "c", 2, 10));
@@ -80,7 +91,7 @@ class RecoveryGateTest {
   }
 
   @Test
-  void hostMemoryIsObsoleteOnceTheReplicaHasRunElsewhere() {
+  void hostMemoryIsObsoleteOnceTheReplicaHasRunElsewhere() throws IOException {
     Run lagging = new Run(3, 1, "b", 2, 10);
     Run leader = new Run(3, 2, "c", 2, 10);
     new Run(3, 0, "a", 2, 10).probePeers(lagging, leader);
@@ -93,11 +104,11 @@ class RecoveryGateTest {
   }
 
   @Test
-  void groupOfFiveDoesNotCountOtherRecoveringReplicas() {
-    Run[] runs =
-        IntStream.range(0, 5)
-            .mapToObj(index -> new Run(5, index, "host-" + index, 2, 10))
-            .toArray(Run[]::new);
+  void groupOfFiveDoesNotCountOtherRecoveringReplicas() throws IOException {
+    Run[] runs = new Run[5];
+    for (int index = 0; index < 5; index++) {
+      runs[index] = new Run(5, index, "host-" + index, 2, 10);
+    }
     assertThat(runs[0].probePeers(runs[1], runs[2], runs[3])).isEqualTo(State.RECOVERING);
 
     for (Run run : List.of(runs[1], runs[2], runs[3])) {

@@ -3,104 +3,21 @@ package dev.candor.server.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.candor.core.lease.LeaseClock;
-import dev.candor.core.node.Address;
-import dev.candor.core.origin.Mutations;
 import dev.candor.core.origin.StampAuthority;
-import dev.candor.server.config.ConfigLoader;
-import dev.candor.server.config.NodeConfig;
 import dev.candor.server.store.CommitLog;
-import dev.candor.server.store.DataDirectory;
-import dev.candor.server.store.ShardStore;
-import dev.candor.server.transport.LinkRule;
-import dev.candor.server.transport.LinkShaper;
-import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Three replicas in one JVM, on real sockets and disks. */
-class ReplicatedStoreTest {
-  private static final Duration TIMEOUT = Duration.ofSeconds(60);
-
-  private final LeaseClock clock = new LeaseClock(System::nanoTime, System::currentTimeMillis);
-  private final List<Replica> replicas = new ArrayList<>();
-  private final List<String> endpoints = new ArrayList<>();
-  @TempDir Path root;
-
-  private final class Replica implements ShardStore.Listener {
-    final int index = replicas.size();
-    final LinkShaper shaper = new LinkShaper();
-    Path path = root.resolve("replica-" + index);
-    Path memoryPath = root;
-    DataDirectory directory;
-    ReplicatedStore store;
-    volatile CommitLog log;
-    volatile StampAuthority authority;
-
-    void start() throws IOException {
-      NodeConfig config =
-          ConfigLoader.parse(
-              "{role: origin, origin: {replica: %d}, replication: {snapshot_entries: 16, memory_dir: '%s'}, shards: [%s]}"
-                  .formatted(index, memoryPath, endpoints));
-      directory = DataDirectory.lock(path);
-      store = new ReplicatedStore(new ReplicaGroup(config, null, shaper), directory, clock);
-      store.start(this);
-    }
-
-    void stop() throws IOException {
-      store.close();
-      directory.close();
-    }
-
-    @Override
-    public void onLeadershipStarted(CommitLog log, StampAuthority authority) {
-      this.authority = authority;
-      this.log = log;
-    }
-
-    @Override
-    public void onLeadershipEnded() {
-      log = null;
-    }
-  }
-
-  @BeforeEach
-  void startReplicas() throws IOException {
-    List<ServerSocket> sockets = new ArrayList<>();
-    for (int index = 0; index < 3; index++) {
-      sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-      endpoints.add(formatEndpoint(index, sockets.getLast()));
-      replicas.add(new Replica());
-    }
-    for (Replica replica : replicas) {
-      sockets.get(replica.index).close();
-      replica.start();
-    }
-    replicas.forEach(this::waitUntilCaughtUp);
-  }
-
-  @AfterEach
-  void stopReplicas() throws IOException {
-    for (Replica replica : replicas) {
-      replica.stop();
-    }
-  }
-
+class ReplicatedStoreTest extends ReplicaCluster {
   @Test
   void leaderHandsOverToTheFollowerThatWasNotRestarted() throws Exception {
     Replica leader = write(1, 10);
@@ -114,16 +31,7 @@ class ReplicatedStoreTest {
                     .equals(leader.store.getDetails().get("unreachable_replicas")));
     restarted.start();
     waitUntilCaughtUp(restarted);
-    // A write needs only one follower, so the other may still be behind.
-    await()
-        .atMost(TIMEOUT)
-        .until(
-            () ->
-                replicas.stream()
-                        .map(replica -> replica.store.getDetails().get("applied_index"))
-                        .distinct()
-                        .count()
-                    == 1);
+    waitUntilApplied();
 
     leader.store.transferLeadership();
 
@@ -153,7 +61,9 @@ class ReplicatedStoreTest {
     leader.stop();
     rolledBack.stop();
     rolledBack.path = oldDisk;
-    rolledBack.memoryPath = isRebooted ? Files.createDirectory(root.resolve("rebooted")) : root;
+    if (isRebooted) {
+      rolledBack.reboot();
+    }
     rolledBack.start();
     isolate(null);
 
@@ -191,7 +101,7 @@ class ReplicatedStoreTest {
     Replica replaced = write(1, 10);
     replaced.stop();
     replaced.path = root.resolve("replacement");
-    replaced.memoryPath = Files.createDirectory(root.resolve("other-host"));
+    replaced.reboot();
     try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       endpoints.set(replaced.index, formatEndpoint(replaced.index, socket));
     }
@@ -220,61 +130,11 @@ class ReplicatedStoreTest {
     isolate(leader);
     long cutNanos = clock.readNanos();
 
-    assertThat(log.append(createPut(2, 10))).isFalse();
+    assertThat(log.append(createPut(2, new byte[10]))).isFalse();
     assertThat(write(3, 10)).isNotSameAs(leader);
     isolate(null);
     waitUntilCaughtUp(leader);
     assertThat(authority.getStampNanos(clock.readNanos())).isLessThan(cutNanos);
     assertThat(read(2)).isNull();
-  }
-
-  /** Cuts every link of {@code isolated}; null heals all links. */
-  private void isolate(Replica isolated) {
-    for (Replica sender : replicas) {
-      sender.shaper.setRules(
-          replicas.stream()
-              .filter(receiver -> sender.equals(isolated) || receiver.equals(isolated))
-              .collect(
-                  Collectors.toMap(
-                      receiver -> new Address("127.0.0.1", receiver.index + 1),
-                      _ -> new LinkRule(true, Duration.ZERO, 0, 0))));
-    }
-  }
-
-  private void waitUntilCaughtUp(Replica replica) {
-    await().atMost(TIMEOUT).until(() -> replica.store.getLeaderIndex() != ShardStore.NO_LEADER);
-  }
-
-  private static String formatEndpoint(int index, ServerSocket socket) {
-    return "{host: 127.0.0.1, mesh_port: %d, replication_port: %d}"
-        .formatted(index + 1, socket.getLocalPort());
-  }
-
-  private static Mutations createPut(int key, int byteCount) {
-    Mutations mutations = new Mutations();
-    mutations.put(new byte[] {0, (byte) key}, new byte[byteCount]);
-    return mutations;
-  }
-
-  /** Returns the leader that acknowledged the write. */
-  private Replica write(int key, int byteCount) {
-    return await()
-        .atMost(TIMEOUT)
-        .pollInterval(Duration.ofMillis(1))
-        .until(
-            () -> {
-              for (Replica replica : replicas) {
-                CommitLog log = replica.log;
-                if (log != null && log.append(createPut(key, byteCount))) {
-                  return replica;
-                }
-              }
-              return null;
-            },
-            Objects::nonNull);
-  }
-
-  private byte[] read(int key) {
-    return write(255, 1).log.openSnapshot().get(new byte[] {0, (byte) key});
   }
 }

@@ -1,0 +1,127 @@
+package dev.candor.server.replication;
+
+import java.io.IOException;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.protocol.RaftServerProtocol;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+
+/**
+ * Passes the other replicas' calls to Ratis, and enforces the rules of Raft that it can break under
+ * concurrency (journal/ratis-faults.md):
+ *
+ * <ul>
+ *   <li>Calls run one at a time. Ratis checks an append's term under its lock but stores the
+ *       entries outside it, so a vote or a successor's append could run in between (RATIS-2644).
+ *   <li>An append succeeds only if the term is unchanged after its entries are synced.
+ *   <li>Every vote, for this replica too, passes the {@link RecoveryGate}.
+ * </ul>
+ */
+final class CallHandler implements ReplicaLinks.Handler {
+  private final RecoveryGate gate;
+  private final Supplier<RaftServerProtocol> raftServer;
+  private final Supplier<LogBounds> disk;
+  private final Lock callLock = new ReentrantLock(true);
+
+  CallHandler(
+      RecoveryGate gate, Supplier<RaftServerProtocol> raftServer, Supplier<LogBounds> disk) {
+    this.gate = gate;
+    this.raftServer = raftServer;
+    this.disk = disk;
+  }
+
+  @Override
+  public byte[] handle(int type, byte[] payload) throws IOException {
+    if (type == RaftTransport.PROBE) {
+      return gate.answerProbe(ReplicaProbe.decode(payload), disk).encode();
+    }
+    callLock.lock();
+    try {
+      MessageLite reply = handleRaftCall(type, payload);
+      gate.rememberBounds(disk.get());
+      return reply.toByteArray();
+    } finally {
+      callLock.unlock();
+    }
+  }
+
+  /** Returns whether this replica may vote for the candidate, and if so records the vote. */
+  boolean castVote(RequestVoteRequestProto request) {
+    RaftPeerId candidate = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
+    return allowsVote(request)
+        && (request.getPreVote()
+            || gate.recordVote(request.getCandidateTerm(), ReplicaGroup.toIndex(candidate)));
+  }
+
+  /** Returns a rejection from which the candidate learns the term that it must exceed. */
+  RequestVoteReplyProto rejectVote(RequestVoteRequestProto request) {
+    RequestVoteReplyProto.Builder reply = RequestVoteReplyProto.newBuilder();
+    reply.getServerReplyBuilder().setReplyId(request.getServerRequest().getReplyId());
+    return reply.setTerm(gate.getTerm()).build();
+  }
+
+  private MessageLite handleRaftCall(int type, byte[] payload) throws IOException {
+    RaftServerProtocol server = raftServer.get();
+    return switch (type) {
+      case RaftTransport.VOTE -> handleVote(server, RequestVoteRequestProto.parseFrom(payload));
+      case RaftTransport.APPEND ->
+          handleAppend(server, AppendEntriesRequestProto.parseFrom(payload));
+      case RaftTransport.SNAPSHOT -> {
+        InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(payload);
+        checkLeader(request.getLeaderTerm());
+        yield server.installSnapshot(request);
+      }
+      case RaftTransport.ELECT ->
+          server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(payload));
+      default -> throw new IOException("unknown call type " + type);
+    };
+  }
+
+  private RequestVoteReplyProto handleVote(
+      RaftServerProtocol server, RequestVoteRequestProto request) throws IOException {
+    if (!allowsVote(request)) {
+      return rejectVote(request);
+    }
+    RequestVoteReplyProto reply = server.requestVote(request);
+    return !reply.getServerReply().getSuccess() || castVote(request) ? reply : rejectVote(request);
+  }
+
+  private AppendEntriesReplyProto handleAppend(
+      RaftServerProtocol server, AppendEntriesRequestProto request) throws IOException {
+    long term = gate.getTerm();
+    if (request.getLeaderTerm() >= term) {
+      checkLeader(request.getLeaderTerm());
+      AppendEntriesReplyProto reply = server.appendEntries(request);
+      term = disk.get().term();
+      if (request.getLeaderTerm() == term) {
+        return reply;
+      }
+    }
+    return AppendEntriesReplyProto.newBuilder()
+        .setResult(AppendResult.NOT_LEADER)
+        .setTerm(term)
+        .build();
+  }
+
+  private boolean allowsVote(RequestVoteRequestProto request) {
+    TermIndex lastEntry = TermIndex.valueOf(request.getCandidateLastEntry());
+    return gate.allowsVote(
+        request.getPreVote() ? Long.MAX_VALUE : request.getCandidateTerm(), lastEntry);
+  }
+
+  private void checkLeader(long term) throws IOException {
+    if (!gate.allowsLeader(term)) {
+      throw new IOException("the replica has restarted, and its disk may lack votes or entries");
+    }
+  }
+}

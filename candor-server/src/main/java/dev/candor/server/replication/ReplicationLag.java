@@ -1,0 +1,52 @@
+package dev.candor.server.replication;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.apache.ratis.server.protocol.TermIndex;
+
+/**
+ * Tells up to which instant this replica has applied every acknowledged write. Thread-safe.
+ *
+ * <p>Each majority holds a copy of each such write. A replica therefore has those from before an
+ * instant once it has applied the last entries that a majority, itself included, reported after it.
+ */
+final class ReplicationLag {
+  private record Report(long sendNanos, LogBounds bounds) {}
+
+  private final int requiredPeerCount;
+  private final Supplier<TermIndex> appliedEntry;
+
+  /** For each peer, the oldest report that is not reached: a busy log never reaches the newest. */
+  private final Map<Integer, Report> pendingReports = new HashMap<>();
+
+  private final Map<Integer, Long> reachedNanos = new HashMap<>();
+
+  ReplicationLag(int replicaCount, Supplier<TermIndex> appliedEntry) {
+    this.requiredPeerCount = replicaCount / 2;
+    this.appliedEntry = appliedEntry;
+  }
+
+  /** Takes bounds on a peer's log and on this replica's, both read after {@code sendNanos}. */
+  synchronized void addReport(int peerIndex, long sendNanos, LogBounds bounds) {
+    removeReachedReports();
+    pendingReports.putIfAbsent(peerIndex, new Report(sendNanos, bounds));
+  }
+
+  synchronized boolean hasWritesBefore(long instantNanos) {
+    removeReachedReports();
+    return reachedNanos.values().stream().filter(nanos -> nanos >= instantNanos).count()
+        >= requiredPeerCount;
+  }
+
+  private void removeReachedReports() {
+    TermIndex applied = appliedEntry.get();
+    for (var reports = pendingReports.entrySet().iterator(); reports.hasNext(); ) {
+      Map.Entry<Integer, Report> report = reports.next();
+      if (report.getValue().bounds.isReachedBy(applied)) {
+        reachedNanos.put(report.getKey(), report.getValue().sendNanos);
+        reports.remove();
+      }
+    }
+  }
+}

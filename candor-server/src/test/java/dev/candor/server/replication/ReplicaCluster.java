@@ -1,0 +1,180 @@
+package dev.candor.server.replication;
+
+import static org.awaitility.Awaitility.await;
+
+import dev.candor.core.lease.LeaseClock;
+import dev.candor.core.node.Address;
+import dev.candor.core.origin.Mutations;
+import dev.candor.core.origin.StampAuthority;
+import dev.candor.server.config.ConfigLoader;
+import dev.candor.server.config.NodeConfig;
+import dev.candor.server.store.CommitLog;
+import dev.candor.server.store.DataDirectory;
+import dev.candor.server.store.ShardStore;
+import dev.candor.server.transport.LinkRule;
+import dev.candor.server.transport.LinkShaper;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Three replicas in one JVM, on real sockets and disks. */
+abstract class ReplicaCluster {
+  static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  final LeaseClock clock = new LeaseClock(System::nanoTime, System::currentTimeMillis);
+  final List<Replica> replicas = new ArrayList<>();
+  final List<String> endpoints = new ArrayList<>();
+  @TempDir Path root;
+  private Path memoryRoot;
+
+  final class Replica implements ShardStore.Listener {
+    final int index = replicas.size();
+    final LinkShaper shaper = new LinkShaper();
+    Path path = root.resolve("replica-" + index);
+    Path memoryPath = memoryRoot;
+    DataDirectory directory;
+    ReplicatedStore store;
+    volatile CommitLog log;
+    volatile StampAuthority authority;
+
+    void start() throws IOException {
+      NodeConfig config =
+          ConfigLoader.parse(
+              "{role: origin, origin: {replica: %d}, replication: {snapshot_entries: 16, memory_dir: '%s'}, shards: [%s]}"
+                  .formatted(index, memoryPath, endpoints));
+      directory = DataDirectory.lock(path);
+      store = new ReplicatedStore(new ReplicaGroup(config, null, shaper), directory, clock);
+      store.start(this);
+    }
+
+    /** Loses the host's memory, as a reboot or a move to another host does. */
+    void reboot() throws IOException {
+      memoryPath = Files.createTempDirectory(memoryRoot, "boot");
+    }
+
+    void stop() throws IOException {
+      store.close();
+      directory.close();
+    }
+
+    @Override
+    public void onLeadershipStarted(CommitLog log, StampAuthority authority) {
+      this.authority = authority;
+      this.log = log;
+    }
+
+    @Override
+    public void onLeadershipEnded() {
+      log = null;
+    }
+  }
+
+  @BeforeEach
+  void startReplicas() throws IOException {
+    memoryRoot = Files.createTempDirectory(Path.of("/dev/shm"), "candor-test");
+    List<ServerSocket> sockets = new ArrayList<>();
+    for (int index = 0; index < 3; index++) {
+      sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
+      endpoints.add(formatEndpoint(index, sockets.getLast()));
+      replicas.add(new Replica());
+    }
+    for (Replica replica : replicas) {
+      sockets.get(replica.index).close();
+      replica.start();
+    }
+    replicas.forEach(this::waitUntilCaughtUp);
+  }
+
+  @AfterEach
+  void stopReplicas() throws IOException {
+    for (Replica replica : replicas) {
+      replica.stop();
+    }
+    FileUtils.deleteFully(memoryRoot);
+  }
+
+  /** Cuts every link of {@code isolated}; null heals all links. */
+  void isolate(Replica isolated) {
+    for (Replica sender : replicas) {
+      sender.shaper.setRules(
+          replicas.stream()
+              .filter(receiver -> sender.equals(isolated) || receiver.equals(isolated))
+              .collect(
+                  Collectors.toMap(
+                      receiver -> new Address("127.0.0.1", receiver.index + 1),
+                      _ -> new LinkRule(true, Duration.ZERO, 0, 0))));
+    }
+  }
+
+  void waitUntilCaughtUp(Replica replica) {
+    await().atMost(TIMEOUT).until(() -> replica.store.getLeaderIndex() != ShardStore.NO_LEADER);
+  }
+
+  static String formatEndpoint(int index, ServerSocket socket) {
+    return "{host: 127.0.0.1, mesh_port: %d, replication_port: %d}"
+        .formatted(index + 1, socket.getLocalPort());
+  }
+
+  /** A write needs only one follower, so the other may still be behind. */
+  void waitUntilApplied() {
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () ->
+                replicas.stream()
+                        .map(replica -> replica.store.getDetails().get("applied_index"))
+                        .distinct()
+                        .count()
+                    == 1);
+  }
+
+  static byte[] createKey(int key) {
+    return new byte[] {0, (byte) key};
+  }
+
+  static Mutations createPut(int key, byte[] value) {
+    Mutations mutations = new Mutations();
+    mutations.put(createKey(key), value);
+    return mutations;
+  }
+
+  Replica write(int key, int byteCount) {
+    byte[] value = new byte[byteCount];
+    new SplittableRandom(key).nextBytes(value);
+    return write(key, value);
+  }
+
+  /** Returns the leader that acknowledged the write. */
+  Replica write(int key, byte[] value) {
+    return await()
+        .atMost(TIMEOUT)
+        .pollInterval(Duration.ofMillis(1))
+        .until(
+            () -> {
+              for (Replica replica : replicas) {
+                CommitLog log = replica.log;
+                if (log != null && log.append(createPut(key, value))) {
+                  return replica;
+                }
+              }
+              return null;
+            },
+            Objects::nonNull);
+  }
+
+  byte[] read(int key) {
+    return write(255, 1).log.openSnapshot().get(createKey(key));
+  }
+}

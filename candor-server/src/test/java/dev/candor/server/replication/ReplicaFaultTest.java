@@ -1,0 +1,115 @@
+package dev.candor.server.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.candor.server.store.FileDamage;
+import dev.candor.server.store.StoreFiles;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Replicas with damaged files, and replicas that lag. */
+class ReplicaFaultTest extends ReplicaCluster {
+  private static final String MARKER = "7f3c9a1e-marker-of-a-value";
+
+  @Test
+  void groupRestartsAfterAPowerCutInTheMiddleOfAnEntry() throws Exception {
+    write(1, 10);
+    waitUntilApplied();
+    for (Replica replica : replicas) {
+      replica.stop();
+    }
+    for (Replica replica : replicas) {
+      Path log = FileDamage.findFiles(replica.path, "log_inprogress_.*", "").getFirst();
+      byte[] halfEntry = Arrays.copyOf(Arrays.copyOfRange(Files.readAllBytes(log), 8, 20), 4096);
+      Files.write(log, halfEntry, StandardOpenOption.APPEND);
+      replica.reboot();
+      replica.start();
+    }
+
+    assertThat(read(1)).hasSize(10);
+  }
+
+  @Test
+  void leaderWithADamagedTableIsRebuiltFromTheOthers() throws Exception {
+    Replica leader = writeMarker();
+    leader.store.createCheckpoint(root.resolve("checkpoint"));
+    flipMarker(root.resolve("checkpoint"), ".*sst");
+
+    assertThatThrownBy(() -> leader.store.createCheckpoint(root.resolve("refused")))
+        .hasMessageContaining("is damaged");
+    await().atMost(TIMEOUT).until(() -> leader.store.getFailure() != null);
+    assertThat(read(1)).asString(StandardCharsets.UTF_8).isEqualTo(MARKER);
+    await().atMost(TIMEOUT).until(leader.store::isCurrent);
+    leader.store.createCheckpoint(root.resolve("rebuilt"));
+    assertThat(StoreFiles.readKey(root.resolve("rebuilt"), createKey(1)))
+        .asString(StandardCharsets.UTF_8)
+        .isEqualTo(MARKER);
+  }
+
+  @Test
+  void damagedReplicasKeepAWriteThatNoOtherHolds() throws Exception {
+    Replica lagging = replicas.get((write(2, 10).index + 1) % 3);
+    List<Replica> damaged = replicas.stream().filter(replica -> !replica.equals(lagging)).toList();
+    isolate(lagging);
+    writeMarker();
+    for (Replica replica : damaged) {
+      replica.stop();
+    }
+    isolate(null);
+    Path log = FileDamage.findFiles(damaged.getFirst().path, "log_.*", MARKER).getFirst();
+    byte[] intactLog = Files.readAllBytes(log);
+    for (Replica replica : damaged) {
+      flipMarker(replica.path, "log_.*");
+      replica.start();
+    }
+
+    for (Replica replica : damaged) {
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(
+              () ->
+                  assertThat(replica.store.getFailure())
+                      .contains("is damaged", "restore a backup"));
+    }
+    damaged.getFirst().stop();
+    Files.write(log, intactLog);
+    damaged.getFirst().start();
+    await().atMost(TIMEOUT).until(damaged.getLast().store::isCurrent);
+    assertThat(read(1)).asString(StandardCharsets.UTF_8).isEqualTo(MARKER);
+  }
+
+  @Test
+  void laggingFollowerIsNotCurrentAndGivesNoBackup() throws Exception {
+    Replica lagging = replicas.get((write(1, 10).index + 1) % 3);
+    await().atMost(TIMEOUT).until(lagging.store::isCurrent);
+    isolate(lagging);
+    write(2, 10);
+    Path checkpoint = root.resolve("checkpoint");
+
+    assertThatThrownBy(() -> lagging.store.createCheckpoint(checkpoint))
+        .hasMessageContaining("every acknowledged write");
+    assertThat(lagging.store.getDetails()).containsEntry("replica_state", "catching_up");
+    isolate(null);
+    await().atMost(TIMEOUT).until(lagging.store::isCurrent);
+    write(3, 10);
+    lagging.store.createCheckpoint(checkpoint);
+    assertThat(StoreFiles.readKey(checkpoint, createKey(3))).hasSize(10);
+  }
+
+  private Replica writeMarker() {
+    return write(1, MARKER.getBytes(StandardCharsets.UTF_8));
+  }
+
+  private static void flipMarker(Path directory, String namePattern) throws IOException {
+    Path file = FileDamage.findFiles(directory, namePattern, MARKER).getFirst();
+    FileDamage.flipBit(file, FileDamage.findOffset(file, MARKER));
+  }
+}

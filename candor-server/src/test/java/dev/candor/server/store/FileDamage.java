@@ -1,0 +1,42 @@
+package dev.candor.server.store;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Damages files as a failing disk does. */
+public final class FileDamage {
+  private FileDamage() {}
+
+  /** Lists the files below {@code directory} whose names match and that contain {@code text}. */
+  public static List<Path> findFiles(Path directory, String namePattern, String text)
+      throws IOException {
+    List<Path> matches = new ArrayList<>();
+    try (Stream<Path> files = Files.walk(directory)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        if (file.getFileName().toString().matches(namePattern) && findOffset(file, text) >= 0) {
+          matches.add(file);
+        }
+      }
+    }
+    return matches;
+  }
+
+  public static int findOffset(Path file, String text) throws IOException {
+    return Files.readString(file, StandardCharsets.ISO_8859_1).indexOf(text);
+  }
+
+  public static void flipBit(Path file, long offset) throws IOException {
+    try (RandomAccessFile access = new RandomAccessFile(file.toFile(), "rw")) {
+      access.seek(offset);
+      int value = access.read();
+      access.seek(offset);
+      access.write(value ^ 0x40);
+    }
+  }
+}
