@@ -27,20 +27,40 @@ public sealed interface BroadcastMessage extends Message {
   /**
    * Carries deltas, after the chains that the receiver lacks for them. An empty push is a
    * heartbeat: it tells a child that its parent is alive, so that only the children of a dead relay
-   * graft, and not its whole subtree.
+   * fail over, and not its whole subtree.
+   *
+   * @param sequence rises with each push to a subscriber, in steps of any size
+   * @param sourceRanks for each stripe, the sender's {@link SourceSelector#getSourceRank}
    */
-  record Push(Lane lane, TrafficKind trafficKind, List<ShardChain> chains, List<Delta> deltas)
+  record Push(
+      Lane lane,
+      TrafficKind trafficKind,
+      long sequence,
+      List<Integer> sourceRanks,
+      List<ShardChain> chains,
+      List<Delta> deltas)
       implements BroadcastMessage {
     private static final int TYPE = 0;
 
-    static final Push HEARTBEAT =
-        new Push(Lane.DATAGRAM, TrafficKind.CONTROL, List.of(), List.of());
+    /** Returns an upper estimate of the encoded size. */
+    int estimateBytes() {
+      int byteCount = 16 + 2 * sourceRanks.size();
+      for (ShardChain entry : chains) {
+        byteCount += 12 + 20 * entry.chain().links().size();
+      }
+      for (Delta delta : deltas) {
+        byteCount += delta.estimateWireBytes();
+      }
+      return byteCount;
+    }
 
     @Override
     public void encode(WireWriter writer) {
       writer.writeByte(TYPE);
       writer.writeEnum(lane);
       writer.writeEnum(trafficKind);
+      writer.writeVarLong(sequence);
+      writer.writeList(sourceRanks, (rank, out) -> out.writeVarLong(rank));
       writer.writeList(
           chains,
           (entry, out) -> {
@@ -51,25 +71,24 @@ public sealed interface BroadcastMessage extends Message {
     }
   }
 
-  /** Starts or renews eager push of some shards from an edge. */
-  record Graft(List<Cursor> cursors) implements BroadcastMessage {
+  /**
+   * Subscribes to exactly the shards of {@code cursors}, and acknowledges what has arrived.
+   *
+   * @param number orders the messages of one subscriber
+   * @param sequence the highest {@link Push#sequence} that the subscriber has processed
+   * @param isReserve whether the subscriber stands in for its region's gateways
+   */
+  record Subscribe(long number, long sequence, boolean isReserve, List<Cursor> cursors)
+      implements BroadcastMessage {
     private static final int TYPE = 1;
 
     @Override
     public void encode(WireWriter writer) {
       writer.writeByte(TYPE);
+      writer.writeVarLong(number);
+      writer.writeVarLong(sequence);
+      writer.writeBoolean(isReserve);
       writer.writeList(cursors, Cursor::encode);
-    }
-  }
-
-  /** Ends eager push of some shards before the subscription expires. */
-  record Prune(List<Integer> shards) implements BroadcastMessage {
-    private static final int TYPE = 2;
-
-    @Override
-    public void encode(WireWriter writer) {
-      writer.writeByte(TYPE);
-      writer.writeList(shards, (shard, out) -> out.writeVarLong(shard));
     }
   }
 
@@ -83,35 +102,6 @@ public sealed interface BroadcastMessage extends Message {
       writer.writeVarLong(shard);
       position.encode(writer);
       writer.writeVarLong(highestTick);
-    }
-  }
-
-  /**
-   * Tells an origin the highest age of a gateway's lease since its last report, so that it can slow
-   * its batches.
-   */
-  record LeaseAge(int ageMillis) implements BroadcastMessage {
-    /** An older lease means a partition, and is not reported. */
-    static final int MAX_AGE_MILLIS = 5_000;
-
-    private static final int TYPE = 6;
-
-    @Override
-    public void encode(WireWriter writer) {
-      writer.writeByte(TYPE);
-      writer.writeVarLong(ageMillis);
-    }
-  }
-
-  /**
-   * Asks an origin to slow its batches, because this gateway's region is slow to fill a long gap.
-   */
-  record SlowHeal() implements BroadcastMessage {
-    private static final int TYPE = 7;
-
-    @Override
-    public void encode(WireWriter writer) {
-      writer.writeByte(TYPE);
     }
   }
 
@@ -148,15 +138,20 @@ public sealed interface BroadcastMessage extends Message {
           new Push(
               reader.readEnum(Lane.values()),
               reader.readEnum(TrafficKind.values()),
+              reader.readVarLong(),
+              reader.readList(in -> in.readVarInt(Integer.MAX_VALUE)),
               reader.readList(
                   in -> new ShardChain(Topology.decodeShard(in), EpochChain.decode(in))),
               DeltaCodec.decode(reader));
-      case Graft.TYPE -> new Graft(reader.readList(Cursor::decode));
-      case Prune.TYPE -> new Prune(reader.readList(Topology::decodeShard));
+      case Subscribe.TYPE ->
+          new Subscribe(
+              reader.readVarLong(),
+              reader.readVarLong(),
+              reader.readBoolean(),
+              reader.readList(Cursor::decode));
       case Witness.TYPE ->
           new Witness(Topology.decodeShard(reader), Position.decode(reader), reader.readVarLong());
-      case LeaseAge.TYPE -> new LeaseAge(reader.readVarInt(LeaseAge.MAX_AGE_MILLIS));
-      case SlowHeal.TYPE -> new SlowHeal();
+
       case Referral.TYPE ->
           new Referral(Topology.decodeShard(reader), reader.readList(Address::decode));
       case Fragment.TYPE ->

@@ -5,7 +5,7 @@ import java.util.Map;
 
 /**
  * The tunables of dissemination. No value affects safety. The edges of a region should agree on the
- * first five.
+ * first four.
  *
  * @param stripeCount trees per region; shard {@code s} belongs to stripe {@code s % stripeCount}
  * @param fanout the mean number of children of a relay
@@ -13,13 +13,10 @@ import java.util.Map;
  * @param groupsByHost whether one edge of each host receives a stripe for the host's other edges.
  *     With 10 edges a host, the network carries a tenth of the packets (journal/mesh-tuning.md). It
  *     is off because it adds a hop and ignores the fanout. Use it for scale tests on small hosts.
- * @param prefersSeeds whether edges on the hosts of seeds are the first choice as gateways and
- *     relays, and seeds as owners. It keeps those duties off machines too small for them
- *     (journal/fleet.md). It is off because it concentrates the load; use it when a region's seeds
- *     are its larger machines.
  * @param bundleNanos the least time between two pushes by a gateway
- * @param silenceNanos the silence after which an edge grafts onto another parent
- * @param renewNanos the time between an edge's grafts, clock samples and digests on each link
+ * @param silenceNanos the silence after which an edge follows a peer that is ahead
+ * @param renewNanos the time between an edge's acknowledgements, clock samples and digests on each
+ *     link
  * @param repeatCount how often a live delta is repeated on a datagram path
  * @param wanBitsPerSecond the pacing rate of one shard on a datagram path
  */
@@ -28,7 +25,6 @@ public record BroadcastSettings(
     int fanout,
     int gatewayCount,
     boolean groupsByHost,
-    boolean prefersSeeds,
     long bundleNanos,
     long silenceNanos,
     long renewNanos,
@@ -56,7 +52,6 @@ public record BroadcastSettings(
           5,
           2,
           false,
-          false,
           10 * MILLISECOND,
           50 * MILLISECOND,
           200 * MILLISECOND,
@@ -70,7 +65,6 @@ public record BroadcastSettings(
           "fanout",
           "gateways",
           "group-by-host",
-          "prefer-seeds",
           "bundle-ms",
           "silence-ms",
           "renew-ms",
@@ -103,7 +97,6 @@ public record BroadcastSettings(
         key.equals("fanout") ? parseInteger(name, value, 2, 128) : fanout,
         key.equals("gateways") ? parseInteger(name, value, 1, 4) : gatewayCount,
         key.equals("group-by-host") ? parseBoolean(name, value) : groupsByHost,
-        key.equals("prefer-seeds") ? parseBoolean(name, value) : prefersSeeds,
         key.equals("bundle-ms") ? parseInteger(name, value, 0, 100) * MILLISECOND : bundleNanos,
         key.equals("silence-ms") ? parseInteger(name, value, 10, 500) * MILLISECOND : silenceNanos,
         key.equals("renew-ms") ? parseInteger(name, value, 100, 500) * MILLISECOND : renewNanos,

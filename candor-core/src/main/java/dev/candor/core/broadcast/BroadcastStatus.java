@@ -8,9 +8,10 @@ import java.util.List;
  *
  * @param subscriberCount the edges that this one relays to
  * @param detourCount the shards that this gateway receives through another region
- * @param failoverCount grafts caused by a silent or lagging parent
+ * @param failoverCount the times that this edge began to follow a peer or the origins because they
+ *     were ahead
  * @param duplicateCount received deltas that contained nothing new
- * @param retainedBytes the estimated heap of history and reorder buffers
+ * @param retainedBytes the estimated heap of logs and reorder buffers
  */
 public record BroadcastStatus(
     List<Stripe> stripes,
@@ -25,7 +26,7 @@ public record BroadcastStatus(
    * One tree.
    *
    * @param depth the hops from a gateway
-   * @param upstreams the edges of this region that this one is grafted onto
+   * @param upstreams the edges of this region that this one subscribes to
    */
   public record Stripe(int index, boolean isGateway, int depth, List<Address> upstreams) {}
 }

@@ -8,7 +8,6 @@ import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Network;
 import dev.candor.core.wire.Lane;
-import dev.candor.core.wire.TrafficKind;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,8 +15,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * A path on which a lost packet costs no round trip. A push that fits one datagram is repeated in
- * front of the next ones. A larger push is erasure-coded and paced, live before bulk; a small push
- * may overtake it, which the receiver's reorder buffer absorbs.
+ * front of the next ones. A larger push is erasure-coded and paced. Later deltas wait in the log
+ * until it has left.
  *
  * <p>A receiver whose socket overflows loses its repairs too, and they grow with its gap. It gets
  * the stream over TCP for a while, which has flow control and costs it less per delta.
@@ -48,8 +47,7 @@ final class DatagramChannel implements PushChannel {
   private final BroadcastSettings settings;
   private final Fragmenter fragmenter;
   private final ArrayDeque<Repeat> repeats = new ArrayDeque<>();
-  private final ArrayDeque<Fragment> liveFragments = new ArrayDeque<>();
-  private final ArrayDeque<Fragment> bulkFragments = new ArrayDeque<>();
+  private final ArrayDeque<Fragment> fragments = new ArrayDeque<>();
   private boolean usesTcp;
   private long tcpEndNanos;
   private long repeatDeadlineNanos;
@@ -64,13 +62,8 @@ final class DatagramChannel implements PushChannel {
   }
 
   @Override
-  public boolean isWritable(Lane lane) {
-    return usesTcp ? network.isWritable(destination, lane) : getQueue(lane).isEmpty();
-  }
-
-  @Override
-  public boolean isReliable() {
-    return usesTcp;
+  public boolean isWritable() {
+    return usesTcp ? network.isWritable(destination, Lane.LIVE) : fragments.isEmpty();
   }
 
   @Override
@@ -85,15 +78,15 @@ final class DatagramChannel implements PushChannel {
       network.send(destination, push);
       return;
     }
-    if (estimateBytes(push) <= Lane.MAX_DATAGRAM_BYTES) {
+    if (push.estimateBytes() <= Lane.MAX_DATAGRAM_BYTES) {
       repeats.add(new Repeat(push, 1 + settings.repeatCount()));
       sendRepeats(nowNanos);
       return;
     }
-    List<Fragment> fragments = fragmenter.split(push);
-    if (!fragments.isEmpty()) {
-      getQueue(push.lane()).addAll(fragments);
-    } else if (network.isWritable(destination, push.lane())) {
+    fragments.addAll(fragmenter.split(push));
+    if (fragments.isEmpty()) {
+      // Later datagrams would overtake it, and so declare it lost.
+      onRepairsLost(nowNanos);
       network.send(destination, push);
     }
   }
@@ -106,11 +99,11 @@ final class DatagramChannel implements PushChannel {
     }
     long deadlineNanos = repeats.isEmpty() ? Long.MAX_VALUE : repeatDeadlineNanos;
     nextFragmentNanos = Math.max(nextFragmentNanos, nowNanos - BURST_NANOS);
-    while (!liveFragments.isEmpty() || !bulkFragments.isEmpty()) {
+    while (!fragments.isEmpty()) {
       if (nextFragmentNanos > nowNanos) {
         return Math.min(deadlineNanos, nextFragmentNanos + PACING_QUANTUM_NANOS);
       }
-      Fragment fragment = (liveFragments.isEmpty() ? bulkFragments : liveFragments).removeFirst();
+      Fragment fragment = fragments.removeFirst();
       network.send(destination, fragment);
       long payloadBytes = fragment.symbol().payload().capacity();
       long bitsPerSecond = settings.wanBitsPerSecond() * Math.max(1, shardCount);
@@ -125,14 +118,14 @@ final class DatagramChannel implements PushChannel {
   /** Sends every push that has copies left, oldest first, in as few datagrams as they fit. */
   private void sendRepeats(long nowNanos) {
     repeatDeadlineNanos = nowNanos + settings.getRepeatNanos();
-    TrafficKind kind = repeats.getLast().push.trafficKind();
+    Push last = repeats.getFirst().push;
     List<ShardChain> chains = new ArrayList<>();
     List<Delta> deltas = new ArrayList<>();
     int datagramBytes = 0;
     for (Repeat repeat : repeats) {
-      int pushBytes = estimateBytes(repeat.push);
+      int pushBytes = repeat.push.estimateBytes();
       if (datagramBytes + pushBytes > Lane.MAX_DATAGRAM_BYTES) {
-        network.send(destination, new Push(Lane.DATAGRAM, kind, chains, deltas));
+        sendDatagram(last, chains, deltas);
         chains = new ArrayList<>();
         deltas = new ArrayList<>();
         datagramBytes = 0;
@@ -141,26 +134,24 @@ final class DatagramChannel implements PushChannel {
       chains.addAll(repeat.push.chains());
       deltas.addAll(repeat.push.deltas());
       datagramBytes += pushBytes;
+      last = repeat.push;
       repeat.remainingCount--;
     }
-    network.send(destination, new Push(Lane.DATAGRAM, kind, chains, deltas));
+    sendDatagram(last, chains, deltas);
     while (!repeats.isEmpty() && repeats.getFirst().remainingCount == 0) {
       repeats.removeFirst();
     }
   }
 
-  private ArrayDeque<Fragment> getQueue(Lane lane) {
-    return lane == Lane.BULK ? bulkFragments : liveFragments;
-  }
-
-  private static int estimateBytes(Push push) {
-    int byteCount = 16;
-    for (ShardChain entry : push.chains()) {
-      byteCount += 12 + 20 * entry.chain().links().size();
-    }
-    for (Delta delta : push.deltas()) {
-      byteCount += delta.estimateWireBytes();
-    }
-    return byteCount;
+  private void sendDatagram(Push last, List<ShardChain> chains, List<Delta> deltas) {
+    network.send(
+        destination,
+        new Push(
+            Lane.DATAGRAM,
+            last.trafficKind(),
+            last.sequence(),
+            last.sourceRanks(),
+            chains,
+            deltas));
   }
 }

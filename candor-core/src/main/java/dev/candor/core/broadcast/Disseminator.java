@@ -11,11 +11,11 @@ import dev.candor.core.node.Peer;
 import dev.candor.core.node.Role;
 import dev.candor.core.node.StateMachine;
 import dev.candor.core.node.Topology;
+import dev.candor.core.repair.Cursor;
 import dev.candor.core.repair.RepairMessage;
 import dev.candor.core.wire.Message;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 
 /**
  * An edge's side of dissemination: it obtains the stream of every shard for a {@link DeltaSink},
@@ -23,27 +23,24 @@ import java.util.concurrent.TimeUnit;
  * each stamp is translated into this node's clock before anything else sees it.
  */
 public final class Disseminator implements StateMachine {
-  private static final long MAINTENANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
-  /** A deadline missed by more than this means that this node was not running. */
-  private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  /** With this many subscribers beyond its children, an edge no longer shows that it is ahead. */
+  private static final int MAX_FOLLOWER_COUNT = 24;
 
   private final Peer self;
   private final MemberView members;
-  private final List<Address> seeds;
+
   private final EdgeContext context;
   private final Relay relay;
-  private final SilenceTimeout silenceTimeout;
-  private final OverloadDetector overloadDetector;
+  private final Upstreams upstreams;
   private final Reassembler reassembler = new Reassembler();
   private final List<Stripe> stripes = new ArrayList<>();
   private final List<ShardReceiver> receivers = new ArrayList<>();
   private long memberRevision = Long.MIN_VALUE;
   private long nextRenewalNanos = Stamps.NONE;
   private long nextMaintenanceNanos = Stamps.NONE;
-  private long nextRequestNanos = Long.MAX_VALUE;
-  private long deadlineNanos = Long.MAX_VALUE;
+
   private long lastPollNanos;
+  private long stallEndNanos = Stamps.NONE;
 
   public Disseminator(
       Peer self,
@@ -55,8 +52,9 @@ public final class Disseminator implements StateMachine {
       BroadcastSettings settings) {
     this.self = self;
     this.members = members;
-    seeds = topology.seeds();
-    List<Address> otherSeeds = seeds.stream().filter(seed -> !seed.equals(self.address())).toList();
+
+    List<Address> otherSeeds =
+        topology.seeds().stream().filter(seed -> !seed.equals(self.address())).toList();
     context =
         new EdgeContext(
             new Topology(topology.origins(), otherSeeds, topology.placement()),
@@ -65,13 +63,13 @@ public final class Disseminator implements StateMachine {
             sink,
             settings);
     relay = new Relay(self, network, settings, 0, topology.shardCount());
-    overloadDetector = new OverloadDetector(topology.shardCount());
-    silenceTimeout = new SilenceTimeout(settings.silenceNanos());
-    for (int stripe = 0; stripe < context.getStripeCount(); stripe++) {
-      stripes.add(new Stripe(stripe, context, silenceTimeout));
-    }
+
     for (int shard = 0; shard < topology.shardCount(); shard++) {
       receivers.add(new ShardReceiver(shard, context, relay));
+    }
+    upstreams = new Upstreams(context, receivers);
+    for (int stripe = 0; stripe < context.getStripeCount(); stripe++) {
+      stripes.add(new Stripe(stripe, context, receivers, upstreams));
     }
   }
 
@@ -88,58 +86,71 @@ public final class Disseminator implements StateMachine {
       case BroadcastMessage.Referral referral ->
           getStripe(referral.shard()).addContacts(referral.gateways(), nowNanos);
       case RepairMessage.Probe probe -> sendDigest(sender, probe, nowNanos);
-      case RepairMessage.Digest digest ->
-          getStripe(digest.stripe()).onDigest(sender, relay.isTreeLink(sender), digest, nowNanos);
-      case RepairMessage.Request request when request.cursor().shard() < receivers.size() -> {
-        relay.onMessage(sender, request, nowNanos);
-        receivers.get(request.cursor().shard()).requestBackfill(nowNanos);
+      case RepairMessage.Digest digest when !hasBacklog(nowNanos) ->
+          getStripe(digest.stripe()).onDigest(sender, relay.isLocal(sender), digest, nowNanos);
+      case BroadcastMessage.Subscribe subscribe -> {
+        relay.onMessage(sender, subscribe, nowNanos);
+        for (Cursor cursor : subscribe.cursors()) {
+          if (cursor.missingTick() > 0 && cursor.shard() < receivers.size()) {
+            receivers.get(cursor.shard()).updateBackfillTick();
+          }
+        }
       }
-      default -> relay.onMessage(sender, message, nowNanos);
+      default -> {}
     }
   }
 
   private void acceptPush(Peer sender, BroadcastMessage.Push push, long nowNanos) {
-    int keySetBytes = 0;
-    for (Delta delta : push.deltas()) {
-      keySetBytes += delta.keyIds().getEncodedBytes();
+    Upstream upstream = upstreams.find(sender.address());
+    if (upstream == null) {
+      return;
     }
-    for (Stripe stripe : stripes) {
-      stripe.tree.onPush(sender.address(), keySetBytes, nowNanos);
+    upstream.isLocal = relay.isLocal(sender);
+    long transferNanos = upstream.recordPush(sender, push, context.settings(), nowNanos);
+    if (!push.deltas().isEmpty()) {
+      getStripe(push.deltas().getFirst().shard()).selector.recordTransfer(transferNanos, nowNanos);
     }
     for (BroadcastMessage.ShardChain entry : push.chains()) {
       if (entry.shard() < receivers.size()) {
-        receivers.get(entry.shard()).acceptChain(entry.chain(), nowNanos);
+        receivers.get(entry.shard()).acceptChain(entry.chain(), upstream, nowNanos);
       }
     }
     for (Delta remote : push.deltas()) {
-      if (Math.max(remote.shard(), remote.dependencies().getHighestShard()) >= receivers.size()) {
+      int shard = remote.shard();
+      if (Math.max(shard, remote.dependencies().getHighestShard()) >= receivers.size()) {
         continue;
       }
       Delta delta = remote.withStamp(context.clocks().translate(sender, remote.stampNanos()));
-      overloadDetector.recordDelta(delta, sender.role() == Role.ORIGIN, nowNanos);
-      Stripe stripe = getStripe(delta.shard());
-      stripe.onDelta(sender, delta, nowNanos);
-      ShardReceiver receiver = receivers.get(delta.shard());
-      receiver.acceptDelta(sender, delta, stripe, nowNanos);
-      nextRequestNanos = Math.min(nextRequestNanos, receiver.getNextRequestNanos());
+      Stripe stripe = getStripe(shard);
+      upstream.deliveredTicks[shard] = Math.max(upstream.deliveredTicks[shard], delta.toTick());
+      if (sender.role() == Role.ORIGIN) {
+        stripe.getDetour(shard).recordDirectDelta(nowNanos);
+      }
+      receivers.get(shard).acceptDelta(delta, upstream, stripe, nowNanos);
+    }
+    if (upstream.isAcknowledgementDue) {
+      upstreams.sendSubscribe(upstream, upstream.shards, stripes, nowNanos);
     }
   }
 
   private void sendDigest(Peer prober, RepairMessage.Probe probe, long nowNanos) {
     DeltaSink sink = context.sink();
+    boolean acceptsFollower =
+        relay.getSubscribers().size() < context.settings().fanout() + MAX_FOLLOWER_COUNT;
     List<Long> ticks =
         context.listShards(probe.stripe(), probe.stripeCount()).stream()
             .map(
                 shard ->
-                    Stamps.isFresh(sink.getStampNanos(shard), nowNanos)
+                    acceptsFollower && Stamps.isFresh(sink.getStampNanos(shard), nowNanos)
                         ? sink.getReceivedTick(shard)
                         : 0)
             .toList();
     Stripe stripe = getStripe(probe.stripe());
-    List<Address> referrals =
-        relay.isTreeLink(prober)
-            ? stripe.listDetours(probe.stripe(), nowNanos)
-            : stripe.getGateways();
+    List<Address> referrals = stripe.getGateways();
+    if (relay.isLocal(prober)) {
+      referrals =
+          relay.hasSubscriber(prober) ? stripe.listDetours(probe.stripe(), nowNanos) : List.of();
+    }
     context
         .network()
         .send(
@@ -148,62 +159,57 @@ public final class Disseminator implements StateMachine {
                 probe.lane(),
                 probe.stripe(),
                 ticks,
+                stripe.selector.getSourceRank(),
                 referrals,
                 stripe.listImpairedShards(nowNanos)));
   }
 
   @Override
   public long poll(long nowNanos) {
-    if (nowNanos - PAUSE_NANOS > deadlineNanos) {
-      stripes.forEach(
-          stripe ->
-              stripe.onLocalPause(nowNanos - lastPollNanos, nowNanos - deadlineNanos, nowNanos));
-    }
     lastPollNanos = nowNanos;
+    if (hasBacklog(nowNanos)) {
+      stripes.forEach(stripe -> stripe.selector.discardLeads());
+    }
     if (nowNanos >= nextMaintenanceNanos) {
-      nextMaintenanceNanos = nowNanos + MAINTENANCE_NANOS;
+      nextMaintenanceNanos =
+          nowNanos + Math.min(context.settings().silenceNanos(), context.settings().renewNanos());
       runMaintenance(nowNanos);
     }
-    if (nowNanos >= nextRequestNanos) {
-      nextRequestNanos = Long.MAX_VALUE;
-      for (Stripe stripe : stripes) {
-        nextRequestNanos =
-            Math.min(nextRequestNanos, stripe.requestGaps(receivers, reassembler, nowNanos));
-      }
+    long deadlineNanos = nextMaintenanceNanos;
+    boolean areRanksCurrent = relay.sourceRanks.size() == stripes.size();
+    for (int index = 0; index < stripes.size(); index++) {
+      Stripe stripe = stripes.get(index);
+      deadlineNanos = Math.min(deadlineNanos, stripe.poll(nowNanos));
+      areRanksCurrent =
+          areRanksCurrent && relay.sourceRanks.get(index) == stripe.selector.getSourceRank();
     }
-    deadlineNanos =
-        Math.min(relay.poll(nowNanos), Math.min(nextMaintenanceNanos, nextRequestNanos));
-    for (Stripe stripe : stripes) {
-      deadlineNanos = Math.min(deadlineNanos, stripe.tree.checkSilence(nowNanos));
+    if (!areRanksCurrent) {
+      relay.sourceRanks = stripes.stream().map(stripe -> stripe.selector.getSourceRank()).toList();
     }
-    return deadlineNanos;
+    upstreams.updateSubscriptions(stripes, nowNanos);
+    return Math.min(deadlineNanos, relay.poll(nowNanos));
   }
 
-  private void updatePositions(long nowNanos) {
-    if (members.getRevision() != memberRevision && members.isJoined()) {
-      memberRevision = members.getRevision();
-      stripes.forEach(stripe -> stripe.setMembers(self.address(), members, seeds, nowNanos));
+  /** Returns whether this edge has just stalled. A second stream would then only slow it. */
+  private boolean hasBacklog(long nowNanos) {
+    if (nowNanos - nextMaintenanceNanos > context.settings().silenceNanos()) {
+      stallEndNanos = nowNanos;
     }
+    return nowNanos - stallEndNanos < context.settings().renewNanos();
   }
 
   private void runMaintenance(long nowNanos) {
-    // A duty that this edge gained during a stall must not last through the next one.
-    updatePositions(nowNanos);
-    if (overloadDetector.checkOverload(nowNanos)
-        && stripes.stream().anyMatch(Stripe::isRelayOrPreferred)) {
-      members.setOverloaded(true);
-      updatePositions(nowNanos);
-    } else if (overloadDetector.hasRecovered(nowNanos)) {
-      members.setOverloaded(false);
+    if (members.getRevision() != memberRevision && members.isJoined()) {
+      memberRevision = members.getRevision();
+      stripes.forEach(stripe -> stripe.setMembers(self.address(), members.getMembers(), nowNanos));
     }
     boolean renews = nowNanos >= nextRenewalNanos;
+    stripes.forEach(stripe -> stripe.maintain(renews, nowNanos));
     if (renews) {
       nextRenewalNanos = nowNanos + context.settings().renewNanos();
+      upstreams.renewSubscriptions(stripes, nowNanos);
+      reassembler.expireTransfers(nowNanos);
     }
-    stripes.forEach(stripe -> stripe.maintain(renews, nowNanos));
-    receivers.forEach(receiver -> receiver.requestBackfill(nowNanos));
-    reassembler.expireTransfers(nowNanos);
-    silenceTimeout.decay();
   }
 
   /** Lists edges of other regions through which {@code shard} can be reached, best first. */
@@ -215,8 +221,8 @@ public final class Disseminator implements StateMachine {
     return new BroadcastStatus(
         stripes.stream().map(Stripe::getStatus).toList(),
         relay.getSubscribers().size(),
-        stripes.stream().mapToInt(stripe -> stripe.countDetours(lastPollNanos)).sum(),
-        stripes.stream().mapToLong(stripe -> stripe.tree.getFailoverCount()).sum(),
+        stripes.stream().mapToInt(Stripe::countDetours).sum(),
+        stripes.stream().mapToLong(stripe -> stripe.selector.getFailoverCount()).sum(),
         receivers.stream().mapToLong(ShardReceiver::getRequestCount).sum(),
         receivers.stream().mapToLong(ShardReceiver::getDuplicateCount).sum(),
         receivers.stream().mapToLong(ShardReceiver::getRetainedBytes).sum()

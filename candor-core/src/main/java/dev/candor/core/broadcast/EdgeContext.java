@@ -2,9 +2,9 @@ package dev.candor.core.broadcast;
 
 import dev.candor.core.causal.DeltaSink;
 import dev.candor.core.lease.PeerClocks;
+import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Network;
 import dev.candor.core.node.Topology;
-import dev.candor.core.repair.Cursor;
 import dev.candor.core.wire.Message;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -18,7 +18,10 @@ record EdgeContext(
     DeltaSink sink,
     BroadcastSettings settings) {
 
-  private static final long STALE_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long STALE_NANOS = 2 * Stamps.LEASE_NANOS;
+
+  /** The time that an upstream gets to deliver a long gap. A second copy would slow the heal. */
+  static final long LONG_GAP_NANOS = TimeUnit.SECONDS.toNanos(4);
 
   int getStripeCount() {
     return Math.min(settings.stripeCount(), topology.shardCount());
@@ -30,13 +33,6 @@ record EdgeContext(
             stripe, shard -> shard < topology.shardCount(), shard -> shard + stripeCount)
         .boxed()
         .toList();
-  }
-
-  Cursor createCursor(int shard, boolean requestsCatchUp) {
-    return new Cursor(
-        shard,
-        Feed.getEpoch(sink.getChain(shard)),
-        requestsCatchUp ? sink.getReceivedTick(shard) : 0);
   }
 
   /** Returns whether {@code shard} is so far behind that the region should fetch the gap once. */

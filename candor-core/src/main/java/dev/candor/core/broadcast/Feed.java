@@ -2,26 +2,30 @@ package dev.candor.core.broadcast;
 
 import dev.candor.core.causal.EpochChain;
 import dev.candor.core.delta.Delta;
-import dev.candor.core.repair.DeltaHistory;
+import dev.candor.core.repair.DeltaLog;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One shard's stream as a node offers it to subscribers. */
 final class Feed {
   final int shard;
-  final DeltaHistory history;
+  final DeltaLog log;
   @Nullable EpochChain chain;
-
-  /** The head of the history at the last flush: the tick of a subscriber that has kept up. */
-  long flushedTick;
-
   int subscriberCount;
 
-  private long cachedSinceTick;
-  private @Nullable Delta cachedAnswer;
+  /** The head of the log at the last flush: the tick of a subscriber that has kept up. */
+  long flushedTick;
 
-  Feed(int shard, long historyBytes) {
+  /** The deltas since the last flush, which such a subscriber gets without a read of the log. */
+  List<Delta> unflushedDeltas = List.of();
+
+  private long cachedTick;
+  private List<Delta> cachedDeltas = List.of();
+
+  Feed(int shard, long logBytes) {
     this.shard = shard;
-    this.history = new DeltaHistory(historyBytes);
+    this.log = new DeltaLog(logBytes);
   }
 
   /** Returns the last epoch of {@code chain}, or 0. */
@@ -29,17 +33,40 @@ final class Feed {
     return chain == null ? 0 : chain.getCurrentEpoch();
   }
 
-  /** Searches the history. Subscribers at the same tick share one merge until the next flush. */
-  @Nullable Delta findSince(long tick) {
-    if (cachedAnswer == null || cachedSinceTick != tick) {
-      cachedSinceTick = tick;
-      cachedAnswer = history.findSince(tick);
+  void append(Delta delta, boolean isRelay) {
+    log.append(delta, isRelay);
+    if (subscriberCount == 0) {
+      finishFlush();
+    } else if (!DeltaLog.isBulk(delta)) {
+      if (unflushedDeltas.isEmpty()) {
+        unflushedDeltas = new ArrayList<>(2);
+      }
+      unflushedDeltas.add(delta);
     }
-    return cachedAnswer;
+  }
+
+  /** Reads the log. Subscribers at the same tick share one merge until the next flush. */
+  List<Delta> readSince(long tick) {
+    if (cachedTick != tick) {
+      cachedTick = tick;
+      cachedDeltas = log.readSince(tick);
+    }
+    return cachedDeltas;
   }
 
   void finishFlush() {
-    flushedTick = history.getHeadTick();
-    cachedAnswer = null;
+    flushedTick = log.getHeadTick();
+    // Storing a reference, even an unchanged one, makes the collector scan this object.
+    if (cachedTick != 0 || !unflushedDeltas.isEmpty()) {
+      cachedTick = 0;
+      cachedDeltas = List.of();
+      unflushedDeltas = List.of();
+    }
+  }
+
+  /** Discards every delta, as when the stream starts anew. */
+  void clear() {
+    log.clear();
+    finishFlush();
   }
 }

@@ -7,6 +7,7 @@ import dev.candor.core.node.Network;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.Rendezvous;
 import dev.candor.core.node.StateMachine;
+import dev.candor.core.repair.RepairMessage;
 import dev.candor.core.wire.Message;
 import java.util.List;
 import java.util.Objects;
@@ -28,6 +29,7 @@ public final class Publisher implements StateMachine {
   private final Relay relay;
   private final Feed feed;
   private boolean isLoading;
+  private long stampNanos = Stamps.NONE;
   private long nextLoadNanos = Stamps.NONE;
   private long nextReferralNanos = Stamps.NONE;
 
@@ -43,8 +45,8 @@ public final class Publisher implements StateMachine {
   /** Sends a sealed delta of the source's current epoch to every subscriber. */
   public void publish(Delta delta, long nowNanos) {
     refreshChain();
-    feed.history.append(delta, /* coarsens= */ false);
-    relay.forward(delta, null, /* isBundled= */ false, nowNanos);
+    relay.appendDelta(delta, /* isRelay= */ false, /* isBundled= */ false, nowNanos);
+    stampNanos = delta.stampNanos();
     relay.poll(nowNanos);
   }
 
@@ -56,6 +58,13 @@ public final class Publisher implements StateMachine {
   public void onMessage(Peer sender, Message message, long nowNanos) {
     if (message instanceof BroadcastMessage.Witness witness && witness.shard() == shard) {
       source.onWitness(sender, witness.position(), witness.highestTick(), nowNanos);
+    } else if (message instanceof RepairMessage.Probe probe) {
+      if (feed.chain != null && Stamps.isFresh(stampNanos, nowNanos)) {
+        network.send(
+            sender.address(),
+            new RepairMessage.Digest(
+                probe.lane(), shard, List.of(feed.log.getHeadTick()), 0, List.of(), List.of()));
+      }
     } else {
       relay.onMessage(sender, message, nowNanos);
     }
@@ -92,8 +101,7 @@ public final class Publisher implements StateMachine {
     EpochChain chain = source.getChain();
     if (!Objects.equals(chain, feed.chain)) {
       feed.chain = chain;
-      feed.history.clear();
-      relay.startBundle();
+      feed.clear();
     }
   }
 

@@ -4,12 +4,9 @@ import dev.candor.core.node.Address;
 import dev.candor.core.node.Network;
 import dev.candor.core.wire.Lane;
 
-/** The path to one subscriber. {@link Lane#LIVE} never waits for {@link Lane#BULK}. */
+/** The path to one subscriber. It sends pushes in order. */
 interface PushChannel {
-  boolean isWritable(Lane lane);
-
-  /** Returns whether a push arrives, in order, unless the connection breaks. */
-  boolean isReliable();
+  boolean isWritable();
 
   void send(BroadcastMessage.Push push, long nowNanos);
 
@@ -22,13 +19,8 @@ interface PushChannel {
   /** The TCP lanes of the network. */
   record Tcp(Network network, Address destination) implements PushChannel {
     @Override
-    public boolean isWritable(Lane lane) {
-      return network.isWritable(destination, lane);
-    }
-
-    @Override
-    public boolean isReliable() {
-      return true;
+    public boolean isWritable() {
+      return network.isWritable(destination, Lane.LIVE);
     }
 
     @Override

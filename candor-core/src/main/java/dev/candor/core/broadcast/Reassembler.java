@@ -1,19 +1,18 @@
 package dev.candor.core.broadcast;
 
+import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
 import dev.candor.core.wire.MalformedMessageException;
 import dev.candor.core.wire.WireReader;
 import java.util.LinkedHashMap;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Rebuilds fragmented pushes. An incomplete push is dropped, and repaired like any other gap. */
 final class Reassembler {
   private static final int MAX_PUSHES = 256;
   private static final long MAX_BYTES = 16 << 20;
-  private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-  private static final long ACTIVE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long TIMEOUT_NANOS = Stamps.LEASE_NANOS / 2;
 
   private record Key(Address sender, long bootId, long pushId) {}
 
@@ -52,16 +51,6 @@ final class Reassembler {
       // Datagrams have no connection to close: a malformed push counts as lost.
       return null;
     }
-  }
-
-  /** Returns whether fragments of an incomplete push are still arriving from {@code sender}. */
-  boolean isReceiving(Address sender, long nowNanos) {
-    return transfers.entrySet().stream()
-        .anyMatch(
-            entry ->
-                nowNanos - entry.getValue().lastFragmentNanos < ACTIVE_NANOS
-                    && entry.getValue().decoder.getRetainedBytes() > 0
-                    && entry.getKey().sender().equals(sender));
   }
 
   void expireTransfers(long nowNanos) {

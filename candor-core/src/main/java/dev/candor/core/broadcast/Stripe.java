@@ -1,106 +1,66 @@
 package dev.candor.core.broadcast;
 
-import dev.candor.core.delta.Delta;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Address;
-import dev.candor.core.node.MemberView;
 import dev.candor.core.node.Peer;
-import dev.candor.core.repair.DeltaHistory;
+import dev.candor.core.node.Role;
 import dev.candor.core.repair.RepairMessage;
 import dev.candor.core.wire.Lane;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
+import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Everything through which an edge receives one stripe: its tree, and on a gateway the WAN. */
+/** One stripe on an edge: its sources, and the probes that find better ones. */
 final class Stripe {
   private static final int MAX_DETOURS = 4;
 
-  /** One probe in this many goes to two fallbacks on both lanes. */
-  private static final int KEEP_ALIVE_PERIOD = 32;
+  /** The peers to which an edge stays connected, so that a failover waits for no handshake. */
+  private static final int CONNECTED_PEER_COUNT = 4;
 
-  /** A demoted gateway keeps its subscriptions until its successor's must have started. */
-  private static final long HANDOVER_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
+  /** One round of probes in this many also uses TCP. */
+  private static final int KEEP_ALIVE_PERIOD = 64;
 
   /** The long gaps that a gateway fetches at a time. They fit its socket's buffer together. */
-  private static final int LONG_GAP_WINDOW = 12;
+  private static final int MAX_LONG_GAP_COUNT = 16;
 
-  /** Without progress for this long, a long gap is requested from any upstream that delivers. */
-  private static final long LONG_GAP_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2_500);
-
-  /** With spare CPU time, a gateway fills its long gaps sooner. */
-  private static final long SLOW_HEAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
-
-  /** The tree is assumed to need as long as the gateway did, up to this. */
-  private static final long MAX_TREE_HEAL_NANOS = TimeUnit.SECONDS.toNanos(2);
-
-  /** After missing a deadline by this much, an edge attributes lag to itself for a while. */
-  private static final long OVERLOAD_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-
-  private static final long OVERLOAD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
-  /**
-   * An orphan that is not next in rank waits this long to act as a gateway. Usually it is the one
-   * that stalled, and a subscription to every origin would keep it overloaded.
-   */
-  private static final long PROMOTION_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
-
-  /** In a mass start, an edge's first views may lack the preferred hosts (journal/fleet.md). */
-  private static final long UNPREFERRED_DELAY_NANOS = TimeUnit.MINUTES.toNanos(2);
-
-  final TreeUpstream tree;
+  final SourceSelector selector;
   private final int index;
   private final EdgeContext context;
   private final List<Integer> shards;
+  private final List<ShardReceiver> receivers;
+  private final Upstreams upstreams;
+  private final StreamMonitor monitor;
+  private final List<Detour> detours;
   private final RemoteContacts contacts = new RemoteContacts();
   private TreePosition position = new TreePosition(0, 1, false, List.of(), List.of());
-
-  /** One per shard while this edge acts as a gateway, and otherwise empty. */
-  private List<OriginUpstream> origins = List.of();
-
+  private @Nullable ReservePosition reserve;
+  private List<Address> connectedPeers = List.of();
   private List<Address> inheritedDetours = List.of();
   private List<Integer> inheritedImpairedShards = List.of();
-  private List<Address> connectedFallbacks = List.of();
-  private long gatewayNanos = Stamps.NONE;
-  private long overloadEndNanos = Stamps.NONE;
-  private long attachedNanos;
-  private long earliestGatewayNanos = Stamps.NONE;
-  private long bulkNanos = Stamps.NONE;
-  private long slowHealEndNanos = Stamps.NONE;
-  private int probeCount;
+  private long peerProbeNanos = Stamps.NONE;
+  private long originProbeNanos;
+  private int roundCount;
+  private int originProbeCount;
 
-  Stripe(int index, EdgeContext context, SilenceTimeout timeout) {
+  Stripe(int index, EdgeContext context, List<ShardReceiver> receivers, Upstreams upstreams) {
     this.index = index;
     this.context = context;
-    this.shards = context.listShards(index, context.getStripeCount());
-    this.tree = new TreeUpstream(context, shards, timeout);
+    this.receivers = receivers;
+    this.upstreams = upstreams;
+    shards = context.listShards(index, context.getStripeCount());
+    monitor = new StreamMonitor(context, shards, receivers);
+    selector = new SourceSelector(index, context, monitor, upstreams);
+    detours = Stream.generate(Detour::new).limit(shards.size()).toList();
   }
 
-  void setMembers(Address self, MemberView members, List<Address> seeds, long nowNanos) {
+  void setMembers(Address self, List<Peer> members, long nowNanos) {
+    originProbeNanos = reserve == null ? nowNanos : originProbeNanos;
     position =
-        TreePosition.compute(
-            self,
-            members.getMembers(),
-            members.getDemoted(),
-            index,
-            context.getStripeCount(),
-            context.settings(),
-            seeds);
-    tree.setPosition(position, nowNanos);
-    if (earliestGatewayNanos == Stamps.NONE
-        && context.settings().prefersSeeds()
-        && !seeds.isEmpty()
-        && seeds.stream().noneMatch(seed -> seed.host().equals(self.host()))) {
-      earliestGatewayNanos = nowNanos + UNPREFERRED_DELAY_NANOS;
-    }
-  }
-
-  /** Returns whether this edge relays, or is the first choice when a relay resigns. */
-  boolean isRelayOrPreferred() {
-    return isRelay() || (context.settings().prefersSeeds() && earliestGatewayNanos == Stamps.NONE);
+        TreePosition.compute(self, members, index, context.getStripeCount(), context.settings());
+    reserve = ReservePosition.compute(self, members, index, position);
+    selector.setPosition(position, reserve.rank(), nowNanos);
   }
 
   boolean isRelay() {
@@ -108,166 +68,163 @@ final class Stripe {
   }
 
   boolean isGateway() {
-    return !origins.isEmpty();
+    return selector.isGateway();
   }
 
-  /**
-   * Sends the repair requests that are due, and returns the next deadline. A long gap takes one
-   * path: from the origin to the first gateway, and from there to the other gateways and down the
-   * tree.
-   */
-  long requestGaps(List<ShardReceiver> receivers, Reassembler reassembler, long nowNanos) {
-    long deadlineNanos = Long.MAX_VALUE;
-    // A standby gives up first, so that its subtree can still get the gap from it.
-    long timeoutNanos = (isGateway() && !fetchesLongGaps() ? 1 : 2) * LONG_GAP_TIMEOUT_NANOS;
-    int longGapCount = 0;
-    for (int shard : shards) {
-      ShardReceiver receiver = receivers.get(shard);
-      long gapAgeNanos = nowNanos - receiver.getGapNanos();
-      if (receiver.hasLongGap() && gapAgeNanos > SLOW_HEAL_NANOS) {
-        slowHealEndNanos =
-            Math.max(slowHealEndNanos, nowNanos + Math.min(gapAgeNanos, MAX_TREE_HEAL_NANOS));
-      }
-      if (!receiver.hasLongGap()
-          || nowNanos - Math.max(receiver.getGapNanos(), bulkNanos) > timeoutNanos) {
-        receiver.requestGap(List.of(), reassembler, nowNanos);
-      } else if (!fetchesLongGaps()) {
-        tree.postponeFailover(nowNanos);
-        receiver.requestGap(tree.listRepairUpstreams(), reassembler, nowNanos);
-      } else if (++longGapCount <= LONG_GAP_WINDOW && !receiver.awaitsOrigin(nowNanos)) {
-        receiver.requestGap(receiver.listLiveOrigins(nowNanos), reassembler, nowNanos);
-      } else {
-        receiver.postponeRequest(nowNanos);
-      }
-      deadlineNanos = Math.min(deadlineNanos, receiver.getNextRequestNanos());
-    }
-    return deadlineNanos;
-  }
-
-  /** An orphan waits for the timeout: during a heal, silent gateways are usually only busy. */
-  private boolean fetchesLongGaps() {
-    return position.rank() == 0;
-  }
-
-  /** Takes a delta whose stamp is on this node's clock. */
-  void onDelta(Peer sender, Delta delta, long nowNanos) {
-    int shardIndex = delta.shard() / context.getStripeCount();
-    if (DeltaHistory.isBulk(delta)) {
-      bulkNanos = nowNanos;
-    }
-    tree.onProgress(sender.address(), shardIndex, delta.toTick(), /* isDelivered= */ true);
+  /** Lists every node from which this edge receives {@code shard}. */
+  List<Address> listSources(int shard) {
+    List<Address> sources = new ArrayList<>(selector.listSources());
     if (isGateway()) {
-      origins
-          .get(shardIndex)
-          .onDelta(sender, delta.stampNanos(), nowNanos < overloadEndNanos, nowNanos);
+      sources.addAll(context.topology().origins().get(shard));
+      Optional.ofNullable(getDetour(shard).getAddress()).ifPresent(sources::add);
     }
+    return sources;
+  }
+
+  boolean admitsLongGap(long nowNanos) {
+    return shards.stream().filter(shard -> receivers.get(shard).isFetchingLongGap(nowNanos)).count()
+        < MAX_LONG_GAP_COUNT;
+  }
+
+  Detour getDetour(int shard) {
+    return detours.get(shard / context.getStripeCount());
   }
 
   void onDigest(Peer sender, boolean isLocal, RepairMessage.Digest digest, long nowNanos) {
+    if (sender.role() == Role.ORIGIN) {
+      if (digest.ticks().size() == 1 && digest.stripe() < receivers.size()) {
+        selector.onOriginDigest(
+            sender.address(), digest.stripe(), digest.ticks().getFirst(), nowNanos);
+      }
+      return;
+    }
     if (digest.ticks().size() != shards.size()) {
       return;
     }
-    if (!isLocal) {
+    if (isLocal) {
+      if (!digest.referrals().isEmpty()) {
+        inheritedDetours = digest.referrals();
+        inheritedImpairedShards = digest.impairedShards();
+      }
+      selector.onPeerDigest(sender.address(), digest, nowNanos);
+    } else {
       contacts.recordAnswer(sender, digest.impairedShards(), nowNanos);
-    } else if (!digest.referrals().isEmpty()) {
-      inheritedDetours = digest.referrals();
-      inheritedImpairedShards = digest.impairedShards();
-    }
-    addContacts(digest.referrals(), nowNanos);
-    for (int shardIndex = 0; shardIndex < shards.size(); shardIndex++) {
-      long tick = digest.ticks().get(shardIndex);
-      if (isLocal) {
-        tree.onProgress(sender.address(), shardIndex, tick, /* isDelivered= */ false);
-      } else if (isGateway()) {
-        origins.get(shardIndex).onDigest(sender.address(), tick, nowNanos);
+      for (int shard : isGateway() ? monitor.listLaggingShards(nowNanos) : List.<Integer>of()) {
+        if (monitor.lacksTick(shard, digest.ticks().get(shard / context.getStripeCount()), nowNanos)
+            && getDetour(shard)
+                .offerContact(sender.address(), context.isFarBehind(shard, nowNanos), nowNanos)) {
+          upstreams.requestUpdate();
+        }
       }
     }
-  }
-
-  /** Records that this node last ran {@code pauseNanos} ago, and is {@code delayNanos} late. */
-  void onLocalPause(long pauseNanos, long delayNanos, long nowNanos) {
-    tree.onLocalPause(pauseNanos, nowNanos);
-    origins.forEach(origin -> origin.onLocalPause(pauseNanos, nowNanos));
-    if (delayNanos >= OVERLOAD_DELAY_NANOS) {
-      overloadEndNanos = nowNanos + OVERLOAD_NANOS;
-    }
+    addContacts(digest.referrals(), nowNanos);
   }
 
   void addContacts(List<Address> addresses, long nowNanos) {
     addresses.forEach(address -> contacts.add(address, nowNanos));
   }
 
-  /** Runs every maintenance interval; {@code renews} is true once per renewal interval. */
+  /** Reacts to an overdue tick or the start of a silence, and returns the next deadline. */
+  long poll(long nowNanos) {
+    long deadlineNanos = selector.checkLeads(nowNanos);
+    long silenceNanos = selector.getSilenceDeadlineNanos();
+    if (nowNanos < silenceNanos) {
+      return Math.min(deadlineNanos, silenceNanos);
+    }
+    if (peerProbeNanos < silenceNanos) {
+      probePeers(connectedPeers, nowNanos);
+    }
+    return deadlineNanos;
+  }
+
+  /** Runs once per silence timeout; {@code renews} is true once per renewal interval. */
   void maintain(boolean renews, long nowNanos) {
-    tree.maintain(nowNanos < overloadEndNanos, nowNanos);
-    boolean wasGateway = isGateway();
-    if ((position.depth() == 0 || shouldPromote(nowNanos)) && nowNanos >= earliestGatewayNanos) {
-      gatewayNanos = nowNanos;
-      if (!wasGateway) {
-        origins =
-            shards.stream().map(shard -> new OriginUpstream(shard, context, nowNanos)).toList();
-      }
-    } else if (nowNanos - gatewayNanos > HANDOVER_NANOS) {
-      origins.forEach(OriginUpstream::close);
-      origins = List.of();
+    if (reserve == null) {
+      return;
     }
-    origins.forEach(origin -> origin.maintain(contacts, nowNanos));
-    if (isGateway() && (renews || !wasGateway)) {
-      long highestTick = context.findHighestTick();
-      for (int origin = 0; origin < origins.size(); origin++) {
-        origins
-            .get(origin)
-            .renew(fetchesLongGaps() && origin < LONG_GAP_WINDOW, highestTick, nowNanos);
-      }
-      if (nowNanos < slowHealEndNanos) {
-        shards.forEach(shard -> context.sendToOrigins(shard, new BroadcastMessage.SlowHeal()));
+    ReservePosition current = reserve;
+    selector.checkReturn(nowNanos);
+    for (int shard : shards) {
+      Detour detour = getDetour(shard);
+      if (detour.getAddress() != null
+          && detour.checkReturn(
+              isGateway()
+                  && (detour.isDirectPathSilent(context.settings(), nowNanos)
+                      || !selector.isOriginCurrent(shard)),
+              nowNanos)) {
+        upstreams.requestUpdate();
       }
     }
+    monitor.takeSample(nowNanos);
+    // No digest matters for a shard whose long gap is on its way.
+    List<Integer> laggingShards =
+        monitor.listLaggingShards(nowNanos).stream()
+            .filter(shard -> monitor.lacksTick(shard, Long.MAX_VALUE, nowNanos))
+            .toList();
+    // A shard that is down must not keep every edge probing at the full rate.
+    boolean isUrgent =
+        laggingShards.stream().anyMatch(shard -> !context.isFarBehind(shard, nowNanos));
     if (renews) {
-      tree.renewGrafts(nowNanos);
-      sendProbes(nowNanos);
+      sendRoutineProbes(current.peers(), !laggingShards.isEmpty());
     }
-  }
-
-  private boolean shouldPromote(long nowNanos) {
-    if (!tree.isOrphaned() || (nowNanos < overloadEndNanos && !isGateway())) {
-      attachedNanos = nowNanos;
+    if (isUrgent) {
+      probePeers(
+          2 * laggingShards.size() > shards.size() ? current.peers() : connectedPeers, nowNanos);
     }
-    boolean isSuccessor =
-        position.rank() < context.settings().gatewayCount() + TreePosition.SUCCESSOR_COUNT;
-    // A new parent that is unreachable too must not restart the delay of a promoted orphan.
-    return tree.isOrphaned()
-        && (isSuccessor || isGateway() || nowNanos - attachedNanos >= PROMOTION_DELAY_NANOS);
-  }
-
-  private void sendProbes(long nowNanos) {
-    probeCount++;
-    List<Address> fallbacks = tree.listDigestPeers();
-    if (probeCount % KEEP_ALIVE_PERIOD == 0 || !fallbacks.equals(connectedFallbacks)) {
-      // A failover needs a connection and a datagram session, and must not wait for handshakes.
-      connectedFallbacks = fallbacks;
-      for (Address fallback : fallbacks) {
-        sendProbe(fallback, Lane.LIVE);
-        sendProbe(fallback, Lane.DATAGRAM);
-      }
-    } else if (!fallbacks.isEmpty()) {
-      sendProbe(fallbacks.getFirst(), Lane.DATAGRAM);
-    }
-    if (tree.isPartitioned()) {
-      // Otherwise the gap would wait for a handshake at each level of the tree.
-      tree.getUpstreams().forEach(upstream -> sendProbe(upstream, Lane.BULK));
-    }
-    if (isGateway() && !listImpairedShards(nowNanos).isEmpty()) {
+    if (!isGateway()) {
+      probeOrigins(current.rank(), laggingShards, nowNanos);
+    } else if (isUrgent
+        || (renews && !(laggingShards.isEmpty() && listImpairedShards(nowNanos).isEmpty()))) {
       contacts.listAll().forEach(contact -> sendProbe(contact, Lane.DATAGRAM));
       probeNext(context.topology().seeds());
-    } else if (isGateway()) {
+    } else if (renews) {
       probeNext(contacts.listAll());
     }
   }
 
+  private void sendRoutineProbes(List<Address> peers, boolean isLagging) {
+    roundCount++;
+    List<Address> previous = connectedPeers;
+    connectedPeers = peers.subList(0, Math.min(CONNECTED_PEER_COUNT, peers.size()));
+    for (Address peer : connectedPeers) {
+      if (roundCount % KEEP_ALIVE_PERIOD == 0 || !previous.contains(peer)) {
+        sendProbe(peer, Lane.LIVE);
+      }
+    }
+    // The parent's digest brings the detours down the tree.
+    probeNext(
+        Stream.concat(
+                position.parents().stream().limit(1), (isLagging ? peers : connectedPeers).stream())
+            .toList());
+  }
+
+  /**
+   * The interval grows with the square of {@code rank}, so edges take their turn in order, and a
+   * region of any size sends a bounded rate. The first reserves probe a healthy stream too: their
+   * sessions stay open, and an answer is already on its way when the stream stalls.
+   */
+  private void probeOrigins(int rank, List<Integer> laggingShards, long nowNanos) {
+    long intervalNanos =
+        2 * context.settings().silenceNanos() * Math.max(1, (long) rank * rank / 8);
+    if (laggingShards.isEmpty() && rank >= Relay.MAX_RESERVES) {
+      originProbeNanos = nowNanos;
+    } else if (nowNanos - originProbeNanos >= intervalNanos) {
+      originProbeNanos = nowNanos;
+      List<Integer> candidates = laggingShards.isEmpty() ? shards : laggingShards;
+      context.sendToOrigins(
+          candidates.get(Math.floorMod(originProbeCount++, candidates.size())),
+          new RepairMessage.Probe(Lane.DATAGRAM, index, context.getStripeCount()));
+    }
+  }
+
+  private void probePeers(List<Address> peers, long nowNanos) {
+    peerProbeNanos = nowNanos;
+    peers.forEach(peer -> sendProbe(peer, Lane.DATAGRAM));
+  }
+
   private void probeNext(List<Address> addresses) {
     if (!addresses.isEmpty()) {
-      sendProbe(addresses.get(Math.floorMod(probeCount, addresses.size())), Lane.DATAGRAM);
+      sendProbe(addresses.get(Math.floorMod(roundCount, addresses.size())), Lane.DATAGRAM);
     }
   }
 
@@ -278,13 +235,11 @@ final class Stripe {
   }
 
   List<Integer> listImpairedShards(long nowNanos) {
-    if (!isGateway()) {
-      return inheritedImpairedShards;
-    }
-    return IntStream.range(0, origins.size())
-        .filter(origin -> origins.get(origin).isImpaired(nowNanos))
-        .mapToObj(shards::get)
-        .toList();
+    return isGateway()
+        ? shards.stream()
+            .filter(shard -> getDetour(shard).isDirectPathSilent(context.settings(), nowNanos))
+            .toList()
+        : inheritedImpairedShards;
   }
 
   /** Returns edges of other regions that may relay fills of {@code shard}, best first. */
@@ -292,19 +247,12 @@ final class Stripe {
     if (!isGateway()) {
       return inheritedDetours;
     }
-    Set<Address> detours = new LinkedHashSet<>();
-    for (int offset = 0; offset < origins.size(); offset++) {
-      Address detour =
-          origins
-              .get((shard / context.getStripeCount() + offset) % origins.size())
-              .getDetour(nowNanos);
-      if (detour != null) {
-        detours.add(detour);
-      }
-    }
-    detours.addAll(contacts.listResponsive(nowNanos));
+    Stream<Address> preferred =
+        Stream.concat(
+            detours.stream().flatMap(detour -> Stream.ofNullable(detour.getAddress())),
+            contacts.listResponsive(nowNanos).stream());
     return Stream.concat(
-            detours.stream().sorted(contacts.compareByImpairment(shard)),
+            preferred.distinct().sorted(contacts.compareByImpairment(shard)),
             contacts.listAll().stream())
         .distinct()
         .limit(MAX_DETOURS)
@@ -315,11 +263,11 @@ final class Stripe {
     return position.gateways();
   }
 
-  int countDetours(long nowNanos) {
-    return (int) origins.stream().filter(origin -> origin.getDetour(nowNanos) != null).count();
+  int countDetours() {
+    return (int) detours.stream().filter(detour -> detour.getAddress() != null).count();
   }
 
   BroadcastStatus.Stripe getStatus() {
-    return new BroadcastStatus.Stripe(index, isGateway(), position.depth(), tree.getUpstreams());
+    return new BroadcastStatus.Stripe(index, isGateway(), position.depth(), selector.listSources());
   }
 }

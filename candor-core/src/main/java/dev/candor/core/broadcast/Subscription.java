@@ -1,105 +1,84 @@
 package dev.candor.core.broadcast;
 
 import dev.candor.core.delta.Delta;
-import dev.candor.core.node.Address;
 import dev.candor.core.repair.Cursor;
-import dev.candor.core.repair.DeltaHistory;
-import java.util.ArrayList;
+import dev.candor.core.repair.DeltaLog;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
-/** One shard of a {@link Subscriber}: its backlog, and which of its repair requests are repeats. */
+/** One shard of a {@link Subscriber}: what it was sent, and what it has requested. */
 final class Subscription {
-  /** For this long after a large delta left, a request for it is assumed to have crossed it. */
-  static final long TRANSIT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
-
-  private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final long REQUEST_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final int LARGE_BYTES = 4 << 10;
-
-  /** A large delta that was sent, and the time by which it should have arrived. */
-  private record Transit(long fromTick, long toTick, long arrivalNanos) {}
-
   final Feed feed;
-  long renewedNanos;
-  long epoch;
-
-  /** The tick after which every change is unsent, or 0. */
-  long backlogTick;
-
-  /** The last request that was answered, and how long a repeat of it is ignored. */
-  @Nullable Cursor requestCursor;
-
-  long requestNanos;
-  long backoffNanos;
-  int lostRepairCount;
 
   /**
-   * The backlog tick whose answer is a bulk delta, and is not computed again until it can be sent.
+   * The epoch that the subscriber has acknowledged. Until it is current, pushes carry the chain.
    */
-  long blockedTick;
+  long epoch;
 
-  private final List<Transit> transits = new ArrayList<>();
+  /** The tick of a request that has no answer yet, or 0. */
+  long missingTick;
 
+  /** How many answers to the same request were lost. */
+  int lostAnswerCount;
+
+  private long sentTick;
+  private long answeredTick;
+  private long answerSequence;
+
+  /** Starts at the head. The subscriber requests anything older, from one of its upstreams. */
   Subscription(Feed feed) {
     this.feed = feed;
+    this.sentTick = feed.flushedTick;
   }
 
-  void recordSent(Delta delta, long transitNanos, long nowNanos) {
-    if (delta.keyIds().getEncodedBytes() > LARGE_BYTES) {
-      transits.removeIf(transit -> transit.arrivalNanos() <= nowNanos);
-      // A request from inside a bulk delta is a different one, made for a child.
-      long toTick = DeltaHistory.isBulk(delta) ? backlogTick + 1 : delta.toTick();
-      transits.add(new Transit(delta.fromTick(), toTick, nowNanos + transitNanos));
+  /**
+   * Applies a cursor from a subscriber that had processed the push {@code sequence}. Pushes arrive
+   * in order, so a request from before the last answer has crossed it, and a later one shows what
+   * is still missing.
+   */
+  void acknowledge(Cursor cursor, long sequence, boolean isOnOrigin) {
+    epoch = cursor.epoch();
+    sentTick = Math.min(Math.max(sentTick, cursor.tick()), feed.flushedTick);
+    if (feed.chain == null && isOnOrigin) {
+      // A replica that does not serve tracks the cursor, to continue from it once it leads.
+      missingTick = cursor.tick();
+    } else if (cursor.missingTick() == 0 || sequence >= answerSequence) {
+      missingTick = cursor.missingTick();
     }
   }
 
-  boolean isInTransit(long tick, long nowNanos) {
-    return transits.stream()
-        .anyMatch(
-            transit ->
-                transit.fromTick() <= tick
-                    && tick < transit.toTick()
-                    && nowNanos < transit.arrivalNanos());
+  boolean isBehind() {
+    return sentTick < feed.flushedTick;
   }
 
-  /** An overloaded subscriber repeats a request while the answer waits in its socket. */
-  boolean tryAcceptRequest(Cursor cursor, long nowNanos) {
-    boolean isRepeat = cursor.equals(requestCursor);
-    if (isRepeat && nowNanos - requestNanos < backoffNanos) {
-      return false;
-    }
-    requestCursor = cursor;
-    requestNanos = nowNanos;
-    if (!isRepeat) {
-      lostRepairCount = 0;
-    } else if (backlogTick == 0) {
-      lostRepairCount++;
-    }
-    backoffNanos = isRepeat ? Math.min(2 * backoffNanos, TRANSIT_NANOS) : MIN_BACKOFF_NANOS;
-    return true;
-  }
-
-  /** Answers a request that came before this node had the bulk delta, without awaiting a repeat. */
-  void resumeRequest(Address subscriber, Bundle bundle, long nowNanos) {
-    if (requestCursor == null || nowNanos - requestNanos > REQUEST_LIFETIME_NANOS) {
-      return;
-    }
-    long tick = requestCursor.tick();
-    for (Bundle.Pending pending : bundle.listPending(feed.shard)) {
-      if (DeltaHistory.isBulk(pending.delta())
-          && !subscriber.equals(pending.source())
-          && tick < pending.delta().toTick()
-          && !isInTransit(tick, nowNanos)) {
-        extendBacklog(tick);
+  /** Returns the answer to the open request, or else what a full window has held back. */
+  List<Delta> takeRepair(long sequence) {
+    List<Delta> deltas = missingTick == 0 ? List.of() : feed.readSince(missingTick);
+    if (!deltas.isEmpty()) {
+      lostAnswerCount = missingTick == answeredTick ? lostAnswerCount + 1 : 0;
+      answeredTick = missingTick;
+      answerSequence = sequence;
+      missingTick = 0;
+    } else if (isBehind()) {
+      deltas = feed.readSince(sentTick);
+      if (deltas.isEmpty() || deltas.stream().anyMatch(DeltaLog::isBulk)) {
+        sentTick = feed.flushedTick;
+        return List.of();
       }
     }
+    return recordSent(deltas);
   }
 
-  void extendBacklog(long tick) {
-    if (tick > 0 && (backlogTick == 0 || tick < backlogTick)) {
-      backlogTick = tick;
+  /** Returns the unflushed deltas that continue what was sent. */
+  List<Delta> takeLiveDeltas() {
+    return sentTick == feed.flushedTick || feed.flushedTick == 0
+        ? recordSent(feed.unflushedDeltas)
+        : List.of();
+  }
+
+  private List<Delta> recordSent(List<Delta> deltas) {
+    if (!deltas.isEmpty()) {
+      sentTick = Math.min(Math.max(sentTick, deltas.getLast().toTick()), feed.log.getHeadTick());
     }
+    return deltas;
   }
 }

@@ -9,7 +9,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -38,11 +37,6 @@ record TreePosition(
   private static final int LEVEL_CANDIDATES = 3;
   private static final int HOST_CANDIDATES = 2;
 
-  /**
-   * The edges after the gateways that replace them at once, and are every edge's last fallbacks.
-   */
-  static final int SUCCESSOR_COUNT = 2;
-
   private record Member(Address address, long weight) {
     /** The low bits of the weight are independent of the rank. */
     int getRingPoint() {
@@ -50,29 +44,15 @@ record TreePosition(
     }
   }
 
-  /** Computes the position of {@code self}. The {@code demoted} members rank last. */
   static TreePosition compute(
-      Address self,
-      List<Peer> members,
-      Set<Address> demoted,
-      int stripe,
-      int stripeCount,
-      BroadcastSettings settings,
-      List<Address> seeds) {
-    Set<String> preferredHosts =
-        settings.prefersSeeds()
-            ? seeds.stream().map(Address::host).collect(Collectors.toSet())
-            : Set.of();
+      Address self, List<Peer> members, int stripe, int stripeCount, BroadcastSettings settings) {
+
     List<Member> ranked =
         Stream.concat(
                 Stream.of(self),
                 members.stream().map(Peer::address).filter(address -> !address.equals(self)))
             .map(address -> createMember(address, stripe, stripeCount))
-            .sorted(
-                Comparator.comparing((Member member) -> !demoted.contains(member.address()))
-                    .thenComparing(member -> preferredHosts.contains(member.address().host()))
-                    .thenComparingLong(Member::weight)
-                    .reversed())
+            .sorted(Comparator.comparingLong(Member::weight).reversed())
             .toList();
     Member selfMember = createMember(self, stripe, stripeCount);
     return settings.groupsByHost()
@@ -125,13 +105,11 @@ record TreePosition(
     Stream<Address> parents = gateways.stream();
     if (depth > 0) {
       parents =
-          Stream.concat(
-                  selectParents(
-                      selfMember,
-                      ranked.subList(parentStart, levelStart),
-                      ranked.subList(levelStart, levelEnd),
-                      settings),
-                  ranked.stream().limit(Math.min(rank, settings.gatewayCount() + SUCCESSOR_COUNT)))
+          selectParents(
+                  selfMember,
+                  ranked.subList(parentStart, levelStart),
+                  ranked.subList(levelStart, levelEnd),
+                  settings)
               .map(Member::address);
     }
     int childCount =
@@ -139,8 +117,7 @@ record TreePosition(
     return new TreePosition(
         rank,
         depth,
-        rank < settings.gatewayCount() + SUCCESSOR_COUNT
-            || rank - levelStart < countRelays(childCount, settings),
+        depth == 0 || rank - levelStart < countRelays(childCount, settings),
         gateways,
         parents.filter(address -> !address.equals(selfMember.address())).distinct().toList());
   }

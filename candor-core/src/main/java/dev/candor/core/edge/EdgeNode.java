@@ -60,8 +60,10 @@ public final class EdgeNode implements StateMachine {
     membership.setEligible(false);
     eligibilityTimer = new EligibilityTimer(startNanos);
     state = new CausalState(topology.shardCount(), startNanos);
+
     environment = new EdgeFills.Environment(self, topology, network, membership, this::getDetours);
     fills = new EdgeFills(environment, state, cache);
+
     receiver = new DeltaReceiver(state, fills.getStore(), startNanos);
     disseminator =
         new Disseminator(
@@ -162,7 +164,6 @@ public final class EdgeNode implements StateMachine {
   @Override
   public long poll(long nowNanos) {
     if (!membership.isEligible()
-        && !membership.hasResigned()
         && eligibilityTimer.recordPoll(
             countLiveLeases(nowNanos) == topology.shardCount(), nowNanos)) {
       membership.setEligible(true);

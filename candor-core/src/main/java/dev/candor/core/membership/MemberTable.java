@@ -23,7 +23,7 @@ final class MemberTable {
   private final Address selfAddress;
   private final Map<Address, Member> records = new TreeMap<>(MemberTable::compareAddresses);
   private final Map<Address, Member> tombstones = new LinkedHashMap<>();
-  private final Map<Address, Member> resignations = new LinkedHashMap<>();
+
   private @Nullable List<Peer> cachedMembers;
   private @Nullable List<Peer> cachedEligibleMembers;
   private @Nullable List<Address> cachedNeighbors;
@@ -58,11 +58,7 @@ final class MemberTable {
   void putRecord(Member member) {
     Member previous = records.put(member.address(), member);
     updateView(previous, member);
-    if (!member.isLive() || member.isEligible()) {
-      resignations.remove(member.address());
-    } else if (isEligible(previous) && member.peer().equals(findLivePeer(previous))) {
-      resignations.put(member.address(), member);
-    }
+
     if (member.isLive()) {
       tombstones.remove(member.address());
     } else {
@@ -73,12 +69,6 @@ final class MemberTable {
   void removeRecord(Address address) {
     updateView(records.remove(address), null);
     tombstones.remove(address);
-    resignations.remove(address);
-  }
-
-  /** Lists the records with which members that are still ineligible stopped being eligible. */
-  List<Member> listResignations() {
-    return List.copyOf(resignations.values());
   }
 
   List<Member> listTombstones() {

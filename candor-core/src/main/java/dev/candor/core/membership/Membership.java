@@ -20,8 +20,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * One region's membership: SWIM with Lifeguard, over a stable graph instead of random targets.
@@ -60,7 +58,6 @@ public final class Membership implements StateMachine, MemberView {
   private int settlingRoundsLeft = SETTLING_ROUNDS;
   private boolean hasReceivedState;
   private boolean hasLeft;
-  private boolean hasResigned;
 
   /** Creates a view that holds only {@code self}. The seeds may be edges of any region. */
   public Membership(Peer self, List<Address> seeds, Network network, RandomGenerator random) {
@@ -108,21 +105,6 @@ public final class Membership implements StateMachine, MemberView {
       public boolean isJoined() {
         return isSettled();
       }
-
-      @Override
-      public void setOverloaded(boolean isOverloaded) {
-        Membership.this.setOverloaded(isOverloaded);
-      }
-
-      @Override
-      public Set<Address> getDemoted() {
-        return hasResigned
-            ? table.copyRecords().stream()
-                .filter(member -> !member.isEligible())
-                .map(Member::address)
-                .collect(Collectors.toSet())
-            : Set.of();
-      }
     };
   }
 
@@ -132,33 +114,12 @@ public final class Membership implements StateMachine, MemberView {
 
   /**
    * Announces whether this edge takes duties; initially it does. It also becomes eligible by itself
-   * if fewer than half of the members are, as in a mass start, or a quarter if it has resigned.
+   * if fewer than half of the members are, as in a mass start.
    */
   public void setEligible(boolean isEligible) {
     if (!hasLeft) {
       updater.setEligible(isEligible);
     }
-  }
-
-  /**
-   * Resigns once per overload, and only while 60% of the members stay eligible: the whole region
-   * may be overloaded.
-   */
-  @Override
-  public void setOverloaded(boolean isOverloaded) {
-    if (isOverloaded
-        ? !hasResigned
-            && isEligible()
-            && 5 * (table.getEligibleMembers().size() - 1) >= 3 * table.getLiveCount()
-        : hasResigned) {
-      hasResigned = isOverloaded;
-      setEligible(!isOverloaded);
-    }
-  }
-
-  /** Returns whether this edge gave up its duties, and has not recovered since. */
-  public boolean hasResigned() {
-    return hasResigned;
   }
 
   @Override
@@ -209,9 +170,8 @@ public final class Membership implements StateMachine, MemberView {
 
   private List<Peer> listRemovedWith(Set<Status> statuses, long ageNanos) {
     long sinceMillis = clock.getMillis() - TimeUnit.NANOSECONDS.toMillis(ageNanos);
-    return Stream.concat(
-            table.listTombstones().stream().filter(member -> statuses.contains(member.status())),
-            table.listResignations().stream())
+    return table.listTombstones().stream()
+        .filter(member -> statuses.contains(member.status()))
         .filter(member -> member.updatedMillis() >= sinceMillis)
         .map(Member::peer)
         .toList();
@@ -264,7 +224,7 @@ public final class Membership implements StateMachine, MemberView {
     if (nowNanos >= nextRoundNanos) {
       runRound(nowNanos);
     }
-    if (!isEligible() && isSettled() && !hasEligiblePercent(hasResigned ? 25 : 50)) {
+    if (!isEligible() && isSettled() && !hasEligiblePercent(50)) {
       setEligible(true);
     }
     if (updater.hasPendingGossip() && nowNanos >= nextGossipNanos) {

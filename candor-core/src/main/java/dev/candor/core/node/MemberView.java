@@ -1,7 +1,6 @@
 package dev.candor.core.node;
 
 import java.util.List;
-import java.util.Set;
 
 /** The edges of this region that are believed alive. It may be wrong at any moment. */
 public interface MemberView {
@@ -13,14 +12,6 @@ public interface MemberView {
 
   /** Returns a number that changes whenever {@link #getMembers} does. */
   long getRevision();
-
-  /** Reports whether this edge is too slow for its duties, so that others can take them. */
-  default void setOverloaded(boolean isOverloaded) {}
-
-  /** Returns the members that rank below all others in the trees. */
-  default Set<Address> getDemoted() {
-    return Set.of();
-  }
 
   /** Returns whether the failure detector suspects {@code address}, or has removed it. */
   default boolean isSuspected(Address address) {

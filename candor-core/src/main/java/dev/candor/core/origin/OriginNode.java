@@ -1,7 +1,6 @@
 package dev.candor.core.origin;
 
 import dev.candor.client.Version;
-import dev.candor.core.broadcast.BroadcastMessage;
 import dev.candor.core.broadcast.DeltaSource;
 import dev.candor.core.broadcast.Publisher;
 import dev.candor.core.causal.EpochChain;
@@ -70,7 +69,6 @@ public final class OriginNode implements StateMachine {
             topology,
             network,
             new TickClock(settings),
-            new BatchThrottle(settings.tickMillis()),
             () -> new WriteIndexes(settings.shard(), random.nextLong(), settings.keyIndexBytes()),
             this::onSealed);
     leaders = new LeaderDirectory(context);
@@ -167,15 +165,7 @@ public final class OriginNode implements StateMachine {
     lastNanos = nowNanos;
     switch (message.protocol()) {
       case CLOCK -> peerClocks.onMessage(sender, message, nowNanos);
-      case BROADCAST, REPAIR -> {
-        if (message instanceof BroadcastMessage.LeaseAge report) {
-          context.batchThrottle().recordLeaseAge(sender.address(), report.ageMillis(), nowNanos);
-        } else if (message instanceof BroadcastMessage.SlowHeal) {
-          context.batchThrottle().recordSlowHeal(nowNanos);
-        } else {
-          publisher.onMessage(sender, message, nowNanos);
-        }
-      }
+      case BROADCAST, REPAIR -> publisher.onMessage(sender, message, nowNanos);
       case FILL -> fillService.onMessage(sender, message, nowNanos);
       case PAGE -> onPageMessage(sender, message, nowNanos);
       default -> onOriginMessage(sender, message, nowNanos);

@@ -65,7 +65,7 @@ final class Sequencer {
     lineage = start.firstDelta().lineage();
     sealedTick = start.firstDelta().fromTick();
     dependencies = new DependencyChecker(context.topology(), context.network(), context.clock());
-    queue = new WriteQueue(context.clock(), context.batchThrottle(), dependencies);
+    queue = new WriteQueue(context.clock(), dependencies);
     indexes = context.indexesFactory().get();
     changeIndex = new ChangeIndex(start.firstDelta().toTick());
     history = new SnapshotHistory(storage);
@@ -127,7 +127,7 @@ final class Sequencer {
     if (tick > sealedTick && !isClosed) {
       boolean isRenewalDue = isNewTick && sealedTick == previousSealedTick;
       boolean isCeilingNear = metadata.ceilingTick - tick < GroupCommit.RESERVED_TICKS / 2;
-      if (runningCommit == null && (isCeilingNear || queue.hasWritesFor(tick, nowNanos))) {
+      if (runningCommit == null && (isCeilingNear || queue.hasWritesFor(tick))) {
         startCommit(tick, nowNanos);
         if (isRenewalDue) {
           isRenewalDue = false;

@@ -12,6 +12,5 @@ record ShardContext(
     Topology topology,
     Network network,
     TickClock clock,
-    BatchThrottle batchThrottle,
     Supplier<WriteIndexes> indexesFactory,
     ObjLongConsumer<Delta> sealListener) {}

@@ -19,15 +19,15 @@ final class WriteQueue {
   private static final long MAX_SINGLE_BYTES = 1 << 20;
 
   private final TickClock clock;
-  private final BatchThrottle throttle;
+
   private final DependencyChecker dependencies;
   private final Queue<PendingWrite> singles = new ArrayDeque<>();
   private final Queue<PendingWrite> batches = new ArrayDeque<>();
   private long queuedBytes;
 
-  WriteQueue(TickClock clock, BatchThrottle throttle, DependencyChecker dependencies) {
+  WriteQueue(TickClock clock, DependencyChecker dependencies) {
     this.clock = clock;
-    this.throttle = throttle;
+
     this.dependencies = dependencies;
   }
 
@@ -58,8 +58,8 @@ final class WriteQueue {
         nowNanos);
   }
 
-  boolean hasWritesFor(long tick, long nowNanos) {
-    return isHeadReady(singles, tick, nowNanos) || isHeadReady(batches, tick, nowNanos);
+  boolean hasWritesFor(long tick) {
+    return isHeadReady(singles, tick) || isHeadReady(batches, tick);
   }
 
   long getQueuedBytes() {
@@ -97,7 +97,7 @@ final class WriteQueue {
       List<PendingWrite> writes,
       long nowNanos) {
     long takenBytes = 0;
-    while (takenBytes < maxBytes && isHeadReady(queue, tick, nowNanos)) {
+    while (takenBytes < maxBytes && isHeadReady(queue, tick)) {
       PendingWrite write = queue.remove();
       if (write.isExpired(nowNanos)) {
         refuse(write, WriteResult.Cause.WRITE_EXPIRED);
@@ -105,9 +105,6 @@ final class WriteQueue {
       }
       writes.add(write);
       takenBytes += write.getByteCount();
-      if (isClientBatch(write)) {
-        throttle.recordBatch(write.getByteCount(), nowNanos);
-      }
     }
     queuedBytes -= takenBytes;
   }
@@ -117,15 +114,13 @@ final class WriteQueue {
     write.complete(new WriteResult.Refused(cause));
   }
 
-  private boolean isHeadReady(Queue<PendingWrite> queue, long tick, long nowNanos) {
-    PendingWrite head = queue.peek();
-    return head != null
-        && !head.dependsOnTickAbove(tick)
-        && (!isClientBatch(head) || throttle.admitsBatch(nowNanos));
-  }
-
   /** A source's writes are already acknowledged, so delaying them would age the leases. */
   private static boolean isClientBatch(PendingWrite write) {
     return write.getRequest().sourcePosition() == null && write.getRequest().changes().size() > 1;
+  }
+
+  private boolean isHeadReady(Queue<PendingWrite> queue, long tick) {
+    PendingWrite head = queue.peek();
+    return head != null && !head.dependsOnTickAbove(tick);
   }
 }

@@ -8,16 +8,23 @@ import dev.candor.core.wire.WireWriter;
  * One entry of a subscriber's version vector.
  *
  * @param epoch the last epoch of the subscriber's chain, or 0; any other chain is sent to it
- * @param tick the tick after which the subscriber asks for everything, or 0 for live deltas only
+ * @param tick the subscriber's received tick, or 0 before it has joined the stream
+ * @param missingTick the tick after which the subscriber requests every change, for itself or for a
+ *     subscriber of its own; 0 if none
  */
-public record Cursor(int shard, long epoch, long tick) {
+public record Cursor(int shard, long epoch, long tick, long missingTick) {
   public static Cursor decode(WireReader reader) {
-    return new Cursor(Topology.decodeShard(reader), reader.readVarLong(), reader.readVarLong());
+    return new Cursor(
+        Topology.decodeShard(reader),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong());
   }
 
   public void encode(WireWriter writer) {
     writer.writeVarLong(shard);
     writer.writeVarLong(epoch);
     writer.writeVarLong(tick);
+    writer.writeVarLong(missingTick);
   }
 }

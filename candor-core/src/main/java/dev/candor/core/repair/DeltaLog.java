@@ -2,34 +2,54 @@ package dev.candor.core.repair;
 
 import dev.candor.core.delta.Delta;
 import dev.candor.core.delta.DeltaCodec;
+import dev.candor.core.lease.Stamps;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A queue of deltas that keeps runs of small ones in their wire encoding. As objects, a second of
- * the whole stream is 40,000 survivors that every young collection copies (journal/mesh-tuning.md).
- * Their buffers are reused for the same reason. Stamps are rounded down, as on the wire.
+ * A bounded, contiguous suffix of one shard's stream, and one older delta from upstream: the
+ * backfill.
+ *
+ * <p>Runs of small deltas are kept in their wire encoding. As objects, a second of the whole stream
+ * is 40,000 survivors that every young collection copies (journal/mesh-tuning.md). Their buffers
+ * are reused for the same reason.
  */
-final class DeltaLog {
+public final class DeltaLog {
+  /** How far before the requested tick an answer may start. The excess costs revalidations. */
+  public static final long SLACK_TICKS = 500;
+
   private static final int SEGMENT_DELTA_COUNT = 32;
 
-  /** Consecutive deltas that are removed together. */
+  /** This many deltas are kept whatever their size, so that every child can read a long gap. */
+  private static final int MIN_DELTA_COUNT = 160;
+
+  private static final int MAX_DELTA_COUNT = 2_048;
+
+  /** Merging fewer deltas costs the sender more time than it saves the receiver. */
+  private static final int MIN_MERGE_COUNT = 9;
+
+  /** Bounds the input of one merge, and with it the stall of this thread, to milliseconds. */
+  private static final int MAX_READ_BYTES = 256 << 10;
+
+  private static final int BULK_BYTES = 8 << 10;
+
+  /** Consecutive deltas that are removed together: one object, or a buffer of encoded ones. */
   private record Segment(
       long fromTick,
       long toTick,
       int deltaCount,
-      int heapBytes,
-      Supplier<List<Delta>> deltas,
+      int byteCount,
+      List<Delta> deltas,
       @Nullable WireWriter buffer) {}
 
   private final ArrayDeque<Segment> segments = new ArrayDeque<>();
-  private final boolean encodesDeltas;
+  private final long maxBytes;
 
   /** The deltas after the last segment. */
   private WireWriter tail = new WireWriter();
@@ -37,18 +57,45 @@ final class DeltaLog {
   private @Nullable WireWriter spareBuffer;
   private int tailDeltaCount;
   private long tailFromTick;
-  private long tailToTick;
   private int segmentDeltaCount;
   private long segmentBytes;
+  private long headTick;
+  private long headStampNanos = Stamps.NONE;
+  private @Nullable Delta backfill;
+  private int appendCountSinceBackfill;
 
-  DeltaLog(boolean encodesDeltas) {
-    this.encodesDeltas = encodesDeltas;
+  /**
+   * Creates a log that exceeds {@code maxBytes} only by its last {@value #MIN_DELTA_COUNT} deltas.
+   */
+  public DeltaLog(long maxBytes) {
+    this.maxBytes = maxBytes;
   }
 
-  void add(Delta delta) {
-    if (!encodesDeltas
-        || !delta.keyIds().isSmall()
-        || delta.toTick() - delta.fromTick() > DeltaHistory.SLACK_TICKS) {
+  /**
+   * Returns whether {@code delta} fills a long gap. It is sent only on request, and never merged.
+   */
+  public static boolean isBulk(Delta delta) {
+    return delta.toTick() - delta.fromTick() > 4 * SLACK_TICKS
+        && delta.keyIds().getEncodedBytes() > BULK_BYTES;
+  }
+
+  /**
+   * Appends a delta. One that does not continue the head restarts the log.
+   *
+   * @param isRelay false to keep only the minimum, which suffices for a failover
+   */
+  public void append(Delta delta, boolean isRelay) {
+    if (delta.fromTick() > headTick || delta.toTick() < headTick) {
+      clear();
+    }
+    headStampNanos = Math.max(headStampNanos, delta.stampNanos());
+    if (delta.toTick() == headTick) {
+      return;
+    }
+    if (delta.keyIds().isSmall() && delta.toTick() - delta.fromTick() <= SLACK_TICKS) {
+      tailFromTick = tailDeltaCount++ == 0 ? delta.fromTick() : tailFromTick;
+      DeltaCodec.encode(List.of(delta), tail);
+    } else {
       closeTail();
       addSegment(
           new Segment(
@@ -56,92 +103,126 @@ final class DeltaLog {
               delta.toTick(),
               1,
               delta.estimateHeapBytes(),
-              () -> List.of(delta),
+              List.of(delta),
               null));
-      return;
     }
-    tailFromTick = tailDeltaCount == 0 ? delta.fromTick() : tailFromTick;
-    tailToTick = delta.toTick();
-    DeltaCodec.encode(List.of(delta), tail);
-    if (++tailDeltaCount == SEGMENT_DELTA_COUNT) {
+    headTick = delta.toTick();
+    if (tailDeltaCount == SEGMENT_DELTA_COUNT) {
       closeTail();
     }
+    while (segmentDeltaCount
+        > (isRelay && segmentBytes <= maxBytes ? MAX_DELTA_COUNT : MIN_DELTA_COUNT)) {
+      Segment oldest = segments.removeFirst();
+      segmentDeltaCount -= oldest.deltaCount;
+      segmentBytes -= oldest.byteCount;
+      spareBuffer = oldest.buffer;
+    }
+    if (backfill != null && ++appendCountSinceBackfill > MIN_DELTA_COUNT) {
+      backfill = null;
+    }
   }
 
-  int size() {
-    return segmentDeltaCount + tailDeltaCount;
+  /** Keeps an answer from upstream that starts before this log does. */
+  public void setBackfill(Delta delta) {
+    backfill = delta;
+    appendCountSinceBackfill = 0;
   }
 
-  long getRetainedBytes() {
-    return segmentBytes + tail.size();
+  /** Returns whether {@link #readSince} has an answer for {@code tick}. */
+  public boolean reaches(long tick) {
+    return isInSuffix(tick) || (backfill != null && continues(backfill, tick));
+  }
+
+  /** Returns whether {@code delta} advances {@code tick} without starting much earlier. */
+  public static boolean continues(Delta delta, long tick) {
+    return continues(delta.fromTick(), delta.toTick(), tick);
+  }
+
+  private static boolean continues(long fromTick, long toTick, long tick) {
+    return fromTick <= tick
+        && tick < toTick
+        && tick - fromTick <= SLACK_TICKS + (toTick - tick) / 8;
   }
 
   /**
-   * Returns the start of the first delta that ends after {@code tick}, or {@code Long.MAX_VALUE},
-   * without decoding. An encoded delta is short, and counts as starting no earlier than {@code
-   * tick}.
+   * Returns contiguous deltas from at most {@code tick}, or none if the log does not reach it. They
+   * end at the head, with its stamp, unless they are the backfill or take more than {@value
+   * #MAX_READ_BYTES} bytes.
    */
-  long findStartTick(long tick) {
-    for (Segment segment : segments) {
-      if (segment.toTick > tick) {
-        return segment.deltaCount == 1 ? segment.fromTick : Math.max(segment.fromTick, tick);
+  public List<Delta> readSince(long tick) {
+    if (!isInSuffix(tick)) {
+      return backfill != null && continues(backfill, tick) ? List.of(backfill) : List.of();
+    }
+    List<Delta> deltas = new ArrayList<>();
+    List<Delta> run = new ArrayList<>();
+    int byteCount = 0;
+    for (Iterator<Delta> iterator = streamSince(tick).iterator();
+        iterator.hasNext() && byteCount < MAX_READ_BYTES; ) {
+      Delta stored = iterator.next();
+      Delta delta = stored.toTick() == headTick ? stored.withStamp(headStampNanos) : stored;
+      if (isBulk(delta)) {
+        deltas.addAll(mergeRun(run));
+        deltas.add(delta);
+        run.clear();
+      } else {
+        run.add(delta);
       }
+      byteCount += delta.keyIds().getEncodedBytes();
     }
-    return tailDeltaCount > 0 && tailToTick > tick ? Math.max(tailFromTick, tick) : Long.MAX_VALUE;
+    deltas.addAll(mergeRun(run));
+    return deltas;
   }
 
-  /** Removes the oldest segment if it ends before {@code tick}, and returns whether it did. */
-  boolean removeSegmentBefore(long tick) {
-    if (segments.isEmpty() || segments.getFirst().toTick >= tick) {
-      return false;
-    }
-    removeSegment();
-    return true;
+  public long getHeadTick() {
+    return headTick;
   }
 
-  /**
-   * Removes segments with at least {@code deltaCount} deltas; the result decodes them until the
-   * next {@link #add}.
-   */
-  Supplier<List<Delta>> removeOldest(int deltaCount) {
-    List<Segment> removed = new ArrayList<>();
-    int remainingCount = Math.max(0, segmentDeltaCount - deltaCount);
-    while (segmentDeltaCount > remainingCount) {
-      removed.add(removeSegment());
-    }
-    return () -> removed.stream().flatMap(segment -> segment.deltas.get().stream()).toList();
+  public long getRetainedBytes() {
+    return segmentBytes + tail.size() + (backfill == null ? 0 : backfill.estimateHeapBytes());
   }
 
-  /** Returns the deltas that end after {@code tick}, oldest first, decoding them on demand. */
-  Stream<Delta> streamSince(long tick) {
-    Supplier<List<Delta>> tailDeltas = () -> decodeDeltas(tail);
-    return Stream.concat(
-            segments.stream().filter(segment -> segment.toTick > tick).map(Segment::deltas),
-            Stream.of(tailDeltas))
-        .flatMap(deltas -> deltas.get().stream())
-        .filter(delta -> delta.toTick() > tick);
-  }
-
-  void clear() {
+  public void clear() {
     segments.clear();
     segmentDeltaCount = 0;
     segmentBytes = 0;
     tail.clear();
     tailDeltaCount = 0;
+    headTick = 0;
+    headStampNanos = Stamps.NONE;
+    backfill = null;
+  }
+
+  private static List<Delta> mergeRun(List<Delta> run) {
+    return run.size() < MIN_MERGE_COUNT ? run : List.of(Delta.merge(run));
+  }
+
+  private boolean isInSuffix(long tick) {
+    for (Segment segment : segments) {
+      if (segment.toTick > tick) {
+        return segment.buffer == null
+            ? continues(segment.fromTick, segment.toTick, tick)
+            : segment.fromTick <= tick;
+      }
+    }
+    return tailDeltaCount > 0 && tailFromTick <= tick && tick < headTick;
+  }
+
+  private Stream<Delta> streamSince(long tick) {
+    return Stream.concat(
+            segments.stream()
+                .filter(segment -> segment.toTick > tick)
+                .map(
+                    segment ->
+                        segment.buffer == null ? segment.deltas : decodeDeltas(segment.buffer)),
+            Stream.of(tail).map(DeltaLog::decodeDeltas))
+        .flatMap(List::stream)
+        .filter(delta -> delta.toTick() > tick);
   }
 
   private void closeTail() {
     if (tailDeltaCount > 0) {
-      WireWriter buffer = tail;
-      addSegment(
-          new Segment(
-              tailFromTick,
-              tailToTick,
-              tailDeltaCount,
-              buffer.size(),
-              () -> decodeDeltas(buffer),
-              buffer));
-      tail = spareBuffer == null ? new WireWriter(buffer.size() * 9 / 8) : spareBuffer;
+      addSegment(new Segment(tailFromTick, headTick, tailDeltaCount, tail.size(), List.of(), tail));
+      tail = spareBuffer == null ? new WireWriter(tail.size() * 9 / 8) : spareBuffer;
       spareBuffer = null;
       tail.clear();
       tailDeltaCount = 0;
@@ -151,15 +232,7 @@ final class DeltaLog {
   private void addSegment(Segment segment) {
     segments.add(segment);
     segmentDeltaCount += segment.deltaCount;
-    segmentBytes += segment.heapBytes;
-  }
-
-  private Segment removeSegment() {
-    Segment segment = segments.removeFirst();
-    segmentDeltaCount -= segment.deltaCount;
-    segmentBytes -= segment.heapBytes;
-    spareBuffer = segment.buffer;
-    return segment;
+    segmentBytes += segment.byteCount;
   }
 
   private static List<Delta> decodeDeltas(WireWriter buffer) {

@@ -11,19 +11,8 @@ import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
 import java.util.List;
 
-/** The messages of the repair protocol. The deltas that they cause travel as ordinary pushes. */
+/** The messages with which an edge finds a node that is ahead of it. */
 public sealed interface RepairMessage extends Message {
-  /** Asks an upstream for everything after {@code cursor}, as one merged delta. */
-  record Request(Cursor cursor) implements RepairMessage {
-    private static final int TYPE = 0;
-
-    @Override
-    public void encode(WireWriter writer) {
-      writer.writeByte(TYPE);
-      cursor.encode(writer);
-    }
-  }
-
   /** Asks for the digest of the shards {@code stripe + n * stripeCount}. */
   record Probe(Lane lane, int stripe, int stripeCount) implements RepairMessage {
     private static final int TYPE = 1;
@@ -47,7 +36,9 @@ public sealed interface RepairMessage extends Message {
   /**
    * Answers a probe.
    *
-   * @param ticks the sender's received tick for each probed shard; 0 where its lease has lapsed
+   * @param ticks the sender's received tick for each probed shard; 0 where its lease has lapsed. An
+   *     origin sends one tick, with its shard as {@code stripe}
+   * @param sourceRank the rank of the edge at which the sender's stream enters the region
    * @param referrals edges outside the prober's region, through which it could receive the stripe
    * @param impairedShards the shards whose direct stream does not reach the sender's gateway
    */
@@ -55,6 +46,7 @@ public sealed interface RepairMessage extends Message {
       Lane lane,
       int stripe,
       List<Long> ticks,
+      int sourceRank,
       List<Address> referrals,
       List<Integer> impairedShards)
       implements RepairMessage {
@@ -66,6 +58,7 @@ public sealed interface RepairMessage extends Message {
       writer.writeEnum(lane);
       writer.writeVarLong(stripe);
       writer.writeList(ticks, (tick, out) -> out.writeVarLong(tick));
+      writer.writeVarLong(sourceRank);
       writer.writeList(referrals, Address::encode);
       writer.writeList(impairedShards, (shard, out) -> out.writeVarLong(shard));
     }
@@ -74,7 +67,6 @@ public sealed interface RepairMessage extends Message {
   static RepairMessage decode(WireReader reader) {
     int type = reader.readByte();
     return switch (type) {
-      case Request.TYPE -> new Request(Cursor.decode(reader));
       case Probe.TYPE ->
           new Probe(
               reader.readEnum(Lane.values()),
@@ -85,6 +77,7 @@ public sealed interface RepairMessage extends Message {
               reader.readEnum(Lane.values()),
               reader.readVarInt(Topology.MAX_SHARD_COUNT),
               reader.readList(WireReader::readVarLong),
+              reader.readVarInt(Integer.MAX_VALUE),
               reader.readList(Address::decode),
               reader.readList(Topology::decodeShard));
       default -> throw new MalformedMessageException("unknown repair message type " + type);

@@ -14,8 +14,10 @@ public enum Lane {
   /** Fill requests and responses. */
   FILL;
 
-  /** The largest encoded message that fits an authenticated datagram at an MTU of 1,500. */
-  public static final int MAX_DATAGRAM_BYTES = 1_350;
+  /**
+   * The largest encoded message that fits an authenticated datagram at IPv6's minimum MTU of 1,280.
+   */
+  public static final int MAX_DATAGRAM_BYTES = 1_200;
 
   /** The largest encoded message on any lane. */
   public static final int MAX_MESSAGE_BYTES = 16 << 20;

@@ -34,24 +34,26 @@ class BroadcastMessageTest {
       @ForAll TrafficKind kind,
       @ForAll @Size(min = 1, max = 3_000) byte[] payload) {
     Lineage lineage = new Lineage(1, tick + 1, tick + 2);
-    Cursor cursor = new Cursor(shard, lineage.epoch(), tick);
+    Cursor cursor = new Cursor(shard, lineage.epoch(), tick, tick / 2);
     EpochChain chain = new EpochChain(1, List.of(new EpochChain.Link(lineage.epoch(), tick, 3)));
     Delta delta = new Delta(shard, lineage, tick / 2, tick, KeySet.of(shard), Dependencies.NONE, 0);
     List<Address> addresses = List.of(new Address("host", shard));
     for (Message message :
         List.of(
             new BroadcastMessage.Push(
-                lane, kind, List.of(new BroadcastMessage.ShardChain(shard, chain)), List.of(delta)),
-            new BroadcastMessage.Graft(List.of(cursor)),
-            new BroadcastMessage.Prune(List.of(shard)),
+                lane,
+                kind,
+                tick,
+                List.of(shard),
+                List.of(new BroadcastMessage.ShardChain(shard, chain)),
+                List.of(delta)),
+            new BroadcastMessage.Subscribe(tick, tick + 1, true, List.of(cursor)),
             new BroadcastMessage.Witness(shard, new Position(lineage, tick), tick + 3),
             new BroadcastMessage.Referral(shard, addresses),
             new BroadcastMessage.Fragment(kind, tick, ErasureCode.encode(payload).getLast()),
-            new BroadcastMessage.LeaseAge(shard),
-            new BroadcastMessage.SlowHeal(),
-            new RepairMessage.Request(cursor),
             new RepairMessage.Probe(lane, shard, shard + 1),
-            new RepairMessage.Digest(lane, shard, List.of(tick, 0L), addresses, List.of(shard)))) {
+            new RepairMessage.Digest(
+                lane, shard, List.of(tick, 0L), shard, addresses, List.of(shard)))) {
       WireWriter writer = new WireWriter();
       MessageCodec.encode(message, writer);
       assertThat(MessageCodec.decode(new WireReader(writer.toByteArray()))).isEqualTo(message);

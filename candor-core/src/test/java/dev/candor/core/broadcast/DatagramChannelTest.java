@@ -31,8 +31,8 @@ class DatagramChannelTest {
 
   @Test
   void smallDeltaIsRepeatedWithTheNextOneOrAlone() {
-    sendDelta(10, 1, Lane.LIVE);
-    sendDelta(20, 1, Lane.LIVE);
+    sendDelta(10, 1);
+    sendDelta(20, 1);
     channel.poll(1, 50 * MILLISECOND);
     channel.poll(1, 100 * MILLISECOND);
 
@@ -43,7 +43,7 @@ class DatagramChannelTest {
 
   @Test
   void largeDeltaLeavesAtThePacingRate() {
-    sendDelta(10, 47_000, Lane.LIVE);
+    sendDelta(10, 47_000);
     long bytesPerMillisecond = BroadcastSettings.DEFAULT.wanBitsPerSecond() / 8_000;
 
     long sentBytes = 0;
@@ -57,24 +57,24 @@ class DatagramChannelTest {
     }
 
     assertThat(sentBytes).isGreaterThan(40_000);
-    assertThat(channel.isWritable(Lane.LIVE)).isTrue();
+    assertThat(channel.isWritable()).isTrue();
   }
 
   @Test
-  void liveDeltaOvertakesARepair() {
-    sendDelta(10, 500_000, Lane.BULK);
-    sendDelta(20, 2_000, Lane.LIVE);
+  void channelIsFullUntilALargeDeltaHasLeft() {
+    sendDelta(10, 500_000);
     channel.poll(1, 0);
-
-    assertThat(channel.isWritable(Lane.LIVE)).isTrue();
-    assertThat(channel.isWritable(Lane.BULK)).isFalse();
+    assertThat(channel.isWritable()).isFalse();
   }
 
-  private void sendDelta(long toTick, int keyCount, Lane lane) {
+  private void sendDelta(long toTick, int keyCount) {
     KeySet keyIds = KeySet.of(new SplittableRandom(1).ints(keyCount, 0, 1_250_000).toArray());
     Delta delta =
         new Delta(0, new Lineage(1, 1, toTick), toTick - 10, toTick, keyIds, Dependencies.NONE, 0);
-    channel.send(new BroadcastMessage.Push(lane, TrafficKind.DELTA, List.of(), List.of(delta)), 0);
+    channel.send(
+        new BroadcastMessage.Push(
+            Lane.LIVE, TrafficKind.DELTA, toTick, List.of(), List.of(), List.of(delta)),
+        0);
   }
 
   private <T> List<T> takeMessages(Class<T> type) {

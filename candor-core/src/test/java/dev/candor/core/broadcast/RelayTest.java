@@ -2,6 +2,7 @@ package dev.candor.core.broadcast;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.candor.core.broadcast.BroadcastMessage.Push;
 import dev.candor.core.causal.Lineage;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.delta.Dependencies;
@@ -11,101 +12,132 @@ import dev.candor.core.node.Peer;
 import dev.candor.core.node.QueuedNetwork;
 import dev.candor.core.node.Role;
 import dev.candor.core.repair.Cursor;
-import dev.candor.core.repair.RepairMessage;
 import dev.candor.core.wire.Lane;
+import dev.candor.core.wire.TrafficKind;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class RelayTest {
   private static final long MILLISECOND = 1_000_000;
-  private static final Peer ORIGIN =
-      new Peer("origin", Role.ORIGIN, "east", new Address("origin", 1), 1);
-  private static final Peer GATEWAY =
-      new Peer("gateway", Role.EDGE, "west", new Address("gateway", 1), 2);
+  private static final Peer PARENT = createEdge("parent", "west");
+  private static final Peer CHILD = createEdge("child", "west");
+  private static final Peer REMOTE = createEdge("remote", "east");
 
   private final QueuedNetwork network = new QueuedNetwork();
   private final Relay relay =
-      new Relay(ORIGIN, network.connect(ORIGIN), BroadcastSettings.DEFAULT, 0, 1);
+      new Relay(PARENT, network.connect(PARENT), BroadcastSettings.DEFAULT, 0, 1);
+  private final SplittableRandom random = new SplittableRandom(1);
   private long lastTick = 100;
+  private long messageCount;
+
+  @Test
+  void childThatStopsAcknowledgingGetsOneWindowAndThenAMerge() {
+    sendSubscribe(CHILD, 0, 0);
+    for (int count = 0; count < 150; count++) {
+      publishDelta(1_500);
+    }
+    List<Push> pushes = takePushes();
+    assertThat(pushes.stream().mapToInt(Push::estimateBytes).sum())
+        .isBetween(Subscriber.WINDOW_BYTES, Subscriber.WINDOW_BYTES + 4_096);
+
+    sendSubscribe(CHILD, pushes.getLast().sequence(), 0);
+    assertThat(takePushes())
+        .flatMap(Push::deltas)
+        .map(delta -> List.of(delta.fromTick(), delta.toTick()))
+        .containsExactly(List.of(pushes.getLast().deltas().getLast().toTick(), lastTick));
+  }
+
+  @Test
+  void repairIsRepeatedOnlyIfALaterPushHasArrived() {
+    publishDelta(1);
+    sendSubscribe(CHILD, 0, 100);
+    assertThat(takePushes()).map(Push::trafficKind).containsExactly(TrafficKind.REPAIR);
+    sendSubscribe(CHILD, 0, 100);
+    assertThat(takePushes()).isEmpty();
+
+    publishDelta(1);
+    sendSubscribe(CHILD, takePushes().getLast().sequence(), 100);
+    assertThat(takePushes()).map(Push::trafficKind).containsExactly(TrafficKind.REPAIR);
+  }
+
+  @Test
+  void requestFromBeforeTheLogIsReportedAndBlocksNoLiveDelta() {
+    publishDelta(1);
+    sendSubscribe(CHILD, 0, 50);
+    publishDelta(1);
+    assertThat(relay.findMissingTick(0)).isEqualTo(50);
+    assertThat(takePushes()).map(Push::trafficKind).containsExactly(TrafficKind.DELTA);
+  }
+
+  @Test
+  void replayedMessageEndsNoSubscription() {
+    sendSubscribe(CHILD, 0, 0);
+    relay.onMessage(CHILD, new BroadcastMessage.Subscribe(0, 0, false, List.of()), 0);
+    assertThat(relay.getSubscribers()).hasSize(1);
+  }
 
   @Test
   void gatewayThatLosesEveryRepairIsServedOverTcpForAWhile() {
-    assertThat(publishFor(600, true)).containsOnly(Lane.DATAGRAM);
-    assertThat(publishFor(1_000, true)).endsWith(Lane.LIVE);
-    assertThat(publishFor(10_000, false)).containsOnly(Lane.LIVE);
-    assertThat(publishFor(30_000, false)).endsWith(Lane.DATAGRAM);
+    assertThat(publishFor(30, 100)).containsOnly(Lane.DATAGRAM);
+    assertThat(publishFor(50, 100)).endsWith(Lane.LIVE);
+    assertThat(publishFor(10_000, 0)).containsOnly(Lane.LIVE);
+    assertThat(publishFor(30_000, 0)).endsWith(Lane.DATAGRAM);
   }
 
   @Test
-  void bulkDeltaInTransitBlocksNeitherLiveDeltasNorRecentRepairs() {
-    publishFor(5_000, false);
-    KeySet keyIds = KeySet.of(new SplittableRandom(1).ints(20_000, 0, 1_000_000).toArray());
-    relay.addBackfill(
-        new Delta(0, new Lineage(1, 1, 0), 1, lastTick + 100, keyIds, Dependencies.NONE, 0));
-    relay.onMessage(
-        GATEWAY, new RepairMessage.Request(new Cursor(0, 1, 1)), lastTick * MILLISECOND);
-    Delta live =
-        new Delta(
-            0, new Lineage(1, 1, 0), lastTick, lastTick + 100, KeySet.of(2), Dependencies.NONE, 0);
-    relay.forward(live, null, false, lastTick * MILLISECOND);
-    relay.poll(lastTick * MILLISECOND);
-    relay.onMessage(
-        GATEWAY, new RepairMessage.Request(new Cursor(0, 1, 4_000)), lastTick * MILLISECOND);
-    relay.poll(lastTick * MILLISECOND);
+  void reservesOfARegionAreLimitedButItsGatewaysAreNot() {
+    var subscribe = new BroadcastMessage.Subscribe(0, 0, true, List.of(new Cursor(0, 1, 0, 0)));
+    for (int index = 0; index < 100; index++) {
+      relay.onMessage(createEdge("reserve-" + index, "east"), subscribe, 0);
+    }
+    sendSubscribe(REMOTE, 0, 0);
+    assertThat(relay.getSubscribers()).hasSize(Relay.MAX_RESERVES + 1);
 
-    assertThat(
-            network.takeMessages(envelope -> envelope.message() instanceof BroadcastMessage.Push))
-        .flatMap(envelope -> ((BroadcastMessage.Push) envelope.message()).deltas())
-        .map(Delta::fromTick)
-        .contains(lastTick, 4_000L);
+    Peer successor = createEdge("successor", "east");
+    relay.onMessage(successor, subscribe, 500 * MILLISECOND);
+    assertThat(relay.getSubscribers())
+        .map(subscriber -> subscriber.peer)
+        .containsExactly(REMOTE, successor);
   }
 
-  @ParameterizedTest
-  @CsvSource({"3000, 20000, 2", "60000, 20000, 1", "3000, 900000, 1"})
-  void onlyAShortAndSmallBulkDeltaIsResentAfterTwoSeconds(
-      long spanTicks, int keyCount, int expectedCount) {
-    Peer parent = new Peer("parent", Role.EDGE, "west", new Address("parent", 1), 3);
-    Relay treeRelay = new Relay(parent, network.connect(parent), BroadcastSettings.DEFAULT, 0, 1);
-    KeySet keyIds = KeySet.of(new SplittableRandom(1).ints(keyCount, 0, 1_250_000).toArray());
-    Delta gap = new Delta(0, new Lineage(1, 1, 0), 1, spanTicks, keyIds, Dependencies.NONE, 0);
-    treeRelay.getFeed(0).history.append(gap, false);
-    for (long nowNanos : new long[] {0, 2_000 * MILLISECOND}) {
-      treeRelay.onMessage(
-          GATEWAY, new BroadcastMessage.Graft(List.of(new Cursor(0, 1, 0))), nowNanos);
-      treeRelay.onMessage(GATEWAY, new RepairMessage.Request(new Cursor(0, 1, 1)), nowNanos);
-      treeRelay.poll(nowNanos);
-    }
-
-    assertThat(network.takeMessages(envelope -> envelope.message().lane() == Lane.BULK))
-        .hasSize(expectedCount);
+  private static Peer createEdge(String name, String region) {
+    return new Peer(name, Role.EDGE, region, new Address(name, 1), 1);
   }
 
-  /** Returns the lanes of the pushes that the gateway is sent. */
-  private List<Lane> publishFor(int durationMillis, boolean requestsRepair) {
-    for (long endTick = lastTick + durationMillis; lastTick < endTick; lastTick += 100) {
-      long nowNanos = lastTick * MILLISECOND;
-      relay.onMessage(GATEWAY, new BroadcastMessage.Graft(List.of(new Cursor(0, 1, 0))), nowNanos);
-      Delta delta =
-          new Delta(
-              0,
-              new Lineage(1, 1, 0),
-              lastTick,
-              lastTick + 100,
-              KeySet.of(1),
-              Dependencies.NONE,
-              nowNanos);
-      relay.getFeed(0).history.append(delta, false);
-      relay.forward(delta, null, false, nowNanos);
-      if (requestsRepair) {
-        relay.onMessage(GATEWAY, new RepairMessage.Request(new Cursor(0, 1, 100)), nowNanos);
-      }
-      relay.poll(nowNanos);
+  private void sendSubscribe(Peer peer, long sequence, long missingTick) {
+    relay.onMessage(
+        peer,
+        new BroadcastMessage.Subscribe(
+            ++messageCount, sequence, false, List.of(new Cursor(0, 1, 0, missingTick))),
+        lastTick * MILLISECOND);
+    relay.poll(lastTick * MILLISECOND);
+  }
+
+  private void publishDelta(int keyCount) {
+    KeySet keyIds = KeySet.of(random.ints(keyCount, 0, 1_250_000).toArray());
+    lastTick += 10;
+    relay.appendDelta(
+        new Delta(0, new Lineage(1, 1, 0), lastTick - 10, lastTick, keyIds, Dependencies.NONE, 0),
+        true,
+        false,
+        lastTick * MILLISECOND);
+    relay.poll(lastTick * MILLISECOND);
+  }
+
+  /** Returns the lanes of the pushes that the remote edge is sent. */
+  private List<Lane> publishFor(int durationMillis, long missingTick) {
+    for (long endTick = lastTick + durationMillis; lastTick < endTick; ) {
+      publishDelta(1);
+      sendSubscribe(REMOTE, Long.MAX_VALUE, missingTick);
     }
+    return takePushes().stream().map(Push::lane).toList();
+  }
+
+  private List<Push> takePushes() {
     return network.takeMessages(_ -> true).stream()
-        .map(envelope -> envelope.message().lane())
+        .map(envelope -> (Push) envelope.message())
+        .filter(push -> !push.deltas().isEmpty())
         .toList();
   }
 }

@@ -9,7 +9,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -31,13 +30,7 @@ class TreePositionTest {
                 Peer::address,
                 member ->
                     TreePosition.compute(
-                        member.address(),
-                        members,
-                        Set.of(),
-                        stripe,
-                        4,
-                        BroadcastSettings.DEFAULT,
-                        List.of())));
+                        member.address(), members, stripe, 4, BroadcastSettings.DEFAULT)));
   }
 
   private static Stream<Address> listParents(Map<Address, TreePosition> tree) {
@@ -69,10 +62,8 @@ class TreePositionTest {
         .isLessThanOrEqualTo(BroadcastSettings.DEFAULT.fanout() + 1);
   }
 
-  private static Map<Address, TreePosition> computeGroupedTree(
-      String prefersSeeds, List<Address> seeds) {
-    BroadcastSettings settings =
-        BroadcastSettings.DEFAULT.with("group-by-host", "true").with("prefer-seeds", prefersSeeds);
+  private static Map<Address, TreePosition> computeGroupedTree() {
+    BroadcastSettings settings = BroadcastSettings.DEFAULT.with("group-by-host", "true");
     List<Peer> members =
         IntStream.range(0, 300)
             .mapToObj(
@@ -88,27 +79,13 @@ class TreePositionTest {
     members.forEach(
         member ->
             tree.put(
-                member.address(),
-                TreePosition.compute(member.address(), members, Set.of(), 0, 2, settings, seeds)));
+                member.address(), TreePosition.compute(member.address(), members, 0, 2, settings)));
     return tree;
   }
 
   @Test
-  void seedsAreGatewaysOnlyIfPreferred() {
-    List<Address> seeds = List.of(new Address("host-3", 30), new Address("host-7", 70));
-    assertThat(computeGroupedTree("true", seeds).values())
-        .allSatisfy(
-            position ->
-                assertThat(position.gateways())
-                    .extracting(Address::host)
-                    .containsExactlyInAnyOrder("host-3", "host-7"));
-    assertThat(computeGroupedTree("false", seeds))
-        .isEqualTo(computeGroupedTree("false", List.of()));
-  }
-
-  @Test
   void groupingSendsAStripeToEachHostOnce() {
-    Map<Address, TreePosition> tree = computeGroupedTree("false", List.of());
+    Map<Address, TreePosition> tree = computeGroupedTree();
 
     assertThat(tree.keySet())
         .filteredOn(

@@ -46,7 +46,6 @@ class SequencerTest {
             OriginNodeTest.TOPOLOGY,
             null,
             clock,
-            new BatchThrottle(tickMillis),
             () -> new WriteIndexes(0, 1, 1 << 17),
             (delta, _) -> deltas.add(delta));
     long epoch = deltas.size() + 1L;

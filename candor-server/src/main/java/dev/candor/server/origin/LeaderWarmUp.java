@@ -69,13 +69,16 @@ final class LeaderWarmUp implements Storage, Network {
             this,
             (_, _, _, _, _) -> fillCount++,
             random);
-    Cursor cursor = new Cursor(0, 0, 0);
+    Cursor cursor = new Cursor(0, 0, 0, 0);
     for (int index = 0; index < EPOCH_COUNT * WRITES_PER_EPOCH; index++) {
       if (index % WRITES_PER_EPOCH == 0) {
         node.startLeading(this, StampAuthority.SINGLE_COPY);
       }
       if (index % 100 == 0) {
-        node.onMessage(EDGE, new BroadcastMessage.Graft(List.of(cursor)), nowNanos);
+        node.onMessage(
+            EDGE,
+            new BroadcastMessage.Subscribe(index, Long.MAX_VALUE, false, List.of(cursor)),
+            nowNanos);
       }
       Change change =
           new Change("/" + random.nextInt(KEY_COUNT), "", index % 50 == 0 ? null : new byte[100]);
@@ -87,7 +90,7 @@ final class LeaderWarmUp implements Storage, Network {
         callbacks.remove().run();
       }
       var position = node.getStatus().position();
-      cursor = new Cursor(0, position.lineage().epoch(), position.tick());
+      cursor = new Cursor(0, position.lineage().epoch(), position.tick(), 0);
     }
     return fillCount;
   }

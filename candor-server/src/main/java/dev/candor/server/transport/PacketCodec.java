@@ -8,8 +8,8 @@ import java.nio.ByteOrder;
  * ID.
  */
 interface PacketCodec {
-  /** Fits an MTU of 1,500 with IPv6 and a tunnel header, and holds the largest datagram message. */
-  int MAX_PACKET_BYTES = 1_400;
+  /** Fits IPv6's minimum MTU of 1,280, and holds the largest datagram message. */
+  int MAX_PACKET_BYTES = 1_232;
 
   int MAX_PAYLOAD_BYTES = MAX_PACKET_BYTES - AeadPacketCodec.OVERHEAD_BYTES;
 

@@ -1,5 +1,7 @@
 package dev.candor.simulator.engine;
 
+import dev.candor.core.broadcast.BroadcastMessage;
+import dev.candor.core.delta.Delta;
 import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
@@ -10,6 +12,7 @@ import dev.candor.core.wire.TrafficKind;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -26,10 +29,14 @@ public final class Host {
   /** One iteration of the event loop reads this many messages before it polls. */
   private static final int MAX_BATCH_SIZE = 2_048;
 
+  private static final int MAX_MERGED_RANGE_COUNT = 1_024;
+
   private static final long TIMER_RESOLUTION_NANOS = 50 * Scheduler.MICROSECOND;
 
-  private final Scheduler scheduler;
+  private record TickRange(int shard, long fromTick, long toTick) {}
 
+  private final Scheduler scheduler;
+  private final LinkedHashSet<TickRange> mergedRanges = new LinkedHashSet<>();
   private final HostClock hostClock;
   private final CpuCosts costs;
   private final int regionIndex;
@@ -220,7 +227,7 @@ public final class Host {
     executeTask(
         nowNanos -> {
           addUnreadBytes(envelope, -1);
-
+          recordMergedRanges(envelope.message());
           chargeCpu(costs.messageNanos() + (long) (costs.byteNanos() * envelope.byteCount()));
           receiver.onMessage(envelope.sender(), envelope.message(), nowNanos);
         });
@@ -244,14 +251,31 @@ public final class Host {
     }
   }
 
+  /** Returns the bytes of the repairs in {@code message} that this node has not held before. */
+  private long recordMergedRanges(Message message) {
+    long byteCount = 0;
+    if (message instanceof BroadcastMessage.Push push && push.trafficKind() == TrafficKind.REPAIR) {
+      for (Delta delta : push.deltas()) {
+        if (mergedRanges.add(new TickRange(delta.shard(), delta.fromTick(), delta.toTick()))) {
+          byteCount += delta.keyIds().getEncodedBytes();
+        }
+        if (mergedRanges.size() > MAX_MERGED_RANGE_COUNT) {
+          mergedRanges.removeFirst();
+        }
+      }
+    }
+    return byteCount;
+  }
+
   void chargeHandshake() {
     connectionCount++;
     chargeCpu(costs.handshakeNanos());
   }
 
+  /** A repair that this node did not receive as such is a merge, which decodes and encodes it. */
   void chargeSend(Message message, int byteCount) {
     sentFillBytes += message.trafficKind() == TrafficKind.FILL ? byteCount : 0;
-    chargeCpu(costs.messageNanos());
+    chargeCpu(costs.messageNanos() + (long) (2 * costs.byteNanos() * recordMergedRanges(message)));
   }
 
   private MutableLong getByteCounter(TrafficKind kind) {

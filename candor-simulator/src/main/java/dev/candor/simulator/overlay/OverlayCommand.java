@@ -151,7 +151,6 @@ public final class OverlayCommand implements Runnable {
                               .getFirst()));
       case "slow", "pauses" ->
           fleet -> {
-            fleet.runPastStartup();
             for (OverlayEdge edge : fleet.listTopEdges(region, slowLevelCount - 1)) {
               if (scenario.equals("slow")) {
                 fleet.slowDown(edge, slowdown, durationSeconds * SECOND);

@@ -23,7 +23,8 @@ import java.util.function.BiPredicate;
  * of full size at the full write rate. Shards are spread over the first three regions.
  */
 final class OverlayFleet {
-  private static final CpuCosts COSTS = new CpuCosts(8 * MICROSECOND, 8 * MICROSECOND, 10, 0);
+  private static final CpuCosts COSTS =
+      new CpuCosts(8 * MICROSECOND, 8 * MICROSECOND, 10, CpuCosts.DEFAULT.handshakeNanos());
 
   final OverlaySpec spec;
   final Scheduler scheduler = new Scheduler();
@@ -63,17 +64,16 @@ final class OverlayFleet {
         () -> 70 * MILLISECOND, () -> edges.forEach(OverlayEdge::verifyStamps));
   }
 
-  /** Runs until edges no longer attribute their stalls to a cold JVM. */
-  void runPastStartup() {
-    scheduler.runFor(28 * SECOND);
-  }
-
   Host addEdgeHost(int regionIndex) {
     return network.addHost(
         "edge-" + edgeHostCount++,
         Role.EDGE,
         regionIndex,
-        new CpuCosts(COSTS.wakeUpNanos(), COSTS.messageNanos(), spec.edgeByteNanos(), 0));
+        new CpuCosts(
+            COSTS.wakeUpNanos(),
+            COSTS.messageNanos(),
+            spec.edgeByteNanos(),
+            COSTS.handshakeNanos()));
   }
 
   OverlayEdge startEdge(Host host) {

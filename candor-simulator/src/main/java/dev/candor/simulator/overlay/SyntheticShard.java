@@ -2,7 +2,6 @@ package dev.candor.simulator.overlay;
 
 import static dev.candor.simulator.engine.Scheduler.MILLISECOND;
 
-import dev.candor.core.broadcast.BroadcastMessage;
 import dev.candor.core.broadcast.DeltaSource;
 import dev.candor.core.broadcast.Publisher;
 import dev.candor.core.causal.EpochChain;
@@ -63,7 +62,7 @@ final class SyntheticShard {
   private int stormKeysPerTick;
   private int stormTickCount;
   private int loadCount;
-  private int slowHealCount;
+
   private long loadNanos = 20 * MILLISECOND;
   private IntSupplier subscriberCounter = () -> 0;
 
@@ -107,10 +106,6 @@ final class SyntheticShard {
   /** Sets how long the store takes to find the changes of a gap. */
   void setLoadNanos(long loadNanos) {
     this.loadNanos = loadNanos;
-  }
-
-  int getSlowHealCount() {
-    return slowHealCount;
   }
 
   int getLoadCount() {
@@ -163,7 +158,7 @@ final class SyntheticShard {
 
     @Override
     public void onMessage(Peer sender, Message message, long nowNanos) {
-      slowHealCount += message instanceof BroadcastMessage.SlowHeal ? 1 : 0;
+
       (message.protocol() == Protocol.CLOCK ? clocks : publisher)
           .onMessage(sender, message, nowNanos);
     }

@@ -280,21 +280,6 @@ class DisseminationTest {
   }
 
   @Test
-  void onlyASlowHealAsksTheOriginsToDeferBatches() {
-    OverlayFleet fleet = startFleet(4, 12);
-    runPartition(fleet, 130_000);
-    fleet.scheduler.runFor(15 * SECOND);
-    assertThat(fleet.shards).map(SyntheticShard::getSlowHealCount).containsOnly(0);
-
-    fleet.shards.forEach(shard -> shard.setLoadNanos(2 * SECOND));
-    runPartition(fleet, 130_000);
-    fleet.scheduler.runFor(15 * SECOND);
-    // Two gateways report 5 times a second, from 1.5 s after the heal, for 1.5 to 3 s.
-    assertThat(fleet.shards)
-        .allSatisfy(shard -> assertThat(shard.getSlowHealCount()).isBetween(15, 30));
-  }
-
-  @Test
   void regionHealsAlthoughBothGatewaysDieAtTheHeal() {
     OverlayFleet fleet = startFleet(4, 30);
     runPartition(fleet, 130_000);

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class SlowRelayTest {
   private static final int EDGE_COUNT = 40;
 
-  /** The gateways, their successors, and the successors of those during a handover. */
+  /** The gateways and the admitted reserves. */
   private static final int MAX_ORIGIN_SUBSCRIBERS = 6;
 
   private final OverlayFleet fleet = startFleet();
@@ -25,7 +25,7 @@ class SlowRelayTest {
     OverlayFleet fleet =
         new OverlayFleet(
             new OverlaySpec(1, EDGE_COUNT, 2, 200_000, 2_000, 20, geography, settings, 10), 1);
-    fleet.runPastStartup();
+
     return fleet;
   }
 
@@ -35,7 +35,6 @@ class SlowRelayTest {
     slowEdges.forEach(edge -> fleet.pauseRepeatedly(edge, 1_500 * MILLISECOND, 15 * SECOND));
 
     assertHealthyEdgesServeAfter(6 * SECOND);
-    assertThat(fleet.edges).filteredOn(edge -> edge.membership.hasResigned()).isSubsetOf(slowEdges);
 
     // They catch up, and take their duties back without a lapse anywhere.
     fleet.scheduler.runFor(5 * SECOND);

@@ -1,0 +1,297 @@
+package dev.candor.core.broadcast;
+
+import dev.candor.core.lease.Stamps;
+import dev.candor.core.node.Address;
+import dev.candor.core.repair.RepairMessage;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses where an edge receives one stripe: it follows whoever is ahead.
+ *
+ * <p>The edge always subscribes to its parent, or as a gateway to the other gateways. A digest that
+ * shows a tick which they then fail to deliver makes it follow that digest's sender too: a peer, or
+ * as a reserve gateway the origins. It stops once the parent has kept up for a hold time. No node
+ * judges its own health, so a slow edge is bypassed whatever the cause.
+ */
+final class SourceSelector {
+  static final int NO_SOURCE_RANK = Short.MAX_VALUE;
+
+  /** The hold time doubles with each relapse, up to this. */
+  private static final long MAX_HOLD_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** A tick that {@code sender} had, and by when the present upstreams must deliver it. */
+  private static final class Lead {
+    final Address sender;
+    final int shard;
+    final long tick;
+    long deadlineNanos;
+
+    Lead(Address sender, int shard, long tick, long deadlineNanos) {
+      this.sender = sender;
+      this.shard = shard;
+      this.tick = tick;
+      this.deadlineNanos = deadlineNanos;
+    }
+  }
+
+  private final int stripe;
+  private final EdgeContext context;
+  private final BroadcastSettings settings;
+  private final StreamMonitor monitor;
+  private final Upstreams upstreams;
+  private List<Address> parents = List.of();
+  private boolean isRankedGateway;
+  private boolean isActingReserve;
+  private int reserveRank;
+  private @Nullable Address followed;
+  private @Nullable Lead peerLead;
+  private @Nullable Lead originLead;
+  private long switchNanos = Stamps.NONE;
+  private long returnNanos = Stamps.NONE;
+  private long parentLagNanos;
+  private long followedLagNanos;
+  private long holdNanos;
+  private long failoverCount;
+
+  SourceSelector(int stripe, EdgeContext context, StreamMonitor monitor, Upstreams upstreams) {
+    this.stripe = stripe;
+    this.context = context;
+    this.settings = context.settings();
+    this.monitor = monitor;
+    this.upstreams = upstreams;
+    holdNanos = 2 * settings.renewNanos();
+  }
+
+  /** The previous upstreams stay until the new ones have kept up for the hold time. */
+  void setPosition(TreePosition position, int newReserveRank, long nowNanos) {
+    List<Address> newParents =
+        position.depth() == 0 ? position.parents() : position.parents().subList(0, 1);
+    if (!newParents.equals(parents) || isRankedGateway != (position.depth() == 0)) {
+      if (followed == null && !parents.isEmpty()) {
+        followed = parents.getFirst();
+      }
+      if (followed != null && newParents.contains(followed)) {
+        followed = null;
+      }
+      parents = newParents;
+      isActingReserve = isGateway() && position.depth() > 0;
+      isRankedGateway = position.depth() == 0;
+      parentLagNanos = nowNanos;
+      followedLagNanos = nowNanos;
+      upstreams.requestUpdate();
+    }
+    reserveRank = newReserveRank;
+  }
+
+  boolean isGateway() {
+    return isRankedGateway || isActingReserve;
+  }
+
+  /** Forgets who was ahead. After a stall of this edge, that may be due to its own backlog. */
+  void discardLeads() {
+    peerLead = null;
+    originLead = null;
+  }
+
+  boolean isActingReserve() {
+    return isActingReserve;
+  }
+
+  /**
+   * Returns where this edge's stream enters the region: 0 at a gateway, and otherwise 1 plus the
+   * rank of the reserve. A reserve yields only to a lower rank, and so never to its own stream.
+   */
+  int getSourceRank() {
+    if (isGateway()) {
+      return isRankedGateway ? 0 : 1 + reserveRank;
+    }
+    Upstream upstream =
+        upstreams.find(followed != null || parents.isEmpty() ? followed : parents.getFirst());
+    return upstream == null ? NO_SOURCE_RANK : upstream.getSourceRank(stripe);
+  }
+
+  /** Lists the edges of this region to subscribe to. */
+  List<Address> listSources() {
+    return Stream.concat(parents.stream(), Stream.ofNullable(followed)).toList();
+  }
+
+  long getFailoverCount() {
+    return failoverCount;
+  }
+
+  /** Returns when every edge that this one subscribes to will have been silent for the timeout. */
+  long getSilenceDeadlineNanos() {
+    long activeNanos = getActiveNanos(followed);
+    for (Address parent : parents) {
+      activeNanos = Math.max(activeNanos, getActiveNanos(parent));
+    }
+    return isGateway() ? Long.MAX_VALUE : activeNanos + settings.silenceNanos();
+  }
+
+  /**
+   * Extends the deadlines by the time of a transfer: a second stream would only slow a busy one.
+   */
+  void recordTransfer(long transferNanos, long nowNanos) {
+    extendLead(peerLead, transferNanos, nowNanos);
+    extendLead(originLead, transferNanos, nowNanos);
+  }
+
+  void onOriginDigest(Address origin, int shard, long tick, long nowNanos) {
+    if (originLead == null && !isGateway() && monitor.lacksTick(shard, tick, nowNanos)) {
+      // After a partition there is no lease to save, and the gateways are about to fetch the gap.
+      long delayNanos =
+          context.isFarBehind(shard, nowNanos) ? Relay.EXPIRY_NANOS : 2 * settings.silenceNanos();
+      originLead = new Lead(origin, shard, tick, nowNanos + delayNanos);
+    }
+  }
+
+  void onPeerDigest(Address peer, RepairMessage.Digest digest, long nowNanos) {
+    if (peer.equals(followed)
+        || parents.contains(peer)
+        || nowNanos - switchNanos < settings.silenceNanos()) {
+      return;
+    }
+    int leadIndex = -1;
+    long leadTicks = 0;
+    boolean isComplete = true;
+    for (int index = 0; index < monitor.shards.size(); index++) {
+      int shard = monitor.shards.get(index);
+      long tick = digest.ticks().get(index);
+      // A lease that can still be saved comes first.
+      long aheadTicks =
+          hasLongGap(shard, nowNanos) ? 1 : 1 + tick - context.sink().getReceivedTick(shard);
+      isComplete &= tick > 0 || monitor.isLagging(shard, nowNanos);
+      if (aheadTicks > leadTicks && monitor.lacksTick(shard, tick, nowNanos)) {
+        leadIndex = index;
+        leadTicks = aheadTicks;
+      }
+    }
+    if (isActingReserve
+        && isComplete
+        && digest.sourceRank() < getSourceRank()
+        && nowNanos - switchNanos > holdNanos
+        && !keepsUp(followed, nowNanos)) {
+      followPeer(peer, nowNanos);
+    } else if (leadIndex >= 0
+        && nowNanos >= getSilenceDeadlineNanos()
+        && !hasLongGap(monitor.shards.get(leadIndex), nowNanos)) {
+      recordFailover(nowNanos);
+      followPeer(peer, nowNanos);
+    } else if (leadIndex >= 0) {
+      int shard = monitor.shards.get(leadIndex);
+      long delayNanos =
+          hasLongGap(shard, nowNanos)
+              ? EdgeContext.LONG_GAP_NANOS
+              : settings.bundleNanos()
+                  + (monitor.isLagging(shard, nowNanos) ? 0 : settings.silenceNanos());
+      if (peerLead == null
+          || peerLead.deadlineNanos > nowNanos + delayNanos + Stamps.LEASE_NANOS / 2) {
+        peerLead = new Lead(peer, shard, digest.ticks().get(leadIndex), nowNanos + delayNanos);
+      }
+    }
+  }
+
+  /** Follows the sender of a tick that is overdue, and returns the next deadline. */
+  long checkLeads(long nowNanos) {
+    if (peerLead != null && !monitor.lacksTick(peerLead.shard, peerLead.tick, nowNanos)) {
+      peerLead = null;
+    } else if (peerLead != null && nowNanos >= peerLead.deadlineNanos) {
+      Address sender = peerLead.sender;
+      recordFailover(nowNanos);
+      followPeer(sender, nowNanos);
+    }
+    if (originLead != null && !monitor.lacksTick(originLead.shard, originLead.tick, nowNanos)) {
+      originLead = null;
+    } else if (originLead != null && peerLead == null && nowNanos >= originLead.deadlineNanos) {
+      recordFailover(nowNanos);
+      originLead = null;
+      isActingReserve = !isRankedGateway;
+      followedLagNanos = nowNanos;
+      upstreams.requestUpdate();
+    }
+    Lead next = peerLead == null ? originLead : peerLead;
+    return next == null ? Long.MAX_VALUE : next.deadlineNanos;
+  }
+
+  /** Drops the sources that are no longer needed. Runs before each sample of the monitor. */
+  void checkReturn(long nowNanos) {
+    boolean isDefaultCurrent =
+        isRankedGateway
+            ? monitor.shards.stream()
+                .allMatch(
+                    shard ->
+                        isOriginCurrent(shard)
+                            || parents.stream().anyMatch(parent -> isCurrent(parent, shard)))
+            : !parents.isEmpty() && keepsUp(parents.getFirst(), nowNanos);
+    parentLagNanos = isDefaultCurrent ? parentLagNanos : nowNanos;
+    followedLagNanos = keepsUp(followed, nowNanos) ? followedLagNanos : nowNanos;
+    boolean returnsToParent =
+        (followed != null || isActingReserve) && nowNanos - parentLagNanos >= holdNanos;
+    if (returnsToParent || (isActingReserve && nowNanos - followedLagNanos >= holdNanos)) {
+      followed = returnsToParent ? null : followed;
+      isActingReserve = false;
+      returnNanos = nowNanos;
+      upstreams.requestUpdate();
+    }
+  }
+
+  boolean isOriginCurrent(int shard) {
+    return context.topology().origins().get(shard).stream()
+        .anyMatch(origin -> isCurrent(origin, shard));
+  }
+
+  private boolean hasLongGap(int shard, long nowNanos) {
+    return context.sink().getReceivedTick(shard) > 0 && context.isFarBehind(shard, nowNanos);
+  }
+
+  private boolean isCurrent(Address address, int shard) {
+    Upstream upstream = upstreams.find(address);
+    return upstream != null && monitor.isCurrent(upstream, shard);
+  }
+
+  private boolean keepsUp(@Nullable Address address, long nowNanos) {
+    Upstream upstream = upstreams.find(address);
+    return upstream != null
+        && nowNanos - upstream.activeNanos < settings.silenceNanos()
+        // A stream from the same reserve may have passed through this edge.
+        && upstream.getSourceRank(stripe) < Math.max(1, getSourceRank())
+        && monitor.shards.stream().allMatch(shard -> monitor.isCurrent(upstream, shard));
+  }
+
+  private long getActiveNanos(@Nullable Address address) {
+    Upstream upstream = upstreams.find(address);
+    return upstream == null ? Stamps.NONE : upstream.activeNanos;
+  }
+
+  private static void extendLead(@Nullable Lead lead, long transferNanos, long nowNanos) {
+    if (lead != null && lead.deadlineNanos < nowNanos + Stamps.LEASE_NANOS / 4) {
+      lead.deadlineNanos += Math.min(transferNanos, Stamps.LEASE_NANOS / 4);
+    }
+  }
+
+  private void recordFailover(long nowNanos) {
+    failoverCount++;
+    parentLagNanos = nowNanos;
+    if (followed == null && !isActingReserve) {
+      holdNanos =
+          nowNanos - returnNanos < 4 * holdNanos
+              ? Math.min(2 * holdNanos, MAX_HOLD_NANOS)
+              : 2 * settings.renewNanos();
+    }
+  }
+
+  private void followPeer(Address peer, long nowNanos) {
+    followed = peer;
+    peerLead = null;
+    switchNanos = nowNanos;
+    followedLagNanos = nowNanos;
+    if (originLead != null) {
+      originLead.deadlineNanos =
+          Math.max(originLead.deadlineNanos, nowNanos + settings.getHeartbeatNanos());
+    }
+    upstreams.requestUpdate();
+  }
+}

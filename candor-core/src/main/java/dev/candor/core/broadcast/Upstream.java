@@ -1,0 +1,69 @@
+package dev.candor.core.broadcast;
+
+import dev.candor.core.lease.Stamps;
+import dev.candor.core.node.Address;
+import dev.candor.core.node.Peer;
+import dev.candor.core.repair.Cursor;
+import dev.candor.core.wire.TrafficKind;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** The receiver's state for one node to which it subscribes. */
+final class Upstream {
+  final Address address;
+
+  /** For each shard, the highest tick that this upstream has delivered. */
+  final long[] deliveredTicks;
+
+  BitSet shards = new BitSet();
+  boolean isAcknowledgementDue;
+  boolean isLocal;
+
+  /** The end of the last push, allowing for the transfer of another of its size. */
+  long activeNanos;
+
+  /** When the last repair of any shard arrived. */
+  long repairNanos = Stamps.NONE;
+
+  private List<Integer> sourceRanks = List.of();
+  private long bootId;
+  private long sequence;
+  private int unacknowledgedBytes;
+
+  Upstream(Address address, int shardCount, long nowNanos) {
+    this.address = address;
+    this.deliveredTicks = new long[shardCount];
+    this.activeNanos = nowNanos;
+  }
+
+  /** Records {@code push}, and returns the time that its transfer may take. */
+  long recordPush(
+      Peer sender, BroadcastMessage.Push push, BroadcastSettings settings, long nowNanos) {
+    sequence = sender.bootId() == bootId ? Math.max(sequence, push.sequence()) : push.sequence();
+    bootId = sender.bootId();
+    if (!sourceRanks.equals(push.sourceRanks())) {
+      sourceRanks = push.sourceRanks();
+    }
+    int byteCount = push.estimateBytes();
+    unacknowledgedBytes += byteCount;
+    isAcknowledgementDue |= unacknowledgedBytes >= Subscriber.WINDOW_BYTES / 2;
+    if (push.trafficKind() == TrafficKind.REPAIR) {
+      repairNanos = nowNanos;
+    }
+    long transferNanos =
+        TimeUnit.SECONDS.toNanos((long) Byte.SIZE * byteCount) / settings.wanBitsPerSecond();
+    activeNanos = Math.max(activeNanos, nowNanos + Math.min(transferNanos, settings.renewNanos()));
+    return transferNanos;
+  }
+
+  int getSourceRank(int stripe) {
+    return stripe < sourceRanks.size() ? sourceRanks.get(stripe) : SourceSelector.NO_SOURCE_RANK;
+  }
+
+  BroadcastMessage.Subscribe createSubscribe(long number, boolean isReserve, List<Cursor> cursors) {
+    isAcknowledgementDue = false;
+    unacknowledgedBytes = 0;
+    return new BroadcastMessage.Subscribe(number, sequence, isReserve, cursors);
+  }
+}

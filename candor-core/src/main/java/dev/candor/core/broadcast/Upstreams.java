@@ -1,0 +1,103 @@
+package dev.candor.core.broadcast;
+
+import dev.candor.core.node.Address;
+import dev.candor.core.repair.Cursor;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The nodes to which an edge subscribes, and its acknowledgements to them. */
+final class Upstreams {
+  private final EdgeContext context;
+  private final List<ShardReceiver> receivers;
+  private final Map<Address, Upstream> upstreams = new LinkedHashMap<>();
+  private boolean isUpdateDue;
+  private long messageCount;
+
+  Upstreams(EdgeContext context, List<ShardReceiver> receivers) {
+    this.context = context;
+    this.receivers = receivers;
+  }
+
+  @Nullable Upstream find(@Nullable Address address) {
+    return address == null ? null : upstreams.get(address);
+  }
+
+  /** Reports that a stripe has changed its sources. */
+  void requestUpdate() {
+    isUpdateDue = true;
+  }
+
+  /** Subscribes and unsubscribes as the stripes have requested. */
+  void updateSubscriptions(List<Stripe> stripes, long nowNanos) {
+    if (!isUpdateDue) {
+      return;
+    }
+    isUpdateDue = false;
+    long highestTick = context.findHighestTick();
+    Map<Address, BitSet> shardsByAddress = new HashMap<>();
+    for (int shard = 0; shard < receivers.size(); shard++) {
+      for (Address address : stripes.get(shard % stripes.size()).listSources(shard)) {
+        shardsByAddress.computeIfAbsent(address, _ -> new BitSet()).set(shard);
+        upstreams.computeIfAbsent(address, _ -> new Upstream(address, receivers.size(), nowNanos));
+      }
+    }
+    for (Upstream upstream : upstreams.values()) {
+      BitSet previousShards = upstream.shards;
+      upstream.shards = shardsByAddress.getOrDefault(upstream.address, new BitSet());
+      if (previousShards.isEmpty()) {
+        sendPingAndWitness(upstream, highestTick, nowNanos);
+      }
+      if (!upstream.shards.equals(previousShards)) {
+        sendSubscribe(upstream, previousShards, stripes, nowNanos);
+      }
+    }
+    upstreams.values().removeIf(upstream -> upstream.shards.isEmpty());
+  }
+
+  private void sendPingAndWitness(Upstream upstream, long highestTick, long nowNanos) {
+    context.clocks().requestSample(upstream.address, nowNanos);
+    int shard = upstream.shards.nextSetBit(0);
+    if (context.topology().origins().get(shard).contains(upstream.address)) {
+      context
+          .network()
+          .send(
+              upstream.address,
+              new BroadcastMessage.Witness(shard, context.sink().getWitness(shard), highestTick));
+    }
+  }
+
+  void renewSubscriptions(List<Stripe> stripes, long nowNanos) {
+    long highestTick = context.findHighestTick();
+    for (Upstream upstream : upstreams.values()) {
+      sendPingAndWitness(upstream, highestTick, nowNanos);
+      sendSubscribe(upstream, upstream.shards, stripes, nowNanos);
+    }
+  }
+
+  /**
+   * Sends the cursors. A shard outside {@code previousShards} requests its gap, unless it is long.
+   */
+  void sendSubscribe(
+      Upstream upstream, BitSet previousShards, List<Stripe> stripes, long nowNanos) {
+    boolean isReserve = false;
+    List<Cursor> cursors = new ArrayList<>();
+    for (int shard : upstream.shards.stream().toArray()) {
+      Cursor cursor = receivers.get(shard).createCursor(upstream);
+      Stripe stripe = stripes.get(shard % stripes.size());
+      boolean requestsGap = !context.isFarBehind(shard, nowNanos) && !previousShards.get(shard);
+      cursors.add(
+          requestsGap ? new Cursor(shard, cursor.epoch(), cursor.tick(), cursor.tick()) : cursor);
+      isReserve |=
+          stripe.selector.isActingReserve()
+              && context.topology().origins().get(shard).contains(upstream.address);
+    }
+    context
+        .network()
+        .send(upstream.address, upstream.createSubscribe(messageCount++, isReserve, cursors));
+  }
+}
