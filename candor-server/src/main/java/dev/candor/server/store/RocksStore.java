@@ -1,5 +1,6 @@
 package dev.candor.server.store;
 
+import java.time.Duration;
 import dev.candor.core.origin.StoreSnapshot;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -58,7 +59,8 @@ public final class RocksStore implements AutoCloseable {
   private final Queue<RocksSnapshot> closedSnapshots = new ConcurrentLinkedQueue<>();
   private final StampedLock closeLock = new StampedLock();
   private final SyncedSequence syncedSequence;
-  private final StoreMaintenance maintenance = new StoreMaintenance();
+  private final FoldingThread folding = new FoldingThread();
+private final StoreMaintenance maintenance = new StoreMaintenance();
   private final CompactRangeOptions compaction =
       new CompactRangeOptions()
           .setBottommostLevelCompaction(
@@ -81,6 +83,7 @@ public final class RocksStore implements AutoCloseable {
     DataDirectory.sync(dataDirectory.getRoot());
     RocksStore store = openDirectory(directory, blockCacheBytes);
     store.maintenance.start(store);
+store.folding.start(store, Duration.ofSeconds(10));
     return store;
   }
 
@@ -210,6 +213,7 @@ public final class RocksStore implements AutoCloseable {
       return;
     }
     maintenance.close();
+folding.close();
     compaction.setCanceled(true);
     long stamp = closeLock.writeLock();
     try {
