@@ -77,3 +77,24 @@ timing: a stamp can be 10 ms older, and a lost datagram is replaced later.
 | two cores, warm | 917 to 920 ms (sent over 900 ms) | 28 to 37 ms |
 | two cores, first 30 s of the process | 1.2 to 1.4 s | 115 to 168 ms |
 | one core, 1 MiB commits | 2.2 s | 637 and 917 ms |
+
+## With three replicas
+
+Folding the change index sent 370 pages of 32 KB through the Raft log every 37 s: 82 B for each write, beside about 190 B of its own. Folding changes no
+answer, so each replica now does it on a thread of its own, half as often (`ChangeFolder`). Pages are written before their log records are deleted, and
+RocksDB loses only a suffix of unlogged writes, so a replica needs no sync for it. A single copy does sync them: its check for a damaged log compares sequence numbers.
+
+What remains beside a key and its value is about 20 B: lengths, the key ID twice, and the tick. Coding the log's IDs as gaps would save 2 B of 190 and change the store format; not done.
+
+Thread CPU in us a write, at 3,900 TLS writes a second, in the first minute, on a loaded machine. It shows proportions only.
+
+| threads | leader | each follower |
+| --- | --- | --- |
+| Ratis: log, apply, appenders, transport, probes | 44 | 34 to 37 |
+| compiler | 26 | 13 to 22 |
+| HTTP | 20 | 1 |
+| mesh | 20 | 2 |
+| building the commit | 8 | |
+
+Nearly all of it is paid per commit, in wake-ups and system calls, for only 39 writes. Building records is 5% of the leader's Java samples, and no method of the sequencer stands
+out, so it was left alone. Fewer hand-offs inside Ratis are the next gain.

@@ -1,6 +1,5 @@
 package dev.candor.server.store;
 
-import java.time.Duration;
 import dev.candor.core.origin.StoreSnapshot;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -8,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Properties;
 import java.util.Queue;
@@ -60,7 +60,7 @@ public final class RocksStore implements AutoCloseable {
   private final StampedLock closeLock = new StampedLock();
   private final SyncedSequence syncedSequence;
   private final FoldingThread folding = new FoldingThread();
-private final StoreMaintenance maintenance = new StoreMaintenance();
+  private final StoreMaintenance maintenance = new StoreMaintenance();
   private final CompactRangeOptions compaction =
       new CompactRangeOptions()
           .setBottommostLevelCompaction(
@@ -83,7 +83,7 @@ private final StoreMaintenance maintenance = new StoreMaintenance();
     DataDirectory.sync(dataDirectory.getRoot());
     RocksStore store = openDirectory(directory, blockCacheBytes);
     store.maintenance.start(store);
-store.folding.start(store, Duration.ofSeconds(10));
+    store.folding.start(store, Duration.ofSeconds(10));
     return store;
   }
 
@@ -213,7 +213,7 @@ store.folding.start(store, Duration.ofSeconds(10));
       return;
     }
     maintenance.close();
-folding.close();
+    folding.close();
     compaction.setCanceled(true);
     long stamp = closeLock.writeLock();
     try {
