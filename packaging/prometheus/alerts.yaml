@@ -69,3 +69,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 14 days."
+      - alert: CandorPostgresBehind
+        expr: candor_postgres_fence_age_seconds > 0.9
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is behind its PostgreSQL database, so edges refuse its shard."
+      - alert: CandorTableWithheld
+        expr: candor_postgres_withheld_tables > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses the keys of a PostgreSQL table."

@@ -2,15 +2,15 @@ package dev.candor.cli.postgres;
 
 import dev.candor.cli.node.ConfigOptions;
 import dev.candor.server.admin.Json;
-import dev.candor.server.config.PostgresConfig;
 import dev.candor.server.postgres.Database;
 import dev.candor.server.postgres.DatabaseCheck;
 import dev.candor.server.postgres.Finding;
+import dev.candor.server.postgres.TableMapping;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -38,19 +38,14 @@ public final class PostgresCommand {
 
     @Override
     public Integer call() throws IOException {
-      PostgresConfig config = options.createLoader(System.getenv()).loadPostgres();
-      List<ShardReport> reports =
-          IntStream.range(0, config.shards().size())
-              .parallel()
-              .mapToObj(
-                  shard -> {
-                    Database database = new Database(config, shard);
-                    return new ShardReport(
-                        shard,
-                        database.toString(),
-                        DatabaseCheck.checkDatabase(database, config.tables()));
-                  })
-              .toList();
+      TableMapping mapping = options.createLoader(System.getenv()).loadPostgres(TableMapping.class);
+      List<ShardReport> reports = new ArrayList<>();
+      for (List<Finding> shardFindings : DatabaseCheck.checkShards(mapping)) {
+        int shard = reports.size();
+        reports.add(
+            new ShardReport(
+                shard, new Database(mapping.postgres(), shard).toString(), shardFindings));
+      }
       if (isJson) {
         System.out.println(Json.MAPPER.writeValueAsString(Map.of("shards", reports)));
       } else {

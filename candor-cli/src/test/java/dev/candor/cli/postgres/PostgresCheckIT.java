@@ -81,7 +81,9 @@ class PostgresCheckIT {
                   "missing_column",
                   "CREATE TABLE items (\"ID\" int PRIMARY KEY)",
                   "generated_identity",
-                  "CREATE TABLE items (id int PRIMARY KEY, twice int GENERATED ALWAYS AS (2 * id) STORED); ALTER TABLE items REPLICA IDENTITY FULL",
+                  "CREATE TABLE items (id int PRIMARY KEY, twice int GENERATED ALWAYS AS (2 * id) VIRTUAL); ALTER TABLE items REPLICA IDENTITY FULL",
+                  "inherited_rows",
+                  PostgresCluster.ITEM_SCHEMA + "CREATE TABLE child () INHERITS (items)",
                   "not_a_table",
                   "CREATE VIEW items AS SELECT 1 id",
                   "ambiguous_key",
@@ -110,6 +112,37 @@ class PostgresCheckIT {
             .contains(databases.get(shard).name());
       }
       assertThat(report.findValuesAsText("cause")).contains("synchronous_standby_names");
+    }
+  }
+
+  @Test
+  void rowsThatWouldAnswer404AreAnErrorButAReferenceTableIsNot() throws Exception {
+    try (PostgresServer server = new PostgresServer()) {
+      List<TestDatabase> databases =
+          List.of(server.createDatabase("even"), server.createDatabase("odd"));
+      for (int shard = 0; shard < 2; shard++) {
+        databases
+            .get(shard)
+            .execute(
+                PostgresCluster.ITEM_SCHEMA
+                    + "INSERT INTO items SELECT generate_series("
+                    + shard
+                    + ", 99, 2)");
+      }
+      Path config =
+          PostgresCluster.writeConfig(
+              directory, databases, "postgres", PostgresCluster.ITEM_SETTINGS);
+      assertThat(Candor.run("postgres", "check", "--config", config).exitCode()).isZero();
+      PostgresCluster.writeConfig(
+          directory,
+          databases,
+          "postgres",
+          PostgresCluster.ITEM_SETTINGS.replace("placement: {modulo: id}", ""));
+      assertThat(runFailingCheck(config).findValuesAsText("cause")).contains("wrong_shard");
+      for (TestDatabase database : databases) {
+        database.execute("INSERT INTO items SELECT generate_series(0, 99) ON CONFLICT DO NOTHING");
+      }
+      assertThat(Candor.run("postgres", "check", "--config", config).exitCode()).isZero();
     }
   }
 

@@ -131,6 +131,21 @@ record PostgresCluster(LocalCluster nodes) implements AutoCloseable {
             .sum();
   }
 
+  long countCopies() {
+    return getCounter("snapshots") + getCounter("table_copies");
+  }
+
+  void awaitAllTables() {
+    await("no withheld table")
+        .atMost(TIMEOUT)
+        .pollInterval(Duration.ofMillis(10))
+        .until(
+            () ->
+                nodes.getOrigins().stream()
+                    .allMatch(
+                        origin -> nodes.getMetric(origin, "candor_postgres_withheld_tables") == 0));
+  }
+
   ClusterManifest.Node awaitLeader(int shard) {
     return await("a leader of shard " + shard)
         .atMost(TIMEOUT)

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -88,7 +89,7 @@ class PostgresRowsIT {
     otherDatabase = server.createDatabase("shard1");
     database.execute(
         SCHEMA + TYPED_ROW.formatted(1) + "; INSERT INTO altered VALUES (1, 5, 'sell')");
-    otherDatabase.execute(SCHEMA);
+    otherDatabase.execute(SCHEMA.substring(0, SCHEMA.indexOf("CREATE TABLE books")));
     cluster =
         PostgresCluster.start(
             PostgresCluster.writeConfig(
@@ -96,6 +97,12 @@ class PostgresRowsIT {
             2,
             1);
     client = cluster.buildClient().timeout(PostgresCluster.TIMEOUT).build();
+  }
+
+  @AfterEach
+  void awaitAllTables() throws SQLException {
+    openSessionAfterCommits();
+    cluster.awaitAllTables();
   }
 
   @AfterAll
@@ -198,7 +205,7 @@ class PostgresRowsIT {
 
   @Test
   void truncateDeletesOnlyTheRowsBeforeIt() throws Exception {
-    long snapshotCount = cluster.getCounter("snapshots");
+    long snapshotCount = cluster.countCopies();
     client.openSession().put("/local/books/old/note", "kept");
     database.execute("INSERT INTO books (id) VALUES ('old')");
     assertRow("books", "old");
@@ -208,7 +215,7 @@ class PostgresRowsIT {
     assertThat(cluster.readKey("/local/books/old").statusCode()).isEqualTo(404);
     assertThat(cluster.readKey("/local/books/before").statusCode()).isEqualTo(404);
     assertThat(cluster.readKey("/local/books/old/note").body()).isEqualTo("kept");
-    assertThat(cluster.getCounter("snapshots")).isEqualTo(snapshotCount);
+    assertThat(cluster.countCopies()).isEqualTo(snapshotCount);
   }
 
   @Test
@@ -236,6 +243,7 @@ class PostgresRowsIT {
         "ALTER TYPE side RENAME VALUE 'sell' TO 'offer'",
         "CREATE TABLE copy (LIKE altered INCLUDING ALL); INSERT INTO copy TABLE altered; UPDATE copy SET amount = 77; DROP TABLE altered; ALTER TABLE copy RENAME TO altered",
         "ALTER PUBLICATION candor_main_0 DROP TABLE altered; UPDATE altered SET amount = 78; ALTER PUBLICATION candor_main_0 ADD TABLE altered",
+        "ALTER PUBLICATION candor_main_0 SET (publish = 'insert'); UPDATE altered SET amount = 80",
         "DROP PUBLICATION candor_main_0; UPDATE altered SET amount = 79"
       })
   void ddlLeavesNoStaleRow(String statements) throws Exception {
@@ -267,9 +275,38 @@ class PostgresRowsIT {
     assertThat(openSessionAfterCommits().get("/local/odd/rewritten").getText()).isEqualTo(body);
   }
 
+  /**
+   * While the snapshot waits for the leases to expire, the slot skips a commit that the snapshot
+   * lacks.
+   */
+  @Test
+  void slotThatIsAdvancedDuringASnapshotLosesNoChange() throws Exception {
+    openSessionAfterCommits();
+    database.execute("DROP PUBLICATION candor_main_0");
+    await()
+        .atMost(PostgresCluster.TIMEOUT)
+        .pollInterval(Duration.ofMillis(5))
+        .until(
+            () ->
+                database.queryText(
+                        "SELECT pid FROM pg_stat_activity WHERE query LIKE 'SET TRANSACTION SNAPSHOT%'")
+                    != null);
+    cluster.nodes().getControl().pauseNode("origin-0");
+    try {
+      database.execute(
+          "SELECT pg_terminate_backend(active_pid, 10000) FROM pg_replication_slots WHERE database = 'shard0'");
+      database.execute("INSERT INTO books (id) VALUES ('skipped')");
+      database.execute(
+          "SELECT pg_replication_slot_advance(slot_name, pg_current_wal_lsn()) FROM pg_replication_slots WHERE database = 'shard0'");
+    } finally {
+      cluster.nodes().getControl().resumeNode("origin-0");
+    }
+    assertRow("books", "skipped");
+  }
+
   @Test
   void maintenanceNeedsNoSnapshot() throws Exception {
-    long snapshotCount = cluster.getCounter("snapshots");
+    long snapshotCount = cluster.countCopies();
     for (String statement :
         List.of(
             "VACUUM (FULL, ANALYZE) typed",
@@ -280,7 +317,7 @@ class PostgresRowsIT {
       database.execute(statement);
     }
     openSessionAfterCommits();
-    assertThat(cluster.getCounter("snapshots")).isEqualTo(snapshotCount);
+    assertThat(cluster.countCopies()).isEqualTo(snapshotCount);
   }
 
   @Test
@@ -289,8 +326,9 @@ class PostgresRowsIT {
         "INSERT INTO books (id, revision) VALUES ('key', 1); ALTER TABLE books DROP CONSTRAINT books_pkey");
     cluster.assertRefusedAfterLease("/local/books/key");
     database.execute("UPDATE books SET revision = 9");
-    assertThat(cluster.nodes().get(cluster.nodes().getOrigin(0), "/local/books/key").body())
-        .contains("postgres_unavailable", "REPLICA IDENTITY FULL");
+    assertThat(cluster.readKey("/local/books/key").body())
+        .contains("row_withheld", "REPLICA IDENTITY FULL");
+    assertRow("typed", "1");
     database.execute("ALTER TABLE books ADD PRIMARY KEY (id)");
     assertRow("books", "key");
   }
@@ -298,7 +336,7 @@ class PostgresRowsIT {
   @Test
   void streamedTransactionShowsOnlyWhatItCommits() throws Exception {
     String insert = "INSERT INTO books (id) SELECT '%s' || generate_series(1, 20000);";
-    long snapshotCount = cluster.getCounter("snapshots");
+    long snapshotCount = cluster.countCopies();
     try (Connection committed = database.openConnection();
         Connection aborted = database.openConnection()) {
       committed.setAutoCommit(false);
@@ -329,7 +367,7 @@ class PostgresRowsIT {
     database.execute(
         "SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots; TRUNCATE books");
     assertRow("books", "kept1");
-    assertThat(cluster.getCounter("snapshots")).isEqualTo(snapshotCount);
+    assertThat(cluster.countCopies()).isEqualTo(snapshotCount);
   }
 
   /** After the reconnect, the server spills the subtransaction to its disk before it streams it. */
@@ -371,7 +409,7 @@ class PostgresRowsIT {
   }
 
   @Test
-  void commitThatWaitsForAStandbyIsNotReadBack() throws Exception {
+  void commitThatWaitsForAStandbyIsNotServed() throws Exception {
     setStandbyNames("absent");
     try (Connection connection = database.openConnection();
         var executor = Executors.newSingleThreadExecutor()) {
@@ -381,12 +419,21 @@ class PostgresRowsIT {
                   TestDatabase.execute(
                       connection, "INSERT INTO items VALUES (1000000, 'waiting')"));
       try {
-        cluster.awaitBody("/items/1000000", PostgresCluster.formatItem(1_000_000, "waiting"));
+        await()
+            .atMost(PostgresCluster.TIMEOUT)
+            .pollInterval(Duration.ofMillis(5))
+            .until(
+                () -> {
+                  int status = cluster.readKey("/items/1000000").statusCode();
+                  assertThat(status).isIn(404, 503);
+                  return status == 503;
+                });
         assertThat(database.queryText("SELECT value FROM items WHERE id = 1000000")).isNull();
       } finally {
         setStandbyNames("");
       }
       assertThat(commit.get()).isOne();
+      cluster.assertFresh("/items/1000000", PostgresCluster.formatItem(1_000_000, "waiting"));
     }
   }
 

@@ -38,18 +38,34 @@ final class PostgresServer implements AutoCloseable {
 
   /** Initializes and starts a server. Each setting is a line of postgresql.conf. */
   PostgresServer(String... settings) throws IOException {
+    this(null, List.of(settings));
+  }
+
+  private PostgresServer(PostgresServer stoppedPrimary, List<String> settings) throws IOException {
     directory = Files.createTempDirectory(getRootDirectory(), "server");
     if (IS_ROOT) {
       Files.setAttribute(directory, "unix:uid", NOBODY_ID);
     }
-    runCommand(
-        createCommand(
-            "initdb",
-            "--username=postgres",
-            "--auth=trust",
-            "--encoding=UTF8",
-            "--no-locale",
-            "--no-sync"));
+    if (stoppedPrimary != null) {
+      runCommand(
+          List.of(
+              "cp",
+              "-a",
+              stoppedPrimary.getDataDirectory().toString(),
+              getDataDirectory().toString()));
+      Files.setOwner(
+          Files.createFile(getDataDirectory().resolve("standby.signal")),
+          Files.getOwner(directory));
+    } else {
+      runCommand(
+          createCommand(
+              "initdb",
+              "--username=postgres",
+              "--auth=trust",
+              "--encoding=UTF8",
+              "--no-locale",
+              "--no-sync"));
+    }
     try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       port = socket.getLocalPort();
     }
@@ -67,6 +83,20 @@ final class PostgresServer implements AutoCloseable {
             .formatted(port, String.join("\n", settings)));
     OPEN_SERVERS.add(this);
     startServer();
+  }
+
+  /** Starts a streaming standby named {@code standby}. This server restarts. */
+  PostgresServer createStandby() throws IOException {
+    runCommand(createCommand("pg_ctl", "--mode=fast", "stop"));
+    var standby =
+        new PostgresServer(
+            this,
+            List.of(
+                "primary_conninfo = 'host=127.0.0.1 port="
+                    + port
+                    + " user=postgres application_name=standby'"));
+    startServer();
+    return standby;
   }
 
   int getPort() {

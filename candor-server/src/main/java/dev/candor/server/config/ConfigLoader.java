@@ -91,11 +91,10 @@ public final class ConfigLoader {
   }
 
   /** Binds only the {@code postgres} section, which does not need the cluster's addresses. */
-  public PostgresConfig loadPostgres() {
-    record Root(PostgresConfig postgres) {}
+  public <T> T loadPostgres(Class<T> rootType) {
     ConfigException.require(
         isSet("postgres.shards"), "postgres.shards", "is required; pass --config FILE");
-    return bindTree(settings.deepCopy().retain("postgres"), Root.class).postgres();
+    return bindTree(settings.deepCopy().retain("postgres", "routes"), rootType);
   }
 
   private <T> T bindTree(JsonNode tree, Class<T> type) {

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds keys from a {@link PathPattern} that has only literals and variables. */
@@ -52,13 +51,24 @@ public final class KeyTemplate {
         .collect(Collectors.joining("", "/", ""));
   }
 
-  boolean overlaps(KeyTemplate other) {
-    return segments.size() == other.segments.size()
-        && IntStream.range(0, segments.size())
-            .allMatch(
-                index ->
-                    segments.get(index) == null
-                        || other.segments.get(index) == null
-                        || Objects.equals(segments.get(index), other.segments.get(index)));
+  /** Returns the normalized pattern with {@code *} for each variable. */
+  public String formatWildcards() {
+    return segments.stream()
+        .map(segment -> "/" + Objects.requireNonNullElse(segment, "*"))
+        .collect(Collectors.joining());
+  }
+
+  /** Returns whether {@code other} matches any key of this template. */
+  public boolean overlaps(PathPattern other) {
+    List<@Nullable String> otherSegments = new KeyTemplate(other).segments;
+    StringBuilder key = new StringBuilder();
+    for (int index = 0; index < segments.size(); index++) {
+      String segment = segments.get(index);
+      if (segment == null && index < otherSegments.size()) {
+        segment = otherSegments.get(index);
+      }
+      key.append('/').append(Objects.requireNonNullElse(segment, "*"));
+    }
+    return other.matches(key.toString());
   }
 }

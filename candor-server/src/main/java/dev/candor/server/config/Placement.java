@@ -14,7 +14,7 @@ public final class Placement implements ToIntFunction<String> {
   private final int shardCount;
   private final List<Rule> rules = new ArrayList<>();
 
-  Placement(int shardCount, List<RouteConfig> routes) {
+  public Placement(int shardCount, List<RouteConfig> routes) {
     this.shardCount = shardCount;
     // A route without a rule matters only if it can shadow a later route that has one.
     int ruleCount = routes.size();

@@ -12,7 +12,7 @@ import org.postgresql.Driver;
  * @param shards one JDBC URL per shard; may contain passwords
  * @param name distinguishes the slots and publications of clusters that follow the same database
  * @param fenceInterval the interval between the transactions that prove freshness
- * @param transactionBuffer a larger transaction is stored in parts while its shard refuses reads
+ * @param transactionBuffer a larger transaction is stored in parts while its tables are refused
  */
 public record PostgresConfig(
     List<String> shards,
@@ -27,8 +27,9 @@ public record PostgresConfig(
    * @param table a name in SQL syntax
    * @param key a template such as {@code /prices/{symbol}}, whose variables are column names
    * @param columns the columns of the body; empty for all
+   * @param shards the shards whose databases have the table; empty for all that can own its keys
    */
-  public record Table(String table, PathPattern key, List<String> columns) {
+  public record Table(String table, PathPattern key, List<String> columns, List<Integer> shards) {
     public Table {
       ConfigException.require(
           !key.getVariables().isEmpty() && !key.toString().contains("*"),
@@ -59,9 +60,12 @@ public record PostgresConfig(
     }
     ConfigException.require(!tables.isEmpty(), "tables", "must list at least one table");
     for (int index = 0; index < tables.size(); index++) {
+      for (int shard : tables.get(index).shards()) {
+        ConfigException.requireRange(shard, 0, shards.size() - 1L, "tables[" + index + "].shards");
+      }
       for (Table earlier : tables.subList(0, index)) {
         ConfigException.require(
-            !new KeyTemplate(earlier.key()).overlaps(new KeyTemplate(tables.get(index).key())),
+            !new KeyTemplate(earlier.key()).overlaps(tables.get(index).key()),
             "tables[" + index + "].key",
             "can produce the same keys as " + earlier.key());
       }

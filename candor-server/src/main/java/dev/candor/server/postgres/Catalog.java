@@ -1,23 +1,45 @@
 package dev.candor.server.postgres;
 
 import dev.candor.server.config.PostgresConfig;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads {@link TableSchema}s from the system catalogs. No query locks an application's table. */
 final class Catalog {
+  /** Stands for an expression among a table's partition columns. */
+  static final String EXPRESSION = "";
+
+  private static final long FIRST_USER_OID = 16_384;
+
+  /**
+   * {@code to_regclass} fails without USAGE on the schema, so it resolves only unqualified names.
+   * ATTACH PARTITION updates every column's row, so one that has the command ID of the system
+   * columns' rows proves that the relation was created as a partition.
+   */
   private static final String RELATIONS_QUERY =
       """
-      WITH RECURSIVE tree(oid, depth) AS (
-        SELECT to_regclass(?)::oid, 0
+      WITH RECURSIVE parameters(name, generated) AS (VALUES (?::text, ?::text)), tree(oid, depth, attach_xmin) AS (
+        SELECT CASE cardinality(parts) WHEN 2 THEN (
+            SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+            WHERE nspname = parts[1]::name AND relname = parts[2]::name)
+          ELSE to_regclass(name)::oid END, 0, '0'
+        FROM parameters, parse_ident(name) parts
         UNION ALL
-        SELECT inhrelid, depth + 1 FROM tree JOIN pg_inherits ON inhparent = tree.oid
-          JOIN pg_class child ON child.oid = inhrelid AND child.relispartition)
-      SELECT c.oid, format('%I.%I', nspname, relname), relkind, relpersistence = 'p',
+        SELECT inhrelid, depth + 1, i.xmin::text FROM tree JOIN pg_inherits i ON inhparent = tree.oid
+          JOIN pg_class child ON child.oid = inhrelid AND child.relispartition AND NOT inhdetachpending)
+      SELECT c.oid, format('%I.%I', nspname, relname), relkind, relpersistence = 'p', relfilenode, attach_xmin,
+        relfilenode IN (0, c.oid) AND EXISTS (
+          SELECT FROM pg_attribute a JOIN pg_attribute system USING (attrelid)
+          WHERE attrelid = c.oid AND system.attnum = -1 AND a.attinhcount > 0
+            AND a.xmin = system.xmin AND a.cmin = system.cmin AND a.xmax = 0 AND system.xmax = 0),
+        ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0
+          AND NOT attisdropped AND attgenerated::text IN ('', generated) ORDER BY attnum),
         coalesce(names, '{}'), is_generated AND current_setting('server_version_num')::int >= 180000
-      FROM tree JOIN pg_class c USING (oid) JOIN pg_namespace n ON n.oid = relnamespace, LATERAL (
-          SELECT array_agg(attname::text ORDER BY attnum), bool_or(attgenerated <> '')
+      FROM parameters, tree JOIN pg_class c USING (oid) JOIN pg_namespace n ON n.oid = relnamespace, LATERAL (
+          SELECT array_agg(attname::text ORDER BY attnum), bool_or(attgenerated::text NOT IN ('', generated))
           FROM pg_attribute
           WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND (relreplident = 'f' OR EXISTS (
             SELECT FROM pg_index
@@ -28,19 +50,35 @@ final class Catalog {
       ORDER BY depth, c.oid
       """;
 
+  private static final String PARTITION_COLUMNS_QUERY =
+      """
+      SELECT DISTINCT coalesce(attname, '') FROM pg_partitioned_table CROSS JOIN unnest(partattrs::int2[]) number
+        LEFT JOIN pg_attribute ON attrelid = partrelid AND attnum = number
+      WHERE partrelid = ANY (?::oid[]) AND coalesce(attname, '') <> ALL (?::name[]) ORDER BY 1
+      """;
+
+  /** Row filters and column lists are absent from the catalog of PostgreSQL 14. */
+  private static final String PUBLICATION_QUERY =
+      """
+      SELECT coalesce(max((p.oid, p.xmin, r.oid)::text), '')
+      FROM pg_publication p JOIN pg_publication_rel r ON prpubid = p.oid
+      WHERE pubname = ? AND prrelid = ?::oid
+        AND to_jsonb(r) ->> 'prqual' IS NULL AND to_jsonb(r) ->> 'prattrs' IS NULL
+      """;
+
   /** Resolves domains, and one level of comma-delimited arrays, to the underlying type. */
   private static final String COLUMNS_QUERY =
       """
       WITH RECURSIVE resolved AS (
-        SELECT attnum, attname, atttypid, atttypid AS base, false AS is_array, 0 AS depth
+        SELECT attnum, attname, xmin::text AS altered, atttypid, atttypid AS base, false AS is_array, 0 AS depth
         FROM pg_attribute
-        WHERE attrelid = ?::oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
+        WHERE attrelid = ?::oid AND attnum > 0 AND NOT attisdropped AND attgenerated::text IN ('', ?)
         UNION ALL
-        SELECT attnum, attname, atttypid, CASE typtype WHEN 'd' THEN typbasetype ELSE typelem END,
+        SELECT attnum, attname, altered, atttypid, CASE typtype WHEN 'd' THEN typbasetype ELSE typelem END,
           is_array OR typtype <> 'd', depth + 1
         FROM resolved JOIN pg_type ON oid = base
         WHERE typtype = 'd' OR (typoutput = 'array_out'::regproc AND typdelim = ',' AND NOT is_array))
-      SELECT DISTINCT ON (attnum) attname, quote_ident(attname), atttypid, base, is_array
+      SELECT DISTINCT ON (attnum) attname, quote_ident(attname), attnum, altered, atttypid, base, is_array
       FROM resolved ORDER BY attnum, depth DESC
       """;
 
@@ -54,7 +92,7 @@ final class Catalog {
           UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0
           UNION ALL SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)
         ) parts(part) WHERE part <> 0)
-      SELECT oid FROM used ORDER BY oid
+      SELECT oid FROM used WHERE oid >= ?::oid ORDER BY oid
       """;
 
   /**
@@ -73,50 +111,81 @@ final class Catalog {
   private Catalog() {}
 
   /** Returns null if the table does not exist. */
-  static @Nullable TableSchema readTable(SqlConnection connection, PostgresConfig.Table mapping)
+  static @Nullable TableSchema readTable(Publication publication, PostgresConfig.Table mapping)
       throws SQLException {
+    SqlConnection connection = publication.connection();
+    String generatedKind = publication.includesGeneratedColumns() ? "s" : "";
     List<TableSchema.Relation> relations =
         connection.queryRows(
-            RELATIONS_QUERY,
-            row ->
-                new TableSchema.Relation(
-                    row.getLong(1),
-                    row.getString(2),
-                    row.getString(3),
-                    row.getBoolean(4),
-                    List.of((String[]) row.getArray(5).getArray()),
-                    row.getBoolean(6)),
-            mapping.table());
+            RELATIONS_QUERY, Catalog::readRelation, mapping.table(), generatedKind);
     if (relations.isEmpty()) {
       return null;
     }
     long oid = relations.getFirst().oid();
     List<TableSchema.Column> columns =
-        connection.queryRows(
-            COLUMNS_QUERY,
-            row ->
-                new TableSchema.Column(
-                    row.getString(1),
-                    row.getString(2),
-                    row.getLong(3),
-                    JsonFormat.forType(row.getLong(4)),
-                    row.getBoolean(5)),
-            oid);
+        connection.queryRows(COLUMNS_QUERY, Catalog::readColumn, oid, generatedKind);
     columns.removeIf(
         column -> !mapping.columns().isEmpty() && !mapping.columns().contains(column.name()));
-    List<Long> typeOids =
+    List<String> keyColumns = mapping.key().getVariables();
+    List<String> partitionColumns =
+        connection.queryRows(
+            PARTITION_COLUMNS_QUERY,
+            row -> row.getString(1),
+            relations.stream().mapToLong(TableSchema.Relation::oid).toArray(),
+            keyColumns.toArray(String[]::new));
+    String[] uniqueColumns =
+        Stream.concat(keyColumns.stream(), partitionColumns.stream()).toArray(String[]::new);
+    return new TableSchema(
+        mapping,
+        columns,
+        relations,
+        readTypes(connection, columns),
+        partitionColumns,
+        connection.queryRows(UNIQUE_QUERY, row -> row.getLong(1), oid, uniqueColumns).getFirst(),
+        connection.queryText(PUBLICATION_QUERY, publication.database().getPublicationName(), oid));
+  }
+
+  private static TableSchema.Relation readRelation(ResultSet row) throws SQLException {
+    return new TableSchema.Relation(
+        row.getLong(1),
+        row.getString(2),
+        row.getString(3),
+        new TableSchema.Storage(
+            row.getBoolean(4), row.getLong(5), row.getLong(6), row.getBoolean(7)),
+        List.of((String[]) row.getArray(8).getArray()),
+        List.of((String[]) row.getArray(9).getArray()),
+        row.getBoolean(10));
+  }
+
+  private static TableSchema.Column readColumn(ResultSet row) throws SQLException {
+    return new TableSchema.Column(
+        row.getString(1),
+        row.getString(2),
+        row.getInt(3),
+        row.getLong(4),
+        row.getLong(5),
+        JsonFormat.forType(row.getLong(6)),
+        row.getBoolean(7),
+        row.getLong(6) >= FIRST_USER_OID);
+  }
+
+  private static TableSchema.Types readTypes(
+      SqlConnection connection, List<TableSchema.Column> columns) throws SQLException {
+    List<Long> oids =
         connection.queryRows(
             TYPES_QUERY,
             row -> row.getLong(1),
-            (Object) columns.stream().mapToLong(TableSchema.Column::typeOid).toArray());
-    long uniqueOid =
-        connection
-            .queryRows(
-                UNIQUE_QUERY,
-                row -> row.getLong(1),
-                oid,
-                mapping.key().getVariables().toArray(String[]::new))
-            .getFirst();
-    return new TableSchema(mapping, columns, relations, typeOids, uniqueOid);
+            columns.stream().mapToLong(TableSchema.Column::typeOid).toArray(),
+            FIRST_USER_OID);
+    Object oidArray = oids.toArray(Long[]::new);
+    return new TableSchema.Types(
+        oids,
+        connection.queryRows(
+            "SELECT oid, xmin::text, enumlabel FROM pg_enum WHERE enumtypid = ANY (?::oid[]) ORDER BY oid",
+            row -> new TableSchema.EnumLabel(row.getLong(1), row.getLong(2), row.getString(3)),
+            oidArray),
+        connection.queryText(
+            "SELECT ARRAY(SELECT a.xmin FROM pg_type t JOIN pg_attribute a ON attrelid = typrelid WHERE t.oid = ANY (?::oid[]) ORDER BY t.oid, attnum)::text",
+            oidArray));
   }
 }

@@ -1,88 +1,134 @@
 package dev.candor.server.postgres;
 
 import dev.candor.core.origin.Change;
-import dev.candor.server.config.KeyTemplate;
+import java.nio.charset.StandardCharsets;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 
-/** Converts the stream's row changes and truncations to changes of keys. */
+/**
+ * Converts the row changes of one table to changes of keys. A change that was written under another
+ * definition of the table causes a {@link SourceException.CopyRequired}.
+ */
 final class ChangeMapper {
+  private record Layout(WalMessage.Relation relation, RowMapper mapper, int[] labelIndexes) {}
+
   private final RowMapper.Context context;
-  private final Map<Long, TableSchema> tablesByLeafOid = new HashMap<>();
-  private final Map<Long, RowMapper> mappersByLeafOid = new HashMap<>();
+  private final TableSchema table;
+  private final TableSignature signature;
+  private final Map<Long, TableSchema.Relation> leavesByOid = new HashMap<>();
+  private final Map<Long, Layout> layoutsByOid = new HashMap<>();
+  private final Set<String> confirmedLabels;
 
-  ChangeMapper(RowMapper.Context context, List<TableSchema> tables) {
+  ChangeMapper(RowMapper.Context context, TableSchema table, TableSignature signature) {
     this.context = context;
-    tables.forEach(
-        table -> table.listLeaves().forEach(leaf -> tablesByLeafOid.put(leaf.oid(), table)));
+    this.table = table;
+    this.signature = signature;
+    table.listLeaves().forEach(leaf -> leavesByOid.put(leaf.oid(), leaf));
+    confirmedLabels =
+        table.types().labels().stream()
+            .filter(label -> label.oid() <= signature.confirmed().maxLabelOid())
+            .map(TableSchema.EnumLabel::text)
+            .collect(Collectors.toSet());
   }
 
-  /** Detects DDL that precedes a row change, before a fence can. */
-  void addRelation(WalMessage.Relation relation) {
-    TableSchema table = getTable(relation.oid());
-    List<String> names = relation.columns().stream().map(WalMessage.Column::name).toList();
-    List<String> keyColumns = table.mapping().key().getVariables();
-    boolean isUnchanged =
-        !table.mapping().columns().isEmpty() || names.size() == table.columns().size();
-    for (TableSchema.Column expected : table.columns()) {
-      int index = names.indexOf(expected.name());
-      isUnchanged &=
-          index >= 0
-              && relation.columns().get(index).typeOid() == expected.typeOid()
-              && (relation.columns().get(index).isIdentity()
-                  || !keyColumns.contains(expected.name()));
-    }
-    if (!isUnchanged) {
-      throw new SourceException.SnapshotRequired(
-          "the columns or the replica identity of " + table.getName() + " changed");
-    }
-    mappersByLeafOid.put(relation.oid(), new RowMapper(context, table, names));
+  TableSchema getTable() {
+    return table;
   }
 
-  void applyRowChange(WalMessage.RowChange change, TransactionBuffer transaction)
+  TableSignature getSignature() {
+    return signature;
+  }
+
+  boolean hasLeaf(long relationOid) {
+    return leavesByOid.containsKey(relationOid);
+  }
+
+  void applyRowChange(WalMessage.Relation relation, WalMessage.RowChange change, ChangeSink sink)
       throws InterruptedException {
-    RowMapper mapper = Objects.requireNonNull(mappersByLeafOid.get(change.relationOid()));
+    Layout layout = layoutsByOid.get(relation.oid());
+    if (layout == null || !layout.relation.equals(relation)) {
+      layout = createLayout(relation);
+      layoutsByOid.put(relation.oid(), layout);
+    }
+    RowMapper mapper = layout.mapper;
     Tuple oldRow = change.oldRow();
     Tuple newRow = change.newRow();
-    if (oldRow != null && newRow != null) {
-      newRow.fillUnchanged(oldRow);
+    if (newRow != null) {
+      if (oldRow != null) {
+        newRow.fillUnchanged(oldRow);
+      }
+      requireConfirmedLabels(newRow, layout.labelIndexes);
     }
     String newKey = newRow == null ? null : mapper.findNewKey(newRow);
     String oldKey = oldRow == null ? newKey : mapper.findOldKey(oldRow);
-    if (newRow != null && newKey != null) {
-      // The database is never asked: it streams a commit before other sessions can see it.
-      Change previous =
-          oldKey != null && mapper.needsPreviousRow(newRow)
-              ? transaction.findContent(oldKey)
-              : null;
-      transaction.addChange(mapper.createPut(newKey, newRow, previous));
-    }
-    if (oldKey != null && !oldKey.equals(newKey)) {
-      transaction.addChange(Change.createDelete(oldKey));
-    }
-  }
-
-  void applyTruncate(WalMessage.Truncate truncate, TransactionBuffer transaction)
-      throws InterruptedException {
-    Set<Long> oids = Set.copyOf(truncate.relationOids());
-    for (TableSchema table : oids.stream().map(this::getTable).distinct().toList()) {
-      if (!table.listLeaves().stream().allMatch(leaf -> oids.contains(leaf.oid()))) {
-        throw new SourceException.SnapshotRequired(
-            "a partition of " + table.getName() + " was truncated");
+    boolean mayShareKeys = !table.partitionColumns().isEmpty();
+    Change previous = null;
+    if (oldKey != null && mayShareKeys) {
+      var rows = new SharedKey(oldKey, mapper, sink.findContent(oldKey));
+      previous = rows.removeRow(Objects.requireNonNull(oldRow != null ? oldRow : newRow));
+      sink.addChange(rows.toChange());
+    } else if (oldKey != null) {
+      // The database is never asked: it may have a later version of the row already.
+      previous =
+          newRow != null && mapper.needsPreviousRow(newRow) ? sink.findContent(oldKey) : null;
+      if (!oldKey.equals(newKey)) {
+        sink.addChange(Change.createDelete(oldKey));
       }
-      transaction.deleteKeys(new KeyTemplate(table.mapping().key()));
+    }
+    if (newRow == null || newKey == null) {
+      return;
+    } else if (!mayShareKeys) {
+      sink.addChange(mapper.createPut(newKey, newRow, previous));
+      return;
+    }
+    var rows = new SharedKey(newKey, mapper, sink.findContent(newKey));
+    rows.addRow(newRow, previous);
+    sink.addChange(rows.toChange());
+  }
+
+  /** A label that was added since the confirmed state may have had another name in between. */
+  private void requireConfirmedLabels(Tuple row, int[] labelIndexes) {
+    for (int index : labelIndexes) {
+      byte[] text = row.values().get(index);
+      if (text != null && !confirmedLabels.contains(new String(text, StandardCharsets.UTF_8))) {
+        throw new SourceException.CopyRequired("a row may have an enum label that was renamed");
+      }
     }
   }
 
-  private TableSchema getTable(long relationOid) {
-    TableSchema table = tablesByLeafOid.get(relationOid);
-    if (table == null) {
-      throw new SourceException.SnapshotRequired(
-          "the publication gained the relation with OID " + relationOid);
+  private Layout createLayout(WalMessage.Relation relation) {
+    List<String> names = relation.columns().stream().map(WalMessage.Column::name).toList();
+    List<String> currentNames =
+        Objects.requireNonNull(leavesByOid.get(relation.oid())).columnNames();
+    // The name of an altered column may have belonged to another one in between.
+    boolean isUnchanged =
+        signature.columnsHash() == signature.confirmed().columnsHash()
+            || Collections.indexOfSubList(currentNames, names) == 0;
+    for (TableSchema.Column expected : table.columns()) {
+      int index = names.indexOf(expected.name());
+      boolean needsIdentity =
+          table.mapping().key().getVariables().contains(expected.name())
+              || table.partitionColumns().contains(expected.name());
+      isUnchanged &=
+          index >= 0
+              && relation.columns().get(index).typeOid() == expected.typeOid()
+              && (relation.columns().get(index).isIdentity() || !needsIdentity);
     }
-    return table;
+    if (!isUnchanged) {
+      throw new SourceException.CopyRequired("a row has other columns or another replica identity");
+    }
+    boolean hasNewLabels = signature.labels().maxOid() != signature.confirmed().maxLabelOid();
+    return new Layout(
+        relation,
+        new RowMapper(context, table, names),
+        table.columns().stream()
+            .filter(column -> hasNewLabels && column.isUserDefined())
+            .mapToInt(column -> names.indexOf(column.name()))
+            .toArray());
   }
 }

@@ -5,24 +5,31 @@ import dev.candor.core.origin.StoreView;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the store holds, saved atomically with each write of the source.
+ * What the store holds, saved atomically with each transaction of the source.
  *
- * @param server the system identifier and timeline of the WAL
- * @param schemaHash covers the {@link SchemaFingerprint} and the mapping
  * @param keyPatterns the templates of all keys that the source may have stored
- * @param transaction the last stored transaction; null during a snapshot or a transaction that is
- *     stored in parts, when the store matches no point in the WAL
+ * @param tables by key pattern, the tables whose stored rows are those after {@code transaction}
+ * @param transaction the last stored transaction; null if the store matches no point in the WAL
  */
 record Checkpoint(
-    String server,
-    long schemaHash,
+    Source source,
     List<String> keyPatterns,
+    Map<String, TableSignature> tables,
     WalMessage.@Nullable Begin transaction) {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+
+  /** What identifies a stream. After any change, the WAL does not continue the store. */
+  record Source(String systemId, long timeline, long publicationOid) {
+    @Override
+    public String toString() {
+      return "system " + systemId + " timeline " + timeline + " publication " + publicationOid;
+    }
+  }
 
   static @Nullable Checkpoint load(StoreView view) {
     byte[] encoded = view.get(StoreKeys.forSourcePosition());
@@ -31,43 +38,54 @@ record Checkpoint(
     }
     WireReader reader = new WireReader(encoded);
     int version = reader.readByte();
-    if (version != FORMAT_VERSION) {
+    if (version > FORMAT_VERSION) {
       throw new SourceException(
           "the store's WAL position has format "
               + version
-              + "; this release reads "
+              + "; this release reads up to "
               + FORMAT_VERSION);
     }
+    String systemId = reader.readString();
+    if (version == 1) {
+      reader.readLong(); // One hash of all tables, which a snapshot replaces with signatures.
+      return new Checkpoint(
+          new Source(systemId, 0, 0), reader.readList(WireReader::readString), Map.of(), null);
+    }
     return new Checkpoint(
-        reader.readString(),
-        reader.readLong(),
+        new Source(systemId, reader.readVarLong(), reader.readVarLong()),
         reader.readList(WireReader::readString),
-        reader.readBoolean() ? new WalMessage.Begin(reader.readLong(), reader.readLong()) : null);
+        reader
+            .readList(input -> Map.entry(input.readString(), TableSignature.decode(input)))
+            .stream()
+            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
+        reader.readBoolean()
+            ? new WalMessage.Begin(reader.readLong(), reader.readLong(), reader.readInt())
+            : null);
   }
 
-  Checkpoint withTransaction(WalMessage.@Nullable Begin newTransaction) {
-    return new Checkpoint(server, schemaHash, keyPatterns, newTransaction);
-  }
-
-  /** Adds the patterns of {@code earlier}, whose keys remain until a snapshot has completed. */
-  Checkpoint withPatternsOf(Checkpoint earlier) {
-    return new Checkpoint(
-        server,
-        schemaHash,
-        Stream.concat(keyPatterns.stream(), earlier.keyPatterns.stream()).distinct().toList(),
-        transaction);
+  Checkpoint withState(
+      Map<String, TableSignature> newTables, WalMessage.@Nullable Begin newTransaction) {
+    return new Checkpoint(source, keyPatterns, newTables, newTransaction);
   }
 
   byte[] encode() {
     WireWriter writer = new WireWriter();
     writer.writeByte(FORMAT_VERSION);
-    writer.writeString(server);
-    writer.writeLong(schemaHash);
+    writer.writeString(source.systemId);
+    writer.writeVarLong(source.timeline);
+    writer.writeVarLong(source.publicationOid);
     writer.writeList(keyPatterns, (pattern, output) -> output.writeString(pattern));
+    writer.writeList(
+        List.copyOf(tables.entrySet()),
+        (entry, output) -> {
+          output.writeString(entry.getKey());
+          entry.getValue().encode(output);
+        });
     writer.writeBoolean(transaction != null);
     if (transaction != null) {
       writer.writeLong(transaction.commitLsn());
       writer.writeLong(transaction.commitMicros());
+      writer.writeInt(transaction.xid());
     }
     return writer.toByteArray();
   }

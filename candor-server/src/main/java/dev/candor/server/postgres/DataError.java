@@ -8,6 +8,8 @@ enum DataError {
   INVALID_KEY,
   ROW_TOO_LARGE,
   INCOMPLETE_ROW,
+  INVALID_ENCODING,
+  DUPLICATE_KEY,
   INVALID_DEPENDENCY;
 
   String getLabel() {

@@ -3,22 +3,28 @@ package dev.candor.server.postgres;
 import dev.candor.server.config.PostgresConfig;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.function.Function;
+import java.util.regex.Matcher;
 import org.postgresql.Driver;
 import org.postgresql.PGProperty;
 
 /** Opens connections to one shard's database. No message of this class contains the URL. */
 public final class Database {
   /**
-   * Makes COPY and pgoutput print equal text whatever the role's defaults are. A local commit
-   * flushes all earlier WAL, and does not wait for a standby.
+   * Makes COPY and pgoutput print equal text whatever the role's defaults are. No timeout may end a
+   * long copy; those that are set by name do not exist in every version.
    */
   private static final String SESSION_SETTINGS =
       """
       SET TimeZone = 'UTC'; SET IntervalStyle = postgres; SET bytea_output = hex;
-      SET extra_float_digits = 3; SET synchronous_commit = local; SET row_security = off;
-      SET statement_timeout = 0; SET idle_in_transaction_session_timeout = 0; SET jit = off;
+      SET extra_float_digits = 3; SET synchronous_commit = on; SET row_security = off;
+      SET default_transaction_read_only = off; SET jit = off;
+      SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN ('statement_timeout',
+        'idle_in_transaction_session_timeout', 'idle_session_timeout', 'transaction_timeout');
       SET default_transaction_isolation = 'read committed'; SET wal_sender_timeout = '30s';
       SET plan_cache_mode = force_generic_plan; SET logical_decoding_work_mem = '1MB'
       """;
@@ -27,9 +33,11 @@ public final class Database {
 
   private final String url;
   private final String publicationName;
+  private volatile String selectedUrl;
 
   public Database(PostgresConfig config, int shard) {
     url = config.shards().get(shard);
+    selectedUrl = url;
     publicationName = "candor_" + config.name() + "_" + shard;
   }
 
@@ -38,9 +46,25 @@ public final class Database {
     return publicationName;
   }
 
+  List<String> listHosts() {
+    return Arrays.stream(toString().replaceFirst("/.*", "").split(",")).distinct().toList();
+  }
+
+  /** Restricts later connections to {@code hosts}. */
+  void selectHosts(List<String> hosts) {
+    selectedUrl = formatUrl(hosts);
+  }
+
+  /** Connects to {@code host}, even if it is a standby. */
+  SqlConnection openHostConnection(String host) throws SQLException {
+    String hostUrl =
+        formatUrl(List.of(host)) + (url.contains("?") ? "&" : "?") + "targetServerType=any";
+    return openConnection(hostUrl, new Properties(), _ -> "");
+  }
+
   SqlConnection openConnection() throws SQLException {
     // The server must abandon a lock wait before the client abandons the connection.
-    return openConnection(new Properties(), "SET lock_timeout = '3s'");
+    return openConnection(selectedUrl, new Properties(), _ -> "SET lock_timeout = '3s'");
   }
 
   /** The connection has no timeout, because creating a slot waits for all open transactions. */
@@ -48,12 +72,23 @@ public final class Database {
     Properties properties = new Properties();
     PGProperty.REPLICATION.set(properties, "database");
     PGProperty.PREFER_QUERY_MODE.set(properties, "simple");
-    SqlConnection connection = openConnection(properties, "SET lock_timeout = 0");
+    PGProperty.ALLOW_ENCODING_CHANGES.set(properties, true);
+    SqlConnection connection =
+        openConnection(
+            selectedUrl,
+            properties,
+            opened -> "SET lock_timeout = 0; SET client_encoding = " + opened.getRowEncoding());
     connection.setTimeout(Duration.ZERO);
     return connection;
   }
 
-  private SqlConnection openConnection(Properties properties, String setting) throws SQLException {
+  private String formatUrl(List<String> hosts) {
+    return url.replaceFirst("//[^/]+", Matcher.quoteReplacement("//" + String.join(",", hosts)));
+  }
+
+  private static SqlConnection openConnection(
+      String url, Properties properties, Function<SqlConnection, String> settings)
+      throws SQLException {
     PGProperty.APPLICATION_NAME.set(properties, "candor");
     PGProperty.ASSUME_MIN_SERVER_VERSION.set(properties, "10");
     PGProperty.TARGET_SERVER_TYPE.set(properties, "primary");
@@ -64,7 +99,13 @@ public final class Database {
     var connection =
         new SqlConnection(Objects.requireNonNull(new Driver().connect(url, properties)));
     try {
-      connection.execute(SESSION_SETTINGS + ";" + setting);
+      // A pooler invents its own process IDs, and would pass the settings on to other clients.
+      if (!connection.queryBoolean(
+          "SELECT pg_backend_pid() = " + connection.getDriverApi().getBackendPID())) {
+        throw new SQLException(
+            "the URL leads to a connection pooler; connect to PostgreSQL directly");
+      }
+      connection.execute(SESSION_SETTINGS + ";" + settings.apply(connection));
       return connection;
     } catch (SQLException e) {
       connection.close();

@@ -31,6 +31,7 @@ final class FenceAuthority implements StampAuthority {
   private final Queue<VersionRequest> requests = new ArrayDeque<>();
   private final Semaphore fenceDemand = new Semaphore(0);
   private volatile long fenceNanos = Stamps.NONE;
+  private volatile boolean isRevoked;
 
   FenceAuthority(StampAuthority leadership, LongSupplier clock) {
     this.leadership = leadership;
@@ -45,6 +46,15 @@ final class FenceAuthority implements StampAuthority {
   @Override
   public long getLeadershipStampNanos(long nowNanos) {
     return leadership.getStampNanos(nowNanos);
+  }
+
+  /** Records that the leadership has ended. */
+  void revokeAuthority() {
+    isRevoked = true;
+  }
+
+  boolean isRevoked() {
+    return isRevoked;
   }
 
   /** Records that every transaction before the fence is sealed at or below {@code version}. */

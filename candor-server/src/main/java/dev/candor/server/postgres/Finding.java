@@ -9,7 +9,7 @@ import java.util.List;
  * @param fix SQL statements, or an SQL comment if the fix is not in the database
  */
 public record Finding(Severity severity, String cause, String detail, String fix) {
-  /** An origin follows a database that has warnings, but not one that has errors. */
+  /** An error stops the table or the shard that has it; a warning stops nothing. */
   public enum Severity {
     ERROR,
     WARNING
@@ -21,6 +21,10 @@ public record Finding(Severity severity, String cause, String detail, String fix
 
   static Finding createWarning(String cause, String detail, String fix) {
     return new Finding(Severity.WARNING, cause, detail, fix);
+  }
+
+  String formatMessage() {
+    return detail + ". Fix: " + fix;
   }
 
   public static List<Finding> selectErrors(List<Finding> findings) {

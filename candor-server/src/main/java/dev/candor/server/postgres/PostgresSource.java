@@ -30,7 +30,9 @@ public final class PostgresSource implements AutoCloseable {
   private final NodeConfig node;
   private final PostgresConfig config;
   private final Database database;
+  private final PrimaryWatcher primaries;
   private final LongSupplier clock;
+  private final LongSupplier clusterId;
   private final SourceStatus status;
   private volatile @Nullable SessionLoop lastLoop;
 
@@ -38,6 +40,8 @@ public final class PostgresSource implements AutoCloseable {
     this.node = node;
     config = Objects.requireNonNull(node.postgres());
     database = new Database(config, node.origin().shard());
+    clusterId = () -> config.name().hashCode() | 1;
+    primaries = new PrimaryWatcher(database, config.fenceInterval());
     clock = leaseClock::readNanos;
     status = new SourceStatus(database, clock, metrics);
     GaugeWithCallback.builder()
@@ -65,7 +69,9 @@ public final class PostgresSource implements AutoCloseable {
     FenceAuthority authority = new FenceAuthority(leader.authority(), clock);
     SessionLoop loop =
         new SessionLoop(
-            new SourceContext(node, config, database, clock, leader, authority, status), lastLoop);
+            new SourceContext(
+                node, config, database, primaries, clock, clusterId, leader, authority, status),
+            lastLoop);
     lastLoop = loop;
     loop.startThread();
     return authority;
@@ -143,12 +149,14 @@ public final class PostgresSource implements AutoCloseable {
 
   @Override
   public void close() {
+    primaries.close();
     stopLeading();
   }
 
   /** Shows warnings, and shows before a failover whether a follower can reach the database. */
   private void logFindings() {
-    for (Finding finding : DatabaseCheck.checkDatabase(database, config.tables())) {
+    for (Finding finding :
+        DatabaseCheck.checkShard(new TableMapping(config, node.routes()), node.origin().shard())) {
       LOGGER.warn("PostgreSQL {}: {}. Fix: {}", database, finding.detail(), finding.fix());
     }
   }

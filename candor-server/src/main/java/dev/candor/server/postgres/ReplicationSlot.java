@@ -2,6 +2,7 @@ package dev.candor.server.postgres;
 
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.postgresql.replication.LogSequenceNumber;
 import org.postgresql.replication.PGReplicationStream;
@@ -15,17 +16,47 @@ final class ReplicationSlot {
 
   private final SqlConnection connection;
   private final String publicationName;
+  private final String prefix;
   private final String name;
 
-  ReplicationSlot(SqlConnection connection, Database database) throws SQLException {
+  /** The name ends with 35 bits of {@code clusterId}, so no other cluster can take the slot. */
+  ReplicationSlot(SqlConnection connection, Database database, long clusterId) throws SQLException {
     this.connection = connection;
     publicationName = database.getPublicationName();
-    // All databases of a server share one namespace of slots.
-    name =
-        publicationName
-            + "_"
-            + connection.queryText(
-                "SELECT oid FROM pg_database WHERE datname = current_database()");
+    prefix = queryPrefix(connection, database);
+    name = prefix + "_" + Long.toString(clusterId & ((1L << 35) - 1), 32);
+  }
+
+  /** Returns how the name begins. All databases of a server share one namespace of slots. */
+  static String queryPrefix(SqlConnection connection, Database database) throws SQLException {
+    return database.getPublicationName()
+        + "_"
+        + connection.queryText("SELECT oid FROM pg_database WHERE datname = current_database()");
+  }
+
+  /** Throws if another cluster, and not this one, follows the database under the same name. */
+  void requireNoOtherCluster() throws SQLException {
+    List<String> names =
+        connection.queryRows(
+            "SELECT slot_name FROM pg_replication_slots WHERE starts_with(slot_name || '_', ?)",
+            row -> row.getString(1),
+            prefix + "_");
+    if (!names.isEmpty() && !names.contains(name)) {
+      throw new SourceException(
+          "another cluster follows this database with the slot %1$s; give this cluster its own postgres.name. If the other cluster no longer exists, run: SELECT pg_drop_replication_slot('%1$s');"
+              .formatted(names.getFirst()));
+    }
+  }
+
+  /** The server silently starts a stream at the slot's position if that is the later one. */
+  void requirePosition(long expectedLsn) throws SQLException {
+    if (!connection.queryBoolean(
+        "SELECT confirmed_flush_lsn = ?::pg_lsn FROM pg_replication_slots WHERE slot_name = ?",
+        LogSequenceNumber.valueOf(expectedLsn).asString(),
+        name)) {
+      throw new SourceException.SnapshotRequired(
+          "the slot was advanced or recreated during the last snapshot");
+    }
   }
 
   String getName() {
@@ -83,10 +114,12 @@ final class ReplicationSlot {
         .start();
   }
 
+  /** Also drops the slot of a store that had no cluster ID yet. */
   private void dropSlot() throws SQLException {
     connection.queryRows(
-        "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = ?",
+        "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = ? OR (slot_name = ? AND NOT active)",
         _ -> true,
-        name);
+        name,
+        prefix);
   }
 }

@@ -5,6 +5,8 @@ import dev.candor.core.fill.Value;
 import dev.candor.core.origin.Change;
 import dev.candor.core.wire.WireWriter;
 import dev.candor.server.config.KeyTemplate;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -14,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts the tuples of one relation to keys and JSON bodies. */
 final class RowMapper {
-  private static final String CONTENT_TYPE = "application/json";
+  static final String CONTENT_TYPE = "application/json";
 
   /** What the mappers of one shard share. */
   record Context(
@@ -28,6 +30,7 @@ final class RowMapper {
   private final int[] bodyIndexes;
 
   private final int[] keyIndexes;
+  private final int[] partitionMemberIndexes;
   private final List<byte[]> columnNames;
   private final WireWriter output = new WireWriter();
 
@@ -39,6 +42,8 @@ final class RowMapper {
     bodyIndexes = table.listColumnNames().stream().mapToInt(tupleColumns::indexOf).toArray();
     keyIndexes =
         table.mapping().key().getVariables().stream().mapToInt(tupleColumns::indexOf).toArray();
+    partitionMemberIndexes =
+        table.partitionColumns().stream().mapToInt(table.listColumnNames()::indexOf).toArray();
     columnNames =
         table.listColumnNames().stream()
             .map(name -> name.getBytes(StandardCharsets.UTF_8))
@@ -67,20 +72,22 @@ final class RowMapper {
    * @param previous the stored row, if {@code row} has unchanged columns
    */
   Change createPut(String key, Tuple row, @Nullable Change previous) {
-    byte[] previousBody =
-        previous != null && previous.contentType().equals(CONTENT_TYPE) ? previous.body() : null;
+    byte[] previousBody = previous != null && isServed(previous) ? previous.body() : null;
     output.clear();
     for (int index = 0; index < bodyIndexes.length; index++) {
       output.writeByte(index == 0 ? '{' : ',');
       byte[] text = row.values().get(bodyIndexes[index]);
       if (text != null && text.length > Value.MAX_BODY_BYTES - output.size()) {
         return withholdOversizedRow(key);
+      } else if (text != null && !isUtf8(text)) {
+        return withholdRow(
+            key,
+            DataError.INVALID_ENCODING,
+            "is not UTF-8 in column " + table.columns().get(index).quotedName());
       } else if (!row.unchangedColumns().get(bodyIndexes[index])) {
         writeMember(index, text);
       } else if (previousBody != null) {
-        int start = findMemberStart(previousBody, index);
-        output.writeRawBytes(
-            previousBody, start, findMemberStart(previousBody, index + 1) - start - 1);
+        copyMember(previousBody, index);
       } else {
         return withholdRow(
             key,
@@ -96,7 +103,59 @@ final class RowMapper {
         : new Change(key, CONTENT_TYPE, output.toByteArray());
   }
 
+  /** Returns the members of the partition columns, which distinguish the rows of one key. */
+  String formatRowId(Tuple row) {
+    output.clear();
+    for (int index : partitionMemberIndexes) {
+      writeMember(index, row.values().get(bodyIndexes[index]));
+    }
+    return new String(output.toByteArray(), StandardCharsets.UTF_8);
+  }
+
+  /** Returns the {@link #formatRowId} of the row that has {@code body}. */
+  String extractRowId(byte[] body) {
+    output.clear();
+    for (int index : partitionMemberIndexes) {
+      copyMember(body, index);
+    }
+    return new String(output.toByteArray(), StandardCharsets.UTF_8);
+  }
+
+  void reportRefusal(String key, DataError error, String reason) {
+    context.errorListener.accept(
+        error, "reads of " + key + " are refused: its row of " + table.getName() + " " + reason);
+  }
+
+  static boolean isServed(Change stored) {
+    return stored.contentType().equals(CONTENT_TYPE);
+  }
+
+  static Change createMarker(String key, String reason) {
+    return new Change(key, Value.WITHHELD_CONTENT_TYPE, reason.getBytes(StandardCharsets.UTF_8));
+  }
+
+  private static boolean isUtf8(byte[] text) {
+    int highBits = 0;
+    for (byte octet : text) {
+      highBits |= octet;
+    }
+    return highBits >= 0
+        || ByteBufUtil.isText(Unpooled.wrappedBuffer(text), StandardCharsets.UTF_8);
+  }
+
+  private void copyMember(byte[] body, int index) {
+    int start = findMemberStart(body, index);
+    output.writeRawBytes(body, start, findMemberStart(body, index + 1) - start - 1);
+  }
+
   private @Nullable String findKey(Tuple row, BiConsumer<DataError, String> errorListener) {
+    for (int index : keyIndexes) {
+      byte[] text = row.values().get(index);
+      if (text != null && !isUtf8(text)) {
+        errorListener.accept(DataError.INVALID_KEY, describeSkip("a key column is not UTF-8"));
+        return null;
+      }
+    }
     String key;
     try {
       key =
@@ -153,9 +212,8 @@ final class RowMapper {
   }
 
   private Change withholdRow(String key, DataError error, String reason) {
-    context.errorListener.accept(
-        error, "reads of " + key + " are refused: its row of " + table.getName() + " " + reason);
-    return new Change(key, Value.WITHHELD_CONTENT_TYPE, new byte[0]);
+    reportRefusal(key, error, reason);
+    return createMarker(key, "it " + reason);
   }
 
   /**

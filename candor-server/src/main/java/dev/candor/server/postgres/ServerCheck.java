@@ -16,7 +16,8 @@ final class ServerCheck {
     this.findings = findings;
   }
 
-  void checkServer(String role, ReplicationSlot slot) throws SQLException {
+  void checkServer(String slotPrefix) throws SQLException {
+    String role = connection.queryText("SELECT quote_ident(current_user)");
     String walLevel = getSetting("wal_level");
     if (!walLevel.equals("logical")) {
       findings.add(
@@ -36,12 +37,13 @@ final class ServerCheck {
     checkCapacity(
         "max_replication_slots",
         connection.queryText(
-            "SELECT count(*) FROM pg_replication_slots WHERE slot_name <> ?", slot.getName()));
+            "SELECT count(*) FROM pg_replication_slots WHERE NOT starts_with(slot_name || '_', ?)",
+            slotPrefix + "_"));
     checkCapacity(
         "max_wal_senders",
         connection.queryText(
-            "SELECT count(*) FROM pg_stat_replication WHERE NOT EXISTS (SELECT FROM pg_replication_slots WHERE active_pid = pid AND slot_name = ?)",
-            slot.getName()));
+            "SELECT count(*) FROM pg_stat_replication WHERE NOT EXISTS (SELECT FROM pg_replication_slots WHERE active_pid = pid AND starts_with(slot_name || '_', ?))",
+            slotPrefix + "_"));
     checkStandbyNames();
     checkSynchronousCommit();
     if (getSetting("max_slot_wal_keep_size").equals("-1")) {
@@ -82,7 +84,7 @@ final class ServerCheck {
               "synchronous_standby_names is '"
                   + standbyNames
                   + "', so the origin would count as a standby and commits would wait for it",
-              formatReload("synchronous_standby_names = 'STANDBY_NAME'")));
+              "-- list the standbys by name in synchronous_standby_names"));
     }
   }
 

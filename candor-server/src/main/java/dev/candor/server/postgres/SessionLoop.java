@@ -19,7 +19,6 @@ final class SessionLoop {
   private final SourceContext context;
   private final Thread thread;
   private volatile @Nullable SourceSession session;
-  private volatile boolean isCancelled;
   private volatile boolean mayDeleteUnmappedKeys = true;
 
   SessionLoop(SourceContext context, @Nullable SessionLoop predecessor) {
@@ -38,7 +37,7 @@ final class SessionLoop {
 
   /** Does not block. No write of this loop is accepted afterward. */
   void cancelSessions() {
-    isCancelled = true;
+    context.authority().revokeAuthority();
     thread.interrupt();
     SourceSession current = session;
     if (current != null) {
@@ -47,7 +46,7 @@ final class SessionLoop {
   }
 
   boolean isCancelled() {
-    return isCancelled;
+    return context.authority().isRevoked();
   }
 
   FenceAuthority getAuthority() {
@@ -67,7 +66,7 @@ final class SessionLoop {
       context.status().setState(SourceStatus.State.CONNECTING, "this replica leads");
       String snapshotReason = null;
       long backoffMillis = MIN_BACKOFF_MILLIS;
-      while (!isCancelled) {
+      while (!isCancelled()) {
         long startNanos = System.nanoTime();
         snapshotReason = runSession(snapshotReason);
         backoffMillis =
@@ -80,6 +79,7 @@ final class SessionLoop {
       Thread.currentThread().interrupt();
     } finally {
       session = null;
+      context.status().clearTableProblems();
       context.status().setState(SourceStatus.State.STANDBY, "this replica does not lead");
     }
   }
@@ -97,13 +97,13 @@ final class SessionLoop {
       SourceSession started =
           new SourceSession(context, writer, stored, () -> mayDeleteUnmappedKeys = false);
       session = started;
-      if (!isCancelled) {
+      if (!isCancelled()) {
         started.followDatabase(snapshotReason);
       }
     } catch (SourceException.SnapshotRequired e) {
       return e.getMessage();
     } catch (SQLException | RuntimeException e) {
-      if (!isCancelled) {
+      if (!isCancelled()) {
         context.status().setState(SourceStatus.State.FAILED, SourceSession.describeFailure(e));
         if (!(e instanceof SQLException || e instanceof SourceException)) {
           LOGGER.error("The session failed unexpectedly", e);
@@ -113,8 +113,14 @@ final class SessionLoop {
     return null;
   }
 
-  /** Waits while the shard is starting or rolled back, which the origin reports itself. */
+  /**
+   * Waits while the cluster has no ID, or the shard is starting or rolled back, which the origin
+   * reports itself.
+   */
   private ShardWriter awaitWriter() throws InterruptedException {
+    while (context.clusterId().getAsLong() == 0) {
+      Thread.sleep(MIN_BACKOFF_MILLIS);
+    }
     while (true) {
       ShardWriter writer = new ShardWriter(context.leader(), this::isCancelled);
       try {

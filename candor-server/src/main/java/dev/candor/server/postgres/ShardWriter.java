@@ -65,12 +65,15 @@ final class ShardWriter {
     tail = submitRequest(new WriteRequest(List.of(), List.of(), Precondition.NONE, new byte[0]));
   }
 
-  /** Submits one atomic write. Blocks while too many bytes are pending. */
+  /**
+   * Submits one atomic write. Blocks while too many bytes are pending. A null {@code checkpoint}
+   * keeps the stored one.
+   */
   void writeChanges(
-      List<Change> changes, List<Version> confirmedDependencies, Checkpoint checkpoint)
+      List<Change> changes, List<Version> confirmedDependencies, @Nullable Checkpoint checkpoint)
       throws InterruptedException {
     removeCompleted();
-    byte[] position = checkpoint.encode();
+    byte[] position = checkpoint == null ? new byte[0] : checkpoint.encode();
     CompletableFuture<Version> result =
         submitRequest(
             new WriteRequest(changes, confirmedDependencies, Precondition.NONE, position));
@@ -81,7 +84,7 @@ final class ShardWriter {
       byteCount += change.estimateBytes();
     }
     pendingBytes += byteCount;
-    WalMessage.Begin transaction = checkpoint.transaction();
+    WalMessage.Begin transaction = checkpoint == null ? null : checkpoint.transaction();
     pendingWrites.add(
         new Pending(changes, byteCount, transaction == null ? 0 : transaction.commitLsn(), tail));
   }

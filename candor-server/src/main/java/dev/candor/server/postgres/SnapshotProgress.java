@@ -2,19 +2,20 @@ package dev.candor.server.postgres;
 
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** Reports the progress of one table's copy once per second. */
 final class SnapshotProgress {
   private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private final SourceStatus status;
+  private final Consumer<String> listener;
   private final String tableName;
   private final long estimatedRowCount;
   private long reportNanos;
   private long rowCount;
 
-  SnapshotProgress(SourceStatus status, String tableName, long estimatedRowCount) {
-    this.status = status;
+  SnapshotProgress(Consumer<String> listener, String tableName, long estimatedRowCount) {
+    this.listener = listener;
     this.tableName = tableName;
     this.estimatedRowCount = estimatedRowCount;
     reportProgress();
@@ -28,15 +29,12 @@ final class SnapshotProgress {
   }
 
   void reportCompletion() {
-    status.setState(
-        SourceStatus.State.SNAPSHOT,
-        String.format(Locale.ROOT, "copied %s: %,d rows", tableName, rowCount));
+    listener.accept(String.format(Locale.ROOT, "copied %s: %,d rows", tableName, rowCount));
   }
 
   private void reportProgress() {
     reportNanos = System.nanoTime();
-    status.setState(
-        SourceStatus.State.SNAPSHOT,
+    listener.accept(
         rowCount < estimatedRowCount
             ? String.format(
                 Locale.ROOT,

@@ -9,17 +9,30 @@ import java.util.function.LongSupplier;
  * What the sessions of one leadership share.
  *
  * @param clock the node's lease clock, in nanoseconds
+ * @param clusterId returns 0 until the cluster has an ID
  */
 record SourceContext(
     NodeConfig node,
     PostgresConfig config,
     Database database,
+    PrimaryWatcher primaries,
     LongSupplier clock,
+    LongSupplier clusterId,
     ShardLeader leader,
     FenceAuthority authority,
     SourceStatus status) {
+  /** Returns the tables that this shard follows. */
+  List<PostgresConfig.Table> listTables() {
+    return new TableMapping(config, node.routes()).listTables(node.origin().shard());
+  }
+
+  TableSignature createSignature(TableSchema table) {
+    return TableSignature.of(
+        table, new TableMapping(config, node.routes()).describePlacement(table.mapping()));
+  }
+
   List<String> listKeyPatterns() {
-    return config.tables().stream().map(table -> table.key().toString()).toList();
+    return listTables().stream().map(table -> table.key().toString()).toList();
   }
 
   RowMapper.Context createMapperContext() {

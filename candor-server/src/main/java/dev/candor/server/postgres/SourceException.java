@@ -9,6 +9,13 @@ class SourceException extends RuntimeException {
     }
   }
 
+  /** The WAL cannot bring one table up to date. Refused clients see the message. */
+  static final class CopyRequired extends SourceException {
+    CopyRequired(String reason) {
+      super(reason);
+    }
+  }
+
   SourceException(String message) {
     super(message);
   }

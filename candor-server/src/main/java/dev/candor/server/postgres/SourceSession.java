@@ -1,21 +1,28 @@
 package dev.candor.server.postgres;
 
-import com.dynatrace.hash4j.hashing.Hashing;
 import dev.candor.core.lease.Stamps;
+import dev.candor.server.config.PostgresConfig;
+import java.net.SocketTimeoutException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.replication.PGReplicationStream;
 import org.postgresql.replication.ReplicationSlotInfo;
 
 /** One attempt to follow the database: check it, take a snapshot if necessary, and stream. */
 final class SourceSession {
-  /** A missing slot or publication, an invalidated slot, and a removed WAL segment. */
-  private static final Set<String> UNUSABLE_SLOT_STATES = Set.of("42704", "55000", "58P01");
+  /**
+   * A missing slot or publication, an invalidated slot, a removed WAL segment, and a value that has
+   * no UTF-8 form.
+   */
+  private static final Set<String> UNUSABLE_SLOT_STATES =
+      Set.of("42704", "55000", "58P01", "22P05");
 
   private final SourceContext context;
   private final ShardWriter writer;
@@ -43,33 +50,40 @@ final class SourceSession {
    */
   void followDatabase(@Nullable String snapshotReason) throws SQLException, InterruptedException {
     Database database = context.database();
+    context.primaries().selectPrimary(stored == null ? 0 : stored.source().timeline());
+    long clusterId = context.clusterId().getAsLong();
     try (SqlConnection control = addConnection(database.openConnection())) {
-      ReplicationSlot slot = new ReplicationSlot(control, database);
-      List<TableSchema> tables = prepareDatabase(control, slot);
-      var fingerprint = new SchemaFingerprint(database.getPublicationName(), tables);
-      String hash = fingerprint.queryHash(control);
-      requireUnchanged(control, tables);
+      ReplicationSlot slot = new ReplicationSlot(control, database, clusterId);
+      Publication publication = new Publication(control, database);
+      prepareDatabase(publication, slot);
       try (SqlConnection replication = addConnection(database.openReplicationConnection())) {
-        Checkpoint start = createCheckpoint(replication, hash);
-        String reason = snapshotReason != null ? snapshotReason : findSnapshotReason(start);
+        Checkpoint.Source source = identifySource(replication, publication.queryOid());
+        String reason = snapshotReason != null ? snapshotReason : findSnapshotReason(source);
+        Checkpoint start;
         long startLsn;
         if (reason == null) {
           start = Objects.requireNonNull(stored);
           startLsn = Objects.requireNonNull(start.transaction()).commitLsn();
         } else {
           context.status().recordSnapshot(reason);
-          startLsn = takeSnapshot(slot.recreateSlot(replication), tables, start);
+          List<TableSchema> tables = publishTables(publication);
+          ReplicationSlotInfo created = slot.recreateSlot(replication);
+          start = takeSnapshot(Objects.requireNonNull(created.getSnapshotName()), tables, source);
+          startLsn = created.getConsistentPoint().asLong();
         }
-        var fences =
-            new FenceWriter(
-                context,
-                control,
-                fingerprint,
-                hash,
-                "candor.fence." + UUID.randomUUID(),
-                replication.getDriverApi().getBackendPID());
-        try {
-          followStream(slot.openStream(replication, startLsn), fences, tables, start);
+        try (SqlConnection fenceConnection = addConnection(database.openConnection())) {
+          PGReplicationStream stream = slot.openStream(replication, startLsn);
+          if (reason != null) {
+            slot.requirePosition(startLsn);
+          }
+          int senderPid = replication.getDriverApi().getBackendPID();
+          String prefix = "candor.fence." + UUID.randomUUID();
+          followStream(
+              stream,
+              new FenceWriter(
+                  context, fenceConnection, slot.getName(), prefix, source.timeline(), senderPid),
+              control,
+              start);
         } catch (SQLException e) {
           if (UNUSABLE_SLOT_STATES.contains(String.valueOf(e.getSQLState()))) {
             throw new SourceException.SnapshotRequired(
@@ -97,101 +111,103 @@ final class SourceSession {
         .replaceAll("\\s+", " ");
   }
 
-  private List<TableSchema> prepareDatabase(SqlConnection control, ReplicationSlot slot)
+  private void prepareDatabase(Publication publication, ReplicationSlot slot)
       throws SQLException, InterruptedException {
-    DatabaseCheck check = new DatabaseCheck(control, context.database(), context.config().tables());
+    var check =
+        new DatabaseCheck(publication.connection(), context.database(), context.listTables());
     long nowNanos = context.clock().getAsLong();
     if (!Stamps.isFresh(context.authority().getLeadershipStampNanos(nowNanos), nowNanos)) {
       throw new SourceException(
           "this replica cannot prove its quorum, so it leaves the slot to its successor");
     }
-    Publication publication = new Publication(control, context.database(), check.getTables());
-    publication.dropIfUnsafe();
-    slot.terminateHolder();
-    slot.dropIfUnpublished();
-    List<Finding> errors = Finding.selectErrors(check.getFindings());
-    if (!errors.isEmpty()) {
-      Finding first = errors.getFirst();
-      throw new SourceException(
-          first.detail() + " ('candor postgres check' lists all findings). Fix: " + first.fix());
-    }
-    publication.replaceIfOutdated();
-    return check.getTables();
-  }
-
-  /** Fences detect DDL after the fingerprint; this detects DDL between the check and it. */
-  private void requireUnchanged(SqlConnection control, List<TableSchema> tables)
-      throws SQLException {
-    boolean isUnchanged = new Publication(control, context.database(), tables).isCurrent();
-    for (TableSchema table : tables) {
-      isUnchanged &= table.equals(Catalog.readTable(control, table.mapping()));
-    }
-    if (!isUnchanged) {
-      throw new SourceException("a mapped table or the publication was altered during the check");
-    }
-  }
-
-  private Checkpoint createCheckpoint(SqlConnection replication, String catalogHash)
-      throws SQLException {
-    String server =
-        replication
-            .queryRows(
-                "IDENTIFY_SYSTEM",
-                row ->
-                    "system "
-                        + row.getString("systemid")
-                        + " timeline "
-                        + row.getString("timeline"))
-            .getFirst();
-    var hash =
-        Hashing.komihash5_0()
-            .hashStream()
-            .putString(catalogHash)
-            .putLong(context.node().computePlacementFingerprint());
-    List<String> patterns = context.listKeyPatterns();
-    patterns.forEach(hash::putString);
-    return new Checkpoint(server, hash.getAsLong(), patterns, null);
-  }
-
-  private @Nullable String findSnapshotReason(Checkpoint current) {
     if (stored == null) {
-      return "the store has no WAL position";
-    } else if (stored.transaction() == null) {
-      return "a snapshot or a split transaction was interrupted";
-    } else if (!stored.server().equals(current.server())) {
-      return "the server changed from " + stored.server() + " to " + current.server();
+      slot.requireNoOtherCluster();
     }
-    return stored.schemaHash() == current.schemaHash()
-        ? null
-        : "the tables, the publication or the mapping changed";
+    slot.terminateHolder();
+    FenceWriter.terminateAbandoned(publication.connection(), slot.getName());
+    slot.dropIfUnpublished();
+    if (!check.getShardErrors().isEmpty()) {
+      throw new SourceException(check.getShardErrors().getFirst().formatMessage());
+    }
+    publication.prepareOptions();
+    if (stored == null || !context.listKeyPatterns().containsAll(stored.keyPatterns())) {
+      publication.removeUnmapped(check.getTables());
+    }
   }
 
-  /** Returns the LSN at which the stream continues the snapshot. */
-  private long takeSnapshot(
-      ReplicationSlotInfo slot, List<TableSchema> tables, Checkpoint checkpoint)
-      throws SQLException, InterruptedException {
-    try (SqlConnection connection = addConnection(context.database().openConnection())) {
-      new SnapshotCopier(
-              context, writer, stored == null ? checkpoint : checkpoint.withPatternsOf(stored))
-          .copyTables(connection, Objects.requireNonNull(slot.getSnapshotName()), tables);
+  /** Returns the tables that have no problem. */
+  private List<TableSchema> publishTables(Publication publication) {
+    List<TableSchema> tables = new ArrayList<>();
+    for (PostgresConfig.Table mapping : context.listTables()) {
+      try {
+        tables.add(TableCheck.publishTable(publication, mapping));
+      } catch (SQLException | SourceException e) {
+        context.status().setTableProblem(mapping, "cannot be served: " + describeFailure(e));
+      }
     }
-    writer.writeChanges(List.of(), List.of(), checkpoint);
-    writer.awaitSealed();
-    snapshotListener.run();
-    return slot.getConsistentPoint().asLong();
+    return tables;
+  }
+
+  private static Checkpoint.Source identifySource(SqlConnection replication, long publicationOid)
+      throws SQLException {
+    return replication
+        .queryRows(
+            "IDENTIFY_SYSTEM",
+            row ->
+                new Checkpoint.Source(
+                    row.getString("systemid"), row.getLong("timeline"), publicationOid))
+        .getFirst();
+  }
+
+  private @Nullable String findSnapshotReason(Checkpoint.Source source) {
+    if (stored == null || stored.transaction() == null) {
+      return "the store has no WAL position";
+    } else if (!stored.source().equals(source)) {
+      return "the source changed from " + stored.source() + " to " + source;
+    }
+    return context.listKeyPatterns().containsAll(stored.keyPatterns())
+        ? null
+        : "a key is no longer mapped";
+  }
+
+  private Checkpoint takeSnapshot(
+      String snapshotName, List<TableSchema> tables, Checkpoint.Source source)
+      throws SQLException, InterruptedException {
+    List<String> patterns = context.listKeyPatterns();
+    List<String> allPatterns =
+        stored == null
+            ? patterns
+            : Stream.concat(patterns.stream(), stored.keyPatterns().stream()).distinct().toList();
+    try (SqlConnection connection = addConnection(context.database().openConnection())) {
+      Map<String, TableSignature> signatures =
+          new SnapshotCopier(context, writer)
+              .copyTables(
+                  connection,
+                  snapshotName,
+                  tables,
+                  new Checkpoint(source, allPatterns, Map.of(), null));
+      Checkpoint checkpoint = new Checkpoint(source, patterns, signatures, null);
+      writer.writeChanges(List.of(), List.of(), checkpoint);
+      writer.awaitSealed();
+      snapshotListener.run();
+      return checkpoint;
+    }
   }
 
   private void followStream(
-      PGReplicationStream stream, FenceWriter fences, List<TableSchema> tables, Checkpoint start)
+      PGReplicationStream stream, FenceWriter fences, SqlConnection control, Checkpoint start)
       throws SQLException, InterruptedException {
     context.status().setStreaming();
     Thread fenceThread =
         Thread.ofPlatform().name("postgres-fence").daemon().start(() -> writeFences(fences));
-    try (WalReader reader =
-        new WalReader(stream, fences.connection(), context.node().origin().dataDir())) {
-      new WalFollower(context, writer, reader, tables, fences.prefix()).followStream(start);
+    try (var reader = new WalReader(stream, control, context.node().origin().dataDir());
+        var follower = new WalFollower(context, writer, reader, control, fences.prefix())) {
+      follower.followStream(
+          new Checkpoint(
+              start.source(), context.listKeyPatterns(), start.tables(), start.transaction()));
     } finally {
       fenceThread.interrupt();
+      fences.connection().abort();
       fenceThread.join();
     }
   }
@@ -200,10 +216,13 @@ final class SourceSession {
     try {
       fences.writeFences();
     } catch (SQLException | RuntimeException e) {
-      abortSession(
-          e instanceof SourceException cause
-              ? cause
-              : new SourceException("a fence failed: " + describeFailure(e)));
+      if (!Thread.currentThread().isInterrupted()) {
+        abortSession(
+            new SourceException(
+                e.getCause() instanceof SocketTimeoutException
+                    ? "a commit timed out: the server does not answer, or waits for a synchronous standby"
+                    : "a fence failed: " + describeFailure(e)));
+      }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }

@@ -2,12 +2,17 @@ package dev.candor.server.postgres;
 
 import dev.candor.core.lease.Stamps;
 import dev.candor.server.config.ByteSize;
+import dev.candor.server.config.PostgresConfig;
 import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -38,9 +43,11 @@ final class SourceStatus {
   private final LongSupplier clock;
   private final Counter rowChanges;
   private final Counter snapshots;
+  private final Counter tableCopies;
   private final Counter splitTransactions;
   private final Counter dataErrors;
   private final Map<DataError, Long> loggedNanosByError = new EnumMap<>(DataError.class);
+  private final NavigableMap<String, String> problemsByKeyPattern = new ConcurrentSkipListMap<>();
   private State state = State.STANDBY;
   private String activity = "";
   private String lastError = "";
@@ -53,6 +60,12 @@ final class SourceStatus {
         buildCounter("row_changes", "Inserts, updates and deletes read from the WAL")
             .register(registry);
     snapshots = buildCounter("snapshots", "Snapshots started").register(registry);
+    tableCopies = buildCounter("table_copies", "Copies of one table started").register(registry);
+    GaugeWithCallback.builder()
+        .name("candor_postgres_withheld_tables")
+        .help("At the leader, the tables whose keys are refused")
+        .callback(callback -> callback.call(problemsByKeyPattern.size()))
+        .register(registry);
     splitTransactions =
         buildCounter("split_transactions", "Transactions above postgres.transaction_buffer")
             .register(registry);
@@ -91,11 +104,31 @@ final class SourceStatus {
         State.SNAPSHOT, "starts when the open transactions have ended; needed because " + reason);
   }
 
+  void recordTableCopy(PostgresConfig.Table table, String cause) {
+    tableCopies.inc();
+    setTableProblem(table, "needs a copy, because " + cause);
+  }
+
+  /** Records why the keys of {@code table} are refused, or with null that they are served. */
+  void setTableProblem(PostgresConfig.Table table, @Nullable String problem) {
+    String pattern = table.key().toString();
+    String message = "table " + table.table() + " " + problem;
+    if (problem == null && problemsByKeyPattern.remove(pattern) != null) {
+      LOGGER.info("PostgreSQL {}: table {} is served again", database, table.table());
+    } else if (problem != null && !message.equals(problemsByKeyPattern.put(pattern, message))) {
+      LOGGER.warn("PostgreSQL {}: {}", database, message);
+    }
+  }
+
+  void clearTableProblems() {
+    problemsByKeyPattern.clear();
+  }
+
   void recordSplitTransaction(long bufferBytes) {
     splitTransactions.inc();
     setState(
         State.STREAMING,
-        "refusing reads during a transaction above postgres.transaction_buffer ("
+        "withholding the tables of a transaction above postgres.transaction_buffer ("
             + new ByteSize(bufferBytes)
             + ")");
   }
@@ -127,6 +160,10 @@ final class SourceStatus {
   }
 
   synchronized @Nullable String findRecentError() {
+    Map.Entry<String, String> tableProblem = problemsByKeyPattern.firstEntry();
+    if (tableProblem != null) {
+      return tableProblem.getValue();
+    }
     return clock.getAsLong() - lastErrorNanos < ERROR_DISPLAY_NANOS ? lastError : null;
   }
 
@@ -139,6 +176,8 @@ final class SourceStatus {
             state.getLabel(),
             "activity",
             activity,
+            "withheld_tables",
+            List.copyOf(problemsByKeyPattern.values()),
             "last_data_error",
             lastError));
   }

@@ -54,8 +54,27 @@ final class SqlConnection implements AutoCloseable {
     return queryRows(sql, row -> row.getBoolean(1), parameters).contains(true);
   }
 
-  PGConnection getDriverApi() throws SQLException {
-    return connection.unwrap(PGConnection.class);
+  /** Begins a transaction whose queries all see the snapshot of the first one. */
+  void beginSnapshot() throws SQLException {
+    execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
+  }
+
+  int getMajorVersion() throws SQLException {
+    return connection.getMetaData().getDatabaseMajorVersion();
+  }
+
+  /**
+   * Returns the encoding in which to request rows. A SQL_ASCII database accepts any bytes, and
+   * would fail the whole stream on one value that is not UTF-8.
+   */
+  String getRowEncoding() {
+    return "SQL_ASCII".equals(getDriverApi().getParameterStatus("server_encoding"))
+        ? "SQL_ASCII"
+        : "UTF8";
+  }
+
+  PGConnection getDriverApi() {
+    return (PGConnection) connection;
   }
 
   /** Limits each read from the socket; zero removes the limit. */

@@ -2,38 +2,68 @@ package dev.candor.server.postgres;
 
 import dev.candor.server.config.PostgresConfig;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * A mapped table as the catalog describes it.
  *
  * @param columns the columns of the body, in the table's order
  * @param relations the table, followed by its partitions at every level
- * @param typeOids the columns' types, and the types that those are built from
- * @param uniqueOid the constraint or index that makes keys unique; 0 if there is none
+ * @param partitionColumns the columns by which it is partitioned, other than those of the key. A
+ *     unique constraint must include them, so if there are any, two rows can have one key
+ * @param uniqueOid the constraint or index within those columns and the key's; 0 if there is none
+ * @param publicationState changes with the table's entry in the publication; empty unless all of
+ *     its changes are published
  */
 record TableSchema(
     PostgresConfig.Table mapping,
     List<Column> columns,
     List<Relation> relations,
-    List<Long> typeOids,
-    long uniqueOid) {
+    Types types,
+    List<String> partitionColumns,
+    long uniqueOid,
+    String publicationState) {
 
-  /** A column. If {@code isArray}, {@code format} applies to the elements. */
-  record Column(String name, String quotedName, long typeOid, JsonFormat format, boolean isArray) {}
+  /**
+   * A column. If {@code isArray}, {@code format} applies to the elements.
+   *
+   * @param xmin the transaction that last altered it
+   * @param isUserDefined whether its underlying type is not built in
+   */
+  record Column(
+      String name,
+      String quotedName,
+      int number,
+      long xmin,
+      long typeOid,
+      JsonFormat format,
+      boolean isArray,
+      boolean isUserDefined) {}
+
+  /**
+   * The columns' types, and the types that those are built from.
+   *
+   * @param compositeState changes when a composite type among them is altered
+   */
+  record Types(List<Long> oids, List<EnumLabel> labels, String compositeState) {}
+
+  record EnumLabel(long oid, long xmin, String text) {}
 
   /**
    * A table or partition.
    *
    * @param name schema-qualified and quoted for SQL
    * @param kind {@code pg_class.relkind}
+   * @param columnNames the columns that the WAL contains, in their order
    * @param identityColumns the columns whose old values the WAL contains
-   * @param hasGeneratedIdentity whether one of them is generated, on PostgreSQL 18 or later
+   * @param hasGeneratedIdentity whether one of them is unpublished, on PostgreSQL 18 or later
    */
   record Relation(
       long oid,
       String name,
       String kind,
-      boolean isLogged,
+      Storage storage,
+      List<String> columnNames,
       List<String> identityColumns,
       boolean hasGeneratedIdentity) {
     /** Returns whether UPDATE and DELETE still work once the relation is published. */
@@ -45,6 +75,15 @@ record TableSchema(
       return kind.equals("p");
     }
   }
+
+  /**
+   * How a relation got its rows.
+   *
+   * @param fileNode changes when the relation is rewritten or truncated
+   * @param attachXmin the transaction that made it a partition
+   * @param isCreatedAsPartition whether every row that it ever had was logged for its parent
+   */
+  record Storage(boolean isLogged, long fileNode, long attachXmin, boolean isCreatedAsPartition) {}
 
   long getOid() {
     return relations.getFirst().oid();
@@ -59,7 +98,19 @@ record TableSchema(
     return relations.stream().filter(relation -> !relation.isPartitioned()).toList();
   }
 
+  long[] listRelationOids() {
+    return relations.stream().mapToLong(Relation::oid).toArray();
+  }
+
   List<String> listColumnNames() {
     return columns.stream().map(Column::name).toList();
+  }
+
+  /** Returns the SQL list of the columns {@code names}, each followed by {@code suffix}. */
+  String formatColumns(List<String> names, String suffix) {
+    List<String> allNames = listColumnNames();
+    return names.stream()
+        .map(name -> columns.get(allNames.indexOf(name)).quotedName() + suffix)
+        .collect(Collectors.joining(", "));
   }
 }

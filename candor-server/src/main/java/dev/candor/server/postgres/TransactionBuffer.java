@@ -4,35 +4,67 @@ import dev.candor.client.Version;
 import dev.candor.client.VersionVector;
 import dev.candor.core.origin.Change;
 import dev.candor.core.origin.StoreSnapshot;
+import dev.candor.core.origin.WithheldKeys;
 import dev.candor.server.config.KeyTemplate;
+import dev.candor.server.config.PostgresConfig;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects one transaction, and stores it as one write. If it outgrows the buffer, the shard's
- * leases expire first and it is stored in parts, so no reader sees a part of it either.
+ * Collects one transaction, and stores it as one write. If it outgrows the buffer, its tables are
+ * withheld while it is stored in parts, so no reader sees a part of it either.
  */
-final class TransactionBuffer {
+final class TransactionBuffer implements ChangeSink {
   private final SourceContext context;
   private final ShardWriter writer;
-  private final Checkpoint checkpoint;
+  private final Checkpoint previous;
+  private final WalMessage.Begin begin;
   private final Map<String, Change> changes = new LinkedHashMap<>();
+
+  /** Withholdings and releases, which are stored with the last part. */
+  private final List<Change> finalChanges = new ArrayList<>();
+
+  private final List<Runnable> sealActions = new ArrayList<>();
+  private final Map<String, PostgresConfig.Table> tablesByKeyPattern = new HashMap<>();
   private VersionVector dependencies = VersionVector.EMPTY;
   private long byteCount;
   private long maxByteCount;
   private boolean isSplit;
 
   TransactionBuffer(
-      SourceContext context, ShardWriter writer, Checkpoint checkpoint, long maxByteCount) {
+      SourceContext context, ShardWriter writer, Checkpoint previous, WalMessage.Begin begin) {
     this.context = context;
     this.writer = writer;
-    this.checkpoint = checkpoint;
-    this.maxByteCount = maxByteCount;
+    this.previous = previous;
+    this.begin = begin;
+    maxByteCount = context.config().getTransactionBufferBytes();
   }
 
-  void addChange(Change change) throws InterruptedException {
+  int getXid() {
+    return begin.xid();
+  }
+
+  /** Must precede the changes of a served table. */
+  void addTable(PostgresConfig.Table table) {
+    tablesByKeyPattern.put(table.key().toString(), table);
+  }
+
+  /** Refuses the keys of {@code table} from this transaction on, or with null serves them. */
+  void setWithheld(PostgresConfig.Table table, @Nullable String reason) {
+    finalChanges.add(createWithholding(table, reason));
+  }
+
+  /** Runs {@code action}, which must not block, once this transaction is sealed. */
+  void runWhenSealed(Runnable action) {
+    sealActions.add(action);
+  }
+
+  @Override
+  public void addChange(Change change) throws InterruptedException {
     Change replaced = changes.put(change.key(), change);
     byteCount += change.estimateBytes() - (replaced == null ? 0 : replaced.estimateBytes());
     if (byteCount <= maxByteCount) {
@@ -40,13 +72,22 @@ final class TransactionBuffer {
     }
     if (!isSplit) {
       context.status().recordSplitTransaction(maxByteCount);
-      writer.awaitSealed();
-      context.authority().expireLeases();
       isSplit = true;
       maxByteCount = ShardWriter.PART_BYTES;
     }
-    // Replaying over a stored part could take a TOAST value from the wrong version of its row.
-    flushChanges(checkpoint.withTransaction(null));
+    // After a crash these tables are copied: a replay over a stored part could take a TOAST value
+    // from the wrong version of its row.
+    Map<String, TableSignature> intactTables = new HashMap<>(previous.tables());
+    intactTables.keySet().removeAll(tablesByKeyPattern.keySet());
+    flushChanges(
+        tablesByKeyPattern.values().stream()
+            .map(
+                table ->
+                    createWithholding(
+                        table,
+                        "a large transaction of table " + table.table() + " is being stored"))
+            .toList(),
+        previous.withState(intactTables, previous.transaction()));
   }
 
   /** Deletes every key of {@code template}, because TRUNCATE names no rows. */
@@ -72,21 +113,34 @@ final class TransactionBuffer {
     }
   }
 
-  /** Returns the content of {@code key} as this transaction sees it. */
-  @Nullable Change findContent(String key) {
+  @Override
+  public @Nullable Change findContent(String key) {
     Change change = changes.get(key);
     return change != null ? change : writer.findContent(key);
   }
 
   boolean isEmpty() {
-    return changes.isEmpty() && dependencies.isEmpty() && !isSplit;
+    return changes.isEmpty() && finalChanges.isEmpty() && dependencies.isEmpty() && !isSplit;
   }
 
-  void commitChanges() throws InterruptedException {
-    flushChanges(checkpoint);
+  /** Returns the new checkpoint. {@code servedTables} has the signatures by key pattern. */
+  Checkpoint commitChanges(Map<String, TableSignature> servedTables) throws InterruptedException {
     if (isSplit) {
+      tablesByKeyPattern.keySet().retainAll(servedTables.keySet());
+      tablesByKeyPattern.values().forEach(table -> setWithheld(table, null));
       context.status().setStreaming();
     }
+    Checkpoint checkpoint = previous.withState(servedTables, begin);
+    flushChanges(finalChanges, checkpoint);
+    sealActions.forEach(action -> writer.runWhenSealed(_ -> action.run()));
+    return checkpoint;
+  }
+
+  private static Change createWithholding(PostgresConfig.Table table, @Nullable String reason) {
+    String pattern = new KeyTemplate(table.key()).formatWildcards();
+    return reason == null
+        ? WithheldKeys.createRelease(pattern)
+        : WithheldKeys.createWithholding(pattern, reason);
   }
 
   private void addDependency(Version version) throws InterruptedException {
@@ -104,8 +158,11 @@ final class TransactionBuffer {
     }
   }
 
-  private void flushChanges(Checkpoint position) throws InterruptedException {
-    writer.writeChanges(List.copyOf(changes.values()), dependencies.versions(), position);
+  private void flushChanges(List<Change> withholdings, Checkpoint position)
+      throws InterruptedException {
+    List<Change> part = new ArrayList<>(changes.values());
+    part.addAll(withholdings);
+    writer.writeChanges(part, dependencies.versions(), position);
     changes.clear();
     byteCount = 0;
   }

@@ -51,7 +51,7 @@ final class WalDecoder {
   private WalMessage readMessage() {
     byte type = input.get();
     return switch (type) {
-      case 'B' -> new WalMessage.Begin(input.getLong(), input.getLong());
+      case 'B' -> new WalMessage.Begin(input.getLong(), input.getLong(), input.getInt());
       case 'C' -> new WalMessage.Commit();
       case 'S' -> new WalMessage.StreamStart(input.getInt());
       case 'A' -> new WalMessage.StreamAbort(input.getInt(), input.getInt());
@@ -70,7 +70,7 @@ final class WalDecoder {
     input.get(); // flags
     long commitLsn = input.getLong();
     input.getLong(); // end LSN
-    return new WalMessage.StreamCommit(xid, new WalMessage.Begin(commitLsn, input.getLong()));
+    return new WalMessage.StreamCommit(xid, new WalMessage.Begin(commitLsn, input.getLong(), xid));
   }
 
   private WalMessage readRelation() {
@@ -87,6 +87,7 @@ final class WalDecoder {
   }
 
   private WalMessage readRowChange() {
+    ByteBuffer encoded = input.slice(input.position() - 1, input.remaining() + 1);
     long oid = readOid();
     Tuple oldRow = null;
     Tuple newRow = null;
@@ -97,7 +98,7 @@ final class WalDecoder {
         oldRow = readTuple();
       }
     }
-    return new WalMessage.RowChange(oid, oldRow, newRow);
+    return new WalMessage.RowChange(oid, oldRow, newRow, encoded);
   }
 
   private WalMessage readTruncate() {

@@ -2,40 +2,66 @@ package dev.candor.server.postgres;
 
 import dev.candor.core.lease.Stamps;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.replication.LogSequenceNumber;
 
 /**
  * Stores the transactions of a replication stream, and turns its fences into stamps.
  *
+ * <p>The server streams a commit before its own sessions can see it, and streams no DDL. A
+ * transaction is therefore stored only after a {@link CatalogProbe} has seen it. By then a
+ * synchronous standby has confirmed it, and the same probe shows all DDL up to it.
+ *
  * <p>The slot is confirmed only up to the start of the last durable commit record. A resumed stream
  * therefore begins with the stored transaction again. If it begins with any other, the slot, the
  * store or the database was replaced or restored, and transactions may be missing.
  */
-final class WalFollower {
+final class WalFollower implements AutoCloseable {
   private static final String DEPENDENCY_PREFIX = "candor.after";
+  private static final int MAX_RUNNING_COPY_COUNT = 4;
 
   /** How often the slot advances, also while no mapped row changes. */
   private static final long CONFIRM_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** Limits the load on the database. One probe covers every commit before it. */
+  private static final long PROBE_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
   private final SourceContext context;
   private final ShardWriter writer;
   private final WalReader reader;
-  private final ChangeMapper mapper;
+  private final SqlConnection connection;
+  private final Publication publication;
   private final String fencePrefix;
+  private final List<FollowedTable> tables;
+  private final Map<Long, WalMessage.Relation> relationsByOid = new HashMap<>();
+  private @Nullable XidSnapshot visibleXids;
+  private long nextProbeNanos = System.nanoTime();
 
   WalFollower(
       SourceContext context,
       ShardWriter writer,
       WalReader reader,
-      List<TableSchema> tables,
+      SqlConnection connection,
       String fencePrefix) {
     this.context = context;
     this.writer = writer;
     this.reader = reader;
+    this.connection = connection;
     this.fencePrefix = fencePrefix;
-    mapper = new ChangeMapper(context.createMapperContext(), tables);
+    publication = new Publication(connection, context.database());
+    var copyPermits = new Semaphore(MAX_RUNNING_COPY_COUNT, true);
+    tables =
+        context.listTables().stream()
+            .map(mapping -> new FollowedTable(context, publication, mapping, copyPermits))
+            .toList();
   }
 
   /** Ends only with an exception. {@code start} has no transaction directly after a snapshot. */
@@ -43,45 +69,97 @@ final class WalFollower {
     if (start.transaction() != null) {
       skipStoredTransaction(start.transaction());
     }
-    long bufferBytes = context.config().getTransactionBufferBytes();
+    var transaction = new TransactionBuffer(context, writer, start, readBegin());
+    for (FollowedTable table : tables) {
+      table.resumeTable(start.tables().get(table.getKeyPattern()), transaction);
+    }
+    Checkpoint stored = start;
     long confirmedNanos = Stamps.NONE;
     while (true) {
-      var transaction =
-          new TransactionBuffer(context, writer, start.withTransaction(readBegin()), bufferBytes);
-      readTransaction(transaction);
+      awaitVisibility(transaction);
+      long fenceStartNanos = readTransaction(transaction);
       long nowNanos = context.clock().getAsLong();
       boolean isConfirmDue = nowNanos - confirmedNanos >= CONFIRM_INTERVAL_NANOS;
       if (isConfirmDue) {
         confirmedNanos = nowNanos;
+        publication.requireAllOperations();
         reader.confirmLsn(writer.getDurableLsn());
       }
       if (isConfirmDue || !transaction.isEmpty()) {
-        transaction.commitChanges();
+        stored = transaction.commitChanges(collectSignatures());
       }
+      if (fenceStartNanos != Stamps.NONE) {
+        writer.runWhenSealed(
+            version -> context.authority().completeFence(fenceStartNanos, version));
+      }
+      transaction = new TransactionBuffer(context, writer, stored, readBegin());
     }
   }
 
-  private void readTransaction(TransactionBuffer transaction)
+  @Override
+  public void close() {
+    tables.forEach(FollowedTable::cancelCopy);
+  }
+
+  private void awaitVisibility(TransactionBuffer transaction)
       throws SQLException, InterruptedException {
-    for (WalMessage message = reader.readMessage();
+    while (visibleXids == null || !visibleXids.isVisible(transaction.getXid())) {
+      Thread.sleep(Duration.ofNanos(nextProbeNanos - System.nanoTime()));
+      List<FollowedTable> served = tables.stream().filter(FollowedTable::isServed).toList();
+      CatalogProbe.Result state =
+          CatalogProbe.queryState(
+              connection,
+              context.database(),
+              served.stream().map(table -> table.getMapper().getTable()).toList());
+      for (int index = 0; index < served.size(); index++) {
+        served.get(index).checkHash(state.hashes().get(index), transaction);
+      }
+      visibleXids = state.snapshot();
+      nextProbeNanos = System.nanoTime() + PROBE_PAUSE_NANOS;
+    }
+  }
+
+  /** Returns the start of the fence that the transaction is, or {@link Stamps#NONE}. */
+  private long readTransaction(TransactionBuffer transaction)
+      throws SQLException, InterruptedException {
+    long fenceStartNanos = Stamps.NONE;
+    for (WalMessage message = readMessage();
         !(message instanceof WalMessage.Commit);
-        message = reader.readMessage()) {
+        message = readMessage()) {
       switch (message) {
         case WalMessage.RowChange change -> {
-          mapper.applyRowChange(change, transaction);
+          WalMessage.Relation relation =
+              Objects.requireNonNull(relationsByOid.get(change.relationOid()));
+          for (FollowedTable table : tables) {
+            table.applyRowChange(relation, change, transaction);
+          }
           context.status().recordRowChange();
         }
-        case WalMessage.Relation relation -> mapper.addRelation(relation);
-        case WalMessage.Truncate truncate -> mapper.applyTruncate(truncate, transaction);
+        case WalMessage.Truncate truncate -> {
+          for (FollowedTable table : tables) {
+            table.applyTruncate(truncate, transaction);
+          }
+        }
         case WalMessage.Logical logical when logical.prefix().equals(DEPENDENCY_PREFIX) ->
             transaction.addDependencies(logical.content());
         case WalMessage.Logical logical when logical.prefix().equals(fencePrefix) -> {
-          long startNanos = Long.parseLong(logical.content());
-          writer.runWhenSealed(version -> context.authority().completeFence(startNanos, version));
+          fenceStartNanos = Long.parseLong(logical.content());
+          for (FollowedTable table : tables) {
+            table.applyFence(fenceStartNanos, transaction);
+          }
         }
         default -> {}
       }
     }
+    return fenceStartNanos;
+  }
+
+  private Map<String, TableSignature> collectSignatures() {
+    return tables.stream()
+        .filter(FollowedTable::isServed)
+        .collect(
+            Collectors.toMap(
+                FollowedTable::getKeyPattern, table -> table.getMapper().getSignature()));
   }
 
   private void skipStoredTransaction(WalMessage.Begin stored) throws SQLException {
@@ -90,18 +168,22 @@ final class WalFollower {
           "the slot does not continue from the stored transaction at "
               + LogSequenceNumber.valueOf(stored.commitLsn()).asString());
     }
-    for (WalMessage message = reader.readMessage();
-        !(message instanceof WalMessage.Commit);
-        message = reader.readMessage()) {
-      if (message instanceof WalMessage.Relation relation) {
-        mapper.addRelation(relation);
-      }
+    while (!(readMessage() instanceof WalMessage.Commit)) {
+      // Only its descriptions of relations are needed.
     }
+  }
+
+  private WalMessage readMessage() throws SQLException {
+    WalMessage message = reader.readMessage();
+    if (message instanceof WalMessage.Relation relation) {
+      relationsByOid.put(relation.oid(), relation);
+    }
+    return message;
   }
 
   private WalMessage.Begin readBegin() throws SQLException {
     while (true) {
-      WalMessage message = reader.readMessage();
+      WalMessage message = readMessage();
       if (message instanceof WalMessage.Begin begin) {
         return begin;
       } else if (message instanceof WalMessage.Logical logical

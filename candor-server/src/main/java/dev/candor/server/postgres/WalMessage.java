@@ -1,12 +1,13 @@
 package dev.candor.server.postgres;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A message of pgoutput's protocol version 2. */
 sealed interface WalMessage {
   /** {@code commitLsn} is the start of the commit record. */
-  record Begin(long commitLsn, long commitMicros) implements WalMessage {}
+  record Begin(long commitLsn, long commitMicros, int xid) implements WalMessage {}
 
   record Commit() implements WalMessage {}
 
@@ -29,8 +30,10 @@ sealed interface WalMessage {
    *
    * @param oldRow null for an INSERT, and for an UPDATE that keeps the identity index's columns
    * @param newRow null for a DELETE
+   * @param encoded the whole message
    */
-  record RowChange(long relationOid, @Nullable Tuple oldRow, @Nullable Tuple newRow)
+  record RowChange(
+      long relationOid, @Nullable Tuple oldRow, @Nullable Tuple newRow, ByteBuffer encoded)
       implements WalMessage {}
 
   record Truncate(List<Long> relationOids) implements WalMessage {}

@@ -1,0 +1,63 @@
+package dev.candor.cli.postgres;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A standby is promoted while the old primary keeps running. */
+class PostgresFailoverIT {
+  private static final String KEY = "/items/1";
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  @Test
+  void primaryThatLostItsSynchronousStandbyIsNotServed() throws Exception {
+    try (var primary = new PostgresServer("synchronous_standby_names = standby");
+        var standby = primary.createStandby();
+        var cluster = PostgresCluster.start(prepareDatabase(primary), 1, 1)) {
+      cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "old"));
+      promoteAndUpdate(standby);
+      cluster.assertRefusedAfterLease(KEY);
+    }
+  }
+
+  @Test
+  void promotedAsynchronousStandbyInTheUrlIsFollowed() throws Exception {
+    try (var primary = new PostgresServer();
+        var standby = primary.createStandby()) {
+      Path config = prepareDatabase(primary);
+      Files.writeString(
+          config,
+          Files.readString(config)
+              .replace("/shard0", ",127.0.0.1:" + standby.getPort() + "/shard0"));
+      try (var cluster = PostgresCluster.start(config, 1, 1)) {
+        cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "old"));
+        promoteAndUpdate(standby);
+        cluster.assertFresh(KEY, PostgresCluster.formatItem(1, "new"));
+        standby.killServer();
+        Thread.sleep(Duration.ofSeconds(2)); // A snapshot of the old primary would have ended.
+        cluster.assertRefusedAfterLease(KEY);
+      }
+    }
+  }
+
+  private Path prepareDatabase(PostgresServer primary) throws SQLException, IOException {
+    TestDatabase database = primary.createDatabase("shard0");
+    database.execute(PostgresCluster.ITEM_SCHEMA + "INSERT INTO items VALUES (1, 'old')");
+    return PostgresCluster.writeConfig(
+        directory, List.of(database), "postgres", PostgresCluster.ITEM_SETTINGS);
+  }
+
+  private static void promoteAndUpdate(PostgresServer standby) throws SQLException {
+    TestDatabase promoted = new TestDatabase(standby, "shard0");
+    promoted.execute("SELECT pg_promote()");
+    promoted.execute("UPDATE items SET value = 'new'");
+  }
+}

@@ -1,0 +1,281 @@
+package dev.candor.cli.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.candor.cli.Candor;
+import dev.candor.client.CandorClient;
+import dev.candor.client.Session;
+import dev.candor.server.admin.Json;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * DDL and bad data in one table, beside a table that must stay served. No superuser is involved:
+ * the role {@code admin} owns the tables and the publication, and the database has short timeouts.
+ */
+class PostgresTablesIT {
+  private static final String SCHEMA =
+      """
+      ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO candor;
+      CREATE TYPE side AS ENUM ('buy', 'sell');
+      CREATE TABLE balances (id int PRIMARY KEY, amount bigint);
+      CREATE TABLE prices (id int PRIMARY KEY, amount bigint, side side);
+      CREATE TABLE notes (id int PRIMARY KEY, listed text, unlisted text);
+      CREATE TABLE busy (id int PRIMARY KEY, revision int, content text);
+      ALTER TABLE busy ALTER content SET STORAGE EXTERNAL;
+      CREATE TABLE trades (id int, month int, note text, PRIMARY KEY (id, month)) PARTITION BY LIST (month);
+      CREATE TABLE trades_1 PARTITION OF trades FOR VALUES IN (1);
+      CREATE TABLE trades_2 PARTITION OF trades FOR VALUES IN (2);
+      INSERT INTO balances VALUES (1, 1), (2, 1);
+      INSERT INTO prices VALUES (1, 1, 'buy');
+      INSERT INTO trades VALUES (1, 1, 'a'), (1, 2, 'b'), (2, 1, 'c');
+      INSERT INTO busy SELECT id, 0, repeat('x', CASE WHEN id <= 50 THEN 9000 ELSE 9 END) FROM generate_series(1, 30000) id
+      """;
+
+  private static PostgresServer server;
+  private static TestDatabase database;
+  private static Path config;
+  private static PostgresCluster cluster;
+
+  @BeforeAll
+  static void startCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
+      throws Exception {
+    server = new PostgresServer();
+    TestDatabase postgres = new TestDatabase(server, "postgres");
+    postgres.execute(
+        "CREATE ROLE admin; CREATE ROLE candor LOGIN REPLICATION; ALTER ROLE candor SET idle_session_timeout = 900");
+    if (postgres.queryText("SELECT current_setting('transaction_timeout', true)") != null) {
+      postgres.execute("ALTER ROLE candor SET transaction_timeout = 900");
+    }
+    postgres.execute("CREATE DATABASE shard0 OWNER admin ENCODING SQL_ASCII TEMPLATE template0");
+    database = new TestDatabase(server, "shard0");
+    executeAsAdmin(SCHEMA);
+    String settings =
+        Stream.of("balances", "prices", "busy", "trades", "added")
+            .map(table -> "    - {table: %1$s, key: '/%1$s/{id}'}\n".formatted(table))
+            .collect(
+                Collectors.joining(
+                    "",
+                    "  tables:\n",
+                    "    - {table: notes, key: '/notes/{id}', columns: [id, listed]}\n"));
+    config = PostgresCluster.writeConfig(directory, List.of(database), "candor", settings);
+    applyPrintedFix("publication");
+    cluster = PostgresCluster.start(config, 1, 1);
+  }
+
+  @AfterEach
+  void assertShardWasNeverCopiedAgain() {
+    assertThat(cluster.getCounter("snapshots")).isOne();
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+    server.close();
+  }
+
+  @Test
+  void ddlThatChangesNoRowNeedsNoCopy() throws Exception {
+    long copyCount = cluster.countCopies();
+    for (String statements :
+        List.of(
+            "CREATE TABLE trades_3 PARTITION OF trades FOR VALUES IN (3); INSERT INTO trades VALUES (3, 3, 'd')",
+            "CREATE TABLE trades_4 (LIKE trades); ALTER TABLE trades ATTACH PARTITION trades_4 FOR VALUES IN (4)",
+            "ALTER TABLE prices ALTER amount SET DEFAULT 7, ALTER amount SET NOT NULL; INSERT INTO prices (id) VALUES (2)",
+            "ALTER TYPE side ADD VALUE 'hold'",
+            "UPDATE prices SET side = 'hold' WHERE id = 2; INSERT INTO trades VALUES (4, 4, 'e')")) {
+      executeAsAdmin(statements);
+      awaitFence();
+      awaitFence();
+    }
+    assertRow("trades", 3);
+    assertRow("trades", 4);
+    assertRow("prices", 2);
+    assertThat(cluster.countCopies()).isEqualTo(copyCount);
+  }
+
+  @Test
+  void rewriteAppearsTogetherWithTheRowsOfItsTransaction() throws Exception {
+    assertRow("prices", 1);
+    assertRow("balances", 1);
+    executeAsAdmin(
+        "ALTER TABLE prices ALTER amount TYPE numeric USING amount * 100; UPDATE balances SET amount = 100 WHERE id = 1");
+    cluster.awaitBody("/balances/1", "{\"id\":1,\"amount\":100}");
+    assertThat(cluster.readKey("/prices/1").body())
+        .containsAnyOf("\"amount\":100,", "row_withheld");
+    assertRow("prices", 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {"sell | SELECT 1", "short | ALTER TYPE side ADD VALUE 'short'"})
+  void labelThatWasRenamedAndRestoredUnobservedIsCorrected(String label, String preparation)
+      throws Exception {
+    cluster.nodes().getControl().pauseNode("origin-0");
+    try {
+      executeAsAdmin(preparation);
+      executeAsAdmin("ALTER TYPE side RENAME VALUE '" + label + "' TO 'temporary'");
+      executeAsAdmin("UPDATE prices SET side = 'temporary' WHERE id = 1");
+      executeAsAdmin("ALTER TYPE side RENAME VALUE 'temporary' TO '" + label + "'");
+    } finally {
+      cluster.nodes().getControl().resumeNode("origin-0");
+    }
+    assertRow("prices", 1);
+  }
+
+  @Test
+  void columnsThatSwappedNamesInsideATransactionLeakNothing() throws Exception {
+    String swap =
+        "ALTER TABLE notes RENAME listed TO swapped; ALTER TABLE notes RENAME unlisted TO listed; ALTER TABLE notes RENAME swapped TO unlisted;";
+    executeAsAdmin(swap + "INSERT INTO notes VALUES (9, 'public', 'secret');" + swap);
+    cluster.assertFresh("/notes/9", "{\"id\":9,\"listed\":\"public\"}");
+  }
+
+  @Test
+  void copyRunsBesideWritersAndAnOpenTransactionOfAnotherDatabase() throws Exception {
+    try (Connection other = new TestDatabase(server, "postgres").openConnection();
+        Connection writer = database.openConnection()) {
+      other.setAutoCommit(false);
+      TestDatabase.execute(other, "SELECT pg_current_xact_id()");
+      executeAsAdmin("ALTER TABLE busy ADD extra int DEFAULT 5");
+      AtomicInteger revision = new AtomicInteger();
+      await()
+          .atMost(PostgresCluster.TIMEOUT)
+          .pollInterval(Duration.ofMillis(5))
+          .until(
+              () -> {
+                int count = revision.incrementAndGet();
+                TestDatabase.execute(
+                    writer,
+                    "UPDATE busy SET revision = %1$d WHERE id IN (1 + %1$d %% 50, 100 + 2 * %1$d); DELETE FROM busy WHERE id = 101 + 2 * %1$d"
+                        .formatted(count));
+                return cluster.readKey("/busy/30000").body().contains("\"extra\"");
+              });
+      awaitFence();
+      try (var statement = writer.createStatement();
+          CandorClient client = cluster.buildClient().timeout(PostgresCluster.TIMEOUT).build()) {
+        Session session = client.openSession();
+        session.recordCommits(writer);
+        ResultSet rows =
+            statement.executeQuery(
+                "SELECT n, (SELECT row_to_json(busy) FROM busy WHERE id = n) FROM generate_series(1, "
+                    + (110 + 2 * revision.get())
+                    + ") n");
+        while (rows.next()) {
+          var entry = session.get("/busy/" + rows.getInt(1));
+          assertThat(entry.body() == null ? null : entry.getText()).isEqualTo(rows.getString(2));
+        }
+      }
+    }
+  }
+
+  @Test
+  void missingTableStopsOnlyItselfUntilThePrintedFixPublishesIt() throws Exception {
+    awaitRefusal("/added/1", "does not exist");
+    executeAsAdmin(
+        "CREATE TABLE added (id int PRIMARY KEY, twice int GENERATED ALWAYS AS (2 * id) STORED); INSERT INTO added VALUES (1)");
+    awaitRefusal("/added/1", "ADD TABLE");
+    try (Connection early = database.openConnection()) {
+      early.setAutoCommit(false);
+      TestDatabase.execute(early, "INSERT INTO added VALUES (2)");
+      applyPrintedFix("unpublished_table");
+      await()
+          .atMost(PostgresCluster.TIMEOUT)
+          .until(
+              () ->
+                  cluster
+                      .nodes()
+                      .readLog("origin-0")
+                      .matches("(?s).*table added [^\n]*waiting for the open.*"));
+      early.commit();
+    }
+    boolean hasGenerated =
+        Integer.parseInt(database.queryText("SHOW server_version_num")) >= 180_000;
+    cluster.assertFresh("/added/2", hasGenerated ? "{\"id\":2,\"twice\":4}" : "{\"id\":2}");
+  }
+
+  @Test
+  void bytesThatAreNotUtf8AffectOnlyAKeyThatServesThem() throws Exception {
+    executeAsAdmin("INSERT INTO notes VALUES (1, 'é', E'\\xff'), (2, E'\\xff', '')");
+    cluster.assertFresh("/notes/1", "{\"id\":1,\"listed\":\"é\"}");
+    awaitRefusal("/notes/2", "not UTF-8");
+    executeAsAdmin("ALTER TABLE notes ALTER listed TYPE text USING listed || '!'");
+    cluster.assertFresh("/notes/1", "{\"id\":1,\"listed\":\"é!\"}");
+    awaitRefusal("/notes/2", "not UTF-8");
+  }
+
+  @Test
+  void keyOfTwoPartitionsRowsIsRefusedUntilOneRemains() throws Exception {
+    awaitRefusal("/trades/1", "2 rows have this key");
+    executeAsAdmin(
+        "UPDATE trades SET note = 'kept' WHERE id = 1; DELETE FROM trades_1 WHERE id = 1; UPDATE trades SET month = 2 WHERE id = 2");
+    assertRow("trades", 1);
+    assertRow("trades", 2);
+    executeAsAdmin("INSERT INTO trades VALUES (2, 1, 'second')");
+    awaitRefusal("/trades/2", "2 rows have this key");
+    executeAsAdmin("DELETE FROM trades_1 WHERE id = 2");
+    assertRow("trades", 2);
+  }
+
+  private static void executeAsAdmin(String statements) throws SQLException {
+    database.execute("SET ROLE admin;" + statements);
+  }
+
+  private static void applyPrintedFix(String cause) throws IOException, SQLException {
+    JsonNode report =
+        Json.MAPPER.readTree(
+            Candor.run("postgres", "check", "--json", "--config", config).stdout());
+    executeAsAdmin(
+        report.findValuesAsText("fix").get(report.findValuesAsText("cause").indexOf(cause)));
+  }
+
+  private static void awaitFence() {
+    await()
+        .atMost(PostgresCluster.TIMEOUT)
+        .pollInterval(Duration.ofMillis(1))
+        .until(
+            () ->
+                cluster
+                        .nodes()
+                        .get(cluster.nodes().getOrigin(0), "/_candor/postgres/version?shard=0")
+                        .statusCode()
+                    == 200);
+  }
+
+  /** Also asserts that another table is followed while {@code key} is refused. */
+  private static void awaitRefusal(String key, String expectedReason) throws SQLException {
+    await()
+        .atMost(PostgresCluster.TIMEOUT)
+        .untilAsserted(
+            () -> assertThat(cluster.readKey(key).body()).contains("row_withheld", expectedReason));
+    executeAsAdmin("UPDATE balances SET amount = amount + 1 WHERE id = 2");
+    assertRow("balances", 2);
+  }
+
+  private static void assertRow(String table, int id) throws SQLException {
+    cluster.assertFresh(
+        "/" + table + "/" + id,
+        database.queryText(
+            "SELECT row_to_json(%1$s) FROM %1$s WHERE id = %2$d".formatted(table, id)));
+  }
+}

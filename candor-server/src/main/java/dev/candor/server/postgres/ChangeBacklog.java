@@ -1,0 +1,98 @@
+package dev.candor.server.postgres;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The changes of one table that the stream has delivered during its {@link TableCopy}, in temporary
+ * files. The stream's thread appends while another one replays.
+ */
+final class ChangeBacklog {
+  private final Path directory;
+  private final ChangeMapper mapper;
+  private final List<WalMessage.Relation> relations = new CopyOnWriteArrayList<>();
+  private final Map<WalMessage.Relation, Integer> relationIndexes = new HashMap<>();
+  private volatile @Nullable XidSnapshot snapshot;
+  private @Nullable TransactionSpool spool;
+  private @Nullable String abortReason;
+
+  ChangeBacklog(SourceContext context, TableSchema table) {
+    directory = context.node().origin().dataDir();
+    mapper = new ChangeMapper(context.createMapperContext(), table, context.createSignature(table));
+  }
+
+  ChangeMapper getMapper() {
+    return mapper;
+  }
+
+  /** Makes replays skip the transactions that {@code copied} shows. */
+  void setSnapshot(XidSnapshot copied) {
+    snapshot = copied;
+  }
+
+  synchronized void appendChange(
+      int xid, WalMessage.Relation relation, WalMessage.RowChange change) {
+    if (abortReason != null) {
+      return;
+    }
+    int relationIndex = relationIndexes.computeIfAbsent(relation, _ -> relations.size());
+    if (relationIndex == relations.size()) {
+      relations.add(relation);
+    }
+    ByteBuffer entry = ByteBuffer.allocate(2 * Integer.BYTES + change.encoded().remaining());
+    try {
+      spool = spool != null ? spool : new TransactionSpool(directory);
+      spool.appendMessage(
+          0, entry.putInt(xid).putInt(relationIndex).put(change.encoded().duplicate()).flip());
+    } catch (IOException e) {
+      abortBacklog("its changes cannot be spooled: " + e);
+    }
+  }
+
+  /** Replays the changes that were appended before this call, and returns their size in bytes. */
+  long replayChanges(ChangeSink sink) throws InterruptedException {
+    XidSnapshot copied = Objects.requireNonNull(snapshot);
+    long byteCount = 0;
+    try (TransactionSpool taken = takeSpool()) {
+      for (ByteBuffer entry; taken != null && (entry = taken.readMessage()) != null; ) {
+        byteCount += entry.remaining();
+        if (!copied.isVisible(entry.getInt())) {
+          mapper.applyRowChange(
+              relations.get(entry.getInt()),
+              (WalMessage.RowChange) WalDecoder.decodeMessage(entry),
+              sink);
+        }
+      }
+    } catch (IOException e) {
+      throw new SourceException.CopyRequired("its spooled changes cannot be read: " + e);
+    }
+    return byteCount;
+  }
+
+  /** Frees the file, and makes the next replay fail with {@code reason}. */
+  synchronized void abortBacklog(String reason) {
+    try (var _ = spool) {
+      spool = null;
+      abortReason = reason;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private synchronized @Nullable TransactionSpool takeSpool() {
+    if (abortReason != null) {
+      throw new SourceException.CopyRequired(abortReason);
+    }
+    TransactionSpool taken = spool;
+    spool = null;
+    return taken;
+  }
+}

@@ -1,0 +1,208 @@
+package dev.candor.server.postgres;
+
+import dev.candor.server.config.KeyTemplate;
+import dev.candor.server.config.PostgresConfig;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One mapped table during a session. It is either served, and then the stream's changes are stored,
+ * or withheld until a {@link TableCopy} has completed. The stream's thread calls it.
+ */
+final class FollowedTable {
+  private final SourceContext context;
+  private final Publication publication;
+  private final PostgresConfig.Table mapping;
+  private final Semaphore copyPermits;
+
+  /** Not null while the table is served. */
+  private @Nullable ChangeMapper mapper;
+
+  private @Nullable TableCopy copy;
+  private String publishedReason = "";
+  private String catalogHash = "";
+  private long inspectionNanos;
+
+  FollowedTable(
+      SourceContext context,
+      Publication publication,
+      PostgresConfig.Table mapping,
+      Semaphore copyPermits) {
+    this.context = context;
+    this.publication = publication;
+    this.mapping = mapping;
+    this.copyPermits = copyPermits;
+  }
+
+  String getKeyPattern() {
+    return mapping.key().toString();
+  }
+
+  boolean isServed() {
+    return mapper != null;
+  }
+
+  /** The table must be served. */
+  ChangeMapper getMapper() {
+    return Objects.requireNonNull(mapper);
+  }
+
+  /** Continues from {@code stored}, which is null if the store lacks the table's rows. */
+  void resumeTable(@Nullable TableSignature stored, TransactionBuffer transaction)
+      throws SQLException {
+    try {
+      if (stored == null) {
+        throw new SourceException.CopyRequired("the store has no complete copy of it");
+      }
+      inspectCatalog(stored);
+      context.status().setTableProblem(mapping, null);
+    } catch (SourceException.CopyRequired e) {
+      withholdTable(e, transaction);
+    }
+  }
+
+  /** Reads the table's definition again if {@code hash}, from a {@link CatalogProbe}, is new. */
+  void checkHash(String hash, TransactionBuffer transaction) throws SQLException {
+    if (hash.isEmpty() || !hash.equals(catalogHash)) {
+      resumeTable(getMapper().getSignature(), transaction);
+    }
+  }
+
+  void applyRowChange(
+      WalMessage.Relation relation, WalMessage.RowChange change, TransactionBuffer transaction)
+      throws InterruptedException {
+    ChangeBacklog backlog = copy == null ? null : copy.getBacklog();
+    if (mapper != null && mapper.hasLeaf(relation.oid())) {
+      try {
+        transaction.addTable(mapping);
+        mapper.applyRowChange(relation, change, transaction);
+      } catch (SourceException.CopyRequired e) {
+        withholdTable(e, transaction);
+      }
+    } else if (backlog != null && backlog.getMapper().hasLeaf(relation.oid())) {
+      backlog.appendChange(transaction.getXid(), relation, change);
+    }
+  }
+
+  void applyTruncate(WalMessage.Truncate truncate, TransactionBuffer transaction)
+      throws InterruptedException {
+    ChangeBacklog backlog = copy == null ? null : copy.getBacklog();
+    if (backlog != null
+        && truncate.relationOids().stream().anyMatch(backlog.getMapper()::hasLeaf)) {
+      backlog.abortBacklog("it was truncated during its copy");
+    }
+    long leafCount =
+        mapper == null ? 0 : truncate.relationOids().stream().filter(mapper::hasLeaf).count();
+    if (leafCount > 0 && leafCount < getMapper().getTable().listLeaves().size()) {
+      withholdTable(new SourceException.CopyRequired("a partition was truncated"), transaction);
+    } else if (leafCount > 0) {
+      transaction.addTable(mapping);
+      transaction.deleteKeys(new KeyTemplate(mapping.key()));
+    }
+  }
+
+  /** Called when the stream has delivered every transaction before {@code startNanos}. */
+  void applyFence(long startNanos, TransactionBuffer transaction)
+      throws SQLException, InterruptedException {
+    if (mapper != null) {
+      TableSignature confirmed = mapper.getSignature().toConfirmed();
+      if (inspectionNanos < startNanos && !confirmed.equals(mapper.getSignature())) {
+        mapper = new ChangeMapper(context.createMapperContext(), mapper.getTable(), confirmed);
+      }
+    } else if (copy != null && copy.isCompleteBefore(startNanos)) {
+      finishCopy(Objects.requireNonNull(copy.getBacklog()), transaction);
+    } else if (copy != null && !copy.getReason().equals(publishedReason)) {
+      publishedReason = copy.getReason();
+      transaction.setWithheld(mapping, publishedReason);
+    }
+  }
+
+  void cancelCopy() {
+    if (copy != null) {
+      copy.cancelCopy();
+      copy = null;
+    }
+  }
+
+  private void finishCopy(ChangeBacklog backlog, TransactionBuffer transaction)
+      throws SQLException, InterruptedException {
+    try {
+      TableSignature copied = backlog.getMapper().getSignature();
+      inspectCatalog(copied);
+      if (!getMapper().getSignature().equals(copied)) {
+        throw new SourceException.CopyRequired("it was altered during its last copy");
+      }
+      backlog.replayChanges(transaction);
+      cancelCopy();
+      transaction.setWithheld(mapping, null);
+      context.status().setTableProblem(mapping, null);
+    } catch (SourceException.CopyRequired e) {
+      withholdTable(e, transaction);
+    }
+  }
+
+  private void withholdTable(SourceException.CopyRequired cause, TransactionBuffer transaction) {
+    cancelCopy();
+    mapper = null;
+    copy = new TableCopy(context, mapping, SourceSession.describeFailure(cause), copyPermits);
+    context.status().recordTableCopy(mapping, SourceSession.describeFailure(cause));
+    publishedReason = copy.getReason();
+    transaction.setWithheld(mapping, publishedReason);
+    transaction.runWhenSealed(copy::startThread);
+  }
+
+  /** Serves the table under its current definition, unless that has other rows than {@code old}. */
+  private void inspectCatalog(TableSignature old) throws SQLException {
+    SqlConnection connection = publication.connection();
+    connection.beginSnapshot();
+    try {
+      publication.requireAllOperations();
+      TableSchema table = new TableCheck(publication, mapping).requireSchema();
+      catalogHash =
+          CatalogProbe.queryState(connection, context.database(), List.of(table))
+              .hashes()
+              .getFirst();
+      TableSignature current = context.createSignature(table);
+      String difference = old.findDifference(table, current);
+      if (difference != null) {
+        throw new SourceException.CopyRequired(difference);
+      }
+      requireNoAttachedRows(
+          table.relations().stream()
+              .skip(1)
+              .filter(relation -> relation.oid() > old.partitions().maxOid())
+              .toList());
+      mapper =
+          new ChangeMapper(
+              context.createMapperContext(), table, current.withConfirmed(old.confirmed()));
+      inspectionNanos = context.clock().getAsLong();
+    } finally {
+      connection.execute("ROLLBACK");
+    }
+  }
+
+  private void requireNoAttachedRows(List<TableSchema.Relation> added) {
+    if (added.stream().allMatch(relation -> relation.storage().isCreatedAsPartition())) {
+      return;
+    }
+    boolean isEmpty;
+    try {
+      // The size needs a lock, for which the other tables must not wait.
+      publication.connection().execute("SET LOCAL lock_timeout = '50ms'");
+      isEmpty =
+          publication
+              .connection()
+              .queryBoolean(
+                  "SELECT sum(pg_relation_size(oid)) = 0 FROM unnest(?::oid[]) oid",
+                  (Object) added.stream().mapToLong(TableSchema.Relation::oid).toArray());
+    } catch (SQLException _) {
+      isEmpty = false;
+    }
+    if (!isEmpty) {
+      throw new SourceException.CopyRequired("a partition with rows was attached");
+    }
+  }
+}

@@ -1,0 +1,147 @@
+package dev.candor.server.postgres;
+
+import dev.candor.server.config.PostgresConfig;
+import java.sql.SQLException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
+import org.postgresql.copy.CopyOut;
+
+/**
+ * Reads the keys of one table on every shard, to find rows that would answer 404: their key belongs
+ * to a shard whose database lacks them. A reference table, which every shard holds, passes.
+ */
+final class PlacementCheck {
+  /** How many keys of other shards are looked up, over all shards. */
+  private static final int MAX_FOREIGN_KEY_COUNT = 200_000;
+
+  private final TableMapping mapping;
+  private final PostgresConfig.Table table;
+  private final List<List<Finding>> findings;
+  private final ToIntFunction<String> placement;
+  private final Map<String, Integer> holdersByForeignKey = new ConcurrentSkipListMap<>();
+  private volatile boolean hasRows;
+
+  /** {@code findings} has one list for each shard. */
+  PlacementCheck(TableMapping mapping, PostgresConfig.Table table, List<List<Finding>> findings) {
+    this.mapping = mapping;
+    this.table = table;
+    this.findings = findings;
+    placement = mapping.createPlacement();
+  }
+
+  void checkRows() {
+    if (findings.size() == 1) {
+      return;
+    }
+    IntStream.range(0, findings.size()).parallel().forEach(this::collectForeignKeys);
+    holdersByForeignKey.keySet().stream()
+        .map(placement::applyAsInt)
+        .distinct()
+        .toList()
+        .parallelStream()
+        .forEach(this::removeOwnKeys);
+    Set<Integer> reportedShards = new HashSet<>();
+    String fix =
+        "-- add a route for " + table.key() + " whose placement says how the rows are sharded";
+    holdersByForeignKey.forEach(
+        (key, holder) -> {
+          if (reportedShards.add(holder)) {
+            findings
+                .get(holder)
+                .add(
+                    Finding.createError(
+                        "wrong_shard",
+                        "rows of "
+                            + table.table()
+                            + " would answer 404: key "
+                            + key
+                            + " belongs to shard "
+                            + placement.applyAsInt(key)
+                            + ", which lacks that row",
+                        fix));
+          }
+        });
+    if (!hasRows && !mapping.hasPlacementRule(table)) {
+      findings
+          .getFirst()
+          .add(
+              Finding.createWarning(
+                  "no_placement",
+                  table.table()
+                      + " has no rows to check and no placement rule, so each row must be on the shard of its key's hash",
+                  fix));
+    }
+  }
+
+  private void collectForeignKeys(int shard) {
+    int[] remainingCount = {MAX_FOREIGN_KEY_COUNT / findings.size()};
+    scanKeys(
+        shard,
+        key -> {
+          hasRows = true;
+          if (placement.applyAsInt(key) != shard) {
+            holdersByForeignKey.put(key, shard);
+            remainingCount[0]--;
+          }
+          return remainingCount[0] > 0;
+        });
+  }
+
+  private void removeOwnKeys(int shard) {
+    if (!mapping.listTables(shard).contains(table)) {
+      return;
+    }
+    boolean isScanned =
+        scanKeys(
+            shard,
+            key -> {
+              if (placement.applyAsInt(key) == shard) {
+                holdersByForeignKey.remove(key);
+              }
+              return true;
+            });
+    if (!isScanned) {
+      holdersByForeignKey.keySet().removeIf(key -> placement.applyAsInt(key) == shard);
+    }
+  }
+
+  /** Visits keys while {@code visitor} returns true. Returns false if the table is unreadable. */
+  private boolean scanKeys(int shard, Predicate<String> visitor) {
+    Database database = new Database(mapping.postgres(), shard);
+    List<String> keyColumns = table.key().getVariables();
+    try (SqlConnection connection = database.openConnection()) {
+      TableSchema schema = Catalog.readTable(new Publication(connection, database), table);
+      if (schema == null || !schema.listColumnNames().containsAll(keyColumns)) {
+        return false;
+      }
+      var mapper =
+          new RowMapper(new RowMapper.Context(shard, _ -> shard, (_, _) -> {}), schema, keyColumns);
+      CopyOut copy = RowCopier.startCopy(connection, schema, keyColumns, "");
+      for (byte[] line = copy.readFromCopy(); line != null; line = copy.readFromCopy()) {
+        String key = mapper.findNewKey(Tuple.parseCopyLine(line));
+        if (key != null && !visitor.test(key)) {
+          break;
+        }
+      }
+      return true;
+    } catch (SQLException e) {
+      if (Finding.selectErrors(findings.get(shard)).isEmpty()
+          && mapping.listTables(shard).contains(table)) {
+        findings
+            .get(shard)
+            .add(
+                Finding.createError(
+                    "connection",
+                    "cannot read the keys of " + table.table() + ": " + e.getMessage(),
+                    "-- run the check again"));
+      }
+      return false;
+    }
+  }
+}

@@ -1,0 +1,179 @@
+package dev.candor.server.postgres;
+
+import dev.candor.core.origin.Change;
+import dev.candor.core.origin.StoreSnapshot;
+import dev.candor.core.origin.StoreView;
+import dev.candor.core.origin.StoredRecord;
+import dev.candor.server.config.KeyTemplate;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.copy.CopyOut;
+
+/**
+ * Makes stored keys equal to a table, in parts that no reader may see yet. It writes only the rows
+ * that differ. Its memory is one bit per stored key.
+ */
+final class RowCopier implements ChangeSink {
+  private static final Duration READ_TIMEOUT = Duration.ofMinutes(5);
+
+  private final SourceContext context;
+  private final ShardWriter writer;
+  private final Map<String, Change> changes = new LinkedHashMap<>();
+  private long byteCount;
+
+  RowCopier(SourceContext context, ShardWriter writer) {
+    this.context = context;
+    this.writer = writer;
+  }
+
+  /** Copies {@code table} as the open REPEATABLE READ transaction of {@code connection} sees it. */
+  void copyTable(SqlConnection connection, TableSchema table, Consumer<String> progressListener)
+      throws SQLException, InterruptedException {
+    lockTable(connection, table);
+    RowMapper mapper = new RowMapper(context.createMapperContext(), table, table.listColumnNames());
+    var progress =
+        new SnapshotProgress(
+            progressListener, table.getName(), estimateRowCount(connection, table));
+    boolean mayShareKeys = !table.partitionColumns().isEmpty();
+    String order =
+        mayShareKeys
+            ? "ORDER BY "
+                + table.formatColumns(table.mapping().key().getVariables(), "::text COLLATE \"C\"")
+            : "";
+    flushChanges();
+    try (StoreSnapshot stored = writer.openSnapshot()) {
+      BitSet presentKeyIds = new BitSet();
+      SharedKey rows = null;
+      CopyOut copy = startCopy(connection, table, table.listColumnNames(), order);
+      for (byte[] line = copy.readFromCopy(); line != null; line = copy.readFromCopy()) {
+        progress.countRow();
+        Tuple row = Tuple.parseCopyLine(line);
+        String key = mapper.findNewKey(row);
+        if (key != null && !mayShareKeys) {
+          addIfDifferent(mapper.createPut(key, row, null), stored, presentKeyIds);
+        } else if (key != null) {
+          if (rows != null && !rows.getKey().equals(key)) {
+            addIfDifferent(rows.toChange(), stored, presentKeyIds);
+            rows = null;
+          }
+          rows = rows != null ? rows : new SharedKey(key, mapper, null);
+          try {
+            rows.addRow(row, null);
+          } catch (SourceException.CopyRequired e) {
+            while (copy.readFromCopy() != null) {
+              // The connection accepts no other statement before the end of the COPY.
+            }
+            throw e;
+          }
+        }
+      }
+      if (rows != null) {
+        addIfDifferent(rows.toChange(), stored, presentKeyIds);
+      }
+      deleteKeys(stored, new KeyTemplate(table.mapping().key()), presentKeyIds);
+    }
+    progress.reportCompletion();
+  }
+
+  /** Deletes the keys of {@code template} other than {@code keptKeyIds}. */
+  void deleteKeys(StoreView stored, KeyTemplate template, BitSet keptKeyIds)
+      throws InterruptedException {
+    ShardWriter.scanKeys(
+        stored,
+        template,
+        (key, keyId) -> {
+          if (!keptKeyIds.get(keyId)) {
+            addChange(Change.createDelete(key));
+          }
+        });
+  }
+
+  @Override
+  public void addChange(Change change) throws InterruptedException {
+    changes.put(change.key(), change);
+    byteCount += change.estimateBytes();
+    if (byteCount >= ShardWriter.PART_BYTES) {
+      flushChanges();
+    }
+  }
+
+  @Override
+  public @Nullable Change findContent(String key) {
+    Change change = changes.get(key);
+    return change != null ? change : writer.findContent(key);
+  }
+
+  /** Keeps one part pending, so that the shard's live transactions wait for at most that one. */
+  void flushChanges() throws InterruptedException {
+    if (!changes.isEmpty()) {
+      writer.awaitSealed();
+      writer.writeChanges(List.copyOf(changes.values()), List.of(), null);
+      changes.clear();
+      byteCount = 0;
+    }
+  }
+
+  static CopyOut startCopy(
+      SqlConnection connection, TableSchema table, List<String> columns, String order)
+      throws SQLException {
+    connection.setTimeout(READ_TIMEOUT);
+    return connection
+        .getDriverApi()
+        .getCopyAPI()
+        .copyOut(
+            "COPY (SELECT %s FROM %s %s) TO STDOUT (ENCODING '%s')"
+                .formatted(
+                    table.formatColumns(columns, ""),
+                    formatSource(table),
+                    order,
+                    connection.getRowEncoding()));
+  }
+
+  /**
+   * A table that ALTER TABLE rewrites appears empty to an earlier snapshot. The query's lock
+   * excludes a later rewrite, and unlike LOCK TABLE it needs only column privileges.
+   */
+  private static void lockTable(SqlConnection connection, TableSchema table) throws SQLException {
+    connection.execute("SELECT FROM " + formatSource(table) + " LIMIT 0");
+    // relfilenode is read at the snapshot, and pg_relation_filenode from the current catalog.
+    if (connection.queryBoolean(
+        "SELECT relfilenode <> pg_relation_filenode(oid) FROM pg_class WHERE oid = ANY (?::oid[])",
+        (Object) table.listRelationOids())) {
+      throw new SourceException.CopyRequired("it was rewritten as its copy began");
+    }
+  }
+
+  private static String formatSource(TableSchema table) {
+    return (table.relations().getFirst().isPartitioned() ? "" : "ONLY ") + table.getName();
+  }
+
+  private void addIfDifferent(Change put, StoreView view, BitSet presentKeyIds)
+      throws InterruptedException {
+    StoredRecord stored = StoredRecord.find(view, put.key());
+    if (stored != null) {
+      presentKeyIds.set(stored.keyId());
+    }
+    if (stored == null
+        || !stored.content().contentType().equals(put.contentType())
+        || !Arrays.equals(stored.content().body(), put.body())) {
+      addChange(put);
+    }
+  }
+
+  private static long estimateRowCount(SqlConnection connection, TableSchema table)
+      throws SQLException {
+    return connection
+        .queryRows(
+            "SELECT sum(greatest(reltuples::int8, pg_stat_get_live_tuples(oid))) FROM pg_class WHERE oid = ANY (?::oid[]) AND relkind = 'r'",
+            row -> row.getLong(1),
+            (Object) table.listRelationOids())
+        .getFirst();
+  }
+}

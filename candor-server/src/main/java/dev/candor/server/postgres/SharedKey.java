@@ -1,0 +1,92 @@
+package dev.candor.server.postgres;
+
+import dev.candor.core.fill.Value;
+import dev.candor.core.origin.Change;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows that have one key, in a table whose unique constraint also includes partition columns.
+ * One row is stored as usual. Several are stored inside a marker, which refuses reads until SQL has
+ * removed all but one: its reason, then each row's ID and body, separated by NUL.
+ */
+final class SharedKey {
+  private static final int MAX_ROW_COUNT = 64;
+
+  private final String key;
+  private final RowMapper mapper;
+  private final Map<String, Change> rowsById = new TreeMap<>();
+
+  SharedKey(String key, RowMapper mapper, @Nullable Change stored) {
+    this.key = key;
+    this.mapper = mapper;
+    if (stored == null || stored.body() == null) {
+      return;
+    } else if (RowMapper.isServed(stored)) {
+      rowsById.put(mapper.extractRowId(stored.body()), stored);
+      return;
+    }
+    String[] fields = decodeBody(stored).split("\0", -1);
+    for (int index = 1; index < fields.length; index += 2) {
+      String body = fields[index + 1];
+      rowsById.put(
+          fields[index],
+          body.startsWith("{")
+              ? new Change(key, RowMapper.CONTENT_TYPE, body.getBytes(StandardCharsets.UTF_8))
+              : RowMapper.createMarker(key, body));
+    }
+  }
+
+  String getKey() {
+    return key;
+  }
+
+  /** Returns the stored content of {@code row}. */
+  @Nullable Change removeRow(Tuple row) {
+    return rowsById.remove(mapper.formatRowId(row));
+  }
+
+  void addRow(Tuple row, @Nullable Change previous) {
+    rowsById.put(mapper.formatRowId(row), mapper.createPut(key, row, previous));
+    if (rowsById.size() > 1) {
+      mapper.reportRefusal(key, DataError.DUPLICATE_KEY, "shares its key with another");
+    }
+    if (rowsById.size() > MAX_ROW_COUNT) {
+      throw new SourceException.CopyRequired(
+          "more than " + MAX_ROW_COUNT + " rows have one key; add a column to the key");
+    }
+  }
+
+  Change toChange() {
+    if (rowsById.isEmpty()) {
+      return Change.createDelete(key);
+    }
+    Change first = rowsById.values().iterator().next();
+    if (rowsById.size() == 1 && RowMapper.isServed(first)) {
+      return first;
+    }
+    var text =
+        new StringBuilder(
+            rowsById.size() == 1 ? decodeBody(first) : rowsById.size() + " rows have this key");
+    boolean isTooLarge =
+        rowsById.values().stream().mapToLong(Change::estimateBytes).sum()
+            > Value.MAX_BODY_BYTES / 2;
+    rowsById.forEach(
+        (id, row) ->
+            text.append('\0')
+                .append(id)
+                .append('\0')
+                .append(
+                    isTooLarge
+                        ? "the row was too large to keep beside a duplicate; assign its columns again"
+                        : decodeBody(row)));
+    return RowMapper.createMarker(key, text.toString());
+  }
+
+  private static String decodeBody(Change row) {
+    return new String(Objects.requireNonNull(row.body()), StandardCharsets.UTF_8);
+  }
+}

@@ -1,0 +1,161 @@
+package dev.candor.server.postgres;
+
+import dev.candor.server.config.PostgresConfig;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The thread that copies one withheld table beside the live stream, and retries until it succeeds.
+ *
+ * <p>It reads the table in an ordinary snapshot, which waits for no other table or database.
+ * Meanwhile the stream's thread spools the table's changes. This thread replays those that the
+ * snapshot did not show until few remain, and the stream's thread replays the rest at a fence.
+ */
+final class TableCopy {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TableCopy.class);
+  private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final Duration LOCK_POLL_INTERVAL = Duration.ofMillis(20);
+
+  private static final String WRITERS_QUERY =
+      """
+      SELECT virtualtransaction FROM pg_locks JOIN pg_database d ON d.oid = database
+      WHERE datname = current_database() AND relation = ANY (?::oid[]) AND mode = 'RowExclusiveLock'
+      """;
+
+  private final SourceContext context;
+  private final PostgresConfig.Table mapping;
+  private final String cause;
+  private final Thread thread;
+  private volatile @Nullable SqlConnection connection;
+  private volatile @Nullable ChangeBacklog backlog;
+  private volatile String reason;
+  private volatile long completionNanos = Long.MAX_VALUE;
+  private volatile boolean isCancelled;
+
+  /** An attempt holds one of {@code permits}, which limits the connections. */
+  TableCopy(SourceContext context, PostgresConfig.Table mapping, String cause, Semaphore permits) {
+    this.context = context;
+    this.mapping = mapping;
+    this.cause = "is being copied, because " + cause;
+    reason = this.cause;
+    thread =
+        Thread.ofPlatform().name("postgres-copy").daemon().unstarted(() -> runAttempts(permits));
+  }
+
+  /** The table must be withheld, and every earlier change of it sealed. */
+  void startThread() {
+    thread.start();
+  }
+
+  /** Does not block. No write of this copy is accepted afterward. */
+  void cancelCopy() {
+    isCancelled = true;
+    thread.interrupt();
+    Optional.ofNullable(connection).ifPresent(SqlConnection::abort);
+    discardBacklog();
+  }
+
+  /** Returns what a refused client is told. */
+  String getReason() {
+    return "table " + mapping.table() + " " + reason;
+  }
+
+  /** Returns where the stream's changes go, or null between attempts. */
+  @Nullable ChangeBacklog getBacklog() {
+    return backlog;
+  }
+
+  /** Returns whether the fence follows every transaction that the completed copy shows. */
+  boolean isCompleteBefore(long fenceStartNanos) {
+    return completionNanos < fenceStartNanos;
+  }
+
+  private void runAttempts(Semaphore permits) {
+    try {
+      while (!isCancelled) {
+        permits.acquire();
+        long startNanos = System.nanoTime();
+        try {
+          copyTable();
+          completionNanos = context.clock().getAsLong();
+          return;
+        } catch (SQLException | RuntimeException e) {
+          reportFailure(e);
+        } finally {
+          permits.release();
+        }
+        discardBacklog();
+        Thread.sleep(
+            Duration.ofNanos(Math.max(MIN_RETRY_DELAY_NANOS, System.nanoTime() - startNanos)));
+      }
+    } catch (InterruptedException _) {
+      discardBacklog();
+    }
+  }
+
+  private void copyTable() throws SQLException, InterruptedException {
+    try (SqlConnection opened = context.database().openConnection()) {
+      connection = opened;
+      TableSchema table =
+          TableCheck.publishTable(new Publication(opened, context.database()), mapping);
+      awaitWriters(opened, table);
+      ChangeBacklog changes = new ChangeBacklog(context, table);
+      backlog = changes;
+      opened.beginSnapshot();
+      changes.setSnapshot(XidSnapshot.parse(opened.queryText("SELECT pg_current_snapshot()")));
+      var writer =
+          new ShardWriter(context.leader(), () -> isCancelled || context.authority().isRevoked());
+      RowCopier copier = new RowCopier(context, writer);
+      copier.copyTable(opened, table, progress -> reportActivity(cause + "; " + progress));
+      opened.execute("COMMIT");
+      while (changes.replayChanges(copier) > ShardWriter.PART_BYTES) {
+        reportActivity(cause + "; replaying its later changes");
+      }
+      copier.flushChanges();
+      writer.awaitSealed();
+    }
+  }
+
+  /** An open transaction may have changed rows before the table was published. */
+  private void awaitWriters(SqlConnection opened, TableSchema table)
+      throws SQLException, InterruptedException {
+    Object oids = table.listRelationOids();
+    List<String> writers = opened.queryRows(WRITERS_QUERY, row -> row.getString(1), oids);
+    while (!writers.isEmpty()) {
+      reportActivity(cause + "; waiting for the open transactions that write to it");
+      Thread.sleep(LOCK_POLL_INTERVAL);
+      writers.retainAll(opened.queryRows(WRITERS_QUERY, row -> row.getString(1), oids));
+    }
+  }
+
+  /** A server's message can contain hosts and data, so only the operator sees it. */
+  private void reportFailure(Exception failure) {
+    String description = "cannot be served: " + SourceSession.describeFailure(failure);
+    reason =
+        failure instanceof SourceException.CopyRequired
+            ? description
+            : "cannot be copied; see the origin's log";
+    reportActivity(description);
+    if (!isCancelled && !(failure instanceof SQLException || failure instanceof SourceException)) {
+      LOGGER.error("The copy of {} failed unexpectedly", mapping.table(), failure);
+    }
+  }
+
+  private void reportActivity(String activity) {
+    if (!isCancelled) {
+      context.status().setTableProblem(mapping, activity);
+    }
+  }
+
+  private synchronized void discardBacklog() {
+    Optional.ofNullable(backlog).ifPresent(changes -> changes.abortBacklog("its copy has ended"));
+    backlog = null;
+  }
+}

@@ -1,0 +1,24 @@
+package dev.candor.server.postgres;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The result of {@code pg_current_snapshot()}, with the 32-bit transaction IDs of the WAL.
+ *
+ * @param xmax the first ID that had not completed
+ */
+record XidSnapshot(int xmax, Set<Integer> runningXids) {
+  /** Parses {@code XMIN:XMAX:XID,XID}. */
+  static XidSnapshot parse(String text) {
+    List<Integer> xids =
+        Arrays.stream(text.split("[:,]")).map(xid -> (int) Long.parseLong(xid)).toList();
+    return new XidSnapshot(xids.get(1), Set.copyOf(xids.subList(2, xids.size())));
+  }
+
+  /** Returns whether the snapshot shows the committed transaction {@code xid}. */
+  boolean isVisible(int xid) {
+    return xid - xmax < 0 && !runningXids.contains(xid);
+  }
+}
