@@ -98,3 +98,19 @@ Thread CPU in us a write, at 3,900 TLS writes a second, in the first minute, on 
 
 Nearly all of it is paid per commit, in wake-ups and system calls, for only 39 writes. Building records is 5% of the leader's Java samples, and no method of the sequencer stands
 out, so it was left alone. Fewer hand-offs inside Ratis are the next gain.
+
+## Very large batches
+
+A shard's part of a batch is one commit. The slowest single write beside back-to-back batches of 150 B values, with three replicas on one 32-core
+AMD EPYC virtual machine, without TLS, in three runs:
+
+| lines | 500 | 2,000 | 5,000 | 10,000 | 20,000 |
+| --- | --- | --- | --- | --- | --- |
+| ms | 32, 33, 33 | 28, 25, 30 | 41, 38, 43 | 83, 57, 67 | 186, 81, 100 |
+
+A slightly earlier build, alternating with it, took 111, 61 and 64 ms at 10,000 lines, and 3.4 and 3.6 s beside 900,000 lines of 1 B. In four of the six runs that batch got 503. It
+exceeds the queue's limit alone, so one waiting single write was enough to refuse it; a write now counts as 3/4 of the queue at most.
+
+The manual states 10,000 lines as the limit for the storm guard. Refusing more would break released programs, and splitting would break atomicity. The remaining design was not built: stage the rows in
+a side table over many commits, publish them with one marker, and move them afterwards. It writes each row twice, must keep key IDs stable under concurrent single writes, and at one
+384 KiB step a commit would use about all of the 5 s within which a write must begin its commit.

@@ -19,7 +19,9 @@ final class PendingWrite {
     for (Change change : request.changes()) {
       sum += change.estimateBytes();
     }
-    this.byteCount = sum;
+    // One batch may exceed the queue, and must neither exclude single writes nor wait for their
+    // end.
+    this.byteCount = Math.min(sum, WriteQueue.MAX_QUEUED_BYTES / 4 * 3);
   }
 
   WriteRequest getRequest() {

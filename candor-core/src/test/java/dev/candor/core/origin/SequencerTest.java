@@ -18,6 +18,7 @@ import dev.candor.core.page.PurgeKeys;
 import dev.candor.core.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -405,6 +406,18 @@ class SequencerTest {
 
     assertThat(read("/a").keyId()).isEqualTo(StoreKeys.FIRST_KEY_ID);
     assertThat(create).containsExactly(new Refused(Cause.SHARD_FULL));
+  }
+
+  @Test
+  void batchLargerThanTheQueueSharesItWithSingleWrites() {
+    Change[] changes = new Change[70];
+    Arrays.fill(changes, new Change("/large", "", new byte[Value.MAX_BODY_BYTES]));
+
+    submit(Precondition.NONE, createPut("/a", "1"));
+
+    assertThat(submit(Precondition.NONE, changes)).isEmpty();
+    assertThat(submit(Precondition.NONE, createPut("/a", "2"))).isEmpty();
+    assertThat(submit(Precondition.NONE, changes)).containsExactly(new Refused(Cause.OVERLOADED));
   }
 
   private List<WriteResult> submitKeyed(IdempotencyKey key, Precondition precondition) {
