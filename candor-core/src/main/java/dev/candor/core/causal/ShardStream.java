@@ -25,6 +25,7 @@ public final class ShardStream {
   volatile long receivedTick;
   volatile long appliedTick;
   volatile long stampNanos = Stamps.NONE;
+  private volatile long resumedNanos = Stamps.NONE;
   long highestTick;
   long advancedNanos = Stamps.NONE;
   private volatile @Nullable EpochChain chain;
@@ -67,7 +68,13 @@ public final class ShardStream {
 
   /** Returns whether the lease lapsed so long ago that waiting is pointless. Thread-safe. */
   public boolean isUnreachable(long nowNanos) {
-    return getLeaseAgeNanos(nowNanos) > UNREACHABLE_AGE_NANOS;
+    return getLeaseAgeNanos(nowNanos) > UNREACHABLE_AGE_NANOS
+        && nowNanos - resumedNanos > UNREACHABLE_AGE_NANOS - Stamps.LEASE_NANOS;
+  }
+
+  /** Records the end of a pause of this edge, which says nothing about the shard's reachability. */
+  public void recordResumption(long nowNanos) {
+    resumedNanos = nowNanos;
   }
 
   /** Returns the highest tick of any delta, including those beyond a gap. */

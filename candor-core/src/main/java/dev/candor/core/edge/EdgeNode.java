@@ -4,10 +4,11 @@ import dev.candor.core.broadcast.Disseminator;
 import dev.candor.core.cache.EntryCache;
 import dev.candor.core.causal.CausalState;
 import dev.candor.core.causal.DeltaReceiver;
-import dev.candor.core.lease.PeerClocks;
+import dev.candor.core.lease.Stamps;
 import dev.candor.core.membership.EligibilityTimer;
 import dev.candor.core.membership.Membership;
 import dev.candor.core.node.Address;
+import dev.candor.core.node.MemberView;
 import dev.candor.core.node.Network;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.StateMachine;
@@ -30,19 +31,22 @@ public final class EdgeNode implements StateMachine {
 
   private final Topology topology;
   private final long startNanos;
-  private final PeerClocks clocks;
+  private final DeltaQueue deltas;
+  private final MemberView treeView;
   private final Membership membership;
   private final EligibilityTimer eligibilityTimer;
   private final CausalState state;
   private final EdgeFills fills;
   private final DeltaReceiver receiver;
-  private final Disseminator disseminator;
+  private final EdgeStream stream;
   private final HitPath hitPath;
   private final ReadScheduler reads;
   private final EdgeFills.Environment environment;
   private @Nullable EdgePages pages;
   private boolean hasBeenReady;
   private boolean isLeaving;
+  private boolean isStreamDetached;
+  private long lastStepNanos;
 
   /** Creates an edge that trusts only stamps later than {@code startNanos}. */
   public EdgeNode(
@@ -55,7 +59,7 @@ public final class EdgeNode implements StateMachine {
       long startNanos) {
     this.topology = topology;
     this.startNanos = startNanos;
-    clocks = new PeerClocks(self, network);
+    lastStepNanos = startNanos;
     membership = new Membership(self, topology.seeds(), network, random);
     membership.setEligible(false);
     eligibilityTimer = new EligibilityTimer(startNanos);
@@ -65,15 +69,9 @@ public final class EdgeNode implements StateMachine {
     fills = new EdgeFills(environment, state, cache);
 
     receiver = new DeltaReceiver(state, fills.getStore(), startNanos);
-    disseminator =
-        new Disseminator(
-            self,
-            topology,
-            network,
-            clocks,
-            membership.createTreeView(),
-            receiver,
-            settings.broadcast());
+    treeView = membership.createTreeView();
+    deltas = new DeltaQueue(receiver, topology, network, startNanos);
+    stream = new EdgeStream(self, topology, network, deltas, settings.broadcast());
     hitPath = new HitPath(state, cache);
     reads = new ReadScheduler(topology, state, fills.getStore(), hitPath, fills.getFetcher());
   }
@@ -97,8 +95,18 @@ public final class EdgeNode implements StateMachine {
     return membership;
   }
 
+  /** Returns the disseminator, which only the stream's thread may use. */
   public Disseminator getDisseminator() {
-    return disseminator;
+    return stream.getDisseminator();
+  }
+
+  /**
+   * Returns the stream, which the caller then drives on another thread. Call it before the first
+   * poll.
+   */
+  public EdgeStream detachStream() {
+    isStreamDetached = true;
+    return stream;
   }
 
   /** Returns the key IDs in all deltas that advanced a stream. Thread-safe. */
@@ -117,6 +125,7 @@ public final class EdgeNode implements StateMachine {
 
   /** Starts a read. The callback runs once, within 2 s, and must not call back into this edge. */
   public void read(ReadRequest request, Consumer<ReadResult> callback, long nowNanos) {
+    applyDeltas(nowNanos);
     reads.read(request, callback, nowNanos);
   }
 
@@ -147,10 +156,13 @@ public final class EdgeNode implements StateMachine {
 
   @Override
   public void onMessage(Peer sender, Message message, long nowNanos) {
+    if (EdgeStream.isStreamMessage(message)) {
+      stream.onMessage(sender, message, nowNanos);
+    }
+    applyDeltas(nowNanos);
     switch (message.protocol()) {
-      case CLOCK -> clocks.onMessage(sender, message, nowNanos);
       case MEMBERSHIP -> membership.onMessage(sender, message, nowNanos);
-      case BROADCAST, REPAIR -> disseminator.onMessage(sender, message, nowNanos);
+
       case FILL -> fills.onMessage(sender, message, nowNanos);
       case PAGE -> {
         if (pages != null) {
@@ -168,8 +180,12 @@ public final class EdgeNode implements StateMachine {
             countLiveLeases(nowNanos) == topology.shardCount(), nowNanos)) {
       membership.setEligible(true);
     }
-    long deadlineNanos = Math.min(clocks.poll(nowNanos), membership.poll(nowNanos));
-    deadlineNanos = Math.min(deadlineNanos, disseminator.poll(nowNanos));
+    long deadlineNanos = membership.poll(nowNanos);
+    stream.publishMembers(treeView);
+    if (!isStreamDetached) {
+      deadlineNanos = Math.min(deadlineNanos, stream.poll(nowNanos));
+    }
+    applyDeltas(nowNanos);
     state.raiseFloorToLiveShards(nowNanos);
     reads.advanceReads(nowNanos);
     if (pages != null) {
@@ -179,6 +195,17 @@ public final class EdgeNode implements StateMachine {
     return Math.min(deadlineNanos, reads.getDeadlineNanos(nowNanos));
   }
 
+  /** Precedes every other step. After a pause, reads wait for the deltas that are still unread. */
+  private void applyDeltas(long nowNanos) {
+    if (nowNanos - lastStepNanos > Stamps.LEASE_NANOS) {
+      for (int shard = 0; shard < topology.shardCount(); shard++) {
+        state.getStream(shard).recordResumption(nowNanos);
+      }
+    }
+    lastStepNanos = nowNanos;
+    deltas.applyUpdates(nowNanos);
+  }
+
   private long countLiveLeases(long nowNanos) {
     return IntStream.range(0, topology.shardCount())
         .filter(shard -> state.getStream(shard).isLeaseLive(nowNanos))
@@ -186,6 +213,6 @@ public final class EdgeNode implements StateMachine {
   }
 
   private List<Address> getDetours(int shard) {
-    return disseminator.getDetours(shard);
+    return stream.getDetours(shard);
   }
 }

@@ -2,7 +2,6 @@ package dev.candor.server.admin;
 
 import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.node.Peer;
-import dev.candor.core.node.Role;
 import dev.candor.server.config.NodeConfig;
 import dev.candor.server.transport.EventLoops;
 import dev.candor.server.transport.LinkShaper;
@@ -10,7 +9,6 @@ import dev.candor.server.transport.MeshSettings;
 import dev.candor.server.transport.MeshTransport;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -97,13 +95,11 @@ public final class NodeHost implements AutoCloseable {
     int processorCount = Runtime.getRuntime().availableProcessors();
     // On a busy host, a shared mesh thread would starve its gateway (journal/heal.md).
     EventLoopGroup meshLoops = registerLoops(EventLoops.createGroup("mesh", configs.size()));
-    // On a busy host, writes must wait before leases and fills do (journal/heal.md).
-    int httpPriority = first.role() == Role.ORIGIN ? Thread.MIN_PRIORITY : Thread.NORM_PRIORITY;
+
     EventLoopGroup httpLoops =
         registerLoops(
             EventLoops.createGroup(
-                new DefaultThreadFactory("http", httpPriority),
-                first.http().threads() > 0 ? first.http().threads() : processorCount));
+                "http", first.http().threads() > 0 ? first.http().threads() : processorCount));
     SecureRandom random = new SecureRandom();
     for (NodeConfig config : configs) {
       EventLoop meshLoop = meshLoops.next();

@@ -46,8 +46,7 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
   private final AccessControl access;
   private final LocalShard localShard;
   private final OriginForwarder forwarder;
-  private final ExecutorService parserThreads =
-      StorageThreads.createPool("batch-parser", 2, Thread.MIN_PRIORITY);
+  private final ExecutorService parserThreads = StorageThreads.createPool("batch-parser", 2);
 
   /** The KiB of bodies between their arrival and their response. A larger body takes all. */
   private final int maxPendingKibibytes = (int) (Runtime.getRuntime().maxMemory() / 8 / 1_024);

@@ -16,7 +16,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.WeakHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -29,6 +31,12 @@ final class DatagramEndpoint extends SimpleChannelInboundHandler<DatagramPacket>
   private static final int IP_AND_UDP_HEADER_BYTES = 28;
   private static final int RESET_BYTES = 2 * Integer.BYTES;
 
+  /** The payloads of one byte. Any message takes more. */
+  private static final int PING = 0;
+
+  private static final int PONG = 1;
+
+  private final Map<DatagramSession, PathProbe> probes = new WeakHashMap<>();
   private final SessionTable sessions;
   private final MachineDriver driver;
   private final MeshMetrics metrics;
@@ -63,6 +71,19 @@ final class DatagramEndpoint extends SimpleChannelInboundHandler<DatagramPacket>
     payload.writeVarLong(message.size());
     payload.writeRawBytes(message.getBuffer(), 0, message.size());
     metrics.addSentBytes(kind, payload.size() - startOffset);
+  }
+
+  PathProbe getProbe(DatagramSession session) {
+    return probes.computeIfAbsent(session, _ -> new PathProbe());
+  }
+
+  /** Precedes each send, and returns whether the session's packets seem not to arrive. */
+  boolean checkBlocked(DatagramSession session) {
+    PathProbe probe = getProbe(session);
+    if (probe.recordSend(System.nanoTime())) {
+      sendProbePacket(session, PING);
+    }
+    return probe.isBlocked();
   }
 
   void flush() {
@@ -118,7 +139,12 @@ final class DatagramEndpoint extends SimpleChannelInboundHandler<DatagramPacket>
 
   private void receivePacket(DatagramSession session, int packetLength) {
     int payloadLength = session.openPacket(packetBuffer, packetLength, payloadBuffer);
-    if (payloadLength > 0 && tryDecodeMessages(payloadLength)) {
+    if (payloadLength == 1 && payloadBuffer[0] == PING) {
+      sendProbePacket(session, PONG);
+    } else if (payloadLength == 1 && payloadBuffer[0] == PONG) {
+      getProbe(session).recordAnswer();
+    } else if (payloadLength > 0 && tryDecodeMessages(payloadLength)) {
+      getProbe(session).recordAnswer();
       metrics.addReceivedBytes(
           decodedMessages.getFirst().trafficKind(),
           packetLength - payloadLength + IP_AND_UDP_HEADER_BYTES);
@@ -150,6 +176,15 @@ final class DatagramEndpoint extends SimpleChannelInboundHandler<DatagramPacket>
       return true;
     } catch (MalformedMessageException e) {
       return false;
+    }
+  }
+
+  private void sendProbePacket(DatagramSession session, int type) {
+    if (session.destination != null) {
+      WireWriter payload = new WireWriter();
+      payload.writeByte(type);
+      sendPacket(session, payload);
+      driver.requestFlush();
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.candor.server.transport;
 
 import dev.candor.core.MessageCodec;
+import dev.candor.core.edge.EdgeStream;
 import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Network;
@@ -27,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Connects one {@link StateMachine} to the mesh. One event loop, the mesh thread, owns the sockets
- * and runs the state machine, so no message changes thread. Several nodes may share a loop.
+ * and runs the state machine, unless {@link #splitThreads} moves that to a thread of its own.
+ * Several nodes may share a loop.
  *
  * <p>The {@link Network} methods must be called on the mesh thread. {@link #start} and {@link
  * #close} must be called on another.
@@ -47,6 +49,7 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
   private @Nullable Message encodedMessage;
 
   private @Nullable Future<?> maintenance;
+  private @Nullable WorkerThread worker;
   private boolean isClosed;
 
   public MeshTransport(MeshSettings settings, EventLoop loop, LeaseClock clock) {
@@ -55,6 +58,14 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
     mesh = MeshContext.create(settings, loop, new MachineDriver(loop, clock, this::flush));
     links = new LinkTable(mesh);
     datagrams = new DatagramEndpoint(mesh.sessions(), mesh.driver(), mesh.metrics());
+  }
+
+  /**
+   * Leaves only the sockets and {@code stream} on the event loop. A new thread becomes the mesh
+   * thread, which runs the state machine and all tasks. Must precede {@link #start}.
+   */
+  public void splitThreads(EdgeStream stream) {
+    worker = new WorkerThread(stream, this, mesh, clock);
   }
 
   /**
@@ -74,7 +85,7 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
           maintenance =
               loop.scheduleWithFixedDelay(
                   links::onTick, 0, Ticks.INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-          mesh.driver().start(machine);
+          mesh.driver().start(worker == null ? machine : worker.createDispatcher(machine));
         });
   }
 
@@ -84,6 +95,10 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
 
   @Override
   public void send(Address destination, Message message) {
+    if (worker != null && worker.loop.inEventLoop()) {
+      worker.sendMessage(destination, message);
+      return;
+    }
     if (isClosed) {
       return;
     }
@@ -103,6 +118,23 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
             ? Lane.LIVE
             : message.lane();
     DatagramSession session = lane == Lane.DATAGRAM ? link.getSendSession() : null;
+    if (session != null && datagrams.checkBlocked(session)) {
+      // Across a partition no connection is established, so its heal waits for no handshake.
+      Connection fallback = links.ensureConnection(link, Lane.LIVE);
+      if (datagrams
+          .getProbe(session)
+          .recordFallback(fallback.getPeer() != null, System.nanoTime())) {
+        mesh.errorLog()
+            .reportError(
+                MeshError.DROPPED_DATAGRAM,
+                destination,
+                "UDP is blocked, so datagrams use TCP; open the mesh port for UDP in both directions");
+      }
+      if (fallback.getPeer() != null && fallback.isWritable()) {
+        fallback.sendMessage(writer, message.trafficKind());
+        return;
+      }
+    }
     if (session != null) {
       datagrams.sendMessage(session, writer, message.trafficKind());
       mesh.driver().requestFlush();
@@ -121,23 +153,30 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
 
   @Override
   public boolean isWritable(Address destination, Lane lane) {
-    return links.isWritable(destination, lane);
+    return (worker != null && worker.loop.inEventLoop())
+        ? worker.getLinkView(destination).isWritable(lane)
+        : links.isWritable(destination, lane);
   }
 
   @Override
   public boolean isRefusing(Address destination) {
-    return links.getLink(destination).isRefusing();
+    return (worker != null && worker.loop.inEventLoop())
+        ? worker.getLinkView(destination).isRefusing
+        : links.getLink(destination).isRefusing();
   }
 
   @Override
   public boolean isAcknowledging(Address destination) {
-    return links.getLink(destination).isAcknowledging(Lane.FILL);
+    return (worker != null && worker.loop.inEventLoop())
+        ? worker.getLinkView(destination).isAcknowledging
+        : links.getLink(destination).isAcknowledging(Lane.FILL);
   }
 
   /** Runs {@code task} on the mesh thread. A poll and a flush follow its batch. Thread-safe. */
   @Override
   public void execute(Runnable task) {
-    loop.execute(() -> mesh.driver().runTask(task));
+    MachineDriver driver = getMachineDriver();
+    (worker == null ? loop : worker.loop).execute(() -> driver.runTask(task));
   }
 
   /** Runs {@code task} like {@link #execute}, passing it the current time. Thread-safe. */
@@ -147,12 +186,26 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
 
   /** Returns a number that rises while the mesh thread makes progress. Thread-safe. */
   public long getBatchCount() {
-    return mesh.driver().getBatchCount();
+    return getMachineDriver().getBatchCount();
   }
 
   /** Flushes what earlier tasks have sent, and closes the sockets. The event loop keeps running. */
   @Override
   public void close() {
+    if (worker != null) {
+      worker.stopMachine();
+    }
+    closeSockets();
+    if (worker != null) {
+      worker.close();
+    }
+  }
+
+  private MachineDriver getMachineDriver() {
+    return worker == null ? mesh.driver() : worker.driver;
+  }
+
+  private void closeSockets() {
     if (loop.isShuttingDown()) {
       return;
     }

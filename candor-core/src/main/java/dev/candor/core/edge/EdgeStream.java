@@ -1,0 +1,118 @@
+package dev.candor.core.edge;
+
+import dev.candor.core.broadcast.BroadcastSettings;
+import dev.candor.core.broadcast.BroadcastStatus;
+import dev.candor.core.broadcast.Disseminator;
+import dev.candor.core.lease.PeerClocks;
+import dev.candor.core.lease.Stamps;
+import dev.candor.core.node.Address;
+import dev.candor.core.node.MemberView;
+import dev.candor.core.node.Network;
+import dev.candor.core.node.Peer;
+import dev.candor.core.node.StateMachine;
+import dev.candor.core.node.Topology;
+import dev.candor.core.wire.Message;
+import dev.candor.core.wire.Protocol;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The part of an edge that receives, relays and renews the stream. It shares only a {@link
+ * DeltaQueue} and immutable snapshots with the rest, so it can run on a thread that no read delays.
+ */
+public final class EdgeStream implements StateMachine {
+  private record Members(List<Peer> peers, long revision, boolean isJoined) {}
+
+  private final PeerClocks clocks;
+  private final Disseminator disseminator;
+  private final DeltaQueue deltas;
+  private final int shardCount;
+  private volatile Members members;
+  private volatile BroadcastStatus status;
+  private volatile List<List<Address>> detoursByShard;
+  private long nextPublicationNanos = Stamps.NONE;
+
+  EdgeStream(
+      Peer self,
+      Topology topology,
+      Network network,
+      DeltaQueue deltas,
+      BroadcastSettings settings) {
+    this.deltas = deltas;
+    shardCount = topology.shardCount();
+    members = new Members(List.of(self), -1, false);
+    clocks = new PeerClocks(self, network);
+    MemberView view =
+        new MemberView() {
+          @Override
+          public List<Peer> getMembers() {
+            return members.peers;
+          }
+
+          @Override
+          public long getRevision() {
+            return members.revision;
+          }
+
+          @Override
+          public boolean isJoined() {
+            return members.isJoined;
+          }
+        };
+    disseminator = new Disseminator(self, topology, network, clocks, view, deltas, settings);
+    status = disseminator.getStatus();
+    detoursByShard = Collections.nCopies(shardCount, List.of());
+  }
+
+  public static boolean isStreamMessage(Message message) {
+    return switch (message.protocol()) {
+      case CLOCK, BROADCAST, REPAIR -> true;
+      default -> false;
+    };
+  }
+
+  /** Returns whether the edge must be polled to apply deltas. Thread-safe. */
+  public boolean hasQueuedDeltas() {
+    return !deltas.isEmpty();
+  }
+
+  /** Returns a recent status. Thread-safe. */
+  public BroadcastStatus getStatus() {
+    return status;
+  }
+
+  @Override
+  public void onMessage(Peer sender, Message message, long nowNanos) {
+    (message.protocol() == Protocol.CLOCK ? clocks : disseminator)
+        .onMessage(sender, message, nowNanos);
+  }
+
+  @Override
+  public long poll(long nowNanos) {
+    long deadlineNanos = Math.min(clocks.poll(nowNanos), disseminator.poll(nowNanos));
+    if (nowNanos >= nextPublicationNanos) {
+      nextPublicationNanos = nowNanos + PeerClocks.PING_INTERVAL_NANOS;
+      status = disseminator.getStatus();
+      detoursByShard = IntStream.range(0, shardCount).mapToObj(disseminator::getDetours).toList();
+    }
+    return deadlineNanos;
+  }
+
+  /** Copies {@code view} on the thread that owns it. */
+  void publishMembers(MemberView view) {
+    Members current = members;
+    if (view.getRevision() != current.revision || view.isJoined() != current.isJoined) {
+      members = new Members(view.getMembers(), view.getRevision(), view.isJoined());
+    }
+  }
+
+  /** Thread-safe. */
+  List<Address> getDetours(int shard) {
+    return detoursByShard.get(shard);
+  }
+
+  Disseminator getDisseminator() {
+    return disseminator;
+  }
+}

@@ -1,0 +1,129 @@
+package dev.candor.core.edge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.candor.client.Version;
+import dev.candor.core.broadcast.BroadcastMessage;
+import dev.candor.core.cache.Entry;
+import dev.candor.core.cache.EntryStore;
+import dev.candor.core.cache.MapEntryCache;
+import dev.candor.core.causal.CausalState;
+import dev.candor.core.causal.DeltaReceiver;
+import dev.candor.core.causal.EpochChain;
+import dev.candor.core.causal.Lineage;
+import dev.candor.core.causal.Position;
+import dev.candor.core.delta.Delta;
+import dev.candor.core.delta.Dependencies;
+import dev.candor.core.delta.KeySet;
+import dev.candor.core.fill.ShardReader;
+import dev.candor.core.fill.Value;
+import dev.candor.core.lease.Stamps;
+import dev.candor.core.node.Address;
+import dev.candor.core.node.Peer;
+import dev.candor.core.node.QueuedNetwork;
+import dev.candor.core.node.Role;
+import dev.candor.core.node.Topology;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class DeltaQueueTest {
+  private static final Peer EDGE = new Peer("edge", Role.EDGE, "east", new Address("edge", 1), 1);
+  private static final EpochChain.Link EPOCH = new EpochChain.Link(8, 0, 0);
+  private static final int KEY_ID = 7;
+  private static final int LAST_TICK = 50_000;
+
+  private final QueuedNetwork network = new QueuedNetwork();
+  private final CausalState state = new CausalState(1, 0);
+  private final MapEntryCache cache = new MapEntryCache();
+  private final EntryStore store = new EntryStore(state, cache, _ -> {});
+  private final DeltaQueue queue =
+      new DeltaQueue(
+          new DeltaReceiver(state, store, 0),
+          new Topology(List.of(List.of(new Address("origin", 1))), List.of(), _ -> 0),
+          network.connect(EDGE),
+          0);
+
+  @BeforeEach
+  void joinStream() {
+    queue.acceptChain(0, new EpochChain(1, List.of(EPOCH)), 0);
+    offerDelta(8, 1);
+    queue.applyUpdates(0);
+  }
+
+  @Test
+  void streamAdvancesWhileTheCacheThreadIsBlockedUntilTheQueueIsFull() {
+    LongStream.rangeClosed(2, 100_000).forEach(tick -> offerDelta(8, tick));
+    assertThat(queue.getReceivedTick(0)).isEqualTo(65_537);
+    assertThat(state.getStream(0).getReceivedTick()).isEqualTo(1);
+    queue.applyUpdates(0);
+    assertThat(state.getStream(0).getReceivedTick()).isEqualTo(65_537);
+  }
+
+  @Test
+  void fillThatRacesWithTheStreamNeverOutlivesItsInvalidation() {
+    HitPath hitPath = new HitPath(state, cache);
+    CompletableFuture<Void> stream =
+        CompletableFuture.runAsync(
+            () -> {
+              for (long tick = 2; tick <= LAST_TICK; tick++) {
+                offerDelta(8, tick);
+                long receivedTick = state.getStream(0).getReceivedTick();
+                Entry hit = hitPath.findHit("/key", List.of(), 0);
+                assertThat(hit == null ? receivedTick : hit.getVersion().tick())
+                    .isGreaterThanOrEqualTo(receivedTick);
+              }
+            },
+            task -> Thread.ofPlatform().start(task));
+    SplittableRandom random = new SplittableRandom(1);
+    while (!stream.isDone()) {
+      installFill(Math.max(1, queue.getReceivedTick(0) - random.nextInt(3)));
+      queue.applyUpdates(0);
+    }
+    stream.join();
+    queue.applyUpdates(0);
+    installFill(LAST_TICK);
+    assertThat(state.getAppliedTick(0)).isEqualTo(LAST_TICK);
+    assertThat(hitPath.findHit("/key", List.of(), 0)).isNotNull();
+  }
+
+  @Test
+  void rollbackThatOnlyAFillProvesRenewsNoLeaseAndIsReported() {
+    Position filled = new Position(new Lineage(1, 8, 5), 5);
+    assertThat(state.getStream(0).acceptPosition(filled)).isTrue();
+    queue.acceptChain(0, new EpochChain(1, List.of(EPOCH, new EpochChain.Link(16, 1, 1))), 0);
+    offerDelta(16, 2);
+    queue.applyUpdates(Stamps.LEASE_NANOS / 2);
+    assertThat(state.getStream(0).getReceivedTick()).isEqualTo(1);
+    assertThat(network.takeMessages(_ -> true))
+        .map(envelope -> envelope.message())
+        .containsExactly(new BroadcastMessage.Witness(0, filled, 5));
+  }
+
+  /** Every tick writes the key. */
+  private void offerDelta(long epoch, long tick) {
+    queue.acceptDelta(
+        new Delta(
+            0,
+            new Lineage(1, epoch, tick),
+            tick - 1,
+            tick,
+            KeySet.of(KEY_ID),
+            Dependencies.NONE,
+            0),
+        0);
+  }
+
+  private void installFill(long tick) {
+    store.install(
+        "/key",
+        new ShardReader.StoredVersion(
+            KEY_ID, new Value(new Version(0, tick, 0), "text/plain", new byte[0]), tick),
+        false,
+        0);
+    state.raiseFloor(state.getStream(0).getReceivedTick());
+  }
+}

@@ -1,0 +1,191 @@
+package dev.candor.server.transport;
+
+import dev.candor.core.edge.EdgeStream;
+import dev.candor.core.lease.LeaseClock;
+import dev.candor.core.lease.Stamps;
+import dev.candor.core.node.Address;
+import dev.candor.core.node.Network;
+import dev.candor.core.node.Peer;
+import dev.candor.core.node.StateMachine;
+import dev.candor.core.wire.Lane;
+import dev.candor.core.wire.Message;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Runs most of a node on a second thread, so that it cannot delay the stream, which stays with the
+ * sockets. Each side wakes the other once per batch.
+ */
+final class WorkerThread {
+  /** Beyond this, messages are dropped, as by a full socket or a broken connection. */
+  private static final int MAX_QUEUED_COUNT = 65_536;
+
+  /**
+   * The messages for one TCP lane that may wait for the socket thread while it counts as writable.
+   */
+  private static final int MAX_UNSENT_COUNT = 64;
+
+  private static final long REFRESH_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** What the socket thread last saw of one link. Until then, the link counts as healthy. */
+  static final class LinkView {
+    volatile boolean isRefusing;
+    volatile boolean isAcknowledging = true;
+    private volatile Set<Lane> fullLanes = Set.of();
+    private final AtomicInteger unsentCount = new AtomicInteger();
+    private long refreshedNanos = Stamps.NONE;
+
+    boolean isWritable(Lane lane) {
+      return unsentCount.get() < MAX_UNSENT_COUNT && !fullLanes.contains(lane);
+    }
+  }
+
+  private record Received(Peer sender, Message message) {}
+
+  final EventLoop loop;
+  final MachineDriver driver;
+  private final EventLoopGroup group = EventLoops.createGroup("reads", 1);
+  private final EdgeStream stream;
+  private final Network sockets;
+  private final Executor socketThread;
+  private final LeaseClock clock;
+  private final MeshMetrics metrics;
+  private final AtomicInteger queuedCount = new AtomicInteger();
+
+  // Confined to the worker.
+  private final Map<Address, LinkView> linkViews = new HashMap<>();
+  private List<Runnable> socketTasks = new ArrayList<>();
+  private long nextExpiryNanos;
+
+  // Confined to the socket thread.
+  private List<Received> received = new ArrayList<>();
+
+  WorkerThread(EdgeStream stream, Network sockets, MeshContext mesh, LeaseClock clock) {
+    this.stream = stream;
+    this.sockets = sockets;
+    this.socketThread = mesh.loop();
+    this.metrics = mesh.metrics();
+    this.clock = clock;
+    loop = group.next();
+    driver = new MachineDriver(loop, clock, this::flushSocketTasks);
+  }
+
+  /** Returns the state machine of the socket thread. Its first poll starts {@code machine}. */
+  StateMachine createDispatcher(StateMachine machine) {
+    return new StateMachine() {
+      private boolean isStarted;
+
+      @Override
+      public void onMessage(Peer sender, Message message, long nowNanos) {
+        if (EdgeStream.isStreamMessage(message)) {
+          stream.onMessage(sender, message, nowNanos);
+        } else if (queuedCount.get()
+            < MAX_QUEUED_COUNT / (message.lane() == Lane.DATAGRAM ? 4 : 1)) {
+          received.add(new Received(sender, message));
+        } else {
+          metrics.countError(MeshError.LIMIT_EXCEEDED);
+        }
+      }
+
+      @Override
+      public long poll(long nowNanos) {
+        if (!isStarted) {
+          isStarted = true;
+          loop.execute(() -> driver.start(machine));
+        }
+        if (!received.isEmpty()
+            || (stream.hasQueuedDeltas() && queuedCount.get() < MAX_QUEUED_COUNT)) {
+          deliverBatch(received);
+          received = new ArrayList<>();
+        }
+        return stream.poll(nowNanos);
+      }
+    };
+  }
+
+  void sendMessage(Address destination, Message message) {
+    if (message.lane() == Lane.DATAGRAM) {
+      addSocketTask(() -> sockets.send(destination, message));
+      return;
+    }
+    LinkView view = getLinkView(destination);
+    view.unsentCount.incrementAndGet();
+    addSocketTask(
+        () -> {
+          view.unsentCount.decrementAndGet();
+          sockets.send(destination, message);
+          if (!sockets.isWritable(destination, message.lane())) {
+            refreshLinkView(destination, view);
+          }
+        });
+  }
+
+  /** Returns the last known state of a link, and requests a newer one if it is old. */
+  LinkView getLinkView(Address address) {
+    LinkView view = linkViews.computeIfAbsent(address, _ -> new LinkView());
+    long nowNanos = clock.readNanos();
+    if (nowNanos - view.refreshedNanos >= REFRESH_NANOS) {
+      view.refreshedNanos = nowNanos;
+      addSocketTask(() -> refreshLinkView(address, view));
+    }
+    return view;
+  }
+
+  /** Ends the state machine, and passes its last messages to the socket thread. */
+  void stopMachine() {
+    if (!loop.isShuttingDown()) {
+      var _ = loop.submit(driver::stop).awaitUninterruptibly();
+    }
+  }
+
+  void close() {
+    EventLoops.shutDown(group);
+  }
+
+  private void refreshLinkView(Address address, LinkView view) {
+    Set<Lane> fullLanes = EnumSet.allOf(Lane.class);
+    fullLanes.removeIf(lane -> sockets.isWritable(address, lane));
+    view.fullLanes = fullLanes;
+    view.isRefusing = sockets.isRefusing(address);
+    view.isAcknowledging = sockets.isAcknowledging(address);
+  }
+
+  private void deliverBatch(List<Received> batch) {
+    queuedCount.addAndGet(1 + batch.size());
+    loop.execute(
+        () -> {
+          batch.forEach(entry -> driver.deliverMessage(entry.sender, entry.message));
+          queuedCount.addAndGet(-1 - batch.size());
+          driver.requestPoll();
+        });
+  }
+
+  private void addSocketTask(Runnable task) {
+    socketTasks.add(task);
+    driver.requestFlush();
+  }
+
+  private void flushSocketTasks() {
+    if (socketTasks.isEmpty()) {
+      return;
+    }
+    List<Runnable> tasks = socketTasks;
+    socketTasks = new ArrayList<>();
+    socketThread.execute(() -> tasks.forEach(Runnable::run));
+    long nowNanos = clock.readNanos();
+    if (nowNanos >= nextExpiryNanos) {
+      nextExpiryNanos = nowNanos + EXPIRY_NANOS / 8;
+      linkViews.values().removeIf(view -> nowNanos - view.refreshedNanos > EXPIRY_NANOS);
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package dev.candor.server.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.candor.core.node.Address;
+import dev.candor.core.node.Peer;
+import dev.candor.core.node.Role;
+import dev.candor.core.wire.Lane;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import org.junit.jupiter.api.Test;
+
+class BlockedUdpTest {
+  @Test
+  void datagramsUseTcpWhenOnlyTcpReachesANode() throws IOException {
+    try (TestMesh mesh = new TestMesh();
+        ServerSocket proxy =
+            new ServerSocket(0, 8, InetAddress.ofLiteral(mesh.originAddress.host()))) {
+      Address boundAddress = TestMesh.findFreeAddress();
+      Peer peer =
+          mesh.createPeer(Role.EDGE, new Address(boundAddress.host(), proxy.getLocalPort()));
+      MeshSettings direct = mesh.createSettings(peer, null, TestMesh.PLACEMENT_HASH);
+      TestNode firewalled =
+          mesh.startNode(
+              new MeshSettings(
+                  peer,
+                  TestMesh.toSocketAddress(boundAddress),
+                  direct.topology(),
+                  direct.placementHash(),
+                  null,
+                  direct.shaper()));
+      TestNode sender = mesh.startEdge(null);
+      Thread.startVirtualThread(() -> forwardConnections(proxy, boundAddress));
+      sender.establishSession(firewalled);
+
+      sender.resendUntilReceived(firewalled, Lane.DATAGRAM, 1);
+      TestNode.waitUntil(
+          () -> {
+            sender.sendMessages(peer.address(), new TestMessage(Lane.DATAGRAM, 2, 0));
+            return sender.getErrorCount("dropped_datagram") > 0;
+          });
+      assertThat(firewalled.receivedIndexes).contains(1L, 2L);
+    }
+  }
+
+  private static void forwardConnections(ServerSocket proxy, Address target) {
+    try {
+      while (true) {
+        Socket client = proxy.accept();
+        Socket server = new Socket(InetAddress.ofLiteral(target.host()), target.port());
+        Thread.startVirtualThread(() -> copyBytes(client, server));
+        Thread.startVirtualThread(() -> copyBytes(server, client));
+      }
+    } catch (IOException expected) {
+      // The test has closed the proxy.
+    }
+  }
+
+  private static void copyBytes(Socket source, Socket destination) {
+    try (source;
+        destination) {
+      source.getInputStream().transferTo(destination.getOutputStream());
+    } catch (IOException expected) {
+      // The opposite direction has closed the sockets.
+    }
+  }
+}
