@@ -1,5 +1,9 @@
 package dev.candor.cli.page;
 
+import java.net.ServerSocket;
+import java.net.InetAddress;
+import java.io.IOException;
+import static org.awaitility.Awaitility.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nimbusds.jose.JWSAlgorithm;
@@ -43,7 +47,11 @@ final class PageCluster implements AutoCloseable {
   }
 
   final ScriptedApplication application = new ScriptedApplication();
-  final LocalCluster cluster;
+  
+/** The upstream of {@code /raw/**}, whose connections a test accepts itself. */
+final ServerSocket rawApplication = new ServerSocket(0, 16, InetAddress.getLoopbackAddress());
+
+final LocalCluster cluster;
   final List<Node> edges;
   private final Path directory = Files.createTempDirectory("candor-pages");
   private final ECKey signingKey = new ECKeyGenerator(Curve.P_256).generate();
@@ -55,12 +63,14 @@ final class PageCluster implements AutoCloseable {
         """
         routes:
           - {path: "/pages/**", upstream: "%1$s", access: public}
-          - {path: "/members/**", upstream: "%1$s", access: jwt}
+          - {path: "/members/**", upstream: "%1$s", access: jwt, cors_origins: ["%1$s"]}
+          - {path: "/polls/**", upstream: "%1$s", access: public, response_timeout: 30s, cache_with_cookies: true}
+          - {path: "/raw/**", upstream: "http://127.0.0.1:%3$d", access: public}
         pages: {response_timeout: 4s, max_requests: 32}
         access:
-          jwt: {jwks_file: "%2$s", issuer: test, audience: candor}
+          jwt: {jwks_file: "%2$s", issuer: test, audience: candor, cookie: session}
         """
-            .formatted(application.getUrl(), keys);
+            .formatted(application.getUrl(), keys, rawApplication.getLocalPort());
     Path config = Files.writeString(directory.resolve("pages.yaml"), settings);
     cluster =
         LocalCluster.start(
@@ -104,7 +114,14 @@ final class PageCluster implements AutoCloseable {
         .toList();
   }
 
-  /** Purges at the first origin, and returns the version. */
+  /** Ends every partition, and waits until each edge serves each shard. */
+void healLinks() throws Exception {
+cluster.getControl().healLinks();
+String everyShard = "/_candor/snapshot?key=" + cluster.findKey("/any/", 0) + "&key=" + cluster.findKey("/any/", 1);
+await().until(() -> edges.stream().allMatch(edge -> cluster.get(edge, everyShard).statusCode() == 200));
+}
+
+/** Purges at the first origin, and returns the version. */
   String purgeTags(String tags) {
     HttpResponse<String> response = sendToOrigin("POST", "/_candor/purge", "Surrogate-Key", tags);
     assertThat(response.statusCode()).isEqualTo(204);
@@ -133,7 +150,8 @@ final class PageCluster implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
+rawApplication.close();
     cluster.close();
     application.close();
     IoUtil.delete(directory.toFile(), true);

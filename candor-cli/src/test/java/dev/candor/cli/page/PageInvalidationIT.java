@@ -264,14 +264,7 @@ class PageInvalidationIT {
       assertThat(cluster.get(edge, "/pages/untagged").body()).isEqualTo("2");
       assertThat(cluster.get(edge, "/pages/untagged").body()).isEqualTo("3");
     } finally {
-      cluster.getControl().healLinks();
-      String everyShard =
-          toSnapshotTarget(List.of(cluster.findKey("/any/", 0), cluster.findKey("/any/", 1)));
-      await()
-          .until(
-              () ->
-                  pages.edges.stream()
-                      .allMatch(node -> cluster.get(node, everyShard).statusCode() == 200));
+      pages.healLinks();
     }
     assertThat(cluster.get(edge, "/pages/lease").body()).isEqualTo("1");
   }

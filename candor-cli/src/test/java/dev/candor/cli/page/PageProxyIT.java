@@ -46,7 +46,7 @@ class PageProxyIT {
         "private    | X-User        | Cache-Control | private, max-age=600",
         "set-cookie | X-User        | Set-Cookie    | session=1",
         "authorized | Authorization | Cache-Control | public, s-maxage=600",
-        "cookie     | Cookie        | X-Other       | 1",
+        "cookie     | Cookie        | Cache-Control | max-age=30",
         "vary       | X-User        | Vary          | x-user",
         "vary-all   | X-User        | Vary          | *"
       })
@@ -197,8 +197,14 @@ class PageProxyIT {
           throw new IOException("the render fails");
         });
 
-    assertThat(pages.readEverywhere("/pages/truncated?max-age=600"))
-        .allMatch(body -> body.contains("\"status\":502"));
+    for (var edge : pages.edges) {
+// The edge streams the response if the failure comes late.
+try {
+assertThat(pages.cluster.get(edge, "/pages/truncated?max-age=600").statusCode()).isEqualTo(502);
+} catch (UncheckedIOException e) {
+assertThat(e).hasMessageContaining("chunked");
+}
+}
     assertThatThrownBy(() -> pages.get("/pages/truncated?no-store"))
         .isInstanceOf(UncheckedIOException.class);
   }
@@ -261,11 +267,11 @@ class PageProxyIT {
                 200,
                 exchange.getRequestURI() + " " + exchange.getRequestHeaders().entrySet()));
 
-    assertThat(pages.get("/pages/x/../%65cho?q=%65", "X-Forwarded-Host", "other.example").body())
+    assertThat(pages.get("/pages/x/../%65cho?q=%65", "X-Forwarded-Host", "other.example", "X_Forwarded_Host", "other.example", "X.Forwarded.Proto", "other.example", "X-Forwarded-Proto", "https, http").body())
         .startsWith("/pages/echo?q=%65 ")
         .contains(
             "X-forwarded-for=[127.0.0.1]",
-            "Via=[1.1 candor]",
+            "Via=[1.1 candor]", "X-forwarded-proto=[https]",
             "Host=[" + pages.getUrl("/").getAuthority())
         .doesNotContain("other.example");
   }

@@ -103,7 +103,9 @@ public final class EdgePages implements StateMachine {
   public long poll(long nowNanos) {
     if (nowNanos >= checkNanos && hasTimeouts()) {
       checkNanos = nowNanos + TIMEOUT_CHECK_INTERVAL_NANOS;
-      peers.checkTimeouts(nowNanos);
+      renders.startRenders();
+renders.checkTimeouts(nowNanos);
+peers.checkTimeouts(nowNanos);
       owners.checkTimeouts(nowNanos);
       purges.checkTimeouts(nowNanos);
     }
@@ -121,6 +123,6 @@ public final class EdgePages implements StateMachine {
   }
 
   private boolean hasTimeouts() {
-    return !(owners.isIdle() && peers.isIdle() && purges.isIdle());
+    return !(renders.isIdle() && owners.isIdle() && peers.isIdle() && purges.isIdle());
   }
 }

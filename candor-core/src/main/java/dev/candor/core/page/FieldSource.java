@@ -18,4 +18,6 @@ public interface FieldSource {
     }
     return key.toString();
   }
+
+default boolean hasCookie() { return getField("cookie") != null; }
 }

@@ -51,7 +51,7 @@ final class OwnerClient {
       existing.flight.add(read);
       return;
     }
-    Query query = new Query(nextId++, variantKey, new RenderFlight(context.store()), self);
+    Query query = new Query(nextId++, variantKey, new RenderFlight(context.store(), nowNanos), self);
     query.flight.add(read);
     queries.put(query.id, query);
     byVariantKey.put(variantKey, query);
@@ -81,6 +81,12 @@ final class OwnerClient {
 
   void checkTimeouts(long nowNanos) {
     for (Query query : List.copyOf(queries.values())) {
+if (query.isRendering) {
+for (PageRead overdue : query.flight.removeOverdueWaiters(nowNanos)) {
+byVariantKey.remove(query.variantKey, query);
+add(overdue, nowNanos);
+}
+}
       if (!query.isRendering
           && nowNanos - query.activityNanos > PageContext.SILENCE_TIMEOUT_NANOS) {
         replaceOwner(query, nowNanos);
@@ -105,7 +111,7 @@ final class OwnerClient {
                 query.flight.getLeader().client.request().key(), query.failedOwners, nowNanos);
     if (owner.equals(self) || query.failedOwners.size() == MAX_OWNER_COUNT) {
       remove(query);
-      query.flight.forEachWaiter(renders::add);
+      query.flight.forEachWaiter(read -> renders.add(read, nowNanos));
     } else {
       query.owner = owner;
       query.activityNanos = nowNanos;
@@ -143,6 +149,6 @@ final class OwnerClient {
 
   private void remove(Query query) {
     queries.remove(query.id);
-    byVariantKey.remove(query.variantKey);
+    byVariantKey.remove(query.variantKey, query);
   }
 }

@@ -1,5 +1,8 @@
 package dev.candor.core.page;
 
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.ArrayList;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -8,22 +11,31 @@ import java.util.Objects;
 /** The renders of the pages that this edge owns: one at a time for each variant. */
 final class OwnerRenders {
   private final PageStore store;
-  private final Map<String, RenderFlight> flights = new HashMap<>();
+  private final Map<String, RenderFlight> flights = new LinkedHashMap<>();
   private final ArrayDeque<String> unstartedKeys = new ArrayDeque<>();
 
   OwnerRenders(PageStore store) {
     this.store = store;
   }
 
-  void add(PageRead read) {
+  void add(PageRead read, long nowNanos) {
     String variantKey = store.getVariantKey(read.client.request());
     if (!flights.containsKey(variantKey)) {
       unstartedKeys.add(variantKey);
     }
-    flights.computeIfAbsent(variantKey, _ -> new RenderFlight(store)).add(read);
+    flights.computeIfAbsent(variantKey, _ -> new RenderFlight(store, nowNanos)).add(read);
   }
 
-  /** Runs at the end of a poll, so that a render covers all the reads that the last one did not. */
+  boolean isIdle() { return flights.isEmpty(); }
+
+/** Every flight must have started. */
+void checkTimeouts(long nowNanos) {
+List<PageRead> overdue = new ArrayList<>();
+flights.values().removeIf(flight -> overdue.addAll(flight.removeOverdueWaiters(nowNanos)));
+overdue.forEach(read -> add(read, nowNanos));
+}
+
+/** Runs at the end of a poll, so that a render covers all the reads that the last one did not. */
   void startRenders() {
     while (!unstartedKeys.isEmpty()) {
       String variantKey = unstartedKeys.removeFirst();
@@ -31,7 +43,7 @@ final class OwnerRenders {
       flight.render(
           SealedTicks.NONE,
           (outcome, nowNanos) -> {
-            flights.remove(variantKey);
+            flights.remove(variantKey, flight);
             flight.complete(outcome, true, nowNanos);
           });
     }

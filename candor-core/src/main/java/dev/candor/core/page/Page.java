@@ -10,6 +10,7 @@ import java.util.List;
  *
  * @param variantKey {@link FieldSource#getVariantKey} of the request that it answered
  * @param lifetimeMillis the age at which it expires even though no dependency has changed
+ * @param isSharedWithCookies whether a request with a Cookie field may get this page
  * @param body never modified
  */
 public record Page(
@@ -19,13 +20,16 @@ public record Page(
     long lifetimeMillis,
     int status,
     List<Field> fields,
-    byte[] body) {
+    byte[] body, boolean isSharedWithCookies) {
   public static final int MAX_BODY_BYTES = Lane.MAX_MESSAGE_BYTES / 2;
   public static final long UNLIMITED_LIFETIME_MILLIS = Long.MAX_VALUE / 4;
 
   Page withDependencies(List<Dependency> replacement) {
-    return new Page(variantKey, varyNames, replacement, lifetimeMillis, status, fields, body);
-  }
+    return new Page(variantKey, varyNames, replacement, lifetimeMillis, status, fields, body, isSharedWithCookies); }
+
+boolean admitsRequest(FieldSource request) {
+return isSharedWithCookies || !request.hasCookie();
+}
 
   static Page decode(WireReader reader) {
     return new Page(
@@ -35,7 +39,7 @@ public record Page(
         reader.readVarLong(),
         reader.readVarInt(999),
         reader.readList(Field::decode),
-        reader.readBytes());
+        reader.readBytes(), reader.readBoolean());
   }
 
   void encode(WireWriter writer) {
@@ -46,5 +50,6 @@ public record Page(
     writer.writeVarLong(status);
     writer.writeList(fields, Field::encode);
     writer.writeBytes(body);
+writer.writeBoolean(isSharedWithCookies);
   }
 }

@@ -92,11 +92,17 @@ final class PageRead {
     return 1 + (candidate == null ? 0 : candidate.getPage().dependencies().size());
   }
 
-  boolean isWaitingForRender() {
+  /** Returns whether the read has had the outcome of an earlier render. */
+boolean hasWaitedBefore() { return renderCount > 0; }
+
+boolean isWaitingForRender() {
     return isWaitingForRender;
   }
 
-  /** Returns whether the read must not wait for another request's render. */
+  /** Returns whether this edge has seen a response that the read could have shared. */
+boolean isKnownShareable() { return candidate != null && candidate.isReusable(); }
+
+/** Returns whether the read must not wait for another request's render. */
   boolean isBypassing() {
     return isBypassing;
   }
@@ -171,7 +177,7 @@ final class PageRead {
     renderCount++;
     switch (isOwn ? outcome : outcome.toShared()) {
       case RenderOutcome.Storable storable -> {
-        if (client.request.selects(storable.page())) {
+        if (!storable.page().admitsRequest(client.request)) { isBypassing = true; } else if (client.request.selects(storable.page())) {
           startValidation(page, storable.page().dependencies(), nowNanos);
         }
       }

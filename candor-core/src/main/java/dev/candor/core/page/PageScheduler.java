@@ -64,7 +64,7 @@ final class PageScheduler implements PageRead.Driver {
   public void requestRender(PageRead read, long nowNanos) {
     PageRequest request = read.client.request();
     if (read.client.kind() == PageRead.Kind.PEER) {
-      renders.add(read);
+      renders.add(read, nowNanos);
     } else if (read.isBypassing() || context.store().isBypassed(request, nowNanos)) {
       read.render(
           SealedTicks.NONE,
@@ -75,7 +75,7 @@ final class PageScheduler implements PageRead.Driver {
                   PageRead.RenderSource.OWN,
                   renderedNanos));
     } else if (read.isPathUnreachable()) {
-      renders.add(read);
+      renders.add(read, nowNanos);
     } else {
       owners.add(read, nowNanos);
     }

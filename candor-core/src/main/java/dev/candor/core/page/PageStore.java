@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** The layout of the {@link PageCache}: pages by variant, and the markers that lead to them. */
 final class PageStore {
   private static final long BYPASS_NANOS = TimeUnit.SECONDS.toNanos(10);
-  private static final String BYPASS_PREFIX = "\n";
+  
 
   private final PageCache cache;
 
@@ -23,7 +23,7 @@ final class PageStore {
     if (slot instanceof PageSlot.Variants(List<String> varyNames)) {
       slot = cache.get(fields.getVariantKey(key, varyNames));
     }
-    return slot instanceof CachedPage page ? page : null;
+    return slot instanceof CachedPage page && page.getPage().admitsRequest(fields) ? page : null;
   }
 
   /** Returns the variant key under the last known {@code Vary} of the request's target. */
@@ -34,13 +34,13 @@ final class PageStore {
   }
 
   boolean isBypassed(PageRequest request, long nowNanos) {
-    return cache.get(BYPASS_PREFIX + getVariantKey(request))
+    return cache.get(getBypassKey(request))
             instanceof PageSlot.Bypass(long expiryNanos)
         && nowNanos < expiryNanos;
   }
 
   void addBypass(PageRequest request, long nowNanos) {
-    cache.put(BYPASS_PREFIX + getVariantKey(request), new PageSlot.Bypass(nowNanos + BYPASS_NANOS));
+    cache.put(getBypassKey(request), new PageSlot.Bypass(nowNanos + BYPASS_NANOS));
   }
 
   /** Stores the page of {@code outcome} and returns it, or returns null if there is none. */
@@ -53,9 +53,9 @@ final class PageStore {
     if (!page.varyNames().isEmpty()) {
       cache.put(request.key(), new PageSlot.Variants(page.varyNames()));
     }
-    PageSlot bypass = cache.get(BYPASS_PREFIX + page.variantKey());
-    if (bypass != null && cached.isReusable()) {
-      cache.remove(BYPASS_PREFIX + page.variantKey(), bypass);
+    PageSlot bypass = cache.get(getBypassKey(request));
+    if (bypass != null && cached.isReusable() && page.admitsRequest(request)) {
+      cache.remove(getBypassKey(request), bypass);
     }
     return cached;
   }
@@ -70,4 +70,9 @@ final class PageStore {
   void remove(CachedPage page) {
     cache.remove(page.getPage().variantKey(), page);
   }
+
+/** Personal responses to requests with cookies must not stop the others from sharing renders. */
+private String getBypassKey(PageRequest request) {
+return (request.hasCookie() ? "\n\n" : "\n") + getVariantKey(request);
+}
 }

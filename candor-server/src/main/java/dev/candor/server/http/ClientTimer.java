@@ -1,5 +1,8 @@
 package dev.candor.server.http;
 
+import io.netty.handler.codec.http2.Http2StreamChannel;
+import java.util.function.Predicate;
+import java.util.Objects;
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.Future;
 import java.time.Duration;
@@ -19,14 +22,21 @@ final class ClientTimer {
     HANDLER,
     /** The first byte of a request. */
     NEXT_REQUEST,
-    /** The rest of a request, space in the send buffer, or the client's FIN. */
-    CLIENT
+    /** The rest of a request, or the client's FIN. */
+CLIENT,
+/** Space in the send buffer or in an HTTP/2 window. */
+OUTPUT
   }
 
   private final HttpOptions options;
   private final Channel channel;
   private final Supplier<Wait> state;
   private final long periodNanos;
+
+/** Reports the progress that no event of the channel shows. */
+private final Predicate<Wait> probe;
+
+
   private Wait previousWait = Wait.HANDLER;
   private boolean progressed;
   private long stalledNanos;
@@ -39,6 +49,12 @@ final class ClientTimer {
     periodNanos =
         Math.min(options.clientTimeout().toNanos(), options.idleTimeout().toNanos())
             / SAMPLES_PER_TIMEOUT;
+if (channel instanceof Http2StreamChannel stream) {
+probe = Objects.requireNonNull(stream.parent().pipeline().get(Http2Traffic.class)).createProbe(stream, periodNanos);
+} else {
+SendProgress socket = new SendProgress(channel);
+probe = wait -> wait == Wait.OUTPUT && socket.pollProgress(periodNanos);
+}
     Future<?> task =
         channel
             .eventLoop()
@@ -51,13 +67,21 @@ final class ClientTimer {
     progressed = true;
   }
 
-  private void checkProgress() {
+  /** Gives {@code closing} one client timeout to send its remaining output. */
+void closeAfterTimeout(Channel closing) {
+Future<?> task = closing.eventLoop().schedule(() -> { var _ = closing.close(); }, options.clientTimeout().toNanos(), TimeUnit.NANOSECONDS);
+var _ = closing.closeFuture().addListener(_ -> task.cancel(false));
+}
+
+private void checkProgress() {
     Wait wait = state.get();
+boolean awaitsClient = wait == Wait.CLIENT || wait == Wait.OUTPUT;
+progressed |= awaitsClient && probe.test(wait);
     boolean stalled = !progressed && wait == previousWait && wait != Wait.HANDLER;
     stalledNanos = stalled ? stalledNanos + periodNanos : 0;
     progressed = false;
     previousWait = wait;
-    Duration timeout = wait == Wait.CLIENT ? options.clientTimeout() : options.idleTimeout();
+    Duration timeout = awaitsClient ? options.clientTimeout() : options.idleTimeout();
     if (stalledNanos >= timeout.toNanos()) {
       var _ = channel.close();
     }

@@ -1,5 +1,6 @@
 package dev.candor.server.http;
 
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -40,7 +41,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
 
   /** The part of a body that must arrive within each client timeout. */
-  private static final int BODY_PROGRESS_BYTES = 16 << 10;
+  static final int BODY_PROGRESS_BYTES = 16 << 10;
 
   /** User events that the server fires on a connection's pipeline. */
   enum Event {
@@ -145,7 +146,20 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  void close() {
+  /** Ends the only exchange, and replaces HTTP with a relay to {@code peer}. */
+void startTunnel(Channel peer) {
+exchanges.remove().release();
+input.releaseAll();
+requestComplete = true;
+channel.pipeline().replace(this, null, new Tunnel(peer, timer));
+channel.pipeline().remove(HttpResponseEncoder.class);
+channel.pipeline().remove(RequestDecoder.class);
+partialHead = false;
+peer.pipeline().addLast(new Tunnel(channel, timer));
+channel.config().setAutoRead(true);
+}
+
+void close() {
     var _ = channel.close();
   }
 
@@ -368,7 +382,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private ClientTimer.Wait getWait() {
-    if (closing || !channel.isWritable() || (lastWrite != null && !lastWrite.isDone())) {
+    if (!channel.isWritable() || (lastWrite != null && !lastWrite.isDone())) { return ClientTimer.Wait.OUTPUT; }
+if (closing) {
       return ClientTimer.Wait.CLIENT;
     }
     if (exchanges.isEmpty()) {

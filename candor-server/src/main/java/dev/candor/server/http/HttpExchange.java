@@ -1,5 +1,8 @@
 package dev.candor.server.http;
 
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import io.netty.channel.Channel;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
@@ -60,6 +63,7 @@ public final class HttpExchange {
   private long arrivalNanos;
   private int pipeliningBytes;
   private int bufferBytes;
+private @Nullable List<byte[]> retainedBodies;
 
   HttpExchange(HttpConnection connection, HttpRequest request) {
     this.connection = connection;
@@ -231,10 +235,49 @@ public final class HttpExchange {
         });
   }
 
-  /** Sends a response whose body a cache holds anyway, and which so counts against no limit. */
-  public void respondFromCache(FullHttpResponse response) {
-    execute(() -> writer.writeComplete(response));
+  /**
+ * Sends a response whose body wraps an array of a cache, or answers 503. The cache can evict that
+ * array at any time, so it counts against the port's limit until it is sent.
+ */
+public void respondFromCache(FullHttpResponse response) {
+execute(() -> {
+  ByteBuf body = response.content();
+  // A connection sends one response, but can hold many pipelined ones.
+  if (body.capacity() > (writer.isActive() ? UNCOUNTED_BYTES : EXCHANGE_OVERHEAD_BYTES / 2)) {
+    retainBody(body.array());
   }
+  writer.writeComplete(response);
+});
+}
+
+/** Counts {@code body} against the port's limit until the response is sent, or throws a 503. */
+public void retainBody(byte[] body) {
+if (writer.isEnded()) { return; }
+ByteBudget budget = connection.getServer().getBufferBudget();
+if (!budget.tryRetain(body)) { throw budget.describeExhaustion().toException(); }
+if (retainedBodies == null) { retainedBodies = new ArrayList<>(1); }
+retainedBodies.add(body);
+}
+
+/** Sets a function that adds fields to the final response, whichever handler or error sends it. */
+public void setHeadDecorator(Consumer<HttpHeaders> decorator) {
+writer.setHeadDecorator(decorator);
+}
+
+/** Returns whether the node is stopping, so that an endless response must end. */
+public boolean isDraining() {
+return connection.getServer().isDraining();
+}
+
+/**
+ * Sends a 101 with {@code headers}, and then relays bytes between the client and {@code peer}, a
+ * channel of the same event loop, until either closes. The request must be HTTP/1.1.
+ */
+public void switchProtocols(HttpHeaders headers, Channel peer) {
+writer.writeInterim(HttpResponseStatus.SWITCHING_PROTOCOLS, headers);
+writer.release();
+connection.startTunnel(peer);
+}
 
   /**
    * Sends {@code head} and one or more unpooled chunks, taking each once the socket took the last.
@@ -277,7 +320,14 @@ public final class HttpExchange {
     return writer.writeChunk(chunk);
   }
 
-  public void endResponse() {
+  /** As {@link #writeChunk}, for bytes that responses share. Returns null at the port's limit. */
+public @Nullable ChannelFuture writeSharedChunk(byte[] chunk) {
+if (chunk.length <= UNCOUNTED_BYTES) { return writeChunk(Unpooled.wrappedBuffer(chunk)); }
+ByteBudget budget = connection.getServer().getBufferBudget();
+return budget.tryRetain(chunk) ? writeChunk(Unpooled.wrappedBuffer(chunk)).addListener(_ -> budget.releaseArray(chunk)) : null;
+}
+
+public void endResponse() {
     writer.writeEnd();
   }
 
@@ -342,7 +392,11 @@ public final class HttpExchange {
       connection.runAfterOutput(
           () -> connection.getServer().getBufferBudget().release(bufferBytes));
     }
-    if (bodyListener instanceof BodyCollector collector) {
+    List<byte[]> bodies = retainedBodies;
+if (bodies != null) {
+connection.runAfterOutput(() -> bodies.forEach(connection.getServer().getBufferBudget()::releaseArray));
+}
+if (bodyListener instanceof BodyCollector collector) {
       collector.release();
     }
     if (aborted && abortListener != null) {

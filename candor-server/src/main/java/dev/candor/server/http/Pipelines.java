@@ -1,5 +1,7 @@
 package dev.candor.server.http;
 
+import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.handler.codec.http2.DefaultHttp2WindowUpdateFrame;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -25,9 +27,15 @@ import io.netty.util.ReferenceCountUtil;
 
 /** Builds a connection's Netty pipeline: HTTP/1.1, or over TLS whichever version ALPN selects. */
 record Pipelines(ServerState server, HttpHandler handler) {
-  private static final int STREAM_BYTES = 2 * HttpExchange.UNCOUNTED_BYTES;
+  
 
-  void configure(Channel channel) {
+  /** Unread bodies on all streams stay below the half of this window that Netty waits for. */
+private static final int CONNECTION_WINDOW_BYTES = 2 * HttpOptions.MAX_STREAMS_PER_CONNECTION * Http2CodecUtil.DEFAULT_WINDOW_SIZE;
+
+/** A page that cancels its images or searches exceeds Netty's default of 200 in 30 s. */
+private static final int MAX_RESETS_PER_SECOND = 2_000;
+
+void configure(Channel channel) {
     var tlsFactory = server.getOptions().tls();
     if (tlsFactory == null) {
       configureHttp1(channel);
@@ -106,7 +114,7 @@ record Pipelines(ServerState server, HttpHandler handler) {
                     .maxConcurrentStreams(HttpOptions.MAX_STREAMS_PER_CONNECTION)
                     .maxHeaderListSize(
                         HttpOptions.MAX_REQUEST_LINE_BYTES + HttpOptions.MAX_HEADER_BYTES))
-            .gracefulShutdownTimeoutMillis(server.getOptions().clientTimeout().toMillis())
+            .decoderEnforceMaxRstFramesPerWindow(MAX_RESETS_PER_SECOND, 1).encoderEnforceMaxRstFramesPerWindow(MAX_RESETS_PER_SECOND, 1).gracefulShutdownTimeoutMillis(server.getOptions().clientTimeout().toMillis())
             .build();
     ClientTimer timer =
         new ClientTimer(
@@ -121,28 +129,13 @@ record Pipelines(ServerState server, HttpHandler handler) {
           @Override
           protected void initChannel(Channel stream) {
             timer.recordProgress();
-            configureStream(stream, codec.connection().numActiveStreams());
+            if (codec.connection().numActiveStreams() > 1) { stream.pipeline().addLast(new StreamAdmission(server.getConcurrencyBudget())); }
+stream.pipeline().addLast(new Http2StreamFrameToHttpObjectCodec(true), new HttpConnection(server, handler, stream));
           }
         };
-    channel
-        .pipeline()
-        .addLast(codec, new Http2MultiplexHandler(streamInitializer), new Http2Lifecycle());
-  }
-
-  private void configureStream(Channel stream, int streamCount) {
-    if (streamCount > 1) {
-      ByteBudget budget = server.getConcurrencyBudget();
-      if (!budget.tryReserve(STREAM_BYTES)) {
-        var _ = stream.writeAndFlush(new DefaultHttp2ResetFrame(Http2Error.REFUSED_STREAM));
-        return;
-      }
-      var _ = stream.closeFuture().addListener(_ -> budget.release(STREAM_BYTES));
-    }
-    stream
-        .pipeline()
-        .addLast(
-            new Http2StreamFrameToHttpObjectCodec(true),
-            new HttpConnection(server, handler, stream));
+    Http2Traffic traffic = new Http2Traffic(codec.connection());
+channel.pipeline().addLast(traffic.createWriteCounter(), codec, traffic, new Http2MultiplexHandler(streamInitializer), new Http2Lifecycle());
+var _ = channel.writeAndFlush(new DefaultHttp2WindowUpdateFrame(CONNECTION_WINDOW_BYTES));
   }
 
   /** Handles the events of an HTTP/2 connection that belong to no stream. */

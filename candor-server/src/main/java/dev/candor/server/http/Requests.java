@@ -1,5 +1,6 @@
 package dev.candor.server.http;
 
+import io.netty.handler.codec.http.HttpMethod;
 import dev.candor.client.InvalidKeyException;
 import dev.candor.client.Keys;
 import dev.candor.client.Version;
@@ -31,7 +32,14 @@ public final class Requests {
     }
   }
 
-  /** Returns the highest version of each shard that the {@code Candor-After} fields name. */
+  /** As {@link #parsePath}, for a path that need not be a key and so may have any length. */
+public static String parseUrlPath(String path) {
+try { return Keys.normalizeUrlPath(path); } catch (InvalidKeyException e) { throw createKeyProblem(e); }
+}
+
+public static boolean isRead(HttpMethod method) { return method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD); }
+
+/** Returns the highest version of each shard that the {@code Candor-After} fields name. */
   public static List<Version> parseAfter(HttpHeaders headers, int shardCount) {
     return parseAfter(String.join(",", headers.getAll(CandorHeaders.AFTER)), shardCount);
   }

@@ -1,5 +1,6 @@
 package dev.candor.server.http;
 
+import java.util.function.Consumer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
@@ -37,7 +38,8 @@ final class ResponseWriter {
   private final boolean isHead;
   private final boolean isHttp11;
   private final List<HeldWrite> heldWrites = new ArrayList<>();
-  private boolean awaitsContinue;
+  private @Nullable Consumer<HttpHeaders> headDecorator;
+private boolean awaitsContinue;
   private boolean reusable;
   private boolean active;
   private boolean started;
@@ -55,7 +57,11 @@ final class ResponseWriter {
     return isHead;
   }
 
-  boolean isStarted() {
+  void setHeadDecorator(Consumer<HttpHeaders> decorator) { headDecorator = decorator; }
+
+boolean isActive() { return active; }
+
+boolean isStarted() {
     return started;
   }
 
@@ -195,6 +201,7 @@ final class ResponseWriter {
     if (message instanceof HttpResponse head
         && head.status().codeClass() != HttpStatusClass.INFORMATIONAL) {
       addConnectionFields(head);
+if (headDecorator != null) { headDecorator.accept(head.headers()); }
     }
     connection.write(message, promise);
   }

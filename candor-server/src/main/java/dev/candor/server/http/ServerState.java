@@ -17,7 +17,7 @@ final class ServerState {
     return options;
   }
 
-  /** Returns the budget for request bodies, large request heads and uncached response bodies. */
+  /** Returns the budget for request bodies, large request heads and response bodies. */
   ByteBudget getBufferBudget() {
     return bufferBudget;
   }

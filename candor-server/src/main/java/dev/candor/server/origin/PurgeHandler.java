@@ -45,7 +45,7 @@ final class PurgeHandler implements HttpHandler {
     }
     context.access().checkWrite(exchange.getHeaders());
     if (isPathPurge) {
-      purge(exchange, List.of(PurgeKeys.forPath(Requests.parseKey(exchange.getPath()))));
+      purge(exchange, List.of(PurgeKeys.forPath(Requests.parseUrlPath(exchange.getPath()))));
     } else if (!exchange.getMethod().equals(HttpMethod.POST)) {
       exchange.respond(Responses.createMethodNotAllowed(exchange, "POST"));
     } else if (exchange.getHeaders().contains(OriginForwarder.SHARD_HEADER)) {

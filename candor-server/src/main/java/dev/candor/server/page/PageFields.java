@@ -1,5 +1,7 @@
 package dev.candor.server.page;
 
+import org.jspecify.annotations.Nullable;
+import dev.candor.server.http.Compression;
 import dev.candor.core.page.Field;
 import dev.candor.core.page.Page;
 import dev.candor.server.http.CandorHeaders;
@@ -19,7 +21,15 @@ import java.util.stream.Stream;
 
 /** Converts a response's header fields between their received, stored and sent forms. */
 final class PageFields {
-  private PageFields() {}
+  static final String ACCEPT_ENCODING = "accept-encoding";
+
+private PageFields() {}
+
+/** Returns the value of a request field that selects a variant and reaches a shared render. */
+static @Nullable String normalizeValue(String name, @Nullable String value) {
+if (!name.equals(ACCEPT_ENCODING)) { return value; }
+return Compression.acceptsGzip(value) ? "gzip" : null;
+}
 
   /**
    * Omits what each answer sets for itself, and the inputs, which the page holds in parsed form.
@@ -51,7 +61,8 @@ final class PageFields {
           line.getValue(),
           (first, second) -> first + ", " + second);
     }
-    return combined.entrySet().stream()
+    combined.computeIfPresent(ACCEPT_ENCODING, PageFields::normalizeValue);
+return combined.entrySet().stream()
         .map(entry -> new Field(entry.getKey(), entry.getValue()))
         .toList();
   }
@@ -84,7 +95,11 @@ final class PageFields {
    * (journal/outer-caches.md).
    */
   static void prepareForClient(HttpHeaders headers, boolean hasInputsOrTags, boolean isPrivate) {
-    if (hasInputsOrTags || isPrivate) {
+    if (hasInputsOrTags) {
+// Such a page can change many times within the second of a date, so only its ETag validates it.
+headers.remove(HttpHeaderNames.LAST_MODIFIED);
+}
+if (hasInputsOrTags || isPrivate) {
       CacheDirectives directives = CacheDirectives.parseCacheControl(headers);
       List<String> kept = new ArrayList<>(List.of("no-cache"));
       if (isPrivate || directives.contains("private")) {

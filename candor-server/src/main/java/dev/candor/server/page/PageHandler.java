@@ -1,5 +1,6 @@
 package dev.candor.server.page;
 
+import java.util.regex.Pattern;
 import dev.candor.client.Keys;
 import dev.candor.client.Version;
 import dev.candor.core.edge.EdgeNode;
@@ -49,7 +50,9 @@ public final class PageHandler implements HttpHandler {
     HttpHeaderNames.IF_UNMODIFIED_SINCE
   };
 
-  private final PageServices services;
+  private static final Pattern DOT_SEGMENT = Pattern.compile("(?i)/(?:\\.|%2e){1,2}(?:/|$)");
+
+private final PageServices services;
   private final EdgeHandler keyHandler;
   private final AccessControl access;
   private final int shardCount;
@@ -91,14 +94,13 @@ public final class PageHandler implements HttpHandler {
 
   @Override
   public void handle(HttpExchange exchange) {
-    String path = Requests.parsePath(exchange.getPath());
-    URI url = findUpstream(path);
-    if (url == null) {
-      keyHandler.handle(exchange);
-      return;
-    }
-    String principal = access.checkRead(path, exchange.getHeaders());
-    String query = exchange.getTarget().substring(exchange.getPath().length());
+    String path = Requests.parseUrlPath(exchange.getPath());
+RouteConfig route = findUpstreamRoute(path);
+if (route == null) { keyHandler.handle(exchange); return; }
+// Some servers do not resolve dot segments, and would choose another route than this edge.
+String forwardedPath = !path.equals(exchange.getPath()) && DOT_SEGMENT.matcher(exchange.getPath()).find() ? path : exchange.getPath();
+String principal = access.checkPath(path, forwardedPath, getAuthorization(exchange, route));
+String query = exchange.getTarget().substring(exchange.getPath().length());
     // HTTP/2 can carry characters that would end an HTTP/1.1 request line.
     if ((query + exchange.getHeaders().get(HttpHeaderNames.HOST, ""))
         .chars()
@@ -109,9 +111,11 @@ public final class PageHandler implements HttpHandler {
     }
     var routed =
         new RoutedRequest(
-            exchange, Objects.requireNonNull(upstreams.get(url)), path, path + query, principal);
+            exchange, route, Objects.requireNonNull(upstreams.get(route.upstream())), path, forwardedPath + query, principal);
     switch (exchange.getMethod().name()) {
-      case "GET", "HEAD" -> read(routed);
+      case "GET", "HEAD" -> {
+if (isPlainRead(exchange.getHeaders())) { read(routed); } else { new PassThrough(services, routed).start(); }
+}
       case "PURGE" ->
           exchange.respond(
               Responses.createMethodNotAllowed(
@@ -125,7 +129,7 @@ public final class PageHandler implements HttpHandler {
     try {
       String rawPath = request.getPath();
       String path = Requests.parsePath(rawPath);
-      if (findUpstream(path) == null) {
+      if (findUpstreamRoute(path) == null) {
         keyHandler.respondDirectly(path, request, response);
       } else if (path.equals(rawPath) && !hasCondition(request)) {
         encodeHit(path, request, response);
@@ -136,9 +140,8 @@ public final class PageHandler implements HttpHandler {
   }
 
   private void encodeHit(String path, DirectRequest request, DirectResponse response) {
-    String authorization = request.getField(HttpHeaderNames.AUTHORIZATION);
-    String principal = access.checkRead(path, authorization);
-    if (authorization != null && principal == null) {
+    String principal = access.checkRead(path, request);
+if (principal == null && request.hasField(HttpHeaderNames.AUTHORIZATION)) {
       return;
     }
     String key =
@@ -152,8 +155,8 @@ public final class PageHandler implements HttpHandler {
     CachedPage hit =
         services
             .pages()
-            .findHit(key, name -> request.getField(AsciiString.of(name)), after, nowNanos);
-    if (hit != null && PageHead.of(hit, principal != null).encodeHit(response, nowNanos)) {
+            .findHit(key, name -> PageFields.normalizeValue(name, request.getField(AsciiString.of(name))), after, nowNanos);
+    if (hit != null && PageHead.of(hit, principal != null).encodeHit(request, response, nowNanos)) {
       keyHandler.getMetrics().recordServed(ReadResult.Source.HIT);
     }
   }
@@ -210,10 +213,25 @@ public final class PageHandler implements HttpHandler {
             : authority);
   }
 
-  private @Nullable URI findUpstream(String path) {
-    RouteConfig route = access.findRoute(path);
-    return route == null || Keys.isReserved(path) ? null : route.upstream();
-  }
+  private @Nullable RouteConfig findUpstreamRoute(String path) {
+RouteConfig route = access.findRoute(path);
+return route == null || route.upstream() == null || Keys.isReserved(path) ? null : route;
+}
+
+/**
+ * A browser attaches cookies to the forms and WebSockets of any site, so the JWT cookie counts only
+ * for reads, and for WebSockets from this host or from one of the route's origins.
+ */
+private @Nullable String getAuthorization(HttpExchange exchange, RouteConfig route) {
+HttpHeaders headers = exchange.getHeaders();
+String origin = headers.get(HttpHeaderNames.ORIGIN);
+boolean isForeignSocket = origin != null && ProxyHeaders.isWebSocketUpgrade(headers) && !origin.endsWith("://" + headers.get(HttpHeaderNames.HOST)) && !route.corsOrigins().contains(origin);
+return Requests.isRead(exchange.getMethod()) && !isForeignSocket ? access.getAuthorization(headers) : headers.get(HttpHeaderNames.AUTHORIZATION);
+}
+
+private static boolean isPlainRead(HttpHeaders headers) {
+return headers.get(HttpHeaderNames.CONTENT_LENGTH, "0").equals("0") && !headers.contains(HttpHeaderNames.TRANSFER_ENCODING) && !ProxyHeaders.isWebSocketUpgrade(headers);
+}
 
   private static boolean hasCondition(DirectRequest request) {
     for (AsciiString name : CONDITION_NAMES) {

@@ -1,101 +1,142 @@
 package dev.candor.server.page;
 
-import com.dynatrace.hash4j.hashing.Hashing;
-import dev.candor.client.VersionVector;
-import dev.candor.core.edge.ReadResult;
-import dev.candor.core.page.CachedPage;
-import dev.candor.core.page.Page;
-import dev.candor.server.edge.http.EdgeHandler;
-import dev.candor.server.http.CandorHeaders;
-import dev.candor.server.http.DirectResponse;
-import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.HttpResponseStatus;
+import dev.candor.server.http.DirectRequest;
+import dev.candor.server.edge.http.EdgeHandler;
+import dev.candor.core.page.Page;
+import dev.candor.core.edge.ReadResult;
+import io.netty.util.AsciiString;
+import dev.candor.core.page.CachedPage;
+import io.netty.buffer.Unpooled;
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.netty.handler.codec.http.HttpVersion;
+import java.util.HexFormat;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import dev.candor.server.http.DirectResponse;
+import dev.candor.client.VersionVector;
+import java.util.List;
+import io.netty.handler.codec.http.FullHttpResponse;
+import dev.candor.server.http.CandorHeaders;
 import org.jspecify.annotations.Nullable;
-
-/** The fields that every answer from one cached page shares. Thread-safe. */
+import io.netty.handler.codec.http.HttpResponseStatus;
+import dev.candor.server.http.Compression;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaders;
+/** The fields that every answer from one cached page shares, in each content coding. Thread-safe. */
 final class PageHead {
   private static final byte[] LINE_END = DirectResponse.encodeFragment("\r\n");
+  private static final AsciiString FETCH_SITE = AsciiString.cached("sec-fetch-site");
+
+  /** Ends the entity tag of a body that this edge has compressed. */
+  private static final String GZIP_TAG_END = "-candor-gzip\"";
+
+  /** One content coding of the page. */
+  private static final class Representation {
+    final HttpHeaders headers;
+
+    /** The head of a hit up to the value of Age. */
+    volatile byte @Nullable [] encodedHit;
+
+    Representation(HttpHeaders headers) { this.headers = headers; }
+  }
 
   private final CachedPage cached;
-  private final HttpHeaders headers;
-
-  /** The head of a hit up to the value of Age. */
-  private volatile byte @Nullable [] encodedHit;
+  private final boolean isAuthorized;
+  private final Representation identity;
+  private final @Nullable Representation gzip;
 
   private PageHead(CachedPage cached, boolean isAuthorized) {
     this.cached = cached;
+    this.isAuthorized = isAuthorized;
     Page page = cached.getPage();
     // Every page depends on its path.
     boolean hasInputsOrTags = page.dependencies().size() > 1;
-    headers = PageFields.toHeaders(page);
+    HttpHeaders headers = PageFields.toHeaders(page);
     PageFields.prepareForClient(headers, hasInputsOrTags, isAuthorized);
     if (hasInputsOrTags && !headers.contains(HttpHeaderNames.ETAG)) {
-      headers.set(
-          HttpHeaderNames.ETAG,
-          "\"%016x\"".formatted(Hashing.komihash5_0().hashBytesToLong(page.body())));
+      headers.set(HttpHeaderNames.ETAG, '"' + HexFormat.of().toHexDigits(Hashing.komihash5_0().hashBytesToLong(page.body())) + '"');
     }
+    identity = new Representation(headers);
+    boolean isCompressible = page.status() == HttpResponseStatus.OK.code()
+        && Compression.isCompressible(headers.get(HttpHeaderNames.CONTENT_TYPE, ""), page.body().length)
+        && !headers.contains(HttpHeaderNames.CONTENT_ENCODING)
+        && !CacheDirectives.parseCacheControl(headers).contains("no-transform");
+    if (isCompressible && !page.varyNames().contains(PageFields.ACCEPT_ENCODING)) {
+      headers.add(HttpHeaderNames.VARY, PageFields.ACCEPT_ENCODING);
+    }
+    gzip = isCompressible ? new Representation(convertToGzip(headers)) : null;
   }
 
   /** Returns the page's head. {@code isAuthorized} follows from its key, and so never changes. */
   static PageHead of(CachedPage cached, boolean isAuthorized) {
-    if (cached.getAttachment() instanceof PageHead head) {
-      return head;
-    }
+    if (cached.getAttachment() instanceof PageHead head) { return head; }
     PageHead head = new PageHead(cached, isAuthorized);
     cached.setAttachment(head);
     return head;
   }
 
+  /** Replaces the tags of compressed bodies in a request's conditions with the application's. */
+  static HttpHeaders restoreTags(HttpHeaders request) {
+    for (AsciiString name : List.of(HttpHeaderNames.IF_MATCH, HttpHeaderNames.IF_NONE_MATCH)) {
+      if (request.contains(name)) {
+        request.set(name, String.join(", ", request.getAll(name)).replace(GZIP_TAG_END, "\""));
+      }
+    }
+    return request;
+  }
+
   /** Returns the whole page, without Cache-Status and Candor-Version. */
-  FullHttpResponse createResponse(long nowNanos) {
-    Page page = cached.getPage();
-    FullHttpResponse response =
-        new DefaultFullHttpResponse(
-            HttpVersion.HTTP_1_1,
-            HttpResponseStatus.valueOf(page.status()),
-            Unpooled.wrappedBuffer(page.body()));
-    response.headers().set(headers).set(HttpHeaderNames.AGE, cached.getAgeMillis(nowNanos) / 1_000);
+  FullHttpResponse createResponse(HttpHeaders request, long nowNanos) {
+    Representation selected = request.contains(HttpHeaderNames.RANGE) ? identity : selectRepresentation(request.get(HttpHeaderNames.ACCEPT_ENCODING), request.get(FETCH_SITE));
+    FullHttpResponse response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(cached.getPage().status()), Unpooled.wrappedBuffer(getBody(selected)));
+    response.headers().set(selected.headers).set(HttpHeaderNames.AGE, cached.getAgeMillis(nowNanos) / 1_000);
     return response;
   }
 
   /** Encodes an unconditional hit, or returns false if the page does not fit a direct response. */
-  boolean encodeHit(DirectResponse response, long nowNanos) {
-    Page page = cached.getPage();
-    byte[] encoded = encodedHit;
+  boolean encodeHit(DirectRequest request, DirectResponse response, long nowNanos) {
+    Representation selected = gzip == null ? identity : selectRepresentation(request.getField(HttpHeaderNames.ACCEPT_ENCODING), request.getField(FETCH_SITE));
+    byte[] body = getBody(selected);
+    byte[] encoded = selected.encodedHit;
     if (encoded == null) {
-      encoded = encodeHead(nowNanos);
-      encodedHit = encoded;
+      encoded = encodeHead(selected.headers.copy().setInt(HttpHeaderNames.CONTENT_LENGTH, body.length));
+      selected.encodedHit = encoded;
     }
-    if (page.status() != HttpResponseStatus.OK.code()
-        || page.body().length > DirectResponse.MAX_BODY_BYTES
-        || encoded.length > DirectResponse.MAX_HEAD_BYTES / 2) {
+    if (cached.getPage().status() != HttpResponseStatus.OK.code() || body.length > DirectResponse.MAX_BODY_BYTES || encoded.length > DirectResponse.MAX_HEAD_BYTES / 2) {
       return false;
     }
     response.append(encoded).appendDecimal(cached.getAgeMillis(nowNanos) / 1_000).append(LINE_END);
-    response.finishVerbatim(page.body());
+    response.finishVerbatim(body);
     return true;
   }
 
   /** Adds the fields that say how the read was answered. */
   static void addResult(HttpHeaders headers, VersionVector versions, String cacheStatus) {
     headers.add(CandorHeaders.CACHE_STATUS, cacheStatus);
-    if (!versions.isEmpty()) {
-      headers.set(CandorHeaders.VERSION, versions.toString());
-    }
+    if (!versions.isEmpty()) { headers.set(CandorHeaders.VERSION, versions.toString()); }
   }
 
-  private byte[] encodeHead(long nowNanos) {
-    HttpHeaders fields = createResponse(nowNanos).headers().remove(HttpHeaderNames.AGE);
-    fields.setInt(HttpHeaderNames.CONTENT_LENGTH, cached.getPage().body().length);
+  /** Another site could learn a private page's secrets from its compressed sizes (BREACH). */
+  private Representation selectRepresentation(@Nullable String acceptEncoding, @Nullable String fetchSite) {
+    return gzip != null && Compression.acceptsGzip(acceptEncoding) && !(isAuthorized && "cross-site".equals(fetchSite)) ? gzip : identity;
+  }
+
+  private byte[] getBody(Representation selected) {
+    byte[] body = cached.getPage().body();
+    return selected.equals(identity) ? body : Compression.getCompressed(body);
+  }
+
+  private static HttpHeaders convertToGzip(HttpHeaders identity) {
+    HttpHeaders headers = identity.copy().set(HttpHeaderNames.CONTENT_ENCODING, HttpHeaderValues.GZIP);
+    List.of("accept-ranges", "content-digest", "content-md5", "digest", "repr-digest").forEach(headers::remove);
+    String tag = identity.get(HttpHeaderNames.ETAG, "");
+    return tag.endsWith("\"") ? headers.set(HttpHeaderNames.ETAG, tag.substring(0, tag.length() - 1) + GZIP_TAG_END) : headers;
+  }
+
+  private byte[] encodeHead(HttpHeaders fields) {
     addResult(fields, cached.getVersions(), EdgeHandler.getCacheStatus(ReadResult.Source.HIT));
     StringBuilder text = new StringBuilder("HTTP/1.1 200 OK\r\n");
-    fields.forEach(
-        field -> text.append(field.getKey()).append(": ").append(field.getValue()).append("\r\n"));
+    fields.forEach(field -> text.append(field.getKey()).append(": ").append(field.getValue()).append("\r\n"));
     return DirectResponse.encodeFragment(text.append("age: ").toString());
   }
 }

@@ -1,5 +1,8 @@
 package dev.candor.server.page;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import dev.candor.core.page.RenderOutcome;
+import dev.candor.core.page.Dependency;
 import dev.candor.client.Version;
 import dev.candor.client.VersionVector;
 import dev.candor.core.edge.ReadResult;
@@ -28,7 +31,12 @@ final class PageMiss implements Renderer {
   private final HttpExchange exchange;
   private final HttpHeaders forwardedHeaders;
   private @Nullable Render lastRender;
-  private boolean isAborted;
+  private List<Version> after = List.of();
+
+/** Whether the client has gone, or its response has begun. */
+private boolean isFinished;
+
+
 
   /** Creates a read that bypasses the cache if {@code request} is null. */
   PageMiss(PageServices services, RoutedRequest routed, @Nullable PageRequest request) {
@@ -36,13 +44,14 @@ final class PageMiss implements Renderer {
     this.routed = routed;
     this.request = request;
     exchange = routed.exchange();
-    forwardedHeaders = ProxyHeaders.createForwarded(exchange);
+    forwardedHeaders = PageHead.restoreTags(ProxyHeaders.createForwarded(exchange));
   }
 
   /** Starts the read, and runs {@code endListener} on the mesh thread when it ends. */
   void start(List<Version> after, Runnable endListener) {
     // A render goes on without its client, because other reads may be waiting for it.
-    exchange.setAbortListener(() -> isAborted = true);
+    exchange.setAbortListener(() -> isFinished = true);
+this.after = after;
     Consumer<PageResult> callback =
         result -> {
           endListener.run();
@@ -57,7 +66,7 @@ final class PageMiss implements Renderer {
     exchange.execute(
         () -> {
           discardRender();
-          lastRender = new Render(services, routed, request, ticks, callback);
+          lastRender = new Render(services, routed, request, ticks, callback, this::startStreaming);
           lastRender.start(forwardedHeaders, expired);
         });
   }
@@ -71,19 +80,38 @@ final class PageMiss implements Renderer {
       ReadResult.Source source) {
     FullHttpResponse response =
         PageHead.of(page, routed.isAuthorized())
-            .createResponse(services.node().clock().readNanos());
+            .createResponse(routed.exchange().getHeaders(), services.node().clock().readNanos());
     PageHead.addResult(response.headers(), versions, EdgeHandler.getCacheStatus(source));
     services.keyHandler().getMetrics().recordServed(source);
     routed.exchange().respondFromCache(Conditions.apply(routed.exchange().getHeaders(), response));
   }
 
-  private void onResult(PageResult result) {
-    if (isAborted || !(result instanceof PageResult.Served unshared && unshared.page() == null)) {
+  /**
+ * Sends a storable response before its body has ended, if a second read finds its dependencies
+ * current. Otherwise the client waits for the result of the first read.
+ */
+private void startStreaming(List<Dependency> dependencies) {
+Render render = Objects.requireNonNull(lastRender);
+AtomicBoolean isFirstCall = new AtomicBoolean(true);
+Renderer replay = (_, _, callback) -> {
+  RenderOutcome outcome = isFirstCall.getAndSet(false) ? new RenderOutcome.Unshared(dependencies) : new RenderOutcome.Failed(PageFailure.STALE_RENDER);
+  services.executeOnMesh(nowNanos -> callback.onRendered(outcome, nowNanos));
+};
+Consumer<PageResult> callback = result -> exchange.execute(() -> {
+  if (!isFinished && render.equals(lastRender) && render.isBuffering() && result instanceof PageResult.Served served) {
+    isFinished = true;
+    sendServed(served);
+  }
+});
+services.executeOnMesh(nowNanos -> services.pages().read(null, after, replay, callback, nowNanos));
+}
+
+private void onResult(PageResult result) {
+    if (isFinished || !(result instanceof PageResult.Served unshared && unshared.page() == null)) {
       discardRender();
     }
-    if (isAborted) {
-      return;
-    }
+    if (isFinished) { return; }
+isFinished = true;
     switch (result) {
       case PageResult.Served served -> sendServed(served);
       case PageResult.Refused(ReadResult.Refused refusal) ->

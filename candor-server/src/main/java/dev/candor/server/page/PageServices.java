@@ -1,5 +1,6 @@
 package dev.candor.server.page;
 
+import dev.candor.server.config.PagesConfig;
 import dev.candor.core.causal.CausalState;
 import dev.candor.core.node.Topology;
 import dev.candor.core.page.EdgePages;
@@ -26,7 +27,9 @@ record PageServices(
     EdgeHandler keyHandler,
     PageMetrics metrics,
     Semaphore bufferedBytes) {
-  /** Runs {@code task} on the mesh thread, with the time at which it starts. */
+  PagesConfig getConfig() { return node.config().pages(); }
+
+/** Runs {@code task} on the mesh thread, with the time at which it starts. */
   void executeOnMesh(LongConsumer task) {
     node.transport().execute(() -> task.accept(node.clock().readNanos()));
   }

@@ -1,5 +1,8 @@
 package dev.candor.server.page;
 
+import dev.candor.server.http.Requests;
+import io.netty.channel.Channel;
+import java.util.Set;
 import dev.candor.client.Version;
 import dev.candor.client.VersionVector;
 import dev.candor.core.page.PageFailure;
@@ -28,19 +31,16 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Streams a request other than GET or HEAD to the application and its response back. After an
- * unsafe request succeeds, its path is purged on every edge (RFC 9111, 4.4). The response waits
- * until the purge has reached this edge, so that the client's next read shows the change.
+ * Streams a request that cannot use the cache to the application, and its response back: another
+ * method than GET or HEAD, a read with a body, or a WebSocket.
  */
 final class PassThrough implements UpstreamCall.Listener {
-  private static final long PURGE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
-  private static final long PURGE_POLL_MILLIS = 2;
+private static final Set<HttpMethod> SAFE_METHODS = Set.of(HttpMethod.GET, HttpMethod.HEAD, HttpMethod.OPTIONS, HttpMethod.TRACE);
 
-  private final PageServices services;
+private final PageServices services;
   private final RoutedRequest routed;
   private final HttpExchange exchange;
-  private final Queue<Version> purgeVersions = new ConcurrentLinkedQueue<>();
-  private int purgeCount;
+  
   private boolean isAborted;
 
   PassThrough(PageServices services, RoutedRequest routed) {
@@ -50,16 +50,19 @@ final class PassThrough implements UpstreamCall.Listener {
   }
 
   void start() {
+if (!SAFE_METHODS.contains(exchange.getMethod())) { ResponsePurge.checkReachable(services, routed.path()); }
     HttpRequest request =
         new DefaultHttpRequest(
             HttpVersion.HTTP_1_1,
             exchange.getMethod(),
             routed.target(),
-            ProxyHeaders.createForwarded(exchange));
+            PageHead.restoreTags(ProxyHeaders.createForwarded(exchange)));
     if (exchange.getHeaders().contains(HttpHeaderNames.TRANSFER_ENCODING)) {
       HttpUtil.setTransferEncodingChunked(request, true);
-    }
-    UpstreamCall call = routed.upstream().send(request, exchange.getEventLoop(), this);
+    } else if (exchange.getMethod().equals(HttpMethod.GET) && HttpUtil.getContentLength(request, 0L) == 0 && ProxyHeaders.isWebSocketUpgrade(exchange.getHeaders())) {
+ProxyHeaders.addWebSocketUpgrade(request.headers());
+}
+    UpstreamCall call = routed.upstream().send(request, routed.getResponseTimeout(services.getConfig()), exchange.getEventLoop(), this);
     exchange.setAbortListener(
         () -> {
           isAborted = true;
@@ -97,61 +100,28 @@ final class PassThrough implements UpstreamCall.Listener {
   @Override
   public void onResponse(HttpResponse head, ResponseBody body) {
     services.metrics().recordForwarded(null);
-    boolean isSafe =
-        exchange.getMethod().equals(HttpMethod.OPTIONS)
-            || exchange.getMethod().equals(HttpMethod.TRACE);
-    if (!isSafe && head.status().code() < 400) {
-      purge(PurgeKeys.forPath(routed.path()));
-      try {
-        Tags.parseInvalidations(head.headers()).forEach(tag -> purge(PurgeKeys.forTag(tag)));
-      } catch (IllegalArgumentException e) {
-        services.metrics().recordPurge(false);
-      }
-    }
-    sendAfterPurges(head, body, System.nanoTime());
-  }
+    if (SAFE_METHODS.contains(exchange.getMethod()) || head.status().code() >= 400) {
+sendResponse(head, body, VersionVector.EMPTY);
+return;
+}
+new ResponsePurge(services, routed, head.headers()).awaitResult(versions -> sendResponse(head, body, versions), problem -> {
+body.cancel();
+exchange.respond(problem);
+});
+}
 
-  private void purge(String key) {
-    purgeCount++;
-    // The callback can outlive the exchange by minutes, so it must not refer to it.
-    Queue<Version> versions = purgeVersions;
-    PageMetrics metrics = services.metrics();
-    Consumer<@Nullable Version> callback =
-        version -> {
-          metrics.recordPurge(version != null);
-          if (version != null) {
-            versions.add(version);
-          }
-        };
-    services.executeOnMesh(nowNanos -> services.pages().purge(key, callback, nowNanos));
-  }
+@Override
+public void onUpgraded(HttpResponse head, Channel channel) {
+services.metrics().recordForwarded(null);
+if (isAborted) { var _ = channel.close(); } else { exchange.switchProtocols(ProxyHeaders.addWebSocketUpgrade(head.headers()), channel); }
+}
 
-  private void sendAfterPurges(HttpResponse head, ResponseBody body, long startNanos) {
-    List<Version> versions = List.copyOf(purgeVersions);
-    boolean isConfirmed = versions.size() == purgeCount;
-    if (isAborted) {
-      body.cancel();
-    } else if ((isConfirmed && versions.stream().allMatch(this::isReceived))
-        || System.nanoTime() - startNanos > PURGE_TIMEOUT_NANOS) {
-      HttpHeaders headers = head.headers();
-      PageFields.prepareForClient(headers, PageFields.hasInputsOrTags(headers), false);
-      headers.add(CandorHeaders.CACHE_STATUS, "candor; fwd=method");
-      if (isConfirmed && purgeCount > 0) {
-        headers.add(CandorHeaders.VERSION, new VersionVector(versions).toString());
-      }
-      body.streamTo(exchange, head, () -> {});
-    } else {
-      var _ =
-          exchange
-              .getEventLoop()
-              .schedule(
-                  () -> sendAfterPurges(head, body, startNanos),
-                  PURGE_POLL_MILLIS,
-                  TimeUnit.MILLISECONDS);
-    }
-  }
-
-  private boolean isReceived(Version version) {
-    return services.state().getStream(version.shard()).getReceivedTick() >= version.tick();
-  }
+private void sendResponse(HttpResponse head, ResponseBody body, VersionVector purgeVersions) {
+if (isAborted) { body.cancel(); return; }
+HttpHeaders headers = head.headers();
+PageFields.prepareForClient(headers, PageFields.hasInputsOrTags(headers), routed.principal() != null && Requests.isRead(exchange.getMethod()));
+headers.add(CandorHeaders.CACHE_STATUS, Requests.isRead(exchange.getMethod()) ? "candor; fwd=bypass" : "candor; fwd=method");
+if (!purgeVersions.isEmpty()) { headers.add(CandorHeaders.VERSION, purgeVersions.toString()); }
+body.streamTo(exchange, head, () -> {});
+}
 }

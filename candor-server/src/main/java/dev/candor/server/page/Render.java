@@ -1,5 +1,7 @@
 package dev.candor.server.page;
 
+import java.util.function.Consumer;
+import io.netty.handler.codec.http.DefaultHttpResponse;
 import dev.candor.client.VersionVector;
 import dev.candor.core.edge.ReadRequest;
 import dev.candor.core.page.Dependency;
@@ -46,27 +48,38 @@ import org.jspecify.annotations.Nullable;
 
 /** One request to the application for a page, up to its outcome. It runs on the client's loop. */
 final class Render implements UpstreamCall.Listener {
-  private final PageServices services;
+  /** A body that ends within this time is sent from the cache, with its length and an ETag. */
+private static final long STREAM_DELAY_MILLIS = 50;
+
+private final PageServices services;
   private final RoutedRequest routed;
   private final @Nullable PageRequest request;
   private final SealedTicks ticks;
   private final Renderer.Callback callback;
-  private final long startNanos = System.nanoTime();
+  private final Consumer<List<Dependency>> slowBodyListener;
+private final long startNanos = System.nanoTime();
   private @Nullable Page expired;
   private @Nullable Page renewed;
   private @Nullable HttpResponse head;
   private @Nullable ResponseBody body;
   private @Nullable Future<?> bufferTimeout;
   private List<Dependency> inputs = List.of();
+private List<Dependency> dependencies = List.of();
   private int reservedBytes;
+private boolean isStreaming;
 
-  /** Creates a render whose response may be stored only if {@code request} is not null. */
+  /**
+ * Creates a render whose response may be stored only if {@code request} is not null.
+ *
+ * @param slowBodyListener gets the dependencies of a storable response whose body is slow to arrive
+ */
   Render(
       PageServices services,
       RoutedRequest routed,
       @Nullable PageRequest request,
       SealedTicks ticks,
-      Renderer.Callback callback) {
+      Renderer.Callback callback, Consumer<List<Dependency>> slowBodyListener) {
+this.slowBodyListener = slowBodyListener;
     this.services = services;
     this.routed = routed;
     this.request = request;
@@ -81,6 +94,7 @@ final class Render implements UpstreamCall.Listener {
     if (request != null) {
       // Other reads may share the response, so this edge evaluates the client's conditions.
       headers.remove(HttpHeaderNames.IF_NONE_MATCH).remove(HttpHeaderNames.IF_MODIFIED_SINCE);
+headers.set(PageFields.ACCEPT_ENCODING, Objects.requireNonNullElse(request.getField(PageFields.ACCEPT_ENCODING), "identity"));
     }
     if (expiredPage != null) {
       HttpHeaders stored = PageFields.toHeaders(expiredPage);
@@ -96,17 +110,20 @@ final class Render implements UpstreamCall.Listener {
             Unpooled.EMPTY_BUFFER,
             headers,
             new DefaultHttpHeaders());
-    routed.upstream().send(message, routed.exchange().getEventLoop(), this);
+    routed.upstream().send(message, routed.getResponseTimeout(services.getConfig()), routed.exchange().getEventLoop(), this);
   }
 
-  boolean isNotModified() {
+  boolean isBuffering() { return bufferTimeout != null; }
+
+boolean isNotModified() {
     return renewed != null;
   }
 
-  /** Sends the response of an unshared outcome to the client. */
-  void sendUnshared(VersionVector versions, String cacheStatus) {
-    HttpExchange exchange = routed.exchange();
-    HttpResponse response = Objects.requireNonNull(head);
+  /** Sends the response to the client as it arrives. */
+void sendUnshared(VersionVector versions, String cacheStatus) {
+HttpExchange exchange = routed.exchange();
+HttpResponse received = Objects.requireNonNull(head);
+HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, received.status(), received.headers().copy());
     HttpHeaders headers = response.headers();
     boolean hasInputsOrTags = !versions.isEmpty() || PageFields.hasInputsOrTags(headers);
     PageFields.prepareForClient(
@@ -123,15 +140,17 @@ final class Render implements UpstreamCall.Listener {
       complete.headers().set(headers);
     }
     if (complete == null) {
-      Objects.requireNonNull(body).streamTo(exchange, response, this::releaseBytes);
+      isStreaming = true;
+Objects.requireNonNull(body).streamTo(exchange, response, this::releaseBytes);
     } else {
       discard();
       exchange.respondFromCache(complete);
     }
   }
 
-  /** Drops the response of an outcome that has been reported. */
-  void discard() {
+  /** Drops the response, unless the client is receiving it. */
+void discard() {
+if (isStreaming) { return; }
     releaseBytes();
     if (body != null) {
       body.cancel();
@@ -172,16 +191,14 @@ final class Render implements UpstreamCall.Listener {
       return;
     }
     receivedBody.startBuffering(() -> onBodyProgress(receivedBody, toOutcome));
-    long timeoutNanos = getConfig().responseTimeout().toNanos();
-    bufferTimeout =
-        routed
-            .exchange()
-            .getEventLoop()
-            .schedule(
-                () -> report(new RenderOutcome.Unshared(inputs)),
-                timeoutNanos,
-                TimeUnit.NANOSECONDS);
-  }
+    bufferTimeout = routed.exchange().getEventLoop().schedule(this::onSlowBody, STREAM_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+}
+
+private void onSlowBody() {
+long timeoutNanos = routed.getResponseTimeout(services.getConfig()).toNanos();
+bufferTimeout = routed.exchange().getEventLoop().schedule(() -> report(new RenderOutcome.Unshared(inputs)), timeoutNanos, TimeUnit.NANOSECONDS);
+slowBodyListener.accept(dependencies);
+}
 
   /** Returns the declared inputs, and all dependencies of a page whose body a 304 has kept. */
   private List<Dependency> parseInputs(HttpHeaders headers) {
@@ -210,21 +227,22 @@ final class Render implements UpstreamCall.Listener {
       // A page that lacked one of its tags would survive that tag's purge.
       return null;
     }
-    List<Dependency> dependencies = listDependencies(tags);
+    dependencies = listDependencies(tags);
     long defaultMillis =
         !tags.isEmpty()
-            ? getConfig().taggedLifetime().toMillis()
+            ? services.getConfig().taggedLifetime().toMillis()
             : dependencies.size() > 1 ? Page.UNLIMITED_LIFETIME_MILLIS : 0;
     OptionalLong lifetimeMillis =
         StoragePolicy.findLifetimeMillis(
-            response, defaultMillis, shared.getField("cookie") != null, System.currentTimeMillis());
-    if (lifetimeMillis.isEmpty()
-        || HttpUtil.getContentLength(response, 0L) > getConfig().maxPageSize().bytes()
+            response, defaultMillis,  System.currentTimeMillis());
+    List<String> varyNames = StoragePolicy.parseVaryNames(headers);
+boolean isSharedWithCookies = routed.route().cacheWithCookies() || StoragePolicy.isSharedWithCookies(headers, varyNames);
+if (lifetimeMillis.isEmpty() || (shared.hasCookie() && !isSharedWithCookies) || StoragePolicy.hasUnkeyedField(shared, varyNames)
+        || HttpUtil.getContentLength(response, 0L) > services.getConfig().maxPageSize().bytes()
         || (computeAgeMillis(headers) >= lifetimeMillis.getAsLong()
             && !StoragePolicy.hasValidator(headers))) {
       return null;
     }
-    List<String> varyNames = StoragePolicy.parseVaryNames(headers);
     String variantKey = shared.getVariantKey(shared.key(), varyNames);
     List<Field> fields = PageFields.toStored(headers);
     int status = response.status().code();
@@ -236,8 +254,7 @@ final class Render implements UpstreamCall.Listener {
                 dependencies,
                 lifetimeMillis.getAsLong(),
                 status,
-                fields,
-                bytes),
+                fields, bytes, isSharedWithCookies),
             computeAgeMillis(headers));
   }
 
@@ -263,14 +280,14 @@ final class Render implements UpstreamCall.Listener {
     PageFailure failure = buffered.getFailure();
     if (failure != null) {
       onFailure(failure);
-    } else if (buffered.getByteCount() > getConfig().maxPageSize().bytes()
+    } else if (buffered.getByteCount() > services.getConfig().maxPageSize().bytes()
         || !services.bufferedBytes().tryAcquire((int) buffered.getWeight() - reservedBytes)) {
       report(new RenderOutcome.Unshared(inputs));
     } else {
       reservedBytes = (int) buffered.getWeight();
       if (buffered.isComplete()) {
-        releaseBytes();
-        report(toOutcome.apply(renewed != null ? renewed.body() : buffered.takeBytes()));
+        if (!isStreaming) { releaseBytes(); }
+report(toOutcome.apply(renewed != null ? renewed.body() : buffered.copyBytes()));
       }
     }
   }
@@ -278,6 +295,7 @@ final class Render implements UpstreamCall.Listener {
   private void report(RenderOutcome outcome) {
     if (bufferTimeout != null) {
       bufferTimeout.cancel(false);
+bufferTimeout = null;
       Objects.requireNonNull(body).stopBuffering();
     }
     services.metrics().recordRender(outcome, isNotModified());
@@ -289,7 +307,5 @@ final class Render implements UpstreamCall.Listener {
     reservedBytes = 0;
   }
 
-  private PagesConfig getConfig() {
-    return services.node().config().pages();
-  }
+  
 }

@@ -1,5 +1,9 @@
 package dev.candor.server.page;
 
+import java.util.Objects;
+import dev.candor.server.config.PagesConfig;
+import dev.candor.server.config.RouteConfig;
+import java.time.Duration;
 import dev.candor.server.http.HttpExchange;
 import dev.candor.server.upstream.UpstreamServer;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -8,17 +12,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * An authorized request on an upstream route.
  *
- * @param path normalized, so that the application sees the path that the access rules saw
- * @param target {@code path} and the query as received
+ * @param path normalized
+ * @param target the path and query that the application receives
  * @param principal the reader on a JWT route; null on a public one
  */
 record RoutedRequest(
     HttpExchange exchange,
-    UpstreamServer upstream,
+    RouteConfig route, UpstreamServer upstream,
     String path,
     String target,
     @Nullable String principal) {
   boolean isAuthorized() {
-    return exchange.getHeaders().contains(HttpHeaderNames.AUTHORIZATION);
+    return principal != null || exchange.getHeaders().contains(HttpHeaderNames.AUTHORIZATION);
   }
+
+Duration getResponseTimeout(PagesConfig config) {
+return Objects.requireNonNullElse(route.responseTimeout(), config.responseTimeout());
+}
 }

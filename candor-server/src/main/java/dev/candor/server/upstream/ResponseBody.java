@@ -1,27 +1,34 @@
 package dev.candor.server.upstream;
 
-import dev.candor.core.page.PageFailure;
-import dev.candor.server.http.HttpExchange;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelFuture;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpResponse;
-import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
-
-/** The body of an application server's response, read no faster than it is buffered or sent on. */
+import dev.candor.core.page.PageFailure;
+import java.util.ArrayDeque;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.HttpMethod;
+import java.nio.ByteBuffer;
+import dev.candor.server.http.HttpExchange;
+import java.util.List;
+import java.util.ArrayList;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.buffer.ByteBuf;
+/**
+ * The body of an application server's response. It can be collected for the cache, sent to a client,
+ * or both at once. Unless it is being collected, it is read no faster than it is sent.
+ */
 public final class ResponseBody {
   private static final int CHUNK_OVERHEAD_BYTES = 32;
 
   private final UpstreamCall call;
-  private final ArrayDeque<byte[]> chunks = new ArrayDeque<>();
-  private Runnable progressListener = () -> {};
+  private final List<byte[]> collectedChunks = new ArrayList<>();
+  private final ArrayDeque<byte[]> unsentChunks = new ArrayDeque<>();
+  private @Nullable Runnable collectListener;
+  private @Nullable HttpExchange client;
   private Runnable drainListener = () -> {};
-  private long byteCount;
-  private boolean isBuffering;
+  private long collectedBytes;
+  private long unsentBytes;
   private boolean isComplete;
   private boolean isWriting;
+  private boolean isClientGone;
   private @Nullable PageFailure failure;
 
   ResponseBody(UpstreamCall call) {
@@ -30,46 +37,35 @@ public final class ResponseBody {
 
   /** Reads without a limit, and runs {@code listener} after each change, until told to stop. */
   public void startBuffering(Runnable listener) {
-    isBuffering = true;
-    progressListener = listener;
+    collectListener = listener;
   }
 
   public void stopBuffering() {
-    isBuffering = false;
-    progressListener = () -> {};
-    updateReading();
+    collectListener = null;
+    collectedChunks.clear();
+    if (isClientGone) { cancel(); } else { updateReading(); }
   }
 
-  public long getByteCount() {
-    return byteCount;
-  }
+  public long getByteCount() { return collectedBytes; }
 
   /** Returns the approximate heap size of the buffered part. */
-  public long getWeight() {
-    return byteCount + (long) chunks.size() * CHUNK_OVERHEAD_BYTES;
-  }
+  public long getWeight() { return collectedBytes + (long) collectedChunks.size() * CHUNK_OVERHEAD_BYTES; }
 
-  public boolean isComplete() {
-    return isComplete;
-  }
+  public boolean isComplete() { return isComplete; }
 
-  public @Nullable PageFailure getFailure() {
-    return failure;
-  }
+  public @Nullable PageFailure getFailure() { return failure; }
 
-  /** Removes and returns the buffered part. */
-  public byte[] takeBytes() {
-    ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(byteCount));
-    chunks.forEach(bytes::put);
-    chunks.clear();
-    byteCount = 0;
+  /** Returns the buffered part. */
+  public byte[] copyBytes() {
+    ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(collectedBytes));
+    collectedChunks.forEach(bytes::put);
     return bytes.array();
   }
 
   /**
    * Sends {@code head} and this body. A failure after that shows as a truncated response.
    *
-   * @param listener runs whenever a buffered part has been written or dropped
+   * @param listener runs, possibly repeatedly, once the buffered part has been written or dropped
    */
   public void streamTo(HttpExchange exchange, HttpResponse head, Runnable listener) {
     drainListener = listener;
@@ -79,57 +75,74 @@ public final class ResponseBody {
       cancel();
       exchange.endResponse();
     } else {
-      progressListener = () -> writeBuffered(exchange);
-      progressListener.run();
+      client = exchange;
+      writeUnsent();
     }
   }
 
+  /** Drops the client's copy. Buffering continues, because other reads wait for the body. */
   public void cancel() {
-    call.cancel();
-    drainListener.run();
+    client = null;
+    isClientGone = true;
+    if (collectListener == null) {
+      unsentChunks.clear();
+      call.cancel();
+      drainListener.run();
+    }
   }
 
   void onChunk(byte[] chunk, boolean isLast) {
-    chunks.add(chunk);
-    byteCount += chunk.length;
+    unsentChunks.add(chunk);
+    unsentBytes += chunk.length;
     isComplete = isLast;
-    progressListener.run();
+    if (collectListener != null) {
+      collectedChunks.add(chunk);
+      collectedBytes += chunk.length;
+      collectListener.run();
+    }
+    writeUnsent();
     updateReading();
   }
 
   void onFailure(PageFailure cause) {
     failure = cause;
-    progressListener.run();
+    writeUnsent();
+    if (collectListener != null) { collectListener.run(); }
   }
 
-  private void writeBuffered(HttpExchange exchange) {
-    if (isWriting) {
-      return;
-    }
-    if (byteCount > 0) {
+  private void writeUnsent() {
+    HttpExchange exchange = client;
+    if (exchange == null || isWriting) { return; }
+    if (unsentBytes > 0) {
+      ByteBuf slice = Unpooled.buffer((int) Math.min(unsentBytes, HttpExchange.SLICE_BYTES));
+      while (!unsentChunks.isEmpty() && slice.readableBytes() < HttpExchange.SLICE_BYTES / 2) {
+        slice.writeBytes(unsentChunks.remove());
+      }
+      unsentBytes -= slice.readableBytes();
       isWriting = true;
-      ChannelFuture written = exchange.writeChunk(Unpooled.wrappedBuffer(takeBytes()));
-      var _ = written.addListener(_ -> onWritten(exchange, written.isSuccess()));
+      var _ = exchange.writeChunk(slice).addListener(written -> onWritten(exchange, written.isSuccess()));
       updateReading();
     } else if (failure != null) {
+      cancel();
       exchange.abort();
     } else if (isComplete) {
+      cancel();
       exchange.endResponse();
     }
   }
 
   private void onWritten(HttpExchange exchange, boolean isSuccess) {
-    if (isSuccess) {
-      isWriting = false;
-      drainListener.run();
-      writeBuffered(exchange);
-    } else {
+    if (!isSuccess) {
       cancel();
       exchange.abort();
+      return;
     }
+    isWriting = false;
+    if (collectListener == null && unsentBytes < HttpExchange.SLICE_BYTES) { drainListener.run(); }
+    writeUnsent();
   }
 
   private void updateReading() {
-    call.setReading(isBuffering || byteCount < HttpExchange.SLICE_BYTES);
+    call.setReading(collectListener != null || unsentBytes < HttpExchange.SLICE_BYTES);
   }
 }

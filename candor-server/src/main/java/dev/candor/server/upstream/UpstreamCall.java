@@ -1,5 +1,7 @@
 package dev.candor.server.upstream;
 
+import io.netty.channel.socket.DuplexChannel;
+import java.util.Objects;
 import dev.candor.core.page.PageFailure;
 import dev.candor.server.config.PagesConfig;
 import io.netty.buffer.ByteBufUtil;
@@ -38,14 +40,20 @@ public final class UpstreamCall {
     void onResponse(HttpResponse head, ResponseBody body);
 
     void onFailure(PageFailure failure);
+
+/** Takes the 101 of a request with Upgrade in place of a response, and owns {@code channel}. */
+default void onUpgraded(HttpResponse head, Channel channel) {
+throw new IllegalStateException("the listener of a request with Upgrade must take the 101");
+}
   }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(UpstreamCall.class);
 
   private final HttpRequest request;
   private final EventLoop loop;
-  private final ChannelPool pool;
-  private final PagesConfig config;
+  private final ConnectionPool pool;
+private final Duration responseTimeout;
+private final Duration bodyTimeout;
   private final Listener listener;
   private @Nullable Semaphore heldPermits;
   private @Nullable Channel channel;
@@ -59,13 +67,13 @@ public final class UpstreamCall {
   UpstreamCall(
       HttpRequest request,
       EventLoop loop,
-      ChannelPool pool,
-      PagesConfig config,
+      ConnectionPool pool, Duration responseTimeout, Duration bodyTimeout,
       Listener listener) {
     this.request = request;
     this.loop = loop;
     this.pool = pool;
-    this.config = config;
+    this.responseTimeout = responseTimeout;
+this.bodyTimeout = bodyTimeout;
     this.listener = listener;
   }
 
@@ -78,7 +86,7 @@ public final class UpstreamCall {
     }
     isRequestSent = content instanceof LastHttpContent;
     if (body == null) {
-      restartTimeout(config.responseTimeout());
+      restartTimeout(responseTimeout);
     }
     return current.writeAndFlush(content);
   }
@@ -98,8 +106,8 @@ public final class UpstreamCall {
     }
     if (permits.tryAcquire()) {
       heldPermits = permits;
-      restartTimeout(config.responseTimeout());
-      connect();
+      restartTimeout(responseTimeout);
+      pool.acquireChannel(this::onAcquired);
     } else {
       fail(PageFailure.UPSTREAM_OVERLOADED);
     }
@@ -113,7 +121,7 @@ public final class UpstreamCall {
   void setReading(boolean isReading) {
     if (channel != null) {
       channel.config().setAutoRead(isReading);
-      restartTimeout(isReading ? config.bodyTimeout() : null);
+      restartTimeout(isReading ? bodyTimeout : null);
     }
   }
 
@@ -135,25 +143,20 @@ public final class UpstreamCall {
   void onClosed() {
     if (isRetriable) {
       releaseConnection(false);
-      connect();
+      pool.acquireChannel(this::onAcquired);
     } else {
       fail(PageFailure.UPSTREAM_UNREACHABLE);
     }
   }
 
-  private void connect() {
-    Future<Channel> acquired = pool.acquire();
-    var _ = acquired.addListener(_ -> onAcquired(acquired));
-  }
-
-  private void onAcquired(Future<Channel> acquired) {
-    if (!acquired.isSuccess() || !acquired.getNow().isActive()) {
+  private void onAcquired(@Nullable Channel connected) {
+if (connected == null || !connected.isActive()) {
       fail(PageFailure.UPSTREAM_UNREACHABLE);
       return;
     }
-    Channel connected = acquired.getNow();
+    
     if (isEnded) {
-      var _ = pool.release(connected);
+      pool.releaseChannel(connected);
       return;
     }
     channel = connected;
@@ -167,12 +170,19 @@ public final class UpstreamCall {
   private void onHead(HttpResponse head) {
     int status = head.status().code();
     isKeepAlive = HttpUtil.isKeepAlive(head);
-    ProxyHeaders.removeHopByHop(head.headers());
-    if (status < 100 || status > 999 || status == 101) {
+    boolean isUpgrade = status == 101 && ProxyHeaders.isWebSocketUpgrade(head.headers()) && ProxyHeaders.isWebSocketUpgrade(request.headers());
+ProxyHeaders.removeHopByHop(head.headers());
+if (isUpgrade) {
+Channel upgraded = Objects.requireNonNull(channel);
+channel = null;
+end(false);
+UpstreamConnection.of(upgraded).uninstall(upgraded);
+listener.onUpgraded(head, upgraded);
+} else if (status < 100 || status > 999 || status == 101) {
       fail(PageFailure.UPSTREAM_MALFORMED);
     } else if (status >= 200) {
       body = new ResponseBody(this);
-      restartTimeout(config.bodyTimeout());
+      restartTimeout(bodyTimeout);
       deliverResponse(head, body);
     } else if (status > 101) {
       listener.onInterim(head);
@@ -229,9 +239,9 @@ public final class UpstreamCall {
     if (released == null) {
       return;
     }
-    if (UpstreamConnection.of(released).detach() && isReusable) {
+    if (UpstreamConnection.of(released).detach() && isReusable && !((DuplexChannel) released).isOutputShutdown()) {
       released.config().setAutoRead(true);
-      var _ = pool.release(released);
+      pool.releaseChannel(released);
     } else {
       var _ = released.close();
     }

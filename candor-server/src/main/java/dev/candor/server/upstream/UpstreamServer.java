@@ -1,5 +1,10 @@
 package dev.candor.server.upstream;
 
+import java.net.InetAddress;
+import java.time.Duration;
+import dev.candor.core.node.Address;
+import dev.candor.server.config.Ports;
+import io.netty.channel.ChannelInitializer;
 import dev.candor.server.config.PagesConfig;
 import dev.candor.server.transport.EventLoops;
 import io.netty.bootstrap.Bootstrap;
@@ -27,53 +32,56 @@ import org.jspecify.annotations.Nullable;
 public final class UpstreamServer {
   private final URI url;
   private final String pathPrefix;
-  private final int port;
+  private final Address address;
+private final ConnectionPool.Resolver resolver;
   private final PagesConfig config;
   private final @Nullable SslContext tls;
   private final Semaphore requestPermits;
-  private final Map<EventLoop, ChannelPool> pools = new ConcurrentHashMap<>();
+  private final Map<EventLoop, ConnectionPool> pools = new ConcurrentHashMap<>();
 
   public UpstreamServer(URI url, PagesConfig config) {
-    this.url = url;
+    this(url, config, InetAddress::getAllByName);
+}
+
+UpstreamServer(URI url, PagesConfig config, ConnectionPool.Resolver resolver) {
+this.url = url;
+this.resolver = resolver;
     this.config = config;
     pathPrefix = url.getRawPath().replaceFirst("/$", "");
     tls = url.getScheme().equals("https") ? createTlsContext() : null;
-    port = url.getPort() >= 0 ? url.getPort() : tls == null ? 80 : 443;
+    address = Ports.getAddress(url);
     requestPermits = new Semaphore(config.maxRequests());
   }
 
   /** Starts a request on {@code loop}, which must be the calling thread. */
-  public UpstreamCall send(HttpRequest request, EventLoop loop, UpstreamCall.Listener listener) {
+  public UpstreamCall send(HttpRequest request, Duration responseTimeout, EventLoop loop, UpstreamCall.Listener listener) {
     request.setUri(pathPrefix + request.uri());
     if (!request.headers().contains(HttpHeaderNames.HOST)) {
       request.headers().set(HttpHeaderNames.HOST, url.getRawAuthority());
     }
     var call =
         new UpstreamCall(
-            request, loop, pools.computeIfAbsent(loop, this::createPool), config, listener);
+            request, loop, pools.computeIfAbsent(loop, this::createPool), responseTimeout, config.bodyTimeout(), listener);
     loop.execute(() -> call.start(requestPermits));
     return call;
   }
 
-  private ChannelPool createPool(EventLoop loop) {
+  private ConnectionPool createPool(EventLoop loop) {
     Bootstrap bootstrap =
         new Bootstrap()
             .group(loop)
             .channel(EventLoops.getSocketChannelClass())
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) config.connectTimeout().toMillis())
-            .resolver(BackgroundResolverGroup.INSTANCE)
-            .remoteAddress(url.getHost(), port);
-    return new SimpleChannelPool(
-        bootstrap,
-        new AbstractChannelPoolHandler() {
-          @Override
-          public void channelCreated(Channel channel) {
-            if (tls != null) {
-              channel.pipeline().addLast(tls.newHandler(channel.alloc(), url.getHost(), port));
-            }
-            UpstreamConnection.install(channel);
-          }
-        });
+            // A server that refuses an upload closes first, and its response must still be read.
+.option(ChannelOption.AUTO_CLOSE, false)
+.handler(new ChannelInitializer<>() {
+@Override
+protected void initChannel(Channel channel) {
+if (tls != null) { channel.pipeline().addLast(tls.newHandler(channel.alloc(), address.host(), address.port())); }
+UpstreamConnection.install(channel);
+}
+});
+return new ConnectionPool(loop, bootstrap, address, resolver);
   }
 
   private static SslContext createTlsContext() {

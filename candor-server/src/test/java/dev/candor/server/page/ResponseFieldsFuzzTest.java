@@ -37,7 +37,7 @@ class ResponseFieldsFuzzTest {
       return;
     }
 
-    assertThat(StoragePolicy.findLifetimeMillis(response, 1, false, 0).orElse(0))
+    assertThat(StoragePolicy.findLifetimeMillis(response, 1, 0).orElse(0))
         .isBetween(0L, Page.UNLIMITED_LIFETIME_MILLIS);
     assertThat(StoragePolicy.computeAgeMillis(headers, 1, 0))
         .isBetween(1L, Page.UNLIMITED_LIFETIME_MILLIS);

@@ -32,37 +32,34 @@ class StoragePolicyTest {
       delimiter = '|',
       textBlock =
           """
-      77 | 200 | false | Server: any
-      -1 | 500 | false | Server: any
-       9 | 500 | false | Cache-Control: max-age=9
-      -1 | 429 | false | Cache-Control: max-age=9
-       1 | 200 | false | Cache-Control: max-age=9 & Cache-Control: S-MaxAge=1
-       1 | 200 | false | Cache-Control: extension="a, max-age=9", max-age=001
-       0 | 200 | false | Cache-Control: max-age=-9
-       0 | 200 | false | Cache-Control: max-age=9, no-cache
-      -1 | 200 | false | Cache-Control: max-age=9, private="x-user"
-      60 | 200 | false | Expires: Tue, 01 Jan 2030 00:01:00 GMT
-      60 | 200 | false | Expires: Tuesday, 01-Jan-30 00:01:00 GMT
-      60 | 200 | false | Expires: Tue Jan  1 00:01:00 2030
-       0 | 200 | false | Expires: Tue, 01 Jan 2030 00:01:00 UTC
-       9 | 200 | false | CDN-Cache-Control: max-age=9 & Cache-Control: no-store
-      -1 | 200 | false | CDN-Cache-Control: max-age="9" & Cache-Control: no-store
-      -1 | 200 | false | CDN-Cache-Control: max-age=9 & Cache-Control: private
-       9 | 200 | false | Surrogate-Control: max-age=9 & Cache-Control: no-cache
-      -1 | 200 | false | Surrogate-Control: content="ESI/1.0" & Cache-Control: no-store
-      -1 | 200 | false | Vary: accept, X-Forwarded-For
-      -1 | 200 | true  | ETag: "1"
-      77 | 200 | true  | Vary: Cookie
-      77 | 200 | true  | Cache-Control: public
+      77 | 200 | Server: any
+      -1 | 500 | Server: any
+       9 | 500 | Cache-Control: max-age=9
+      -1 | 429 | Cache-Control: max-age=9
+       1 | 200 | Cache-Control: max-age=9 & Cache-Control: S-MaxAge=1
+       1 | 200 | Cache-Control: extension="a, max-age=9", max-age=001
+       0 | 200 | Cache-Control: max-age=-9
+       0 | 200 | Cache-Control: max-age=9, no-cache
+      -1 | 200 | Cache-Control: max-age=9, private="x-user"
+      60 | 200 | Expires: Tue, 01 Jan 2030 00:01:00 GMT
+      60 | 200 | Expires: Tuesday, 01-Jan-30 00:01:00 GMT
+      60 | 200 | Expires: Tue Jan  1 00:01:00 2030
+       0 | 200 | Expires: Tue, 01 Jan 2030 00:01:00 UTC
+       9 | 200 | CDN-Cache-Control: max-age=9 & Cache-Control: no-store
+      -1 | 200 | CDN-Cache-Control: max-age="9" & Cache-Control: no-store
+      -1 | 200 | CDN-Cache-Control: max-age=9 & Cache-Control: private
+       9 | 200 | Surrogate-Control: max-age=9 & Cache-Control: no-cache
+      -1 | 200 | Surrogate-Control: content="ESI/1.0" & Cache-Control: no-store
+      -1 | 200 | Vary: accept, X-Forwarded-For
       """)
   void lifetimeFollowsTheResponse(
-      long expectedSeconds, int status, boolean hasCookie, String fields) {
+      long expectedSeconds, int status, String fields) {
     HttpResponse response =
         new DefaultHttpResponse(
             HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), parseFields(fields));
 
     assertThat(
-            StoragePolicy.findLifetimeMillis(response, DEFAULT_MILLIS, hasCookie, NOW_MILLIS)
+            StoragePolicy.findLifetimeMillis(response, DEFAULT_MILLIS, NOW_MILLIS)
                 .orElse(-1_000))
         .isEqualTo(expectedSeconds * 1_000);
   }

@@ -1,5 +1,6 @@
 package dev.candor.server.upstream;
 
+import dev.candor.server.config.Ports;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -34,15 +35,14 @@ class UpstreamRetryTest {
   private final EventLoopGroup loops = EventLoops.createGroup("http", 1);
 
   @Test
-  void getSucceedsAlthoughTheServerClosesEveryPooledConnection() throws Exception {
+  void getSucceedsAlthoughAnAddressRefusesAndEveryPooledConnectionCloses() throws Exception {
     try (var listener = new ServerSocket(0, 16, InetAddress.getLoopbackAddress())) {
       Thread.startVirtualThread(() -> serveConnection(listener));
       Duration timeout = Duration.ofSeconds(20);
       ByteSize size = new ByteSize(1 << 10);
-      var server =
-          new UpstreamServer(
-              URI.create("http://127.0.0.1:" + listener.getLocalPort()),
-              new PagesConfig(size, size, timeout, timeout, timeout, timeout, 16));
+      // Nothing listens on the first address.
+InetAddress[] addresses = {InetAddress.ofLiteral("::1"), listener.getInetAddress()};
+var server = new UpstreamServer(Ports.parseHttpUrl("http://shop_web_1:" + listener.getLocalPort()), new PagesConfig(size, size, timeout, timeout, timeout, timeout, 16), _ -> addresses);
       // Calls that start in one task each open a connection.
       List<CompletableFuture<String>> outcomes =
           loops.submit(() -> Stream.generate(() -> sendGet(server)).limit(3).toList()).get();
@@ -71,7 +71,7 @@ class UpstreamRetryTest {
     server.send(
         new DefaultFullHttpRequest(
             HttpVersion.HTTP_1_1, HttpMethod.GET, "/", Unpooled.EMPTY_BUFFER),
-        loops.next(),
+        Duration.ofSeconds(20), loops.next(),
         new UpstreamCall.Listener() {
           @Override
           public void onInterim(HttpResponse head) {}

@@ -177,8 +177,7 @@ final class SimulatedPage {
             dependencies,
             Page.UNLIMITED_LIFETIME_MILLIS,
             200,
-            List.of(),
-            body),
+            List.of(), body, true),
         0);
   }
 }
