@@ -17,12 +17,12 @@ import org.opentest4j.TestAbortedException;
 /**
  * A page in headless Chromium. The test is skipped unless chromium and chromedriver are on PATH.
  */
-final class Browser implements AutoCloseable {
+public final class Browser implements AutoCloseable {
   private static final ConditionFactory RENDERING = await().atMost(Duration.ofSeconds(30));
 
   private final ChromeDriver driver;
 
-  Browser(URI url) {
+  public Browser(URI url) {
     ChromeOptions options = new ChromeOptions().setBinary(findProgram("chromium"));
     options.setAcceptInsecureCerts(true);
     options.addArguments(
@@ -48,12 +48,17 @@ final class Browser implements AutoCloseable {
     driver.get(url.toString());
   }
 
+  /** Returns the value of a JavaScript expression, after waiting if it is a promise. */
+  public Object evaluateExpression(String expression) {
+    return driver.executeScript("return " + expression);
+  }
+
   void submitText(String selector, String text) {
     RENDERING.until(() -> driver.findElement(By.cssSelector(selector)).isDisplayed());
     driver.findElement(By.cssSelector(selector)).sendKeys(text + "\n");
   }
 
-  void awaitText(String selector, String expected) {
+  public void awaitText(String selector, String expected) {
     RENDERING.untilAsserted(
         () ->
             assertThat(driver.findElement(By.cssSelector(selector)).getText()).contains(expected));

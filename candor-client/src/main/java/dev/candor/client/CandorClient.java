@@ -4,11 +4,14 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +25,7 @@ public final class CandorClient implements AutoCloseable {
   private final RequestExecutor executor;
   private final @Nullable NodeSelector edges;
   private final List<URI> origins;
+  private final Set<Watch> watches = ConcurrentHashMap.newKeySet();
   private final Map<Integer, NodeSelector> originsByShard = new ConcurrentHashMap<>();
 
   /** One more than the highest shard seen. A wrong estimate only costs a redirect. */
@@ -56,17 +60,36 @@ public final class CandorClient implements AutoCloseable {
     return new Session(this, after);
   }
 
-  /** Waits for requests in flight and closes all connections. */
+  /** Ends all watches, waits for requests in flight and closes all connections. */
   @Override
   public void close() {
+    watches.forEach(Watch::close);
     http.close();
   }
 
   HttpResponse<byte[]> sendToEdge(Request request) {
+    return executor.execute(request, getEdges());
+  }
+
+  Watch startWatch(
+      Supplier<Request> request, Consumer<VersionVector> versionListener, Watch.Listener listener) {
+    Iterator<URI> nodes = getEdges().iterateNodes(System.nanoTime());
+    Watch watch =
+        new Watch(
+            () -> executor.openStream(request.get(), nodes.next()),
+            versionListener,
+            listener,
+            watches::remove);
+    watches.add(watch);
+    watch.start();
+    return watch;
+  }
+
+  private NodeSelector getEdges() {
     if (edges == null) {
       throw new IllegalStateException("a read needs at least one edge URL; none is configured");
     }
-    return executor.execute(request, edges);
+    return edges;
   }
 
   HttpResponse<byte[]> sendWrite(Request request, String routingKey, AtomicLong fenceTick) {

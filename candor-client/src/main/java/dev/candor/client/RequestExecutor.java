@@ -3,6 +3,7 @@ package dev.candor.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** Sends a request until a node answers it. {@link WriteAttempts} makes that safe for a write. */
 final class RequestExecutor {
   private static final ObjectMapper JSON = new ObjectMapper();
+  private static final int MAX_PROBLEM_BYTES = 64 << 10;
   private static final int MAX_REDIRECT_COUNT = 4;
   private static final long MAX_BACKOFF_MILLIS = 100;
   private static final Set<Integer> TRANSIENT_STATUSES = Set.of(0, 307, 429, 500, 502, 503, 504);
@@ -94,7 +96,7 @@ final class RequestExecutor {
           if (isAnswer(request, response)) {
             return response;
           }
-          failure = describeFailure(response);
+          failure = describeFailure(response, response.body());
         } catch (IOException exception) {
           String message = request.method() + " " + node + request.target() + ": " + exception;
           failure = new CandorException(message, 0, exception);
@@ -153,11 +155,28 @@ final class RequestExecutor {
     }
   }
 
+  /** Opens a streamed 200, and throws a {@link CandorException} for any other answer. */
+  InputStream openStream(Request request, URI node) throws IOException, InterruptedException {
+    HttpResponse<InputStream> response =
+        http.send(
+            addToken(request).toHttpRequest(node, attemptTimeout),
+            HttpResponse.BodyHandlers.ofInputStream());
+    if (response.statusCode() == 200) {
+      return response.body();
+    }
+    try (InputStream body = response.body()) {
+      throw describeFailure(response, body.readNBytes(MAX_PROBLEM_BYTES));
+    }
+  }
+
+  private Request addToken(Request request) {
+    String token = tokenSupplier.get();
+    return request.withHeader("Authorization", token.isEmpty() ? "" : "Bearer " + token);
+  }
+
   private HttpResponse<byte[]> followRedirects(Request request, URI firstNode, long deadlineNanos)
       throws IOException, InterruptedException {
-    String token = tokenSupplier.get();
-    Request authorized =
-        request.withHeader("Authorization", token.isEmpty() ? "" : "Bearer " + token);
+    Request authorized = addToken(request);
     URI node = firstNode;
     for (int redirectCount = 0; ; redirectCount++) {
       HttpResponse<byte[]> response = sendRequest(authorized, node, deadlineNanos);
@@ -212,7 +231,7 @@ final class RequestExecutor {
             && response.headers().firstValue("Candor-Version").isPresent());
   }
 
-  private static boolean isTransient(CandorException failure) {
+  static boolean isTransient(CandorException failure) {
     return TRANSIENT_STATUSES.contains(failure.getStatus());
   }
 
@@ -230,11 +249,11 @@ final class RequestExecutor {
     return failure.getStatus() == 503 && !failure.getProblemCause().isEmpty();
   }
 
-  private static CandorException describeFailure(HttpResponse<byte[]> response) {
+  private static CandorException describeFailure(HttpResponse<?> response, byte[] body) {
     String detail;
     String cause = "";
     try {
-      JsonNode problem = JSON.readTree(response.body());
+      JsonNode problem = JSON.readTree(body);
       cause = problem.path("cause").asText();
       detail = problem.path("detail").asText(problem.path("title").asText());
     } catch (IOException _) {

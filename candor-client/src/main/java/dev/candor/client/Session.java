@@ -63,16 +63,20 @@ public final class Session {
     if (keys.isEmpty()) {
       return new Snapshot(List.of(), "");
     }
-    HttpResponse<byte[]> response =
-        sendRead(
-            keys.stream()
-                .map(key -> "key=" + URLEncoder.encode(Keys.normalize(key), StandardCharsets.UTF_8))
-                .collect(Collectors.joining("&", Keys.RESERVED_PREFIX + "snapshot?", "")));
+    HttpResponse<byte[]> response = sendRead(formatTarget("snapshot", keys));
     Snapshot snapshot =
         Snapshot.parse(
             response.body(), String.join(", ", response.headers().allValues("Candor-Inputs")));
     addVersions(new VersionVector(snapshot.entries().stream().map(Entry::version).toList()));
     return snapshot;
+  }
+
+  /**
+   * Follows 1 to 256 keys until the watch or the client is closed. The session sees each snapshot.
+   */
+  public Watch watchKeys(List<String> keys, Watch.Listener listener) {
+    Request request = new Request("GET", formatTarget("watch", keys), Map.of());
+    return client.startWatch(() -> addCandorAfter(request), this::addVersions, listener);
   }
 
   /** Writes UTF-8 text. */
@@ -229,5 +233,11 @@ public final class Session {
 
   private static Map<String, String> createIfMatch(Version expected) {
     return Map.of("If-Match", "\"" + expected + "\"");
+  }
+
+  private static String formatTarget(String endpoint, List<String> keys) {
+    return keys.stream()
+        .map(key -> "key=" + URLEncoder.encode(Keys.normalize(key), StandardCharsets.UTF_8))
+        .collect(Collectors.joining("&", Keys.RESERVED_PREFIX + endpoint + "?", ""));
   }
 }

@@ -1,10 +1,7 @@
 package dev.candor.cli.page;
 
-import java.net.ServerSocket;
-import java.net.InetAddress;
-import java.io.IOException;
-import static org.awaitility.Awaitility.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
@@ -17,6 +14,10 @@ import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import dev.candor.cli.LocalCluster;
 import dev.candor.cli.cluster.ClusterManifest.Node;
+import dev.candor.examples.portfolio.PortfolioServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
@@ -47,11 +48,12 @@ final class PageCluster implements AutoCloseable {
   }
 
   final ScriptedApplication application = new ScriptedApplication();
-  
-/** The upstream of {@code /raw/**}, whose connections a test accepts itself. */
-final ServerSocket rawApplication = new ServerSocket(0, 16, InetAddress.getLoopbackAddress());
 
-final LocalCluster cluster;
+  /** The upstream of {@code /raw/**}, whose connections a test accepts itself. */
+  final ServerSocket rawApplication = new ServerSocket(0, 16, InetAddress.getLoopbackAddress());
+
+  final PortfolioServer portfolio = new PortfolioServer(0);
+  final LocalCluster cluster;
   final List<Node> edges;
   private final Path directory = Files.createTempDirectory("candor-pages");
   private final ECKey signingKey = new ECKeyGenerator(Curve.P_256).generate();
@@ -62,15 +64,18 @@ final LocalCluster cluster;
     String settings =
         """
         routes:
+          - {path: "/pages/portfolio/**", upstream: "%4$s", access: public}
           - {path: "/pages/**", upstream: "%1$s", access: public}
           - {path: "/members/**", upstream: "%1$s", access: jwt, cors_origins: ["%1$s"]}
+          - {path: "/accounts/{id}/**", access: jwt, cors_origins: ["%1$s"]}
           - {path: "/polls/**", upstream: "%1$s", access: public, response_timeout: 30s, cache_with_cookies: true}
           - {path: "/raw/**", upstream: "http://127.0.0.1:%3$d", access: public}
         pages: {response_timeout: 4s, max_requests: 32}
         access:
           jwt: {jwks_file: "%2$s", issuer: test, audience: candor, cookie: session}
         """
-            .formatted(application.getUrl(), keys, rawApplication.getLocalPort());
+            .formatted(
+                application.getUrl(), keys, rawApplication.getLocalPort(), portfolio.getUrl());
     Path config = Files.writeString(directory.resolve("pages.yaml"), settings);
     cluster =
         LocalCluster.start(
@@ -115,13 +120,20 @@ final LocalCluster cluster;
   }
 
   /** Ends every partition, and waits until each edge serves each shard. */
-void healLinks() throws Exception {
-cluster.getControl().healLinks();
-String everyShard = "/_candor/snapshot?key=" + cluster.findKey("/any/", 0) + "&key=" + cluster.findKey("/any/", 1);
-await().until(() -> edges.stream().allMatch(edge -> cluster.get(edge, everyShard).statusCode() == 200));
-}
+  void healLinks() throws Exception {
+    cluster.getControl().healLinks();
+    String everyShard =
+        "/_candor/snapshot?key="
+            + cluster.findKey("/any/", 0)
+            + "&key="
+            + cluster.findKey("/any/", 1);
+    await()
+        .until(
+            () ->
+                edges.stream().allMatch(edge -> cluster.get(edge, everyShard).statusCode() == 200));
+  }
 
-/** Purges at the first origin, and returns the version. */
+  /** Purges at the first origin, and returns the version. */
   String purgeTags(String tags) {
     HttpResponse<String> response = sendToOrigin("POST", "/_candor/purge", "Surrogate-Key", tags);
     assertThat(response.statusCode()).isEqualTo(204);
@@ -133,12 +145,16 @@ await().until(() -> edges.stream().allMatch(edge -> cluster.get(edge, everyShard
   }
 
   String createAuthorization(String subject) throws Exception {
+    return createAuthorization(subject, 600);
+  }
+
+  String createAuthorization(String subject, int lifetimeSeconds) throws Exception {
     JWTClaimsSet claims =
         new JWTClaimsSet.Builder()
             .issuer("test")
             .audience("candor")
             .subject(subject)
-            .claim("exp", Instant.now().getEpochSecond() + 600)
+            .claim("exp", Instant.now().getEpochSecond() + lifetimeSeconds)
             .build();
     SignedJWT token = new SignedJWT(new JWSHeader(JWSAlgorithm.ES256), claims);
     token.sign(new ECDSASigner(signingKey));
@@ -151,7 +167,8 @@ await().until(() -> edges.stream().allMatch(edge -> cluster.get(edge, everyShard
 
   @Override
   public void close() throws IOException {
-rawApplication.close();
+    rawApplication.close();
+    portfolio.close();
     cluster.close();
     application.close();
     IoUtil.delete(directory.toFile(), true);

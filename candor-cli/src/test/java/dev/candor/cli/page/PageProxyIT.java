@@ -198,13 +198,14 @@ class PageProxyIT {
         });
 
     for (var edge : pages.edges) {
-// The edge streams the response if the failure comes late.
-try {
-assertThat(pages.cluster.get(edge, "/pages/truncated?max-age=600").statusCode()).isEqualTo(502);
-} catch (UncheckedIOException e) {
-assertThat(e).hasMessageContaining("chunked");
-}
-}
+      // The edge streams the response if the failure comes late.
+      try {
+        assertThat(pages.cluster.get(edge, "/pages/truncated?max-age=600").statusCode())
+            .isEqualTo(502);
+      } catch (UncheckedIOException e) {
+        assertThat(e).hasMessageContaining("chunked");
+      }
+    }
     assertThatThrownBy(() -> pages.get("/pages/truncated?no-store"))
         .isInstanceOf(UncheckedIOException.class);
   }
@@ -267,11 +268,24 @@ assertThat(e).hasMessageContaining("chunked");
                 200,
                 exchange.getRequestURI() + " " + exchange.getRequestHeaders().entrySet()));
 
-    assertThat(pages.get("/pages/x/../%65cho?q=%65", "X-Forwarded-Host", "other.example", "X_Forwarded_Host", "other.example", "X.Forwarded.Proto", "other.example", "X-Forwarded-Proto", "https, http").body())
+    assertThat(
+            pages
+                .get(
+                    "/pages/x/../%65cho?q=%65",
+                    "X-Forwarded-Host",
+                    "other.example",
+                    "X_Forwarded_Host",
+                    "other.example",
+                    "X.Forwarded.Proto",
+                    "other.example",
+                    "X-Forwarded-Proto",
+                    "https, http")
+                .body())
         .startsWith("/pages/echo?q=%65 ")
         .contains(
             "X-forwarded-for=[127.0.0.1]",
-            "Via=[1.1 candor]", "X-forwarded-proto=[https]",
+            "Via=[1.1 candor]",
+            "X-forwarded-proto=[https]",
             "Host=[" + pages.getUrl("/").getAuthority())
         .doesNotContain("other.example");
   }

@@ -1,32 +1,35 @@
 package dev.candor.cli.page;
 
-import java.util.List;
-import java.net.URI;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.io.InputStream;
-import org.junit.jupiter.api.extension.ExtendWith;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.Timeout;
-import java.util.concurrent.Semaphore;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.zip.GZIPInputStream;
-import java.io.IOException;
-import java.net.http.HttpClient;
-import java.util.concurrent.FutureTask;
 import static dev.candor.cli.page.PageCluster.getField;
 import static dev.candor.cli.page.ScriptedApplication.send;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
-import java.net.http.HttpResponse;
-import java.net.http.HttpRequest;
-import java.net.Socket;
-import org.junit.jupiter.api.RepeatedTest;
 
-/** What ordinary web applications and their clients expect of a reverse proxy, on real processes. */
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * What ordinary web applications and their clients expect of a reverse proxy, on real processes.
+ */
 @ExtendWith(PageCluster.Resolver.class)
 @Timeout(60)
 class WebApplicationIT {
@@ -39,8 +42,13 @@ class WebApplicationIT {
   }
 
   @ParameterizedTest
-  @CsvSource({"/pages/cookies/unmarked, max-age=600, 2", "/pages/cookies/public, 'public, max-age=600', 1", "/polls/cookies, max-age=600, 1"})
-  void requestWithCookieSharesOnlyAMarkedPage(String path, String cacheControl, String expectedBody) {
+  @CsvSource({
+    "/pages/cookies/unmarked, max-age=600, 2",
+    "/pages/cookies/public, 'public, max-age=600', 1",
+    "/polls/cookies, max-age=600, 1"
+  })
+  void requestWithCookieSharesOnlyAMarkedPage(
+      String path, String cacheControl, String expectedBody) {
     application.addCounter(path, "Cache-Control", cacheControl);
     assertThat(pages.get(path).body()).isEqualTo("1");
     assertThat(pages.get(path, "Cookie", "user=a").body()).isEqualTo(expectedBody);
@@ -59,18 +67,41 @@ class WebApplicationIT {
     String date = "Tue, 01 Jan 2019 00:00:00 GMT";
     application.addCounter("/pages/dated", "Surrogate-Key", "dated", "Last-Modified", date);
     pages.get("/pages/dated");
-    assertThat(pages.get("/pages/dated", "If-Modified-Since", date, "Candor-After", pages.purgeTags("dated")).body()).isEqualTo("2");
+    assertThat(
+            pages
+                .get(
+                    "/pages/dated",
+                    "If-Modified-Since",
+                    date,
+                    "Candor-After",
+                    pages.purgeTags("dated"))
+                .body())
+        .isEqualTo("2");
   }
 
   @Test
   void oneUsersStalledRequestDoesNotFailTheOthers() {
-    AtomicInteger requestCount = application.addPath("/pages/inbox", (exchange, number) -> {
-      Thread.sleep(number == 1 ? 20_000 : 0);
-      send(exchange, 200, exchange.getRequestHeaders().getFirst("Cookie"), "Cache-Control", "private");
-    });
-    var stalled = CompletableFuture.supplyAsync(() -> pages.get("/pages/inbox", "Cookie", "u=stalled"), Thread::startVirtualThread);
+    AtomicInteger requestCount =
+        application.addPath(
+            "/pages/inbox",
+            (exchange, number) -> {
+              Thread.sleep(number == 1 ? 20_000 : 0);
+              send(
+                  exchange,
+                  200,
+                  exchange.getRequestHeaders().getFirst("Cookie"),
+                  "Cache-Control",
+                  "private");
+            });
+    var stalled =
+        CompletableFuture.supplyAsync(
+            () -> pages.get("/pages/inbox", "Cookie", "u=stalled"), Thread::startVirtualThread);
     await().until(() -> requestCount.get() == 1);
-    assertThat(pages.readConcurrently("/pages/inbox", 4, index -> new String[] {"Cookie", "u=" + index})).extracting(HttpResponse::body).containsExactly("u=0", "u=1", "u=2", "u=3");
+    assertThat(
+            pages.readConcurrently(
+                "/pages/inbox", 4, index -> new String[] {"Cookie", "u=" + index}))
+        .extracting(HttpResponse::body)
+        .containsExactly("u=0", "u=1", "u=2", "u=3");
     assertThat(stalled).isNotDone();
     assertThat(stalled.join().statusCode()).isEqualTo(504);
   }
@@ -78,14 +109,17 @@ class WebApplicationIT {
   @Test
   void storablePageIsStreamedAndThenStored() throws Exception {
     Semaphore release = new Semaphore(0);
-    AtomicInteger requestCount = application.addPath("/polls/progressive", (exchange, _) -> {
-      exchange.getResponseHeaders().set("Cache-Control", "max-age=600");
-      exchange.sendResponseHeaders(200, 0);
-      exchange.getResponseBody().write('a');
-      exchange.getResponseBody().flush();
-      release.acquire();
-      exchange.getResponseBody().write('b');
-    });
+    AtomicInteger requestCount =
+        application.addPath(
+            "/polls/progressive",
+            (exchange, _) -> {
+              exchange.getResponseHeaders().set("Cache-Control", "max-age=600");
+              exchange.sendResponseHeaders(200, 0);
+              exchange.getResponseBody().write('a');
+              exchange.getResponseBody().flush();
+              release.acquire();
+              exchange.getResponseBody().write('b');
+            });
     try (InputStream body = pages.getUrl("/polls/progressive").toURL().openStream()) {
       assertThat(body.read()).isEqualTo('a');
       release.release(2);
@@ -97,25 +131,37 @@ class WebApplicationIT {
 
   @Test
   void routeTimeoutAllowsALongPoll() {
-    application.addPath("/polls/long", (exchange, _) -> {
-      Thread.sleep(4_200);
-      send(exchange, 200, "event");
-    });
+    application.addPath(
+        "/polls/long",
+        (exchange, _) -> {
+          Thread.sleep(4_200);
+          send(exchange, 200, "event");
+        });
     assertThat(pages.get("/polls/long").body()).isEqualTo("event");
   }
 
   @Test
   void getWithABodyIsForwardedAndNotStored() {
-    application.addPath("/pages/search", (exchange, _) -> send(exchange, 200, "q=" + new String(exchange.getRequestBody().readAllBytes(), US_ASCII), "Cache-Control", "max-age=600"));
+    application.addPath(
+        "/pages/search",
+        (exchange, _) ->
+            send(
+                exchange,
+                200,
+                "q=" + new String(exchange.getRequestBody().readAllBytes(), US_ASCII),
+                "Cache-Control",
+                "max-age=600"));
     for (String query : List.of("a", "", "b")) {
-      assertThat(pages.cluster.send("GET", pages.getUrl("/pages/search"), query).body()).isEqualTo("q=" + query);
+      assertThat(pages.cluster.send("GET", pages.getUrl("/pages/search"), query).body())
+          .isEqualTo("q=" + query);
     }
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"/raw/a%7Eb", "/raw/photo[1].jpg"})
   void pathIsForwardedAsSent(String path) throws IOException {
-    try (Socket client = sendHead("GET " + path, ""); Socket server = pages.rawApplication.accept()) {
+    try (Socket client = sendHead("GET " + path, "");
+        Socket server = pages.rawApplication.accept()) {
       assertThat(readHead(server)).startsWith("GET " + path + " ");
       writeText(server, "HTTP/1.1 204 No Content\r\nConnection: close\r\n\r\n");
       assertThat(readHead(client)).startsWith("HTTP/1.1 204");
@@ -134,11 +180,14 @@ class WebApplicationIT {
   @RepeatedTest(10)
   void refusalOfAnUploadReachesTheClient() throws Exception {
     byte[] upload = new byte[20 << 20];
-    try (Socket client = sendHead("POST /raw/upload", "Content-Length: " + upload.length + "\r\n")) {
-      Thread.startVirtualThread(new FutureTask<>(() -> {
-        client.getOutputStream().write(upload);
-        return true;
-      }));
+    try (Socket client =
+        sendHead("POST /raw/upload", "Content-Length: " + upload.length + "\r\n")) {
+      Thread.startVirtualThread(
+          new FutureTask<>(
+              () -> {
+                client.getOutputStream().write(upload);
+                return true;
+              }));
       try (Socket server = pages.rawApplication.accept()) {
         readHead(server);
         server.getInputStream().skipNBytes(200_000);
@@ -152,9 +201,14 @@ class WebApplicationIT {
   @Test
   void webSocketIsRelayedBothWaysUntilOneSideCloses() throws IOException {
     String upgrade = "Connection: keep-alive, Upgrade\r\nUpgrade: websocket\r\n";
-    try (Socket client = sendHead("GET /raw/socket", upgrade); Socket server = pages.rawApplication.accept()) {
+    try (Socket client = sendHead("GET /raw/socket", upgrade);
+        Socket server = pages.rawApplication.accept()) {
       assertThat(readHead(server)).containsIgnoringCase("upgrade: websocket");
-      writeText(server, "HTTP/1.1 101 Switching Protocols\r\nSec-WebSocket-Accept: key\r\n" + upgrade + "\r\nhello");
+      writeText(
+          server,
+          "HTTP/1.1 101 Switching Protocols\r\nSec-WebSocket-Accept: key\r\n"
+              + upgrade
+              + "\r\nhello");
       assertThat(readHead(client)).startsWith("HTTP/1.1 101").contains("Sec-WebSocket-Accept: key");
       assertThat(client.getInputStream().readNBytes(5)).asString(US_ASCII).isEqualTo("hello");
       writeText(client, "reply");
@@ -167,10 +221,15 @@ class WebApplicationIT {
   @Test
   void redirectAfterPostLeadsToAFreshPage() {
     application.addCounter("/pages/item", "Cache-Control", "max-age=600");
-    application.addPath("/pages/edit", (exchange, _) -> send(exchange, 303, "", "Location", exchange.getRequestURI().getQuery()));
+    application.addPath(
+        "/pages/edit",
+        (exchange, _) -> send(exchange, 303, "", "Location", exchange.getRequestURI().getQuery()));
     int renderCount = Integer.parseInt(pages.get("/pages/item").body());
-    for (String location : List.of("/pages/item", "item?saved", pages.getUrl("/pages/item").toString())) {
-      assertThat(pages.cluster.send("POST", pages.getUrl("/pages/edit?" + location), "").statusCode()).isEqualTo(303);
+    for (String location :
+        List.of("/pages/item", "item?saved", pages.getUrl("/pages/item").toString())) {
+      assertThat(
+              pages.cluster.send("POST", pages.getUrl("/pages/edit?" + location), "").statusCode())
+          .isEqualTo(303);
       assertThat(pages.get("/pages/item").body()).isEqualTo(Integer.toString(++renderCount));
     }
   }
@@ -179,13 +238,18 @@ class WebApplicationIT {
   void unsafeRequestSucceedsOnlyWithADurablePurge() throws Exception {
     var edge = pages.edges.getLast();
     URI url = URI.create(edge.url() + "/pages/order");
-    AtomicInteger requestCount = application.addPath("/pages/order", (exchange, _) -> {
-      pages.cluster.getControl().partitionRegion(edge.region());
-      send(exchange, 200, "saved");
-    });
+    AtomicInteger requestCount =
+        application.addPath(
+            "/pages/order",
+            (exchange, _) -> {
+              pages.cluster.getControl().partitionRegion(edge.region());
+              send(exchange, 200, "saved");
+            });
     try {
-      assertThat(pages.cluster.send("POST", url, "").body()).contains("\"status\":504", "purge_unconfirmed");
-      assertThat(pages.cluster.send("POST", url, "").body()).contains("\"status\":503", "not forwarded");
+      assertThat(pages.cluster.send("POST", url, "").body())
+          .contains("\"status\":504", "purge_unconfirmed");
+      assertThat(pages.cluster.send("POST", url, "").body())
+          .contains("\"status\":503", "not forwarded");
       assertThat(requestCount).hasValue(1);
     } finally {
       pages.healLinks();
@@ -196,10 +260,21 @@ class WebApplicationIT {
   void jwtCookieAuthorizesOnlyReads() throws Exception {
     application.addCounter("/members/cookie", "Cache-Control", "public, max-age=600");
     String cookie = pages.createAuthorization("alice").replace("Bearer ", "session=");
-    assertThat(getField(pages.get("/members/cookie", "Cookie", cookie), "Cache-Control")).isEqualTo("no-cache, private");
+    assertThat(getField(pages.get("/members/cookie", "Cookie", cookie), "Cache-Control"))
+        .isEqualTo("no-cache, private");
     assertThat(pages.get("/members/cookie", "Cookie", cookie).body()).isEqualTo("1");
-    assertThat(pages.cluster.send("POST", pages.getUrl("/members/cookie"), "", "Cookie", cookie).statusCode()).isEqualTo(401);
-    try (Socket client = sendHead("GET /members/cookie", "Connection: Upgrade\r\nUpgrade: websocket\r\nOrigin: https://other.example\r\nCookie: " + cookie + "\r\n")) {
+    assertThat(
+            pages
+                .cluster
+                .send("POST", pages.getUrl("/members/cookie"), "", "Cookie", cookie)
+                .statusCode())
+        .isEqualTo(401);
+    try (Socket client =
+        sendHead(
+            "GET /members/cookie",
+            "Connection: Upgrade\r\nUpgrade: websocket\r\nOrigin: https://other.example\r\nCookie: "
+                + cookie
+                + "\r\n")) {
       assertThat(readHead(client)).startsWith("HTTP/1.1 401");
     }
   }
@@ -207,12 +282,40 @@ class WebApplicationIT {
   @Test
   void spellingsOfAcceptEncodingShareOneCompressedPage() throws Exception {
     String text = "bid ask ".repeat(5_000);
-    AtomicInteger requestCount = application.addPath("/pages/book", (exchange, _) -> send(exchange, 200, text, "Content-Type", "text/html", "Surrogate-Key", "book", "Vary", "Accept-Encoding"));
+    AtomicInteger requestCount =
+        application.addPath(
+            "/pages/book",
+            (exchange, _) ->
+                send(
+                    exchange,
+                    200,
+                    text,
+                    "Content-Type",
+                    "text/html",
+                    "Surrogate-Key",
+                    "book",
+                    "Vary",
+                    "Accept-Encoding"));
     try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-      for (String spelling : List.of("gzip", "gzip, deflate, br", "br;q=1.0, GZIP;q=0.8", "deflate,gzip", "*")) {
-        var response = client.send(HttpRequest.newBuilder(pages.getUrl("/pages/book")).header("Accept-Encoding", spelling).build(), HttpResponse.BodyHandlers.ofInputStream());
+      for (String spelling :
+          List.of("gzip", "gzip, deflate, br", "br;q=1.0, GZIP;q=0.8", "deflate,gzip", "*")) {
+        var response =
+            client.send(
+                HttpRequest.newBuilder(pages.getUrl("/pages/book"))
+                    .header("Accept-Encoding", spelling)
+                    .build(),
+                HttpResponse.BodyHandlers.ofInputStream());
         assertThat(new GZIPInputStream(response.body())).hasContent(text);
-        assertThat(pages.get("/pages/book", "Accept-Encoding", spelling, "If-None-Match", getField(response, "ETag")).statusCode()).isEqualTo(304);
+        assertThat(
+                pages
+                    .get(
+                        "/pages/book",
+                        "Accept-Encoding",
+                        spelling,
+                        "If-None-Match",
+                        getField(response, "ETag"))
+                    .statusCode())
+            .isEqualTo(304);
       }
     }
     assertThat(requestCount).hasValue(1);

@@ -104,8 +104,8 @@ public final class EdgePages implements StateMachine {
     if (nowNanos >= checkNanos && hasTimeouts()) {
       checkNanos = nowNanos + TIMEOUT_CHECK_INTERVAL_NANOS;
       renders.startRenders();
-renders.checkTimeouts(nowNanos);
-peers.checkTimeouts(nowNanos);
+      renders.checkTimeouts(nowNanos);
+      peers.checkTimeouts(nowNanos);
       owners.checkTimeouts(nowNanos);
       purges.checkTimeouts(nowNanos);
     }

@@ -19,5 +19,7 @@ public interface FieldSource {
     return key.toString();
   }
 
-default boolean hasCookie() { return getField("cookie") != null; }
+  default boolean hasCookie() {
+    return getField("cookie") != null;
+  }
 }

@@ -51,7 +51,8 @@ final class OwnerClient {
       existing.flight.add(read);
       return;
     }
-    Query query = new Query(nextId++, variantKey, new RenderFlight(context.store(), nowNanos), self);
+    Query query =
+        new Query(nextId++, variantKey, new RenderFlight(context.store(), nowNanos), self);
     query.flight.add(read);
     queries.put(query.id, query);
     byVariantKey.put(variantKey, query);
@@ -81,12 +82,12 @@ final class OwnerClient {
 
   void checkTimeouts(long nowNanos) {
     for (Query query : List.copyOf(queries.values())) {
-if (query.isRendering) {
-for (PageRead overdue : query.flight.removeOverdueWaiters(nowNanos)) {
-byVariantKey.remove(query.variantKey, query);
-add(overdue, nowNanos);
-}
-}
+      if (query.isRendering) {
+        for (PageRead overdue : query.flight.removeOverdueWaiters(nowNanos)) {
+          byVariantKey.remove(query.variantKey, query);
+          add(overdue, nowNanos);
+        }
+      }
       if (!query.isRendering
           && nowNanos - query.activityNanos > PageContext.SILENCE_TIMEOUT_NANOS) {
         replaceOwner(query, nowNanos);

@@ -1,10 +1,9 @@
 package dev.candor.core.page;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.ArrayList;
-import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 
@@ -26,16 +25,18 @@ final class OwnerRenders {
     flights.computeIfAbsent(variantKey, _ -> new RenderFlight(store, nowNanos)).add(read);
   }
 
-  boolean isIdle() { return flights.isEmpty(); }
+  boolean isIdle() {
+    return flights.isEmpty();
+  }
 
-/** Every flight must have started. */
-void checkTimeouts(long nowNanos) {
-List<PageRead> overdue = new ArrayList<>();
-flights.values().removeIf(flight -> overdue.addAll(flight.removeOverdueWaiters(nowNanos)));
-overdue.forEach(read -> add(read, nowNanos));
-}
+  /** Every flight must have started. */
+  void checkTimeouts(long nowNanos) {
+    List<PageRead> overdue = new ArrayList<>();
+    flights.values().removeIf(flight -> overdue.addAll(flight.removeOverdueWaiters(nowNanos)));
+    overdue.forEach(read -> add(read, nowNanos));
+  }
 
-/** Runs at the end of a poll, so that a render covers all the reads that the last one did not. */
+  /** Runs at the end of a poll, so that a render covers all the reads that the last one did not. */
   void startRenders() {
     while (!unstartedKeys.isEmpty()) {
       String variantKey = unstartedKeys.removeFirst();

@@ -20,16 +20,26 @@ public record Page(
     long lifetimeMillis,
     int status,
     List<Field> fields,
-    byte[] body, boolean isSharedWithCookies) {
+    byte[] body,
+    boolean isSharedWithCookies) {
   public static final int MAX_BODY_BYTES = Lane.MAX_MESSAGE_BYTES / 2;
   public static final long UNLIMITED_LIFETIME_MILLIS = Long.MAX_VALUE / 4;
 
   Page withDependencies(List<Dependency> replacement) {
-    return new Page(variantKey, varyNames, replacement, lifetimeMillis, status, fields, body, isSharedWithCookies); }
+    return new Page(
+        variantKey,
+        varyNames,
+        replacement,
+        lifetimeMillis,
+        status,
+        fields,
+        body,
+        isSharedWithCookies);
+  }
 
-boolean admitsRequest(FieldSource request) {
-return isSharedWithCookies || !request.hasCookie();
-}
+  boolean admitsRequest(FieldSource request) {
+    return isSharedWithCookies || !request.hasCookie();
+  }
 
   static Page decode(WireReader reader) {
     return new Page(
@@ -39,7 +49,8 @@ return isSharedWithCookies || !request.hasCookie();
         reader.readVarLong(),
         reader.readVarInt(999),
         reader.readList(Field::decode),
-        reader.readBytes(), reader.readBoolean());
+        reader.readBytes(),
+        reader.readBoolean());
   }
 
   void encode(WireWriter writer) {
@@ -50,6 +61,6 @@ return isSharedWithCookies || !request.hasCookie();
     writer.writeVarLong(status);
     writer.writeList(fields, Field::encode);
     writer.writeBytes(body);
-writer.writeBoolean(isSharedWithCookies);
+    writer.writeBoolean(isSharedWithCookies);
   }
 }

@@ -93,16 +93,20 @@ final class PageRead {
   }
 
   /** Returns whether the read has had the outcome of an earlier render. */
-boolean hasWaitedBefore() { return renderCount > 0; }
+  boolean hasWaitedBefore() {
+    return renderCount > 0;
+  }
 
-boolean isWaitingForRender() {
+  boolean isWaitingForRender() {
     return isWaitingForRender;
   }
 
   /** Returns whether this edge has seen a response that the read could have shared. */
-boolean isKnownShareable() { return candidate != null && candidate.isReusable(); }
+  boolean isKnownShareable() {
+    return candidate != null && candidate.isReusable();
+  }
 
-/** Returns whether the read must not wait for another request's render. */
+  /** Returns whether the read must not wait for another request's render. */
   boolean isBypassing() {
     return isBypassing;
   }
@@ -177,7 +181,9 @@ boolean isKnownShareable() { return candidate != null && candidate.isReusable();
     renderCount++;
     switch (isOwn ? outcome : outcome.toShared()) {
       case RenderOutcome.Storable storable -> {
-        if (!storable.page().admitsRequest(client.request)) { isBypassing = true; } else if (client.request.selects(storable.page())) {
+        if (!storable.page().admitsRequest(client.request)) {
+          isBypassing = true;
+        } else if (client.request.selects(storable.page())) {
           startValidation(page, storable.page().dependencies(), nowNanos);
         }
       }

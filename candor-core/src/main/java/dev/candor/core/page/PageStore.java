@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 /** The layout of the {@link PageCache}: pages by variant, and the markers that lead to them. */
 final class PageStore {
   private static final long BYPASS_NANOS = TimeUnit.SECONDS.toNanos(10);
-  
 
   private final PageCache cache;
 
@@ -34,8 +33,7 @@ final class PageStore {
   }
 
   boolean isBypassed(PageRequest request, long nowNanos) {
-    return cache.get(getBypassKey(request))
-            instanceof PageSlot.Bypass(long expiryNanos)
+    return cache.get(getBypassKey(request)) instanceof PageSlot.Bypass(long expiryNanos)
         && nowNanos < expiryNanos;
   }
 
@@ -71,8 +69,8 @@ final class PageStore {
     cache.remove(page.getPage().variantKey(), page);
   }
 
-/** Personal responses to requests with cookies must not stop the others from sharing renders. */
-private String getBypassKey(PageRequest request) {
-return (request.hasCookie() ? "\n\n" : "\n") + getVariantKey(request);
-}
+  /** Personal responses to requests with cookies must not stop the others from sharing renders. */
+  private String getBypassKey(PageRequest request) {
+    return (request.hasCookie() ? "\n\n" : "\n") + getVariantKey(request);
+  }
 }

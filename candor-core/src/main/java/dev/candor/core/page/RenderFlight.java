@@ -1,9 +1,9 @@
 package dev.candor.core.page;
 
-import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -11,12 +11,12 @@ import java.util.function.Consumer;
  * page is known to be shareable, its response may be personal, so the others wait only for a time.
  */
 final class RenderFlight {
-private static final long WAIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long WAIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-/** Applies to a read with other cookies than the leader's. */
-private static final long OTHER_USER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  /** Applies to a read with other cookies than the leader's. */
+  private static final long OTHER_USER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-private final long startNanos;
+  private final long startNanos;
   private final PageStore store;
   private final List<PageRead> waiters = new ArrayList<>();
 
@@ -24,7 +24,7 @@ private final long startNanos;
   private int earlyWaiterCount;
 
   RenderFlight(PageStore store, long startNanos) {
-this.startNanos = startNanos;
+    this.startNanos = startNanos;
     this.store = store;
   }
 
@@ -36,20 +36,27 @@ this.startNanos = startNanos;
     waiters.forEach(action);
   }
 
-  /** Removes and returns all reads but the leader once one has timed out. They form a new flight. */
-List<PageRead> removeOverdueWaiters(long nowNanos) {
-List<PageRead> followers = waiters.subList(1, waiters.size());
-long ageNanos = nowNanos - startNanos;
-if (ageNanos < OTHER_USER_TIMEOUT_NANOS || followers.stream().noneMatch(read -> !read.isKnownShareable() && (ageNanos >= WAIT_TIMEOUT_NANOS || isOtherUser(read)))) {
-return List.of();
-}
-List<PageRead> removed = List.copyOf(followers);
-followers.clear();
-earlyWaiterCount = Math.min(earlyWaiterCount, 1);
-return removed;
-}
+  /**
+   * Removes and returns all reads but the leader once one has timed out. They form a new flight.
+   */
+  List<PageRead> removeOverdueWaiters(long nowNanos) {
+    List<PageRead> followers = waiters.subList(1, waiters.size());
+    long ageNanos = nowNanos - startNanos;
+    if (ageNanos < OTHER_USER_TIMEOUT_NANOS
+        || followers.stream()
+            .noneMatch(
+                read ->
+                    !read.isKnownShareable()
+                        && (ageNanos >= WAIT_TIMEOUT_NANOS || isOtherUser(read)))) {
+      return List.of();
+    }
+    List<PageRead> removed = List.copyOf(followers);
+    followers.clear();
+    earlyWaiterCount = Math.min(earlyWaiterCount, 1);
+    return removed;
+  }
 
-PageRead getLeader() {
+  PageRead getLeader() {
     return waiters.getFirst();
   }
 
@@ -77,20 +84,30 @@ PageRead getLeader() {
       PageRead.RenderSource source =
           index < earlyWaiterCount ? PageRead.RenderSource.LATER : PageRead.RenderSource.OTHER;
       PageRead read = waiters.get(index);
-read.onRendered(appliesTo(outcome, read) ? outcome : new RenderOutcome.Abandoned(), page, isOwn && index == 0 ? PageRead.RenderSource.OWN : source, nowNanos);
+      read.onRendered(
+          appliesTo(outcome, read) ? outcome : new RenderOutcome.Abandoned(),
+          page,
+          isOwn && index == 0 ? PageRead.RenderSource.OWN : source,
+          nowNanos);
     }
   }
 
-/** Returns false if the leader's cookies may have caused {@code outcome}, so that {@code read} retries. */
-private boolean appliesTo(RenderOutcome outcome, PageRead read) {
-return switch (outcome) {
-case RenderOutcome.Failed _ -> read.isKnownShareable() || !isOtherUser(read) || read.hasWaitedBefore();
-case RenderOutcome.Unshared _ -> read.client.request().hasCookie() || !isOtherUser(read) || read.hasWaitedBefore();
-default -> true;
-};
-}
+  /**
+   * Returns false if the leader's cookies may have caused {@code outcome}, so that {@code read}
+   * retries.
+   */
+  private boolean appliesTo(RenderOutcome outcome, PageRead read) {
+    return switch (outcome) {
+      case RenderOutcome.Failed _ ->
+          read.isKnownShareable() || !isOtherUser(read) || read.hasWaitedBefore();
+      case RenderOutcome.Unshared _ ->
+          read.client.request().hasCookie() || !isOtherUser(read) || read.hasWaitedBefore();
+      default -> true;
+    };
+  }
 
-private boolean isOtherUser(PageRead read) {
-return !Objects.equals(read.client.request().getField("cookie"), getLeader().client.request().getField("cookie"));
-}
+  private boolean isOtherUser(PageRead read) {
+    return !Objects.equals(
+        read.client.request().getField("cookie"), getLeader().client.request().getField("cookie"));
+  }
 }

@@ -26,7 +26,8 @@ class PageMessageTest {
             Page.UNLIMITED_LIFETIME_MILLIS,
             200,
             FIELDS,
-            new byte[] {1, 2}, true);
+            new byte[] {1, 2},
+            true);
     return List.of(
         new PageMessage.Query(-1, new PageRequest("/p", FIELDS), SealedTicks.of(0, 7)),
         new PageMessage.Pending(2),

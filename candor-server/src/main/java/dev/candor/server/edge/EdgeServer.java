@@ -10,7 +10,10 @@ import dev.candor.server.admin.ManagedNode;
 import dev.candor.server.admin.MeshStatus;
 import dev.candor.server.admin.NodeContext;
 import dev.candor.server.config.NodeConfig;
+import dev.candor.server.edge.http.CorsHandler;
 import dev.candor.server.edge.http.EdgeHandler;
+import dev.candor.server.edge.http.WatchHandler;
+import dev.candor.server.edge.http.WatchSource;
 import dev.candor.server.http.HttpHandler;
 import dev.candor.server.page.PageHandler;
 import dev.candor.server.transport.MeshTransport;
@@ -53,7 +56,15 @@ public final class EdgeServer implements ManagedNode {
     EdgeReader reader = new MeshReader(node, topology, context.clock(), transport);
     var keyHandler =
         new EdgeHandler(reader, topology.shardCount(), context.access(), context.metrics());
-    handler = PageHandler.create(context, node, keyHandler);
+    var watchSource =
+        new WatchSource(
+            reader, node.getHitPath(), node.getCausalState(), topology, context.clock());
+    handler =
+        CorsHandler.create(
+            config.routes(),
+            context.access(),
+            new WatchHandler(
+                watchSource, context.access(), PageHandler.create(context, node, keyHandler)));
     EdgeMetrics.register(context.metrics(), node, cache, context.clock());
   }
 

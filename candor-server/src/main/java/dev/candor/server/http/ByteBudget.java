@@ -1,23 +1,22 @@
 package dev.candor.server.http;
 
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** A limit on the memory that all connections of a port hold for one purpose. Thread-safe. */
 final class ByteBudget {
-/** G1 gives an array of this size whole regions, which can double its cost. */
-private static final int HUMONGOUS_BYTES = 500 << 10;
-
+  /** G1 gives an array of this size whole regions, which can double its cost. */
+  private static final int HUMONGOUS_BYTES = 500 << 10;
 
   private final long maxBytes;
   private final AtomicLong reservedBytes = new AtomicLong();
 
   /** The number of holders of each large array. Arrays compare by identity. */
-private final Map<Object, Integer> holderCounts = new ConcurrentHashMap<>();
+  private final Map<Object, Integer> holderCounts = new ConcurrentHashMap<>();
 
-ByteBudget(long maxBytes) {
+  ByteBudget(long maxBytes) {
     this.maxBytes = maxBytes;
   }
 
@@ -30,19 +29,22 @@ ByteBudget(long maxBytes) {
   }
 
   /** Reserves {@code array}. A large one counts once, however many responses hold it. */
-boolean tryRetain(byte[] array) {
-return array.length <= HttpExchange.SLICE_BYTES ? tryReserve(array.length)
- : holderCounts.compute(array, (_, count) -> addHolder(array, count)) != null;
-}
+  boolean tryRetain(byte[] array) {
+    return array.length <= HttpExchange.SLICE_BYTES
+        ? tryReserve(array.length)
+        : holderCounts.compute(array, (_, count) -> addHolder(array, count)) != null;
+  }
 
-/** Undoes one {@link #tryRetain}. */
-void releaseArray(byte[] array) {
-if (array.length <= HttpExchange.SLICE_BYTES || holderCounts.computeIfPresent(array, (_, count) -> count == 1 ? null : count - 1) == null) {
-release(computeHeapBytes(array));
-}
-}
+  /** Undoes one {@link #tryRetain}. */
+  void releaseArray(byte[] array) {
+    if (array.length <= HttpExchange.SLICE_BYTES
+        || holderCounts.computeIfPresent(array, (_, count) -> count == 1 ? null : count - 1)
+            == null) {
+      release(computeHeapBytes(array));
+    }
+  }
 
-/** Reserves for an optimization, which leaves half of the budget to work that would fail. */
+  /** Reserves for an optimization, which leaves half of the budget to work that would fail. */
   boolean tryReserveOptional(int byteCount) {
     return reservedBytes.get() < maxBytes / 2 && tryReserve(byteCount);
   }
@@ -65,12 +67,14 @@ release(computeHeapBytes(array));
     }
   }
 
-private @Nullable Integer addHolder(byte[] array, @Nullable Integer holderCount) {
-if (holderCount != null) { return holderCount + 1; }
-return tryReserve(computeHeapBytes(array)) ? 1 : null;
-}
+  private @Nullable Integer addHolder(byte[] array, @Nullable Integer holderCount) {
+    if (holderCount != null) {
+      return holderCount + 1;
+    }
+    return tryReserve(computeHeapBytes(array)) ? 1 : null;
+  }
 
-private static int computeHeapBytes(byte[] array) {
-return array.length < HUMONGOUS_BYTES ? array.length : 2 * array.length;
-}
+  private static int computeHeapBytes(byte[] array) {
+    return array.length < HUMONGOUS_BYTES ? array.length : 2 * array.length;
+  }
 }

@@ -1,12 +1,12 @@
 package dev.candor.server.http;
 
-import io.netty.handler.codec.http2.Http2StreamChannel;
-import java.util.function.Predicate;
-import java.util.Objects;
 import io.netty.channel.Channel;
+import io.netty.handler.codec.http2.Http2StreamChannel;
 import io.netty.util.concurrent.Future;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -23,9 +23,9 @@ final class ClientTimer {
     /** The first byte of a request. */
     NEXT_REQUEST,
     /** The rest of a request, or the client's FIN. */
-CLIENT,
-/** Space in the send buffer or in an HTTP/2 window. */
-OUTPUT
+    CLIENT,
+    /** Space in the send buffer or in an HTTP/2 window. */
+    OUTPUT
   }
 
   private final HttpOptions options;
@@ -33,9 +33,8 @@ OUTPUT
   private final Supplier<Wait> state;
   private final long periodNanos;
 
-/** Reports the progress that no event of the channel shows. */
-private final Predicate<Wait> probe;
-
+  /** Reports the progress that no event of the channel shows. */
+  private final Predicate<Wait> probe;
 
   private Wait previousWait = Wait.HANDLER;
   private boolean progressed;
@@ -49,12 +48,14 @@ private final Predicate<Wait> probe;
     periodNanos =
         Math.min(options.clientTimeout().toNanos(), options.idleTimeout().toNanos())
             / SAMPLES_PER_TIMEOUT;
-if (channel instanceof Http2StreamChannel stream) {
-probe = Objects.requireNonNull(stream.parent().pipeline().get(Http2Traffic.class)).createProbe(stream, periodNanos);
-} else {
-SendProgress socket = new SendProgress(channel);
-probe = wait -> wait == Wait.OUTPUT && socket.pollProgress(periodNanos);
-}
+    if (channel instanceof Http2StreamChannel stream) {
+      probe =
+          Objects.requireNonNull(stream.parent().pipeline().get(Http2Traffic.class))
+              .createProbe(stream, periodNanos);
+    } else {
+      SendProgress socket = new SendProgress(channel);
+      probe = wait -> wait == Wait.OUTPUT && socket.pollProgress(periodNanos);
+    }
     Future<?> task =
         channel
             .eventLoop()
@@ -68,15 +69,23 @@ probe = wait -> wait == Wait.OUTPUT && socket.pollProgress(periodNanos);
   }
 
   /** Gives {@code closing} one client timeout to send its remaining output. */
-void closeAfterTimeout(Channel closing) {
-Future<?> task = closing.eventLoop().schedule(() -> { var _ = closing.close(); }, options.clientTimeout().toNanos(), TimeUnit.NANOSECONDS);
-var _ = closing.closeFuture().addListener(_ -> task.cancel(false));
-}
+  void closeAfterTimeout(Channel closing) {
+    Future<?> task =
+        closing
+            .eventLoop()
+            .schedule(
+                () -> {
+                  var _ = closing.close();
+                },
+                options.clientTimeout().toNanos(),
+                TimeUnit.NANOSECONDS);
+    var _ = closing.closeFuture().addListener(_ -> task.cancel(false));
+  }
 
-private void checkProgress() {
+  private void checkProgress() {
     Wait wait = state.get();
-boolean awaitsClient = wait == Wait.CLIENT || wait == Wait.OUTPUT;
-progressed |= awaitsClient && probe.test(wait);
+    boolean awaitsClient = wait == Wait.CLIENT || wait == Wait.OUTPUT;
+    progressed |= awaitsClient && probe.test(wait);
     boolean stalled = !progressed && wait == previousWait && wait != Wait.HANDLER;
     stalledNanos = stalled ? stalledNanos + periodNanos : 0;
     progressed = false;

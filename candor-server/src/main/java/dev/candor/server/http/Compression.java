@@ -1,16 +1,16 @@
 package dev.candor.server.http;
 
-import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
-import java.util.regex.Matcher;
-import java.util.zip.GZIPOutputStream;
-import java.io.IOException;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import java.io.ByteArrayOutputStream;
-import java.io.OutputStream;
-import java.util.zip.Deflater;
-import java.io.UncheckedIOException;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.Deflater;
+import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
 
 /** Compresses cached text with gzip, once for each body. Thread-safe. */
 public final class Compression {
@@ -18,29 +18,39 @@ public final class Compression {
   private static final int MIN_BODY_BYTES = 1_025;
 
   private static final int ENTRY_OVERHEAD_BYTES = 128;
-  private static final Pattern TEXT_TYPE = Pattern.compile("(?i)(?:text/|[^;]*[/+-](?:json|ndjson|xml|javascript|yaml)\\s*(?:;|$))");
+  private static final Pattern TEXT_TYPE =
+      Pattern.compile("(?i)(?:text/|[^;]*[/+-](?:json|ndjson|xml|javascript|yaml)\\s*(?:;|$))");
   private static final Pattern GZIP = createCodingPattern("(?:x-)?gzip");
   private static final Pattern ANY_CODING = createCodingPattern("\\*");
 
   /** Weak keys compare by identity, and end with the cached version. */
   private static final LoadingCache<byte[], byte[]> COMPRESSED_BODIES =
-      Caffeine.newBuilder().weakKeys().executor(Runnable::run).maximumWeight(Runtime.getRuntime().maxMemory() / 32)
-          .<byte[], byte[]>weigher((_, compressed) -> compressed.length + ENTRY_OVERHEAD_BYTES).build(Compression::compressBody);
+      Caffeine.newBuilder()
+          .weakKeys()
+          .executor(Runnable::run)
+          .maximumWeight(Runtime.getRuntime().maxMemory() / 32)
+          .<byte[], byte[]>weigher((_, compressed) -> compressed.length + ENTRY_OVERHEAD_BYTES)
+          .build(Compression::compressBody);
 
   private Compression() {}
 
   /** Returns whether a response with this body depends on Accept-Encoding. */
   public static boolean isCompressible(String contentType, int bodyLength) {
-    return bodyLength >= MIN_BODY_BYTES && switch (contentType) {
-      case "", "application/octet-stream" -> false;
-      case "application/json", "text/plain" -> true;
-      default -> TEXT_TYPE.matcher(contentType).lookingAt();
-    };
+    return bodyLength >= MIN_BODY_BYTES
+        && switch (contentType) {
+          case "", "application/octet-stream" -> false;
+          case "application/json", "text/plain" -> true;
+          default -> TEXT_TYPE.matcher(contentType).lookingAt();
+        };
   }
 
   public static boolean acceptsGzip(@Nullable String acceptEncoding) {
-    if (acceptEncoding == null) { return false; }
-    if (acceptEncoding.equals("gzip") || acceptEncoding.startsWith("gzip,")) { return true; }
+    if (acceptEncoding == null) {
+      return false;
+    }
+    if (acceptEncoding.equals("gzip") || acceptEncoding.startsWith("gzip,")) {
+      return true;
+    }
     Matcher coding = GZIP.matcher(acceptEncoding);
     return (coding.find() || coding.usePattern(ANY_CODING).find(0)) && coding.group(1) == null;
   }
@@ -52,7 +62,8 @@ public final class Compression {
 
   /** Matches a member of Accept-Encoding. Group 1 is present if its weight is 0. */
   private static Pattern createCodingPattern(String name) {
-    return Pattern.compile("(?i)(?:^|,)\\s*+" + name + "\\s*+(?:(;\\s*+q=0(?:\\.0*+)?\\s*+)|;[^,]*+)?(?:,|$)");
+    return Pattern.compile(
+        "(?i)(?:^|,)\\s*+" + name + "\\s*+(?:(;\\s*+q=0(?:\\.0*+)?\\s*+)|;[^,]*+)?(?:,|$)");
   }
 
   private static byte[] compressBody(byte[] body) {

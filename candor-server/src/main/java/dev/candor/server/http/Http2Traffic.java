@@ -1,16 +1,17 @@
 package dev.candor.server.http;
 
-import io.netty.channel.ChannelPromise;
-import io.netty.handler.codec.http2.Http2StreamChannel;
 import io.netty.channel.ChannelHandler;
-import io.netty.handler.codec.http2.Http2WindowUpdateFrame;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.handler.codec.http2.Http2DataFrame;
-import io.netty.handler.codec.http2.Http2Connection;
 import io.netty.channel.ChannelHandlerContext;
-import java.util.function.Predicate;
-import io.netty.handler.codec.http2.Http2Stream;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+import io.netty.handler.codec.http2.Http2Connection;
+import io.netty.handler.codec.http2.Http2DataFrame;
+import io.netty.handler.codec.http2.Http2Stream;
+import io.netty.handler.codec.http2.Http2StreamChannel;
+import io.netty.handler.codec.http2.Http2WindowUpdateFrame;
+import java.util.function.Predicate;
+
 /**
  * Tells a stream that waits for its share of a busy HTTP/2 connection from one that its client has
  * stalled.
@@ -26,7 +27,9 @@ final class Http2Traffic extends ChannelInboundHandlerAdapter {
     windowUpdateKey = connection.newKey();
   }
 
-  /** Returns the handler for the socket's side of the codec, where flow control has been applied. */
+  /**
+   * Returns the handler for the socket's side of the codec, where flow control has been applied.
+   */
   ChannelHandler createWriteCounter() {
     return new ChannelOutboundHandlerAdapter() {
       @Override
@@ -37,7 +40,9 @@ final class Http2Traffic extends ChannelInboundHandlerAdapter {
     };
   }
 
-  /** Returns the {@link ClientTimer}'s test of whether a stream has progressed since the last test. */
+  /**
+   * Returns the {@link ClientTimer}'s test of whether a stream has progressed since the last test.
+   */
   Predicate<ClientTimer.Wait> createProbe(Http2StreamChannel channel, long periodNanos) {
     SendProgress socket = new SendProgress(channel.parent());
     return new Predicate<>() {
@@ -51,7 +56,9 @@ final class Http2Traffic extends ChannelInboundHandlerAdapter {
         if (wait == ClientTimer.Wait.OUTPUT) {
           return pollWindow(channel) && (hasSent || socket.pollProgress(periodNanos));
         }
-        if (receivedBytes - previousReceivedBytes < HttpConnection.BODY_PROGRESS_BYTES) { return false; }
+        if (receivedBytes - previousReceivedBytes < HttpConnection.BODY_PROGRESS_BYTES) {
+          return false;
+        }
         previousReceivedBytes = receivedBytes;
         return true;
       }
@@ -64,7 +71,9 @@ final class Http2Traffic extends ChannelInboundHandlerAdapter {
       receivedBytes += data.content().readableBytes();
     } else if (message instanceof Http2WindowUpdateFrame update) {
       Http2Stream stream = connection.stream(update.stream().id());
-      if (stream != null) { stream.setProperty(windowUpdateKey, true); }
+      if (stream != null) {
+        stream.setProperty(windowUpdateKey, true);
+      }
     }
     context.fireChannelRead(message);
   }
@@ -72,6 +81,8 @@ final class Http2Traffic extends ChannelInboundHandlerAdapter {
   /** Returns whether the stream's window is open, or has been since the last call. */
   private boolean pollWindow(Http2StreamChannel channel) {
     Http2Stream stream = connection.stream(channel.stream().id());
-    return stream != null && (stream.removeProperty(windowUpdateKey) != null || connection.remote().flowController().windowSize(stream) > 0);
+    return stream != null
+        && (stream.removeProperty(windowUpdateKey) != null
+            || connection.remote().flowController().windowSize(stream) > 0);
   }
 }

@@ -1,6 +1,5 @@
 package dev.candor.server.http;
 
-import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -16,6 +15,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http2.DefaultHttp2PingFrame;
 import io.netty.handler.codec.http2.Http2Exception;
@@ -147,19 +147,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   /** Ends the only exchange, and replaces HTTP with a relay to {@code peer}. */
-void startTunnel(Channel peer) {
-exchanges.remove().release();
-input.releaseAll();
-requestComplete = true;
-channel.pipeline().replace(this, null, new Tunnel(peer, timer));
-channel.pipeline().remove(HttpResponseEncoder.class);
-channel.pipeline().remove(RequestDecoder.class);
-partialHead = false;
-peer.pipeline().addLast(new Tunnel(channel, timer));
-channel.config().setAutoRead(true);
-}
+  void startTunnel(Channel peer) {
+    exchanges.remove().release();
+    input.releaseAll();
+    requestComplete = true;
+    channel.pipeline().replace(this, null, new Tunnel(peer, timer));
+    channel.pipeline().remove(HttpResponseEncoder.class);
+    channel.pipeline().remove(RequestDecoder.class);
+    partialHead = false;
+    peer.pipeline().addLast(new Tunnel(channel, timer));
+    channel.config().setAutoRead(true);
+  }
 
-void close() {
+  void close() {
     var _ = channel.close();
   }
 
@@ -382,8 +382,10 @@ void close() {
   }
 
   private ClientTimer.Wait getWait() {
-    if (!channel.isWritable() || (lastWrite != null && !lastWrite.isDone())) { return ClientTimer.Wait.OUTPUT; }
-if (closing) {
+    if (!channel.isWritable() || (lastWrite != null && !lastWrite.isDone())) {
+      return ClientTimer.Wait.OUTPUT;
+    }
+    if (closing) {
       return ClientTimer.Wait.CLIENT;
     }
     if (exchanges.isEmpty()) {

@@ -1,11 +1,11 @@
 package dev.candor.server.http;
 
-import io.netty.buffer.Unpooled;
-import java.util.ArrayList;
-import io.netty.channel.Channel;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -19,8 +19,10 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.codec.http2.Http2StreamChannel;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -63,7 +65,7 @@ public final class HttpExchange {
   private long arrivalNanos;
   private int pipeliningBytes;
   private int bufferBytes;
-private @Nullable List<byte[]> retainedBodies;
+  private @Nullable List<byte[]> retainedBodies;
 
   HttpExchange(HttpConnection connection, HttpRequest request) {
     this.connection = connection;
@@ -236,48 +238,68 @@ private @Nullable List<byte[]> retainedBodies;
   }
 
   /**
- * Sends a response whose body wraps an array of a cache, or answers 503. The cache can evict that
- * array at any time, so it counts against the port's limit until it is sent.
- */
-public void respondFromCache(FullHttpResponse response) {
-execute(() -> {
-  ByteBuf body = response.content();
-  // A connection sends one response, but can hold many pipelined ones.
-  if (body.capacity() > (writer.isActive() ? UNCOUNTED_BYTES : EXCHANGE_OVERHEAD_BYTES / 2)) {
-    retainBody(body.array());
+   * Sends a response whose body wraps an array of a cache, or answers 503. The cache can evict that
+   * array at any time, so it counts against the port's limit until it is sent.
+   */
+  public void respondFromCache(FullHttpResponse response) {
+    execute(
+        () -> {
+          ByteBuf body = response.content();
+          // A connection sends one response, but can hold many pipelined ones.
+          if (body.capacity()
+              > (writer.isActive() ? UNCOUNTED_BYTES : EXCHANGE_OVERHEAD_BYTES / 2)) {
+            retainBody(body.array());
+          }
+          writer.writeComplete(response);
+        });
   }
-  writer.writeComplete(response);
-});
-}
 
-/** Counts {@code body} against the port's limit until the response is sent, or throws a 503. */
-public void retainBody(byte[] body) {
-if (writer.isEnded()) { return; }
-ByteBudget budget = connection.getServer().getBufferBudget();
-if (!budget.tryRetain(body)) { throw budget.describeExhaustion().toException(); }
-if (retainedBodies == null) { retainedBodies = new ArrayList<>(1); }
-retainedBodies.add(body);
-}
+  /** Counts {@code body} against the port's limit until the response is sent, or throws a 503. */
+  public void retainBody(byte[] body) {
+    if (writer.isEnded()) {
+      return;
+    }
+    ByteBudget budget = connection.getServer().getBufferBudget();
+    if (!budget.tryRetain(body)) {
+      throw budget.describeExhaustion().toException();
+    }
+    if (retainedBodies == null) {
+      retainedBodies = new ArrayList<>(1);
+    }
+    retainedBodies.add(body);
+  }
 
-/** Sets a function that adds fields to the final response, whichever handler or error sends it. */
-public void setHeadDecorator(Consumer<HttpHeaders> decorator) {
-writer.setHeadDecorator(decorator);
-}
+  /**
+   * Sets a function that adds fields to the final response, whichever handler or error sends it.
+   */
+  public void setHeadDecorator(Consumer<HttpHeaders> decorator) {
+    writer.setHeadDecorator(decorator);
+  }
 
-/** Returns whether the node is stopping, so that an endless response must end. */
-public boolean isDraining() {
-return connection.getServer().isDraining();
-}
+  /** Keeps the kernel from queueing megabytes of an event stream for a slow client. */
+  public void limitUnsentBytes() {
+    Channel channel = connection.getChannel();
+    if ((channel instanceof Http2StreamChannel ? channel.parent() : channel)
+            instanceof EpollSocketChannel socket
+        && socket.isActive()) {
+      socket.config().setTcpNotSentLowAt(2 * UNCOUNTED_BYTES);
+    }
+  }
 
-/**
- * Sends a 101 with {@code headers}, and then relays bytes between the client and {@code peer}, a
- * channel of the same event loop, until either closes. The request must be HTTP/1.1.
- */
-public void switchProtocols(HttpHeaders headers, Channel peer) {
-writer.writeInterim(HttpResponseStatus.SWITCHING_PROTOCOLS, headers);
-writer.release();
-connection.startTunnel(peer);
-}
+  /** Returns whether the node is stopping, so that an endless response must end. */
+  public boolean isDraining() {
+    return connection.getServer().isDraining();
+  }
+
+  /**
+   * Sends a 101 with {@code headers}, and then relays bytes between the client and {@code peer}, a
+   * channel of the same event loop, until either closes. The request must be HTTP/1.1.
+   */
+  public void switchProtocols(HttpHeaders headers, Channel peer) {
+    writer.writeInterim(HttpResponseStatus.SWITCHING_PROTOCOLS, headers);
+    writer.release();
+    connection.startTunnel(peer);
+  }
 
   /**
    * Sends {@code head} and one or more unpooled chunks, taking each once the socket took the last.
@@ -321,13 +343,17 @@ connection.startTunnel(peer);
   }
 
   /** As {@link #writeChunk}, for bytes that responses share. Returns null at the port's limit. */
-public @Nullable ChannelFuture writeSharedChunk(byte[] chunk) {
-if (chunk.length <= UNCOUNTED_BYTES) { return writeChunk(Unpooled.wrappedBuffer(chunk)); }
-ByteBudget budget = connection.getServer().getBufferBudget();
-return budget.tryRetain(chunk) ? writeChunk(Unpooled.wrappedBuffer(chunk)).addListener(_ -> budget.releaseArray(chunk)) : null;
-}
+  public @Nullable ChannelFuture writeSharedChunk(byte[] chunk) {
+    if (chunk.length <= UNCOUNTED_BYTES) {
+      return writeChunk(Unpooled.wrappedBuffer(chunk));
+    }
+    ByteBudget budget = connection.getServer().getBufferBudget();
+    return budget.tryRetain(chunk)
+        ? writeChunk(Unpooled.wrappedBuffer(chunk)).addListener(_ -> budget.releaseArray(chunk))
+        : null;
+  }
 
-public void endResponse() {
+  public void endResponse() {
     writer.writeEnd();
   }
 
@@ -393,10 +419,11 @@ public void endResponse() {
           () -> connection.getServer().getBufferBudget().release(bufferBytes));
     }
     List<byte[]> bodies = retainedBodies;
-if (bodies != null) {
-connection.runAfterOutput(() -> bodies.forEach(connection.getServer().getBufferBudget()::releaseArray));
-}
-if (bodyListener instanceof BodyCollector collector) {
+    if (bodies != null) {
+      connection.runAfterOutput(
+          () -> bodies.forEach(connection.getServer().getBufferBudget()::releaseArray));
+    }
+    if (bodyListener instanceof BodyCollector collector) {
       collector.release();
     }
     if (aborted && abortListener != null) {

@@ -1,7 +1,5 @@
 package dev.candor.server.http;
 
-import io.netty.handler.codec.http2.Http2CodecUtil;
-import io.netty.handler.codec.http2.DefaultHttp2WindowUpdateFrame;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -12,8 +10,8 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseEncoder;
-import io.netty.handler.codec.http2.DefaultHttp2ResetFrame;
-import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.DefaultHttp2WindowUpdateFrame;
+import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2FrameCodec;
 import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
 import io.netty.handler.codec.http2.Http2MultiplexHandler;
@@ -27,15 +25,15 @@ import io.netty.util.ReferenceCountUtil;
 
 /** Builds a connection's Netty pipeline: HTTP/1.1, or over TLS whichever version ALPN selects. */
 record Pipelines(ServerState server, HttpHandler handler) {
-  
 
   /** Unread bodies on all streams stay below the half of this window that Netty waits for. */
-private static final int CONNECTION_WINDOW_BYTES = 2 * HttpOptions.MAX_STREAMS_PER_CONNECTION * Http2CodecUtil.DEFAULT_WINDOW_SIZE;
+  private static final int CONNECTION_WINDOW_BYTES =
+      2 * HttpOptions.MAX_STREAMS_PER_CONNECTION * Http2CodecUtil.DEFAULT_WINDOW_SIZE;
 
-/** A page that cancels its images or searches exceeds Netty's default of 200 in 30 s. */
-private static final int MAX_RESETS_PER_SECOND = 2_000;
+  /** A page that cancels its images or searches exceeds Netty's default of 200 in 30 s. */
+  private static final int MAX_RESETS_PER_SECOND = 2_000;
 
-void configure(Channel channel) {
+  void configure(Channel channel) {
     var tlsFactory = server.getOptions().tls();
     if (tlsFactory == null) {
       configureHttp1(channel);
@@ -114,7 +112,9 @@ void configure(Channel channel) {
                     .maxConcurrentStreams(HttpOptions.MAX_STREAMS_PER_CONNECTION)
                     .maxHeaderListSize(
                         HttpOptions.MAX_REQUEST_LINE_BYTES + HttpOptions.MAX_HEADER_BYTES))
-            .decoderEnforceMaxRstFramesPerWindow(MAX_RESETS_PER_SECOND, 1).encoderEnforceMaxRstFramesPerWindow(MAX_RESETS_PER_SECOND, 1).gracefulShutdownTimeoutMillis(server.getOptions().clientTimeout().toMillis())
+            .decoderEnforceMaxRstFramesPerWindow(MAX_RESETS_PER_SECOND, 1)
+            .encoderEnforceMaxRstFramesPerWindow(MAX_RESETS_PER_SECOND, 1)
+            .gracefulShutdownTimeoutMillis(server.getOptions().clientTimeout().toMillis())
             .build();
     ClientTimer timer =
         new ClientTimer(
@@ -129,13 +129,26 @@ void configure(Channel channel) {
           @Override
           protected void initChannel(Channel stream) {
             timer.recordProgress();
-            if (codec.connection().numActiveStreams() > 1) { stream.pipeline().addLast(new StreamAdmission(server.getConcurrencyBudget())); }
-stream.pipeline().addLast(new Http2StreamFrameToHttpObjectCodec(true), new HttpConnection(server, handler, stream));
+            if (codec.connection().numActiveStreams() > 1) {
+              stream.pipeline().addLast(new StreamAdmission(server.getConcurrencyBudget()));
+            }
+            stream
+                .pipeline()
+                .addLast(
+                    new Http2StreamFrameToHttpObjectCodec(true),
+                    new HttpConnection(server, handler, stream));
           }
         };
     Http2Traffic traffic = new Http2Traffic(codec.connection());
-channel.pipeline().addLast(traffic.createWriteCounter(), codec, traffic, new Http2MultiplexHandler(streamInitializer), new Http2Lifecycle());
-var _ = channel.writeAndFlush(new DefaultHttp2WindowUpdateFrame(CONNECTION_WINDOW_BYTES));
+    channel
+        .pipeline()
+        .addLast(
+            traffic.createWriteCounter(),
+            codec,
+            traffic,
+            new Http2MultiplexHandler(streamInitializer),
+            new Http2Lifecycle());
+    var _ = channel.writeAndFlush(new DefaultHttp2WindowUpdateFrame(CONNECTION_WINDOW_BYTES));
   }
 
   /** Handles the events of an HTTP/2 connection that belong to no stream. */

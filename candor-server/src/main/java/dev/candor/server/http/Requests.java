@@ -1,11 +1,11 @@
 package dev.candor.server.http;
 
-import io.netty.handler.codec.http.HttpMethod;
 import dev.candor.client.InvalidKeyException;
 import dev.candor.client.Keys;
 import dev.candor.client.Version;
 import dev.candor.client.VersionVector;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,13 +33,19 @@ public final class Requests {
   }
 
   /** As {@link #parsePath}, for a path that need not be a key and so may have any length. */
-public static String parseUrlPath(String path) {
-try { return Keys.normalizeUrlPath(path); } catch (InvalidKeyException e) { throw createKeyProblem(e); }
-}
+  public static String parseUrlPath(String path) {
+    try {
+      return Keys.normalizeUrlPath(path);
+    } catch (InvalidKeyException e) {
+      throw createKeyProblem(e);
+    }
+  }
 
-public static boolean isRead(HttpMethod method) { return method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD); }
+  public static boolean isRead(HttpMethod method) {
+    return method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD);
+  }
 
-/** Returns the highest version of each shard that the {@code Candor-After} fields name. */
+  /** Returns the highest version of each shard that the {@code Candor-After} fields name. */
   public static List<Version> parseAfter(HttpHeaders headers, int shardCount) {
     return parseAfter(String.join(",", headers.getAll(CandorHeaders.AFTER)), shardCount);
   }

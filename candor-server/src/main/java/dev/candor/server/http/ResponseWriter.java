@@ -1,6 +1,5 @@
 package dev.candor.server.http;
 
-import java.util.function.Consumer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
@@ -25,6 +24,7 @@ import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +39,7 @@ final class ResponseWriter {
   private final boolean isHttp11;
   private final List<HeldWrite> heldWrites = new ArrayList<>();
   private @Nullable Consumer<HttpHeaders> headDecorator;
-private boolean awaitsContinue;
+  private boolean awaitsContinue;
   private boolean reusable;
   private boolean active;
   private boolean started;
@@ -57,11 +57,15 @@ private boolean awaitsContinue;
     return isHead;
   }
 
-  void setHeadDecorator(Consumer<HttpHeaders> decorator) { headDecorator = decorator; }
+  void setHeadDecorator(Consumer<HttpHeaders> decorator) {
+    headDecorator = decorator;
+  }
 
-boolean isActive() { return active; }
+  boolean isActive() {
+    return active;
+  }
 
-boolean isStarted() {
+  boolean isStarted() {
     return started;
   }
 
@@ -201,7 +205,9 @@ boolean isStarted() {
     if (message instanceof HttpResponse head
         && head.status().codeClass() != HttpStatusClass.INFORMATIONAL) {
       addConnectionFields(head);
-if (headDecorator != null) { headDecorator.accept(head.headers()); }
+      if (headDecorator != null) {
+        headDecorator.accept(head.headers());
+      }
     }
     connection.write(message, promise);
   }

@@ -1,12 +1,13 @@
 package dev.candor.server.http;
 
-import io.netty.util.ReferenceCountUtil;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.handler.codec.http2.Http2HeadersFrame;
+import io.netty.handler.codec.http2.DefaultHttp2ResetFrame;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Error;
-import io.netty.handler.codec.http2.DefaultHttp2ResetFrame;
-import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http2.Http2HeadersFrame;
+import io.netty.util.ReferenceCountUtil;
+
 /** Reserves the memory of an additional HTTP/2 stream at its first frame, or refuses the stream. */
 final class StreamAdmission extends ChannelInboundHandlerAdapter {
   private static final int STREAM_BYTES = 2 * HttpExchange.UNCOUNTED_BYTES;

@@ -1,13 +1,14 @@
 package dev.candor.server.http;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.util.ReferenceCountUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelFutureListener;
+import io.netty.util.ReferenceCountUtil;
+
 /** Passes one channel's bytes to another, and reads no faster than that one writes. */
 final class Tunnel extends ChannelInboundHandlerAdapter {
   private final Channel peer;

@@ -2,8 +2,10 @@ package dev.candor.server.http;
 
 import dev.candor.core.fill.Value;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
 
@@ -30,6 +32,24 @@ public final class ValueResponses {
         .set(CandorHeaders.VERSION, value.version().toString())
         .set(HttpHeaderNames.ETAG, tag);
     return response;
+  }
+
+  /**
+   * As {@link #render}, with text compressed if the request accepts that. The entity tag names the
+   * version in either coding, so that it works in the If-Match of a write.
+   */
+  public static FullHttpResponse renderCached(Value value, HttpHeaders requestHeaders) {
+    FullHttpResponse response = render(value, requestHeaders);
+    if (!Compression.isCompressible(value.contentType(), value.getBodyLength())) {
+      return response;
+    }
+    response.headers().set(HttpHeaderNames.VARY, HttpHeaderNames.ACCEPT_ENCODING);
+    if (!response.status().equals(HttpResponseStatus.OK)
+        || !Compression.acceptsGzip(requestHeaders.get(HttpHeaderNames.ACCEPT_ENCODING))) {
+      return response;
+    }
+    response.headers().set(HttpHeaderNames.CONTENT_ENCODING, HttpHeaderValues.GZIP);
+    return response.replace(Unpooled.wrappedBuffer(Compression.getCompressed(getBody(value))));
   }
 
   /** Returns directives that forbid reuse without validation, and sharing an authorized answer. */

@@ -50,7 +50,10 @@ final class OriginHandler implements HttpHandler {
   @Override
   public void handle(HttpExchange exchange) {
     // The path of a page may be longer than a key.
-String path = exchange.getMethod().name().equals("PURGE") ? Requests.parseUrlPath(exchange.getPath()) : Requests.parsePath(exchange.getPath());
+    String path =
+        exchange.getMethod().name().equals("PURGE")
+            ? Requests.parseUrlPath(exchange.getPath())
+            : Requests.parsePath(exchange.getPath());
     if (Keys.isReserved(path)) {
       getEndpoint(path).handle(exchange);
       return;

@@ -1,10 +1,9 @@
 package dev.candor.server.page;
 
-import org.jspecify.annotations.Nullable;
-import dev.candor.server.http.Compression;
 import dev.candor.core.page.Field;
 import dev.candor.core.page.Page;
 import dev.candor.server.http.CandorHeaders;
+import dev.candor.server.http.Compression;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -18,18 +17,21 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Converts a response's header fields between their received, stored and sent forms. */
 final class PageFields {
   static final String ACCEPT_ENCODING = "accept-encoding";
 
-private PageFields() {}
+  private PageFields() {}
 
-/** Returns the value of a request field that selects a variant and reaches a shared render. */
-static @Nullable String normalizeValue(String name, @Nullable String value) {
-if (!name.equals(ACCEPT_ENCODING)) { return value; }
-return Compression.acceptsGzip(value) ? "gzip" : null;
-}
+  /** Returns the value of a request field that selects a variant and reaches a shared render. */
+  static @Nullable String normalizeValue(String name, @Nullable String value) {
+    if (!name.equals(ACCEPT_ENCODING)) {
+      return value;
+    }
+    return Compression.acceptsGzip(value) ? "gzip" : null;
+  }
 
   /**
    * Omits what each answer sets for itself, and the inputs, which the page holds in parsed form.
@@ -62,7 +64,7 @@ return Compression.acceptsGzip(value) ? "gzip" : null;
           (first, second) -> first + ", " + second);
     }
     combined.computeIfPresent(ACCEPT_ENCODING, PageFields::normalizeValue);
-return combined.entrySet().stream()
+    return combined.entrySet().stream()
         .map(entry -> new Field(entry.getKey(), entry.getValue()))
         .toList();
   }
@@ -96,10 +98,11 @@ return combined.entrySet().stream()
    */
   static void prepareForClient(HttpHeaders headers, boolean hasInputsOrTags, boolean isPrivate) {
     if (hasInputsOrTags) {
-// Such a page can change many times within the second of a date, so only its ETag validates it.
-headers.remove(HttpHeaderNames.LAST_MODIFIED);
-}
-if (hasInputsOrTags || isPrivate) {
+      // Such a page can change many times within the second of a date, so only its ETag validates
+      // it.
+      headers.remove(HttpHeaderNames.LAST_MODIFIED);
+    }
+    if (hasInputsOrTags || isPrivate) {
       CacheDirectives directives = CacheDirectives.parseCacheControl(headers);
       List<String> kept = new ArrayList<>(List.of("no-cache"));
       if (isPrivate || directives.contains("private")) {

@@ -1,6 +1,5 @@
 package dev.candor.server.page;
 
-import java.util.regex.Pattern;
 import dev.candor.client.Keys;
 import dev.candor.client.Version;
 import dev.candor.core.edge.EdgeNode;
@@ -33,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +52,7 @@ public final class PageHandler implements HttpHandler {
 
   private static final Pattern DOT_SEGMENT = Pattern.compile("(?i)/(?:\\.|%2e){1,2}(?:/|$)");
 
-private final PageServices services;
+  private final PageServices services;
   private final EdgeHandler keyHandler;
   private final AccessControl access;
   private final int shardCount;
@@ -95,12 +95,18 @@ private final PageServices services;
   @Override
   public void handle(HttpExchange exchange) {
     String path = Requests.parseUrlPath(exchange.getPath());
-RouteConfig route = findUpstreamRoute(path);
-if (route == null) { keyHandler.handle(exchange); return; }
-// Some servers do not resolve dot segments, and would choose another route than this edge.
-String forwardedPath = !path.equals(exchange.getPath()) && DOT_SEGMENT.matcher(exchange.getPath()).find() ? path : exchange.getPath();
-String principal = access.checkPath(path, forwardedPath, getAuthorization(exchange, route));
-String query = exchange.getTarget().substring(exchange.getPath().length());
+    RouteConfig route = findUpstreamRoute(path);
+    if (route == null) {
+      keyHandler.handle(exchange);
+      return;
+    }
+    // Some servers do not resolve dot segments, and would choose another route than this edge.
+    String forwardedPath =
+        !path.equals(exchange.getPath()) && DOT_SEGMENT.matcher(exchange.getPath()).find()
+            ? path
+            : exchange.getPath();
+    String principal = access.checkPath(path, forwardedPath, getAuthorization(exchange, route));
+    String query = exchange.getTarget().substring(exchange.getPath().length());
     // HTTP/2 can carry characters that would end an HTTP/1.1 request line.
     if ((query + exchange.getHeaders().get(HttpHeaderNames.HOST, ""))
         .chars()
@@ -111,11 +117,20 @@ String query = exchange.getTarget().substring(exchange.getPath().length());
     }
     var routed =
         new RoutedRequest(
-            exchange, route, Objects.requireNonNull(upstreams.get(route.upstream())), path, forwardedPath + query, principal);
+            exchange,
+            route,
+            Objects.requireNonNull(upstreams.get(route.upstream())),
+            path,
+            forwardedPath + query,
+            principal);
     switch (exchange.getMethod().name()) {
       case "GET", "HEAD" -> {
-if (isPlainRead(exchange.getHeaders())) { read(routed); } else { new PassThrough(services, routed).start(); }
-}
+        if (isPlainRead(exchange.getHeaders())) {
+          read(routed);
+        } else {
+          new PassThrough(services, routed).start();
+        }
+      }
       case "PURGE" ->
           exchange.respond(
               Responses.createMethodNotAllowed(
@@ -141,7 +156,7 @@ if (isPlainRead(exchange.getHeaders())) { read(routed); } else { new PassThrough
 
   private void encodeHit(String path, DirectRequest request, DirectResponse response) {
     String principal = access.checkRead(path, request);
-if (principal == null && request.hasField(HttpHeaderNames.AUTHORIZATION)) {
+    if (principal == null && request.hasField(HttpHeaderNames.AUTHORIZATION)) {
       return;
     }
     String key =
@@ -155,7 +170,11 @@ if (principal == null && request.hasField(HttpHeaderNames.AUTHORIZATION)) {
     CachedPage hit =
         services
             .pages()
-            .findHit(key, name -> PageFields.normalizeValue(name, request.getField(AsciiString.of(name))), after, nowNanos);
+            .findHit(
+                key,
+                name -> PageFields.normalizeValue(name, request.getField(AsciiString.of(name))),
+                after,
+                nowNanos);
     if (hit != null && PageHead.of(hit, principal != null).encodeHit(request, response, nowNanos)) {
       keyHandler.getMetrics().recordServed(ReadResult.Source.HIT);
     }
@@ -214,24 +233,32 @@ if (principal == null && request.hasField(HttpHeaderNames.AUTHORIZATION)) {
   }
 
   private @Nullable RouteConfig findUpstreamRoute(String path) {
-RouteConfig route = access.findRoute(path);
-return route == null || route.upstream() == null || Keys.isReserved(path) ? null : route;
-}
+    RouteConfig route = access.findRoute(path);
+    return route == null || route.upstream() == null || Keys.isReserved(path) ? null : route;
+  }
 
-/**
- * A browser attaches cookies to the forms and WebSockets of any site, so the JWT cookie counts only
- * for reads, and for WebSockets from this host or from one of the route's origins.
- */
-private @Nullable String getAuthorization(HttpExchange exchange, RouteConfig route) {
-HttpHeaders headers = exchange.getHeaders();
-String origin = headers.get(HttpHeaderNames.ORIGIN);
-boolean isForeignSocket = origin != null && ProxyHeaders.isWebSocketUpgrade(headers) && !origin.endsWith("://" + headers.get(HttpHeaderNames.HOST)) && !route.corsOrigins().contains(origin);
-return Requests.isRead(exchange.getMethod()) && !isForeignSocket ? access.getAuthorization(headers) : headers.get(HttpHeaderNames.AUTHORIZATION);
-}
+  /**
+   * A browser attaches cookies to the forms and WebSockets of any site, so the JWT cookie counts
+   * only for reads, and for WebSockets from this host or from one of the route's origins.
+   */
+  private @Nullable String getAuthorization(HttpExchange exchange, RouteConfig route) {
+    HttpHeaders headers = exchange.getHeaders();
+    String origin = headers.get(HttpHeaderNames.ORIGIN);
+    boolean isForeignSocket =
+        origin != null
+            && ProxyHeaders.isWebSocketUpgrade(headers)
+            && !origin.endsWith("://" + headers.get(HttpHeaderNames.HOST))
+            && !route.corsOrigins().contains(origin);
+    return Requests.isRead(exchange.getMethod()) && !isForeignSocket
+        ? access.getAuthorization(headers)
+        : headers.get(HttpHeaderNames.AUTHORIZATION);
+  }
 
-private static boolean isPlainRead(HttpHeaders headers) {
-return headers.get(HttpHeaderNames.CONTENT_LENGTH, "0").equals("0") && !headers.contains(HttpHeaderNames.TRANSFER_ENCODING) && !ProxyHeaders.isWebSocketUpgrade(headers);
-}
+  private static boolean isPlainRead(HttpHeaders headers) {
+    return headers.get(HttpHeaderNames.CONTENT_LENGTH, "0").equals("0")
+        && !headers.contains(HttpHeaderNames.TRANSFER_ENCODING)
+        && !ProxyHeaders.isWebSocketUpgrade(headers);
+  }
 
   private static boolean hasCondition(DirectRequest request) {
     for (AsciiString name : CONDITION_NAMES) {

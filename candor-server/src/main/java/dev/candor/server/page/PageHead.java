@@ -1,28 +1,31 @@
 package dev.candor.server.page;
 
-import io.netty.handler.codec.http.HttpHeaderNames;
-import dev.candor.server.http.DirectRequest;
-import dev.candor.server.edge.http.EdgeHandler;
-import dev.candor.core.page.Page;
-import dev.candor.core.edge.ReadResult;
-import io.netty.util.AsciiString;
-import dev.candor.core.page.CachedPage;
-import io.netty.buffer.Unpooled;
 import com.dynatrace.hash4j.hashing.Hashing;
-import io.netty.handler.codec.http.HttpVersion;
-import java.util.HexFormat;
-import io.netty.handler.codec.http.HttpHeaderValues;
-import dev.candor.server.http.DirectResponse;
 import dev.candor.client.VersionVector;
-import java.util.List;
-import io.netty.handler.codec.http.FullHttpResponse;
+import dev.candor.core.edge.ReadResult;
+import dev.candor.core.page.CachedPage;
+import dev.candor.core.page.Page;
+import dev.candor.server.edge.http.EdgeHandler;
 import dev.candor.server.http.CandorHeaders;
-import org.jspecify.annotations.Nullable;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import dev.candor.server.http.Compression;
+import dev.candor.server.http.DirectRequest;
+import dev.candor.server.http.DirectResponse;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
-/** The fields that every answer from one cached page shares, in each content coding. Thread-safe. */
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.util.AsciiString;
+import java.util.HexFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fields that every answer from one cached page shares, in each content coding. Thread-safe.
+ */
 final class PageHead {
   private static final byte[] LINE_END = DirectResponse.encodeFragment("\r\n");
   private static final AsciiString FETCH_SITE = AsciiString.cached("sec-fetch-site");
@@ -37,7 +40,9 @@ final class PageHead {
     /** The head of a hit up to the value of Age. */
     volatile byte @Nullable [] encodedHit;
 
-    Representation(HttpHeaders headers) { this.headers = headers; }
+    Representation(HttpHeaders headers) {
+      this.headers = headers;
+    }
   }
 
   private final CachedPage cached;
@@ -54,13 +59,19 @@ final class PageHead {
     HttpHeaders headers = PageFields.toHeaders(page);
     PageFields.prepareForClient(headers, hasInputsOrTags, isAuthorized);
     if (hasInputsOrTags && !headers.contains(HttpHeaderNames.ETAG)) {
-      headers.set(HttpHeaderNames.ETAG, '"' + HexFormat.of().toHexDigits(Hashing.komihash5_0().hashBytesToLong(page.body())) + '"');
+      headers.set(
+          HttpHeaderNames.ETAG,
+          '"'
+              + HexFormat.of().toHexDigits(Hashing.komihash5_0().hashBytesToLong(page.body()))
+              + '"');
     }
     identity = new Representation(headers);
-    boolean isCompressible = page.status() == HttpResponseStatus.OK.code()
-        && Compression.isCompressible(headers.get(HttpHeaderNames.CONTENT_TYPE, ""), page.body().length)
-        && !headers.contains(HttpHeaderNames.CONTENT_ENCODING)
-        && !CacheDirectives.parseCacheControl(headers).contains("no-transform");
+    boolean isCompressible =
+        page.status() == HttpResponseStatus.OK.code()
+            && Compression.isCompressible(
+                headers.get(HttpHeaderNames.CONTENT_TYPE, ""), page.body().length)
+            && !headers.contains(HttpHeaderNames.CONTENT_ENCODING)
+            && !CacheDirectives.parseCacheControl(headers).contains("no-transform");
     if (isCompressible && !page.varyNames().contains(PageFields.ACCEPT_ENCODING)) {
       headers.add(HttpHeaderNames.VARY, PageFields.ACCEPT_ENCODING);
     }
@@ -69,7 +80,9 @@ final class PageHead {
 
   /** Returns the page's head. {@code isAuthorized} follows from its key, and so never changes. */
   static PageHead of(CachedPage cached, boolean isAuthorized) {
-    if (cached.getAttachment() instanceof PageHead head) { return head; }
+    if (cached.getAttachment() instanceof PageHead head) {
+      return head;
+    }
     PageHead head = new PageHead(cached, isAuthorized);
     cached.setAttachment(head);
     return head;
@@ -87,22 +100,40 @@ final class PageHead {
 
   /** Returns the whole page, without Cache-Status and Candor-Version. */
   FullHttpResponse createResponse(HttpHeaders request, long nowNanos) {
-    Representation selected = request.contains(HttpHeaderNames.RANGE) ? identity : selectRepresentation(request.get(HttpHeaderNames.ACCEPT_ENCODING), request.get(FETCH_SITE));
-    FullHttpResponse response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(cached.getPage().status()), Unpooled.wrappedBuffer(getBody(selected)));
-    response.headers().set(selected.headers).set(HttpHeaderNames.AGE, cached.getAgeMillis(nowNanos) / 1_000);
+    Representation selected =
+        request.contains(HttpHeaderNames.RANGE)
+            ? identity
+            : selectRepresentation(
+                request.get(HttpHeaderNames.ACCEPT_ENCODING), request.get(FETCH_SITE));
+    FullHttpResponse response =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1,
+            HttpResponseStatus.valueOf(cached.getPage().status()),
+            Unpooled.wrappedBuffer(getBody(selected)));
+    response
+        .headers()
+        .set(selected.headers)
+        .set(HttpHeaderNames.AGE, cached.getAgeMillis(nowNanos) / 1_000);
     return response;
   }
 
   /** Encodes an unconditional hit, or returns false if the page does not fit a direct response. */
   boolean encodeHit(DirectRequest request, DirectResponse response, long nowNanos) {
-    Representation selected = gzip == null ? identity : selectRepresentation(request.getField(HttpHeaderNames.ACCEPT_ENCODING), request.getField(FETCH_SITE));
+    Representation selected =
+        gzip == null
+            ? identity
+            : selectRepresentation(
+                request.getField(HttpHeaderNames.ACCEPT_ENCODING), request.getField(FETCH_SITE));
     byte[] body = getBody(selected);
     byte[] encoded = selected.encodedHit;
     if (encoded == null) {
-      encoded = encodeHead(selected.headers.copy().setInt(HttpHeaderNames.CONTENT_LENGTH, body.length));
+      encoded =
+          encodeHead(selected.headers.copy().setInt(HttpHeaderNames.CONTENT_LENGTH, body.length));
       selected.encodedHit = encoded;
     }
-    if (cached.getPage().status() != HttpResponseStatus.OK.code() || body.length > DirectResponse.MAX_BODY_BYTES || encoded.length > DirectResponse.MAX_HEAD_BYTES / 2) {
+    if (cached.getPage().status() != HttpResponseStatus.OK.code()
+        || body.length > DirectResponse.MAX_BODY_BYTES
+        || encoded.length > DirectResponse.MAX_HEAD_BYTES / 2) {
       return false;
     }
     response.append(encoded).appendDecimal(cached.getAgeMillis(nowNanos) / 1_000).append(LINE_END);
@@ -113,12 +144,19 @@ final class PageHead {
   /** Adds the fields that say how the read was answered. */
   static void addResult(HttpHeaders headers, VersionVector versions, String cacheStatus) {
     headers.add(CandorHeaders.CACHE_STATUS, cacheStatus);
-    if (!versions.isEmpty()) { headers.set(CandorHeaders.VERSION, versions.toString()); }
+    if (!versions.isEmpty()) {
+      headers.set(CandorHeaders.VERSION, versions.toString());
+    }
   }
 
   /** Another site could learn a private page's secrets from its compressed sizes (BREACH). */
-  private Representation selectRepresentation(@Nullable String acceptEncoding, @Nullable String fetchSite) {
-    return gzip != null && Compression.acceptsGzip(acceptEncoding) && !(isAuthorized && "cross-site".equals(fetchSite)) ? gzip : identity;
+  private Representation selectRepresentation(
+      @Nullable String acceptEncoding, @Nullable String fetchSite) {
+    return gzip != null
+            && Compression.acceptsGzip(acceptEncoding)
+            && !(isAuthorized && "cross-site".equals(fetchSite))
+        ? gzip
+        : identity;
   }
 
   private byte[] getBody(Representation selected) {
@@ -127,16 +165,21 @@ final class PageHead {
   }
 
   private static HttpHeaders convertToGzip(HttpHeaders identity) {
-    HttpHeaders headers = identity.copy().set(HttpHeaderNames.CONTENT_ENCODING, HttpHeaderValues.GZIP);
-    List.of("accept-ranges", "content-digest", "content-md5", "digest", "repr-digest").forEach(headers::remove);
+    HttpHeaders headers =
+        identity.copy().set(HttpHeaderNames.CONTENT_ENCODING, HttpHeaderValues.GZIP);
+    List.of("accept-ranges", "content-digest", "content-md5", "digest", "repr-digest")
+        .forEach(headers::remove);
     String tag = identity.get(HttpHeaderNames.ETAG, "");
-    return tag.endsWith("\"") ? headers.set(HttpHeaderNames.ETAG, tag.substring(0, tag.length() - 1) + GZIP_TAG_END) : headers;
+    return tag.endsWith("\"")
+        ? headers.set(HttpHeaderNames.ETAG, tag.substring(0, tag.length() - 1) + GZIP_TAG_END)
+        : headers;
   }
 
   private byte[] encodeHead(HttpHeaders fields) {
     addResult(fields, cached.getVersions(), EdgeHandler.getCacheStatus(ReadResult.Source.HIT));
     StringBuilder text = new StringBuilder("HTTP/1.1 200 OK\r\n");
-    fields.forEach(field -> text.append(field.getKey()).append(": ").append(field.getValue()).append("\r\n"));
+    fields.forEach(
+        field -> text.append(field.getKey()).append(": ").append(field.getValue()).append("\r\n"));
     return DirectResponse.encodeFragment(text.append("age: ").toString());
   }
 }

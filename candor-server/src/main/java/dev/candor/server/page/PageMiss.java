@@ -1,16 +1,15 @@
 package dev.candor.server.page;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import dev.candor.core.page.RenderOutcome;
-import dev.candor.core.page.Dependency;
 import dev.candor.client.Version;
 import dev.candor.client.VersionVector;
 import dev.candor.core.edge.ReadResult;
 import dev.candor.core.page.CachedPage;
+import dev.candor.core.page.Dependency;
 import dev.candor.core.page.Page;
 import dev.candor.core.page.PageFailure;
 import dev.candor.core.page.PageRequest;
 import dev.candor.core.page.PageResult;
+import dev.candor.core.page.RenderOutcome;
 import dev.candor.core.page.Renderer;
 import dev.candor.core.page.SealedTicks;
 import dev.candor.server.edge.http.EdgeHandler;
@@ -20,6 +19,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,10 +33,8 @@ final class PageMiss implements Renderer {
   private @Nullable Render lastRender;
   private List<Version> after = List.of();
 
-/** Whether the client has gone, or its response has begun. */
-private boolean isFinished;
-
-
+  /** Whether the client has gone, or its response has begun. */
+  private boolean isFinished;
 
   /** Creates a read that bypasses the cache if {@code request} is null. */
   PageMiss(PageServices services, RoutedRequest routed, @Nullable PageRequest request) {
@@ -51,7 +49,7 @@ private boolean isFinished;
   void start(List<Version> after, Runnable endListener) {
     // A render goes on without its client, because other reads may be waiting for it.
     exchange.setAbortListener(() -> isFinished = true);
-this.after = after;
+    this.after = after;
     Consumer<PageResult> callback =
         result -> {
           endListener.run();
@@ -87,31 +85,44 @@ this.after = after;
   }
 
   /**
- * Sends a storable response before its body has ended, if a second read finds its dependencies
- * current. Otherwise the client waits for the result of the first read.
- */
-private void startStreaming(List<Dependency> dependencies) {
-Render render = Objects.requireNonNull(lastRender);
-AtomicBoolean isFirstCall = new AtomicBoolean(true);
-Renderer replay = (_, _, callback) -> {
-  RenderOutcome outcome = isFirstCall.getAndSet(false) ? new RenderOutcome.Unshared(dependencies) : new RenderOutcome.Failed(PageFailure.STALE_RENDER);
-  services.executeOnMesh(nowNanos -> callback.onRendered(outcome, nowNanos));
-};
-Consumer<PageResult> callback = result -> exchange.execute(() -> {
-  if (!isFinished && render.equals(lastRender) && render.isBuffering() && result instanceof PageResult.Served served) {
-    isFinished = true;
-    sendServed(served);
+   * Sends a storable response before its body has ended, if a second read finds its dependencies
+   * current. Otherwise the client waits for the result of the first read.
+   */
+  private void startStreaming(List<Dependency> dependencies) {
+    Render render = Objects.requireNonNull(lastRender);
+    AtomicBoolean isFirstCall = new AtomicBoolean(true);
+    Renderer replay =
+        (_, _, callback) -> {
+          RenderOutcome outcome =
+              isFirstCall.getAndSet(false)
+                  ? new RenderOutcome.Unshared(dependencies)
+                  : new RenderOutcome.Failed(PageFailure.STALE_RENDER);
+          services.executeOnMesh(nowNanos -> callback.onRendered(outcome, nowNanos));
+        };
+    Consumer<PageResult> callback =
+        result ->
+            exchange.execute(
+                () -> {
+                  if (!isFinished
+                      && render.equals(lastRender)
+                      && render.isBuffering()
+                      && result instanceof PageResult.Served served) {
+                    isFinished = true;
+                    sendServed(served);
+                  }
+                });
+    services.executeOnMesh(
+        nowNanos -> services.pages().read(null, after, replay, callback, nowNanos));
   }
-});
-services.executeOnMesh(nowNanos -> services.pages().read(null, after, replay, callback, nowNanos));
-}
 
-private void onResult(PageResult result) {
+  private void onResult(PageResult result) {
     if (isFinished || !(result instanceof PageResult.Served unshared && unshared.page() == null)) {
       discardRender();
     }
-    if (isFinished) { return; }
-isFinished = true;
+    if (isFinished) {
+      return;
+    }
+    isFinished = true;
     switch (result) {
       case PageResult.Served served -> sendServed(served);
       case PageResult.Refused(ReadResult.Refused refusal) ->

@@ -1,11 +1,11 @@
 package dev.candor.server.page;
 
-import dev.candor.server.config.PagesConfig;
 import dev.candor.core.causal.CausalState;
 import dev.candor.core.node.Topology;
 import dev.candor.core.page.EdgePages;
 import dev.candor.core.page.PageFailure;
 import dev.candor.server.admin.NodeContext;
+import dev.candor.server.config.PagesConfig;
 import dev.candor.server.edge.http.EdgeHandler;
 import dev.candor.server.http.Problem;
 import dev.candor.server.metrics.Meters;
@@ -27,9 +27,11 @@ record PageServices(
     EdgeHandler keyHandler,
     PageMetrics metrics,
     Semaphore bufferedBytes) {
-  PagesConfig getConfig() { return node.config().pages(); }
+  PagesConfig getConfig() {
+    return node.config().pages();
+  }
 
-/** Runs {@code task} on the mesh thread, with the time at which it starts. */
+  /** Runs {@code task} on the mesh thread, with the time at which it starts. */
   void executeOnMesh(LongConsumer task) {
     node.transport().execute(() -> task.accept(node.clock().readNanos()));
   }

@@ -1,17 +1,14 @@
 package dev.candor.server.page;
 
-import dev.candor.server.http.Requests;
-import io.netty.channel.Channel;
-import java.util.Set;
-import dev.candor.client.Version;
 import dev.candor.client.VersionVector;
 import dev.candor.core.page.PageFailure;
-import dev.candor.core.page.PurgeKeys;
 import dev.candor.server.http.CandorHeaders;
 import dev.candor.server.http.HttpExchange;
+import dev.candor.server.http.Requests;
 import dev.candor.server.upstream.ProxyHeaders;
 import dev.candor.server.upstream.ResponseBody;
 import dev.candor.server.upstream.UpstreamCall;
+import io.netty.channel.Channel;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
@@ -23,24 +20,20 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
-import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
 
 /**
  * Streams a request that cannot use the cache to the application, and its response back: another
  * method than GET or HEAD, a read with a body, or a WebSocket.
  */
 final class PassThrough implements UpstreamCall.Listener {
-private static final Set<HttpMethod> SAFE_METHODS = Set.of(HttpMethod.GET, HttpMethod.HEAD, HttpMethod.OPTIONS, HttpMethod.TRACE);
+  private static final Set<HttpMethod> SAFE_METHODS =
+      Set.of(HttpMethod.GET, HttpMethod.HEAD, HttpMethod.OPTIONS, HttpMethod.TRACE);
 
-private final PageServices services;
+  private final PageServices services;
   private final RoutedRequest routed;
   private final HttpExchange exchange;
-  
+
   private boolean isAborted;
 
   PassThrough(PageServices services, RoutedRequest routed) {
@@ -50,7 +43,9 @@ private final PageServices services;
   }
 
   void start() {
-if (!SAFE_METHODS.contains(exchange.getMethod())) { ResponsePurge.checkReachable(services, routed.path()); }
+    if (!SAFE_METHODS.contains(exchange.getMethod())) {
+      ResponsePurge.checkReachable(services, routed.path());
+    }
     HttpRequest request =
         new DefaultHttpRequest(
             HttpVersion.HTTP_1_1,
@@ -59,10 +54,19 @@ if (!SAFE_METHODS.contains(exchange.getMethod())) { ResponsePurge.checkReachable
             PageHead.restoreTags(ProxyHeaders.createForwarded(exchange)));
     if (exchange.getHeaders().contains(HttpHeaderNames.TRANSFER_ENCODING)) {
       HttpUtil.setTransferEncodingChunked(request, true);
-    } else if (exchange.getMethod().equals(HttpMethod.GET) && HttpUtil.getContentLength(request, 0L) == 0 && ProxyHeaders.isWebSocketUpgrade(exchange.getHeaders())) {
-ProxyHeaders.addWebSocketUpgrade(request.headers());
-}
-    UpstreamCall call = routed.upstream().send(request, routed.getResponseTimeout(services.getConfig()), exchange.getEventLoop(), this);
+    } else if (exchange.getMethod().equals(HttpMethod.GET)
+        && HttpUtil.getContentLength(request, 0L) == 0
+        && ProxyHeaders.isWebSocketUpgrade(exchange.getHeaders())) {
+      ProxyHeaders.addWebSocketUpgrade(request.headers());
+    }
+    UpstreamCall call =
+        routed
+            .upstream()
+            .send(
+                request,
+                routed.getResponseTimeout(services.getConfig()),
+                exchange.getEventLoop(),
+                this);
     exchange.setAbortListener(
         () -> {
           isAborted = true;
@@ -101,27 +105,44 @@ ProxyHeaders.addWebSocketUpgrade(request.headers());
   public void onResponse(HttpResponse head, ResponseBody body) {
     services.metrics().recordForwarded(null);
     if (SAFE_METHODS.contains(exchange.getMethod()) || head.status().code() >= 400) {
-sendResponse(head, body, VersionVector.EMPTY);
-return;
-}
-new ResponsePurge(services, routed, head.headers()).awaitResult(versions -> sendResponse(head, body, versions), problem -> {
-body.cancel();
-exchange.respond(problem);
-});
-}
+      sendResponse(head, body, VersionVector.EMPTY);
+      return;
+    }
+    new ResponsePurge(services, routed, head.headers())
+        .awaitResult(
+            versions -> sendResponse(head, body, versions),
+            problem -> {
+              body.cancel();
+              exchange.respond(problem);
+            });
+  }
 
-@Override
-public void onUpgraded(HttpResponse head, Channel channel) {
-services.metrics().recordForwarded(null);
-if (isAborted) { var _ = channel.close(); } else { exchange.switchProtocols(ProxyHeaders.addWebSocketUpgrade(head.headers()), channel); }
-}
+  @Override
+  public void onUpgraded(HttpResponse head, Channel channel) {
+    services.metrics().recordForwarded(null);
+    if (isAborted) {
+      var _ = channel.close();
+    } else {
+      exchange.switchProtocols(ProxyHeaders.addWebSocketUpgrade(head.headers()), channel);
+    }
+  }
 
-private void sendResponse(HttpResponse head, ResponseBody body, VersionVector purgeVersions) {
-if (isAborted) { body.cancel(); return; }
-HttpHeaders headers = head.headers();
-PageFields.prepareForClient(headers, PageFields.hasInputsOrTags(headers), routed.principal() != null && Requests.isRead(exchange.getMethod()));
-headers.add(CandorHeaders.CACHE_STATUS, Requests.isRead(exchange.getMethod()) ? "candor; fwd=bypass" : "candor; fwd=method");
-if (!purgeVersions.isEmpty()) { headers.add(CandorHeaders.VERSION, purgeVersions.toString()); }
-body.streamTo(exchange, head, () -> {});
-}
+  private void sendResponse(HttpResponse head, ResponseBody body, VersionVector purgeVersions) {
+    if (isAborted) {
+      body.cancel();
+      return;
+    }
+    HttpHeaders headers = head.headers();
+    PageFields.prepareForClient(
+        headers,
+        PageFields.hasInputsOrTags(headers),
+        routed.principal() != null && Requests.isRead(exchange.getMethod()));
+    headers.add(
+        CandorHeaders.CACHE_STATUS,
+        Requests.isRead(exchange.getMethod()) ? "candor; fwd=bypass" : "candor; fwd=method");
+    if (!purgeVersions.isEmpty()) {
+      headers.add(CandorHeaders.VERSION, purgeVersions.toString());
+    }
+    body.streamTo(exchange, head, () -> {});
+  }
 }

@@ -1,7 +1,5 @@
 package dev.candor.server.page;
 
-import java.util.function.Consumer;
-import io.netty.handler.codec.http.DefaultHttpResponse;
 import dev.candor.client.VersionVector;
 import dev.candor.core.edge.ReadRequest;
 import dev.candor.core.page.Dependency;
@@ -13,7 +11,6 @@ import dev.candor.core.page.PurgeKeys;
 import dev.candor.core.page.RenderOutcome;
 import dev.candor.core.page.Renderer;
 import dev.candor.core.page.SealedTicks;
-import dev.candor.server.config.PagesConfig;
 import dev.candor.server.edge.http.InputsHeader;
 import dev.candor.server.http.CandorHeaders;
 import dev.candor.server.http.HttpDate;
@@ -24,6 +21,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -42,6 +40,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,37 +48,39 @@ import org.jspecify.annotations.Nullable;
 /** One request to the application for a page, up to its outcome. It runs on the client's loop. */
 final class Render implements UpstreamCall.Listener {
   /** A body that ends within this time is sent from the cache, with its length and an ETag. */
-private static final long STREAM_DELAY_MILLIS = 50;
+  private static final long STREAM_DELAY_MILLIS = 50;
 
-private final PageServices services;
+  private final PageServices services;
   private final RoutedRequest routed;
   private final @Nullable PageRequest request;
   private final SealedTicks ticks;
   private final Renderer.Callback callback;
   private final Consumer<List<Dependency>> slowBodyListener;
-private final long startNanos = System.nanoTime();
+  private final long startNanos = System.nanoTime();
   private @Nullable Page expired;
   private @Nullable Page renewed;
   private @Nullable HttpResponse head;
   private @Nullable ResponseBody body;
   private @Nullable Future<?> bufferTimeout;
   private List<Dependency> inputs = List.of();
-private List<Dependency> dependencies = List.of();
+  private List<Dependency> dependencies = List.of();
   private int reservedBytes;
-private boolean isStreaming;
+  private boolean isStreaming;
 
   /**
- * Creates a render whose response may be stored only if {@code request} is not null.
- *
- * @param slowBodyListener gets the dependencies of a storable response whose body is slow to arrive
- */
+   * Creates a render whose response may be stored only if {@code request} is not null.
+   *
+   * @param slowBodyListener gets the dependencies of a storable response whose body is slow to
+   *     arrive
+   */
   Render(
       PageServices services,
       RoutedRequest routed,
       @Nullable PageRequest request,
       SealedTicks ticks,
-      Renderer.Callback callback, Consumer<List<Dependency>> slowBodyListener) {
-this.slowBodyListener = slowBodyListener;
+      Renderer.Callback callback,
+      Consumer<List<Dependency>> slowBodyListener) {
+    this.slowBodyListener = slowBodyListener;
     this.services = services;
     this.routed = routed;
     this.request = request;
@@ -94,7 +95,9 @@ this.slowBodyListener = slowBodyListener;
     if (request != null) {
       // Other reads may share the response, so this edge evaluates the client's conditions.
       headers.remove(HttpHeaderNames.IF_NONE_MATCH).remove(HttpHeaderNames.IF_MODIFIED_SINCE);
-headers.set(PageFields.ACCEPT_ENCODING, Objects.requireNonNullElse(request.getField(PageFields.ACCEPT_ENCODING), "identity"));
+      headers.set(
+          PageFields.ACCEPT_ENCODING,
+          Objects.requireNonNullElse(request.getField(PageFields.ACCEPT_ENCODING), "identity"));
     }
     if (expiredPage != null) {
       HttpHeaders stored = PageFields.toHeaders(expiredPage);
@@ -110,20 +113,29 @@ headers.set(PageFields.ACCEPT_ENCODING, Objects.requireNonNullElse(request.getFi
             Unpooled.EMPTY_BUFFER,
             headers,
             new DefaultHttpHeaders());
-    routed.upstream().send(message, routed.getResponseTimeout(services.getConfig()), routed.exchange().getEventLoop(), this);
+    routed
+        .upstream()
+        .send(
+            message,
+            routed.getResponseTimeout(services.getConfig()),
+            routed.exchange().getEventLoop(),
+            this);
   }
 
-  boolean isBuffering() { return bufferTimeout != null; }
+  boolean isBuffering() {
+    return bufferTimeout != null;
+  }
 
-boolean isNotModified() {
+  boolean isNotModified() {
     return renewed != null;
   }
 
   /** Sends the response to the client as it arrives. */
-void sendUnshared(VersionVector versions, String cacheStatus) {
-HttpExchange exchange = routed.exchange();
-HttpResponse received = Objects.requireNonNull(head);
-HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, received.status(), received.headers().copy());
+  void sendUnshared(VersionVector versions, String cacheStatus) {
+    HttpExchange exchange = routed.exchange();
+    HttpResponse received = Objects.requireNonNull(head);
+    HttpResponse response =
+        new DefaultHttpResponse(HttpVersion.HTTP_1_1, received.status(), received.headers().copy());
     HttpHeaders headers = response.headers();
     boolean hasInputsOrTags = !versions.isEmpty() || PageFields.hasInputsOrTags(headers);
     PageFields.prepareForClient(
@@ -141,7 +153,7 @@ HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, received.s
     }
     if (complete == null) {
       isStreaming = true;
-Objects.requireNonNull(body).streamTo(exchange, response, this::releaseBytes);
+      Objects.requireNonNull(body).streamTo(exchange, response, this::releaseBytes);
     } else {
       discard();
       exchange.respondFromCache(complete);
@@ -149,8 +161,10 @@ Objects.requireNonNull(body).streamTo(exchange, response, this::releaseBytes);
   }
 
   /** Drops the response, unless the client is receiving it. */
-void discard() {
-if (isStreaming) { return; }
+  void discard() {
+    if (isStreaming) {
+      return;
+    }
     releaseBytes();
     if (body != null) {
       body.cancel();
@@ -191,14 +205,25 @@ if (isStreaming) { return; }
       return;
     }
     receivedBody.startBuffering(() -> onBodyProgress(receivedBody, toOutcome));
-    bufferTimeout = routed.exchange().getEventLoop().schedule(this::onSlowBody, STREAM_DELAY_MILLIS, TimeUnit.MILLISECONDS);
-}
+    bufferTimeout =
+        routed
+            .exchange()
+            .getEventLoop()
+            .schedule(this::onSlowBody, STREAM_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+  }
 
-private void onSlowBody() {
-long timeoutNanos = routed.getResponseTimeout(services.getConfig()).toNanos();
-bufferTimeout = routed.exchange().getEventLoop().schedule(() -> report(new RenderOutcome.Unshared(inputs)), timeoutNanos, TimeUnit.NANOSECONDS);
-slowBodyListener.accept(dependencies);
-}
+  private void onSlowBody() {
+    long timeoutNanos = routed.getResponseTimeout(services.getConfig()).toNanos();
+    bufferTimeout =
+        routed
+            .exchange()
+            .getEventLoop()
+            .schedule(
+                () -> report(new RenderOutcome.Unshared(inputs)),
+                timeoutNanos,
+                TimeUnit.NANOSECONDS);
+    slowBodyListener.accept(dependencies);
+  }
 
   /** Returns the declared inputs, and all dependencies of a page whose body a 304 has kept. */
   private List<Dependency> parseInputs(HttpHeaders headers) {
@@ -233,11 +258,13 @@ slowBodyListener.accept(dependencies);
             ? services.getConfig().taggedLifetime().toMillis()
             : dependencies.size() > 1 ? Page.UNLIMITED_LIFETIME_MILLIS : 0;
     OptionalLong lifetimeMillis =
-        StoragePolicy.findLifetimeMillis(
-            response, defaultMillis,  System.currentTimeMillis());
+        StoragePolicy.findLifetimeMillis(response, defaultMillis, System.currentTimeMillis());
     List<String> varyNames = StoragePolicy.parseVaryNames(headers);
-boolean isSharedWithCookies = routed.route().cacheWithCookies() || StoragePolicy.isSharedWithCookies(headers, varyNames);
-if (lifetimeMillis.isEmpty() || (shared.hasCookie() && !isSharedWithCookies) || StoragePolicy.hasUnkeyedField(shared, varyNames)
+    boolean isSharedWithCookies =
+        routed.route().cacheWithCookies() || StoragePolicy.isSharedWithCookies(headers, varyNames);
+    if (lifetimeMillis.isEmpty()
+        || (shared.hasCookie() && !isSharedWithCookies)
+        || StoragePolicy.hasUnkeyedField(shared, varyNames)
         || HttpUtil.getContentLength(response, 0L) > services.getConfig().maxPageSize().bytes()
         || (computeAgeMillis(headers) >= lifetimeMillis.getAsLong()
             && !StoragePolicy.hasValidator(headers))) {
@@ -254,7 +281,9 @@ if (lifetimeMillis.isEmpty() || (shared.hasCookie() && !isSharedWithCookies) || 
                 dependencies,
                 lifetimeMillis.getAsLong(),
                 status,
-                fields, bytes, isSharedWithCookies),
+                fields,
+                bytes,
+                isSharedWithCookies),
             computeAgeMillis(headers));
   }
 
@@ -286,8 +315,10 @@ if (lifetimeMillis.isEmpty() || (shared.hasCookie() && !isSharedWithCookies) || 
     } else {
       reservedBytes = (int) buffered.getWeight();
       if (buffered.isComplete()) {
-        if (!isStreaming) { releaseBytes(); }
-report(toOutcome.apply(renewed != null ? renewed.body() : buffered.copyBytes()));
+        if (!isStreaming) {
+          releaseBytes();
+        }
+        report(toOutcome.apply(renewed != null ? renewed.body() : buffered.copyBytes()));
       }
     }
   }
@@ -295,7 +326,7 @@ report(toOutcome.apply(renewed != null ? renewed.body() : buffered.copyBytes()))
   private void report(RenderOutcome outcome) {
     if (bufferTimeout != null) {
       bufferTimeout.cancel(false);
-bufferTimeout = null;
+      bufferTimeout = null;
       Objects.requireNonNull(body).stopBuffering();
     }
     services.metrics().recordRender(outcome, isNotModified());
@@ -306,6 +337,4 @@ bufferTimeout = null;
     services.bufferedBytes().release(reservedBytes);
     reservedBytes = 0;
   }
-
-  
 }

@@ -1,12 +1,12 @@
 package dev.candor.server.page;
 
-import java.util.Objects;
 import dev.candor.server.config.PagesConfig;
 import dev.candor.server.config.RouteConfig;
-import java.time.Duration;
 import dev.candor.server.http.HttpExchange;
 import dev.candor.server.upstream.UpstreamServer;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import java.time.Duration;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 record RoutedRequest(
     HttpExchange exchange,
-    RouteConfig route, UpstreamServer upstream,
+    RouteConfig route,
+    UpstreamServer upstream,
     String path,
     String target,
     @Nullable String principal) {
@@ -26,7 +27,7 @@ record RoutedRequest(
     return principal != null || exchange.getHeaders().contains(HttpHeaderNames.AUTHORIZATION);
   }
 
-Duration getResponseTimeout(PagesConfig config) {
-return Objects.requireNonNullElse(route.responseTimeout(), config.responseTimeout());
-}
+  Duration getResponseTimeout(PagesConfig config) {
+    return Objects.requireNonNullElse(route.responseTimeout(), config.responseTimeout());
+  }
 }

@@ -1,7 +1,7 @@
 package dev.candor.server.page;
 
-import dev.candor.core.page.PageRequest;
 import dev.candor.core.page.Field;
+import dev.candor.core.page.PageRequest;
 import dev.candor.server.upstream.ProxyHeaders;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -18,15 +18,15 @@ final class StoragePolicy {
   /** These statuses answer the fields or the sender of one request. */
   private static final Set<Integer> NEVER_STORED = Set.of(206, 304, 412, 416, 428, 429, 431, 511);
 
-  private static final Set<String> METHOD_OVERRIDE_NAMES = Set.of("x-http-method-override", "x-http-method", "x-method-override");
+  private static final Set<String> METHOD_OVERRIDE_NAMES =
+      Set.of("x-http-method-override", "x-http-method", "x-method-override");
 
-private StoragePolicy() {}
+  private StoragePolicy() {}
 
   /**
    * Returns the lifetime of a response, or nothing if it must not be stored.
    *
    * @param defaultMillis what its inputs or tags allow if it names no lifetime; 0 without them
-   
    */
   static OptionalLong findLifetimeMillis(
       HttpResponse response, long defaultMillis, long nowMillis) {
@@ -46,7 +46,9 @@ private StoragePolicy() {}
       return OptionalLong.empty();
     }
     OptionalLong explicitMillis = findExplicitLifetimeMillis(headers, directives, nowMillis);
-    if (explicitMillis.isEmpty() && !directives.contains("public") && !isCacheableByDefault) { return OptionalLong.empty(); }
+    if (explicitMillis.isEmpty() && !directives.contains("public") && !isCacheableByDefault) {
+      return OptionalLong.empty();
+    }
     return OptionalLong.of(
         directives.contains("no-cache")
             ? 0
@@ -54,23 +56,29 @@ private StoragePolicy() {}
   }
 
   /** Returns whether a response says that a request's cookies cannot make it personal. */
-static boolean isSharedWithCookies(HttpHeaders headers, List<String> varyNames) {
-return varyNames.contains("cookie") || CacheDirectives.parseCacheControl(headers).contains("public") || CacheDirectives.select(headers).contains("public");
-}
+  static boolean isSharedWithCookies(HttpHeaders headers, List<String> varyNames) {
+    return varyNames.contains("cookie")
+        || CacheDirectives.parseCacheControl(headers).contains("public")
+        || CacheDirectives.select(headers).contains("public");
+  }
 
-/**
- * Returns whether a field of {@code request} may have changed the response without being in its key:
- * a method override, or another spelling of a name in {@code varyNames}.
- */
-static boolean hasUnkeyedField(PageRequest request, List<String> varyNames) {
-for (Field field : request.fields()) {
-String name = ProxyHeaders.canonicalizeName(field.name());
-if (!varyNames.contains(field.name()) && (METHOD_OVERRIDE_NAMES.contains(name) || varyNames.stream().map(ProxyHeaders::canonicalizeName).anyMatch(name::equals))) { return true; }
-}
-return false;
-}
+  /**
+   * Returns whether a field of {@code request} may have changed the response without being in its
+   * key: a method override, or another spelling of a name in {@code varyNames}.
+   */
+  static boolean hasUnkeyedField(PageRequest request, List<String> varyNames) {
+    for (Field field : request.fields()) {
+      String name = ProxyHeaders.canonicalizeName(field.name());
+      if (!varyNames.contains(field.name())
+          && (METHOD_OVERRIDE_NAMES.contains(name)
+              || varyNames.stream().map(ProxyHeaders::canonicalizeName).anyMatch(name::equals))) {
+        return true;
+      }
+    }
+    return false;
+  }
 
-/** Returns the age of a response that took {@code delayMillis} to arrive (RFC 9111, 4.2.3). */
+  /** Returns the age of a response that took {@code delayMillis} to arrive (RFC 9111, 4.2.3). */
   static long computeAgeMillis(HttpHeaders headers, long delayMillis, long nowMillis) {
     long wholeSecondMillis = nowMillis - nowMillis % 1_000;
     long apparentMillis =

@@ -1,21 +1,22 @@
 package dev.candor.server.upstream;
 
-import java.util.Deque;
-import java.net.InetAddress;
-import java.util.concurrent.TimeUnit;
-import java.net.UnknownHostException;
 import dev.candor.core.node.Address;
 import io.netty.bootstrap.Bootstrap;
-import java.util.function.Consumer;
-import io.netty.channel.ChannelFuture;
-import java.util.List;
-import java.util.LinkedHashSet;
-import org.slf4j.LoggerFactory;
 import io.netty.channel.Channel;
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayDeque;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** One event loop's connections to one application server. It is confined to that loop. */
 final class ConnectionPool {
   /** A blocking name lookup. */
@@ -53,7 +54,9 @@ final class ConnectionPool {
   }
 
   void releaseChannel(Channel channel) {
-    if (channel.isActive()) { idleChannels.add(channel); }
+    if (channel.isActive()) {
+      idleChannels.add(channel);
+    }
   }
 
   private void resolveAndConnect(Consumer<@Nullable Channel> callback) {
@@ -61,27 +64,37 @@ final class ConnectionPool {
       Deque<InetAddress> addresses = new ArrayDeque<>(List.of(resolver.resolveAll(server.host())));
       loop.execute(() -> connectNext(addresses, callback));
     } catch (UnknownHostException e) {
-      loop.execute(() -> {
-        logFailure(e);
-        callback.accept(null);
-      });
+      loop.execute(
+          () -> {
+            logFailure(e);
+            callback.accept(null);
+          });
     }
   }
 
   private void connectNext(Deque<InetAddress> addresses, Consumer<@Nullable Channel> callback) {
-    InetAddress address = lastConnectedAddress != null && addresses.remove(lastConnectedAddress) ? lastConnectedAddress : addresses.removeFirst();
+    InetAddress address =
+        lastConnectedAddress != null && addresses.remove(lastConnectedAddress)
+            ? lastConnectedAddress
+            : addresses.removeFirst();
     ChannelFuture connected = bootstrap.connect(address, server.port());
-    var _ = connected.addListener(_ -> {
-      if (connected.isSuccess()) {
-        Channel channel = connected.channel();
-        lastConnectedAddress = address;
-        var _ = channel.closeFuture().addListener(_ -> idleChannels.remove(channel));
-        callback.accept(channel);
-        return;
-      }
-      logFailure(connected.cause());
-      if (addresses.isEmpty()) { callback.accept(null); } else { connectNext(addresses, callback); }
-    });
+    var _ =
+        connected.addListener(
+            _ -> {
+              if (connected.isSuccess()) {
+                Channel channel = connected.channel();
+                lastConnectedAddress = address;
+                var _ = channel.closeFuture().addListener(_ -> idleChannels.remove(channel));
+                callback.accept(channel);
+                return;
+              }
+              logFailure(connected.cause());
+              if (addresses.isEmpty()) {
+                callback.accept(null);
+              } else {
+                connectNext(addresses, callback);
+              }
+            });
   }
 
   private void logFailure(Throwable cause) {

@@ -1,18 +1,18 @@
 package dev.candor.server.upstream;
 
-import io.netty.util.NetUtil;
-import java.util.regex.Pattern;
-import java.util.Map;
-import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.DefaultHttpHeaders;
 import dev.candor.server.http.HttpExchange;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.AsciiString;
+import io.netty.util.NetUtil;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,33 +21,62 @@ public final class ProxyHeaders {
   public static final AsciiString FORWARDED_PROTO = AsciiString.cached("x-forwarded-proto");
   public static final String FORWARDED_FOR = "x-forwarded-for";
 
-  private static final List<AsciiString> HOP_BY_HOP_NAMES = Stream.of(
-          "connection",
-          "keep-alive",
-          "proxy-connection",
-          "proxy-authenticate",
-          "proxy-authentication-info",
-          "proxy-authorization",
-          "te",
-          "trailer",
-          "transfer-encoding",
-          "upgrade",
-          "http2-settings").map(AsciiString::cached).toList();
+  private static final List<AsciiString> HOP_BY_HOP_NAMES =
+      Stream.of(
+              "connection",
+              "keep-alive",
+              "proxy-connection",
+              "proxy-authenticate",
+              "proxy-authentication-info",
+              "proxy-authorization",
+              "te",
+              "trailer",
+              "transfer-encoding",
+              "upgrade",
+              "http2-settings")
+          .map(AsciiString::cached)
+          .toList();
 
   /** Frameworks build URLs from these, so one client could change a page that others get. */
-  private static final Set<String> URL_OVERRIDE_NAMES = Set.of(
+  private static final Set<String> URL_OVERRIDE_NAMES =
+      Set.of(
           "forwarded",
           "x-forwarded-host",
           "x-forwarded-port",
           "x-forwarded-prefix",
           "x-forwarded-scheme",
           "x-forwarded-ssl",
-          "x-forwarded-protocol", "x-forwarded-server", "x-forwarded-uri", "x-forwarded-path", "x-host", "x-http-host-override", "x-original-host", "x-original-uri", "x-original-url", "x-rewrite-url", "x-script-name", "x-url-scheme", "front-end-https", "script-name", "proxy");
+          "x-forwarded-protocol",
+          "x-forwarded-server",
+          "x-forwarded-uri",
+          "x-forwarded-path",
+          "x-host",
+          "x-http-host-override",
+          "x-original-host",
+          "x-original-uri",
+          "x-original-url",
+          "x-rewrite-url",
+          "x-script-name",
+          "x-url-scheme",
+          "front-end-https",
+          "script-name",
+          "proxy");
 
-/** The fields that this edge sets, checks or keys pages by. No other spelling may pass for them. */
-private static final Set<String> CONTROLLED_NAMES = Set.of("x-forwarded-for", "x-forwarded-proto", "accept-encoding", "candor-after", "content-length", "transfer-encoding", "if-none-match", "if-modified-since");
+  /**
+   * The fields that this edge sets, checks or keys pages by. No other spelling may pass for them.
+   */
+  private static final Set<String> CONTROLLED_NAMES =
+      Set.of(
+          "x-forwarded-for",
+          "x-forwarded-proto",
+          "accept-encoding",
+          "candor-after",
+          "content-length",
+          "transfer-encoding",
+          "if-none-match",
+          "if-modified-since");
 
-private static final Pattern PUNCTUATION = Pattern.compile("[^a-z0-9-]");
+  private static final Pattern PUNCTUATION = Pattern.compile("[^a-z0-9-]");
 
   /** Netty adds fields with this prefix when it converts an HTTP/2 request. */
   private static final String HTTP2_PREFIX = "x-http2-";
@@ -56,8 +85,10 @@ private static final Pattern PUNCTUATION = Pattern.compile("[^a-z0-9-]");
 
   /** Returns the non-empty members of a list field, in lower case. */
   public static List<String> parseNames(HttpHeaders headers, CharSequence name) {
-    if (!headers.contains(name)) { return List.of(); }
-return headers.getAll(name).stream()
+    if (!headers.contains(name)) {
+      return List.of();
+    }
+    return headers.getAll(name).stream()
         .flatMap(value -> Stream.of(value.split(",", -1)))
         .map(member -> member.strip().toLowerCase(Locale.ROOT))
         .filter(member -> !member.isEmpty())
@@ -67,31 +98,37 @@ return headers.getAll(name).stream()
   /** Returns whether the client used HTTPS, to this edge or to a load balancer in front of it. */
   public static boolean isHttps(boolean isSecurePort, @Nullable String forwardedProto) {
     // Each proxy of a chain may append its own scheme to the client's.
-return isSecurePort || (forwardedProto != null && forwardedProto.regionMatches(true, 0, "https", 0, 5));
-}
+    return isSecurePort
+        || (forwardedProto != null && forwardedProto.regionMatches(true, 0, "https", 0, 5));
+  }
 
-/** Returns a field's name as CGI, WSGI, Rack and PHP see it: all punctuation is alike. */
-public static String canonicalizeName(String name) {
-return PUNCTUATION.matcher(name.toLowerCase(Locale.ROOT)).replaceAll("-");
-}
+  /** Returns a field's name as CGI, WSGI, Rack and PHP see it: all punctuation is alike. */
+  public static String canonicalizeName(String name) {
+    return PUNCTUATION.matcher(name.toLowerCase(Locale.ROOT)).replaceAll("-");
+  }
 
-public static boolean isWebSocketUpgrade(HttpHeaders headers) {
-return headers.containsValue(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true) && headers.containsValue(HttpHeaderNames.CONNECTION, HttpHeaderValues.UPGRADE, true);
-}
+  public static boolean isWebSocketUpgrade(HttpHeaders headers) {
+    return headers.containsValue(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true)
+        && headers.containsValue(HttpHeaderNames.CONNECTION, HttpHeaderValues.UPGRADE, true);
+  }
 
-public static HttpHeaders addWebSocketUpgrade(HttpHeaders headers) {
-return headers.set(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET).set(HttpHeaderNames.CONNECTION, "Upgrade");
-}
+  public static HttpHeaders addWebSocketUpgrade(HttpHeaders headers) {
+    return headers
+        .set(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET)
+        .set(HttpHeaderNames.CONNECTION, "Upgrade");
+  }
 
   /** Returns a copy of the client's fields that the application may see. */
   public static HttpHeaders copyEndToEnd(HttpExchange exchange) {
     HttpHeaders headers = new DefaultHttpHeaders();
-for (Map.Entry<String, String> field : exchange.getHeaders()) {
-String name = canonicalizeName(field.getKey());
-if (!URL_OVERRIDE_NAMES.contains(name) && !name.startsWith(HTTP2_PREFIX) && (name.equalsIgnoreCase(field.getKey()) || !CONTROLLED_NAMES.contains(name))) {
-headers.add(field.getKey(), field.getValue());
-}
-}
+    for (Map.Entry<String, String> field : exchange.getHeaders()) {
+      String name = canonicalizeName(field.getKey());
+      if (!URL_OVERRIDE_NAMES.contains(name)
+          && !name.startsWith(HTTP2_PREFIX)
+          && (name.equalsIgnoreCase(field.getKey()) || !CONTROLLED_NAMES.contains(name))) {
+        headers.add(field.getKey(), field.getValue());
+      }
+    }
     removeHopByHop(headers);
     return headers;
   }

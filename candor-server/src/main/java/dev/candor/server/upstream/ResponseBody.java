@@ -1,19 +1,20 @@
 package dev.candor.server.upstream;
 
-import org.jspecify.annotations.Nullable;
 import dev.candor.core.page.PageFailure;
-import java.util.ArrayDeque;
+import dev.candor.server.http.HttpExchange;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpMethod;
-import java.nio.ByteBuffer;
-import dev.candor.server.http.HttpExchange;
-import java.util.List;
-import java.util.ArrayList;
 import io.netty.handler.codec.http.HttpResponse;
-import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
- * The body of an application server's response. It can be collected for the cache, sent to a client,
- * or both at once. Unless it is being collected, it is read no faster than it is sent.
+ * The body of an application server's response. It can be collected for the cache, sent to a
+ * client, or both at once. Unless it is being collected, it is read no faster than it is sent.
  */
 public final class ResponseBody {
   private static final int CHUNK_OVERHEAD_BYTES = 32;
@@ -43,17 +44,29 @@ public final class ResponseBody {
   public void stopBuffering() {
     collectListener = null;
     collectedChunks.clear();
-    if (isClientGone) { cancel(); } else { updateReading(); }
+    if (isClientGone) {
+      cancel();
+    } else {
+      updateReading();
+    }
   }
 
-  public long getByteCount() { return collectedBytes; }
+  public long getByteCount() {
+    return collectedBytes;
+  }
 
   /** Returns the approximate heap size of the buffered part. */
-  public long getWeight() { return collectedBytes + (long) collectedChunks.size() * CHUNK_OVERHEAD_BYTES; }
+  public long getWeight() {
+    return collectedBytes + (long) collectedChunks.size() * CHUNK_OVERHEAD_BYTES;
+  }
 
-  public boolean isComplete() { return isComplete; }
+  public boolean isComplete() {
+    return isComplete;
+  }
 
-  public @Nullable PageFailure getFailure() { return failure; }
+  public @Nullable PageFailure getFailure() {
+    return failure;
+  }
 
   /** Returns the buffered part. */
   public byte[] copyBytes() {
@@ -107,12 +120,16 @@ public final class ResponseBody {
   void onFailure(PageFailure cause) {
     failure = cause;
     writeUnsent();
-    if (collectListener != null) { collectListener.run(); }
+    if (collectListener != null) {
+      collectListener.run();
+    }
   }
 
   private void writeUnsent() {
     HttpExchange exchange = client;
-    if (exchange == null || isWriting) { return; }
+    if (exchange == null || isWriting) {
+      return;
+    }
     if (unsentBytes > 0) {
       ByteBuf slice = Unpooled.buffer((int) Math.min(unsentBytes, HttpExchange.SLICE_BYTES));
       while (!unsentChunks.isEmpty() && slice.readableBytes() < HttpExchange.SLICE_BYTES / 2) {
@@ -120,7 +137,10 @@ public final class ResponseBody {
       }
       unsentBytes -= slice.readableBytes();
       isWriting = true;
-      var _ = exchange.writeChunk(slice).addListener(written -> onWritten(exchange, written.isSuccess()));
+      var _ =
+          exchange
+              .writeChunk(slice)
+              .addListener(written -> onWritten(exchange, written.isSuccess()));
       updateReading();
     } else if (failure != null) {
       cancel();
@@ -138,7 +158,9 @@ public final class ResponseBody {
       return;
     }
     isWriting = false;
-    if (collectListener == null && unsentBytes < HttpExchange.SLICE_BYTES) { drainListener.run(); }
+    if (collectListener == null && unsentBytes < HttpExchange.SLICE_BYTES) {
+      drainListener.run();
+    }
     writeUnsent();
   }
 

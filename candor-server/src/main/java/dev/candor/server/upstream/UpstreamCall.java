@@ -1,14 +1,11 @@
 package dev.candor.server.upstream;
 
-import io.netty.channel.socket.DuplexChannel;
-import java.util.Objects;
 import dev.candor.core.page.PageFailure;
-import dev.candor.server.config.PagesConfig;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.EventLoop;
-import io.netty.channel.pool.ChannelPool;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpMethod;
@@ -19,6 +16,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.concurrent.Future;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -41,10 +39,10 @@ public final class UpstreamCall {
 
     void onFailure(PageFailure failure);
 
-/** Takes the 101 of a request with Upgrade in place of a response, and owns {@code channel}. */
-default void onUpgraded(HttpResponse head, Channel channel) {
-throw new IllegalStateException("the listener of a request with Upgrade must take the 101");
-}
+    /** Takes the 101 of a request with Upgrade in place of a response, and owns {@code channel}. */
+    default void onUpgraded(HttpResponse head, Channel channel) {
+      throw new IllegalStateException("the listener of a request with Upgrade must take the 101");
+    }
   }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(UpstreamCall.class);
@@ -52,8 +50,8 @@ throw new IllegalStateException("the listener of a request with Upgrade must tak
   private final HttpRequest request;
   private final EventLoop loop;
   private final ConnectionPool pool;
-private final Duration responseTimeout;
-private final Duration bodyTimeout;
+  private final Duration responseTimeout;
+  private final Duration bodyTimeout;
   private final Listener listener;
   private @Nullable Semaphore heldPermits;
   private @Nullable Channel channel;
@@ -67,13 +65,15 @@ private final Duration bodyTimeout;
   UpstreamCall(
       HttpRequest request,
       EventLoop loop,
-      ConnectionPool pool, Duration responseTimeout, Duration bodyTimeout,
+      ConnectionPool pool,
+      Duration responseTimeout,
+      Duration bodyTimeout,
       Listener listener) {
     this.request = request;
     this.loop = loop;
     this.pool = pool;
     this.responseTimeout = responseTimeout;
-this.bodyTimeout = bodyTimeout;
+    this.bodyTimeout = bodyTimeout;
     this.listener = listener;
   }
 
@@ -150,11 +150,11 @@ this.bodyTimeout = bodyTimeout;
   }
 
   private void onAcquired(@Nullable Channel connected) {
-if (connected == null || !connected.isActive()) {
+    if (connected == null || !connected.isActive()) {
       fail(PageFailure.UPSTREAM_UNREACHABLE);
       return;
     }
-    
+
     if (isEnded) {
       pool.releaseChannel(connected);
       return;
@@ -170,15 +170,18 @@ if (connected == null || !connected.isActive()) {
   private void onHead(HttpResponse head) {
     int status = head.status().code();
     isKeepAlive = HttpUtil.isKeepAlive(head);
-    boolean isUpgrade = status == 101 && ProxyHeaders.isWebSocketUpgrade(head.headers()) && ProxyHeaders.isWebSocketUpgrade(request.headers());
-ProxyHeaders.removeHopByHop(head.headers());
-if (isUpgrade) {
-Channel upgraded = Objects.requireNonNull(channel);
-channel = null;
-end(false);
-UpstreamConnection.of(upgraded).uninstall(upgraded);
-listener.onUpgraded(head, upgraded);
-} else if (status < 100 || status > 999 || status == 101) {
+    boolean isUpgrade =
+        status == 101
+            && ProxyHeaders.isWebSocketUpgrade(head.headers())
+            && ProxyHeaders.isWebSocketUpgrade(request.headers());
+    ProxyHeaders.removeHopByHop(head.headers());
+    if (isUpgrade) {
+      Channel upgraded = Objects.requireNonNull(channel);
+      channel = null;
+      end(false);
+      UpstreamConnection.of(upgraded).uninstall(upgraded);
+      listener.onUpgraded(head, upgraded);
+    } else if (status < 100 || status > 999 || status == 101) {
       fail(PageFailure.UPSTREAM_MALFORMED);
     } else if (status >= 200) {
       body = new ResponseBody(this);
@@ -239,7 +242,9 @@ listener.onUpgraded(head, upgraded);
     if (released == null) {
       return;
     }
-    if (UpstreamConnection.of(released).detach() && isReusable && !((DuplexChannel) released).isOutputShutdown()) {
+    if (UpstreamConnection.of(released).detach()
+        && isReusable
+        && !((DuplexChannel) released).isOutputShutdown()) {
       released.config().setAutoRead(true);
       pool.releaseChannel(released);
     } else {

@@ -60,14 +60,14 @@ final class UpstreamConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   /** Ends HTTP after a 101. The decoder stays, and passes on all bytes after that response. */
-void uninstall(Channel channel) {
-channel.pipeline().remove(IdleStateHandler.class);
-channel.pipeline().remove(HttpRequestEncoder.class);
-channel.pipeline().remove(this);
-call = null;
-}
+  void uninstall(Channel channel) {
+    channel.pipeline().remove(IdleStateHandler.class);
+    channel.pipeline().remove(HttpRequestEncoder.class);
+    channel.pipeline().remove(this);
+    call = null;
+  }
 
-/** Returns whether an earlier call has used the connection. */
+  /** Returns whether an earlier call has used the connection. */
   boolean attach(UpstreamCall next) {
     call = next;
     return callCount++ > 0;

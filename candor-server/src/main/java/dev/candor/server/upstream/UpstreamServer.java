@@ -1,25 +1,22 @@
 package dev.candor.server.upstream;
 
-import java.net.InetAddress;
-import java.time.Duration;
 import dev.candor.core.node.Address;
-import dev.candor.server.config.Ports;
-import io.netty.channel.ChannelInitializer;
 import dev.candor.server.config.PagesConfig;
+import dev.candor.server.config.Ports;
 import dev.candor.server.transport.EventLoops;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.pool.AbstractChannelPoolHandler;
-import io.netty.channel.pool.ChannelPool;
-import io.netty.channel.pool.SimpleChannelPool;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.URI;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -33,7 +30,7 @@ public final class UpstreamServer {
   private final URI url;
   private final String pathPrefix;
   private final Address address;
-private final ConnectionPool.Resolver resolver;
+  private final ConnectionPool.Resolver resolver;
   private final PagesConfig config;
   private final @Nullable SslContext tls;
   private final Semaphore requestPermits;
@@ -41,11 +38,11 @@ private final ConnectionPool.Resolver resolver;
 
   public UpstreamServer(URI url, PagesConfig config) {
     this(url, config, InetAddress::getAllByName);
-}
+  }
 
-UpstreamServer(URI url, PagesConfig config, ConnectionPool.Resolver resolver) {
-this.url = url;
-this.resolver = resolver;
+  UpstreamServer(URI url, PagesConfig config, ConnectionPool.Resolver resolver) {
+    this.url = url;
+    this.resolver = resolver;
     this.config = config;
     pathPrefix = url.getRawPath().replaceFirst("/$", "");
     tls = url.getScheme().equals("https") ? createTlsContext() : null;
@@ -54,14 +51,23 @@ this.resolver = resolver;
   }
 
   /** Starts a request on {@code loop}, which must be the calling thread. */
-  public UpstreamCall send(HttpRequest request, Duration responseTimeout, EventLoop loop, UpstreamCall.Listener listener) {
+  public UpstreamCall send(
+      HttpRequest request,
+      Duration responseTimeout,
+      EventLoop loop,
+      UpstreamCall.Listener listener) {
     request.setUri(pathPrefix + request.uri());
     if (!request.headers().contains(HttpHeaderNames.HOST)) {
       request.headers().set(HttpHeaderNames.HOST, url.getRawAuthority());
     }
     var call =
         new UpstreamCall(
-            request, loop, pools.computeIfAbsent(loop, this::createPool), responseTimeout, config.bodyTimeout(), listener);
+            request,
+            loop,
+            pools.computeIfAbsent(loop, this::createPool),
+            responseTimeout,
+            config.bodyTimeout(),
+            listener);
     loop.execute(() -> call.start(requestPermits));
     return call;
   }
@@ -73,15 +79,20 @@ this.resolver = resolver;
             .channel(EventLoops.getSocketChannelClass())
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) config.connectTimeout().toMillis())
             // A server that refuses an upload closes first, and its response must still be read.
-.option(ChannelOption.AUTO_CLOSE, false)
-.handler(new ChannelInitializer<>() {
-@Override
-protected void initChannel(Channel channel) {
-if (tls != null) { channel.pipeline().addLast(tls.newHandler(channel.alloc(), address.host(), address.port())); }
-UpstreamConnection.install(channel);
-}
-});
-return new ConnectionPool(loop, bootstrap, address, resolver);
+            .option(ChannelOption.AUTO_CLOSE, false)
+            .handler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    if (tls != null) {
+                      channel
+                          .pipeline()
+                          .addLast(tls.newHandler(channel.alloc(), address.host(), address.port()));
+                    }
+                    UpstreamConnection.install(channel);
+                  }
+                });
+    return new ConnectionPool(loop, bootstrap, address, resolver);
   }
 
   private static SslContext createTlsContext() {

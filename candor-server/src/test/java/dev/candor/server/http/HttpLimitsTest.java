@@ -1,14 +1,14 @@
 package dev.candor.server.http;
 
-import java.util.List;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import static dev.candor.server.http.RawClient.formatHead;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -149,22 +149,32 @@ class HttpLimitsTest {
   }
 
   @Test
-void cachedBodiesOfSlowReadersCountOnceEach() throws IOException {
-byte[] shared = new byte[24 << 20];
-HttpServer server = servers.startServer(new HttpOptions(8, 64 << 20, LONG_TIMEOUT, LONG_TIMEOUT, null),
- exchange -> exchange.respondFromCache(Responses.create(HttpResponseStatus.OK, "text/plain", exchange.getPath().equals("/shared") ? shared : shared.clone())));
-List<RawClient> slowReaders = List.of(servers.connectClient(server), servers.connectClient(server));
-for (RawClient reader : slowReaders) {
-reader.sendText(formatHead("GET /shared"));
-assertThat(reader.readHead().status()).isEqualTo(200);
-}
-RawClient other = servers.connectClient(server);
-other.sendRequest("GET /other").assertProblem(503, "overloaded");
-for (RawClient reader : slowReaders) { reader.close(); }
-await().until(() -> other.sendRequest("HEAD /other").status() == 200);
-}
+  void cachedBodiesOfSlowReadersCountOnceEach() throws IOException {
+    byte[] shared = new byte[24 << 20];
+    HttpServer server =
+        servers.startServer(
+            new HttpOptions(8, 64 << 20, LONG_TIMEOUT, LONG_TIMEOUT, null),
+            exchange ->
+                exchange.respondFromCache(
+                    Responses.create(
+                        HttpResponseStatus.OK,
+                        "text/plain",
+                        exchange.getPath().equals("/shared") ? shared : shared.clone())));
+    List<RawClient> slowReaders =
+        List.of(servers.connectClient(server), servers.connectClient(server));
+    for (RawClient reader : slowReaders) {
+      reader.sendText(formatHead("GET /shared"));
+      assertThat(reader.readHead().status()).isEqualTo(200);
+    }
+    RawClient other = servers.connectClient(server);
+    other.sendRequest("GET /other").assertProblem(503, "overloaded");
+    for (RawClient reader : slowReaders) {
+      reader.close();
+    }
+    await().until(() -> other.sendRequest("HEAD /other").status() == 200);
+  }
 
-private HttpServer startServer(int maxConnections, Duration clientTimeout, Duration idleTimeout) {
+  private HttpServer startServer(int maxConnections, Duration clientTimeout, Duration idleTimeout) {
     return startServer(maxConnections, clientTimeout, idleTimeout, 100_000);
   }
 

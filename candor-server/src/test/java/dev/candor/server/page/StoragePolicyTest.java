@@ -52,15 +52,13 @@ class StoragePolicyTest {
       -1 | 200 | Surrogate-Control: content="ESI/1.0" & Cache-Control: no-store
       -1 | 200 | Vary: accept, X-Forwarded-For
       """)
-  void lifetimeFollowsTheResponse(
-      long expectedSeconds, int status, String fields) {
+  void lifetimeFollowsTheResponse(long expectedSeconds, int status, String fields) {
     HttpResponse response =
         new DefaultHttpResponse(
             HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), parseFields(fields));
 
     assertThat(
-            StoragePolicy.findLifetimeMillis(response, DEFAULT_MILLIS, NOW_MILLIS)
-                .orElse(-1_000))
+            StoragePolicy.findLifetimeMillis(response, DEFAULT_MILLIS, NOW_MILLIS).orElse(-1_000))
         .isEqualTo(expectedSeconds * 1_000);
   }
 

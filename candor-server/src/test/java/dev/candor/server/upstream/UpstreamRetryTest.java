@@ -1,12 +1,12 @@
 package dev.candor.server.upstream;
 
-import dev.candor.server.config.Ports;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.core.page.PageFailure;
 import dev.candor.server.config.ByteSize;
 import dev.candor.server.config.PagesConfig;
+import dev.candor.server.config.Ports;
 import dev.candor.server.transport.EventLoops;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoopGroup;
@@ -20,7 +20,6 @@ import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -41,8 +40,12 @@ class UpstreamRetryTest {
       Duration timeout = Duration.ofSeconds(20);
       ByteSize size = new ByteSize(1 << 10);
       // Nothing listens on the first address.
-InetAddress[] addresses = {InetAddress.ofLiteral("::1"), listener.getInetAddress()};
-var server = new UpstreamServer(Ports.parseHttpUrl("http://shop_web_1:" + listener.getLocalPort()), new PagesConfig(size, size, timeout, timeout, timeout, timeout, 16), _ -> addresses);
+      InetAddress[] addresses = {InetAddress.ofLiteral("::1"), listener.getInetAddress()};
+      var server =
+          new UpstreamServer(
+              Ports.parseHttpUrl("http://shop_web_1:" + listener.getLocalPort()),
+              new PagesConfig(size, size, timeout, timeout, timeout, timeout, 16),
+              _ -> addresses);
       // Calls that start in one task each open a connection.
       List<CompletableFuture<String>> outcomes =
           loops.submit(() -> Stream.generate(() -> sendGet(server)).limit(3).toList()).get();
@@ -71,7 +74,8 @@ var server = new UpstreamServer(Ports.parseHttpUrl("http://shop_web_1:" + listen
     server.send(
         new DefaultFullHttpRequest(
             HttpVersion.HTTP_1_1, HttpMethod.GET, "/", Unpooled.EMPTY_BUFFER),
-        Duration.ofSeconds(20), loops.next(),
+        Duration.ofSeconds(20),
+        loops.next(),
         new UpstreamCall.Listener() {
           @Override
           public void onInterim(HttpResponse head) {}

@@ -177,7 +177,9 @@ final class SimulatedPage {
             dependencies,
             Page.UNLIMITED_LIFETIME_MILLIS,
             200,
-            List.of(), body, true),
+            List.of(),
+            body,
+            true),
         0);
   }
 }

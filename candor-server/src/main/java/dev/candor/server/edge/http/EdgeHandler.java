@@ -33,7 +33,7 @@ import java.util.stream.IntStream;
 
 /** The client port of an edge: reads of stored keys, and snapshots. */
 public final class EdgeHandler implements HttpHandler {
-  private static final String SNAPSHOT_PATH = "/_candor/snapshot";
+  static final String SNAPSHOT_PATH = "/_candor/snapshot";
 
   private final EdgeReader reader;
   private final int shardCount;
@@ -159,7 +159,8 @@ public final class EdgeHandler implements HttpHandler {
         result -> exchange.execute(() -> answer.accept(result)));
   }
 
-  private void readSnapshot(HttpExchange exchange) {
+  /** Returns the normalized keys of a snapshot or a watch. */
+  static List<String> parseKeys(HttpExchange exchange) {
     List<String> rawKeys = exchange.getParameters().getOrDefault("key", List.of());
     if (rawKeys.isEmpty() || rawKeys.size() > ReadRequest.MAX_KEY_COUNT) {
       throw Problem.createBadRequest(
@@ -168,7 +169,11 @@ public final class EdgeHandler implements HttpHandler {
                   .formatted(ReadRequest.MAX_KEY_COUNT, rawKeys.size()))
           .toException();
     }
-    List<String> keys = rawKeys.stream().map(Requests::parseKey).toList();
+    return rawKeys.stream().map(Requests::parseKey).toList();
+  }
+
+  private void readSnapshot(HttpExchange exchange) {
+    List<String> keys = parseKeys(exchange);
     keys.forEach(key -> access.checkRead(key, exchange.getHeaders()));
     var request = new ReadRequest(keys, Requests.parseAfter(exchange.getHeaders(), shardCount));
     readThroughMesh(exchange, request, served -> sendSnapshot(exchange, request, served));
@@ -189,7 +194,7 @@ public final class EdgeHandler implements HttpHandler {
   }
 
   private void sendValue(HttpExchange exchange, Value value, ReadResult.Source source) {
-    FullHttpResponse response = ValueResponses.render(value, exchange.getHeaders());
+    FullHttpResponse response = ValueResponses.renderCached(value, exchange.getHeaders());
     response.headers().set(CandorHeaders.CACHE_STATUS, getCacheStatus(source));
     metrics.recordServed(source);
     exchange.respondFromCache(response);

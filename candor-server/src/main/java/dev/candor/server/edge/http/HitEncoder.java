@@ -4,6 +4,7 @@ import dev.candor.client.Version;
 import dev.candor.core.edge.ReadResult;
 import dev.candor.core.fill.Value;
 import dev.candor.server.http.CandorHeaders;
+import dev.candor.server.http.Compression;
 import dev.candor.server.http.DirectRequest;
 import dev.candor.server.http.DirectResponse;
 import dev.candor.server.http.EntityTags;
@@ -13,8 +14,8 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 
 /**
- * Encodes a hit with the same status, fields and body as {@link ValueResponses#render}. All entries
- * share the encoded fragments, so an entry stores no response head of its own.
+ * Encodes a hit with the same status, fields and body as {@link ValueResponses#renderCached}. All
+ * entries share the encoded fragments, so an entry stores no response head of its own.
  */
 final class HitEncoder {
   private static final int MAX_CONTENT_TYPE_LENGTH = DirectResponse.MAX_HEAD_BYTES / 2;
@@ -27,6 +28,8 @@ final class HitEncoder {
   private static final byte[] TAG_START = DirectResponse.encodeFragment("\r\netag: \"");
   private static final byte[] TAG_END = DirectResponse.encodeFragment("\"\r\n");
   private static final byte[] CONTENT_TYPE = DirectResponse.encodeFragment("content-type: ");
+  private static final byte[] VARY = DirectResponse.encodeFragment("vary: accept-encoding\r\n");
+  private static final byte[] GZIP = DirectResponse.encodeFragment("content-encoding: gzip\r\n");
   private static final byte[] LINE_END = DirectResponse.encodeFragment("\r\n");
 
   private HitEncoder() {}
@@ -51,6 +54,15 @@ final class HitEncoder {
     appendVersion(response.append(VERSION), value.version());
     appendVersion(response.append(TAG_START), value.version());
     response.append(TAG_END);
+    byte[] content = ValueResponses.getBody(value);
+    if (Compression.isCompressible(value.contentType(), content.length)) {
+      response.append(VARY);
+      if (!notModified
+          && Compression.acceptsGzip(request.getField(HttpHeaderNames.ACCEPT_ENCODING))) {
+        response.append(GZIP);
+        content = Compression.getCompressed(content);
+      }
+    }
     if (notModified) {
       response.finishWithoutBody();
     } else {
@@ -58,7 +70,7 @@ final class HitEncoder {
           .append(CONTENT_TYPE)
           .appendText(ValueResponses.getContentType(value))
           .append(LINE_END);
-      response.finish(ValueResponses.getBody(value));
+      response.finish(content);
     }
   }
 

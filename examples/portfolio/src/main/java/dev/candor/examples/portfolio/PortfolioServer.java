@@ -32,6 +32,27 @@ public final class PortfolioServer implements AutoCloseable {
       Pattern.compile("/pages/portfolio/([\\w-]{1,64})/([\\w-]{1,64})");
   private static final ObjectMapper JSON = new ObjectMapper();
 
+  /** Keeps the table current. The browser reconnects by itself, with {@code Last-Event-ID}. */
+  private static final String LIVE_UPDATES =
+      """
+      <p id="status" role="status">connecting</p>
+      <script>
+        const rows = [...document.querySelectorAll("tr")];
+        const query = new URLSearchParams(rows.map((row) => ["key", row.cells[0].textContent]));
+        const showStatus = (text) => (document.getElementById("status").textContent = text);
+        const watch = new EventSource(`/_candor/watch?${query}`);
+        watch.addEventListener("snapshot", (event) => {
+          JSON.parse(event.data).entries.forEach((entry, index) => {
+            rows[index].cells[1].textContent = entry.value ?? "none";
+            rows[index].cells[2].textContent = entry.version;
+          });
+          showStatus("live");
+        });
+        watch.addEventListener("stale", () => showStatus("stale"));
+        watch.addEventListener("error", () => showStatus("stale"));
+      </script>
+      """;
+
   private record JsonRow(String key, Version version, byte @Nullable [] body) {}
 
   static {
@@ -132,7 +153,7 @@ public final class PortfolioServer implements AutoCloseable {
           entry.isPresent() ? entry.getText().replace("&", "&amp;").replace("<", "&lt;") : "none";
       html.append("<tr><th>%s<td>%s<td>%s\n".formatted(entry.key(), text, entry.version()));
     }
-    return html.append("</table>").toString();
+    return html.append("</table>\n").append(LIVE_UPDATES).toString();
   }
 
   private static void sendResponse(

@@ -1,0 +1,188 @@
+package dev.candor.server.edge.http;
+
+import dev.candor.client.Version;
+import dev.candor.client.VersionVector;
+import dev.candor.core.cache.Entry;
+import dev.candor.core.edge.ReadRequest;
+import dev.candor.core.edge.ReadResult;
+import dev.candor.core.fill.Value;
+import dev.candor.core.lease.Stamps;
+import dev.candor.server.http.Problem;
+import dev.candor.server.http.ProblemException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The watchers of one event loop that follow the same keys, and share each read and its encoding.
+ * Their snapshot stays current while the cache entry of each of its versions is a hit.
+ */
+final class WatchGroup {
+  /** Paces the reads after a refusal, and those of keys that the cache does not keep. */
+  private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final int MAX_EVENT_BYTES = 4 << 20;
+
+  private final WatchSource source;
+  private final ReadRequest request;
+  private final int[] shards;
+  private final @Nullable Entry[] entries;
+  private final List<Watcher> watchers = new ArrayList<>(1);
+
+  /** A read that began before these arrived could show them less than they have seen. */
+  private final List<Watcher> newWatchers = new ArrayList<>(1);
+
+  private List<Version> versions = List.of();
+
+  /** The freshness stamp of {@link #versions}. */
+  private long stampNanos;
+
+  private long readStampNanos;
+  private long retryNanos = Stamps.NONE;
+  private long heartbeatNanos = Stamps.NONE;
+  private boolean isReading;
+  private boolean hasLaggingWatcher;
+  private boolean isStale;
+
+  WatchGroup(WatchSource source, ReadRequest request) {
+    this.source = source;
+    this.request = request;
+    shards = request.keys().stream().mapToInt(source.topology()::getShard).toArray();
+    entries = new Entry[shards.length];
+    stampNanos = computeLeaseStamp(source.clock().readNanos());
+  }
+
+  void addWatcher(Watcher watcher) {
+    newWatchers.add(watcher);
+    hasLaggingWatcher = true;
+    isStale = false;
+    watcher.setLagListener(() -> hasLaggingWatcher = true);
+  }
+
+  boolean isUnused() {
+    return !isReading && watchers.isEmpty() && newWatchers.isEmpty();
+  }
+
+  /** Sends what is due. If it returns true, the caller must call {@link #startRead} once. */
+  boolean pollNeedsRead(long nowNanos) {
+    // The leases are loaded before the entries that they vouch for, as in HitPath.
+    long leaseStampNanos = computeLeaseStamp(nowNanos);
+    boolean hasLeases = Stamps.isFresh(leaseStampNanos, nowNanos);
+    boolean isCurrent = checkEntries(nowNanos);
+    stampNanos = isCurrent ? leaseStampNanos : stampNanos;
+    if (!isStale && !Stamps.isFresh(stampNanos, nowNanos)) {
+      reportStale(hasLeases ? ReadResult.Cause.TIMEOUT : ReadResult.Cause.SHARD_UNREACHABLE);
+    }
+    if (nowNanos >= heartbeatNanos) {
+      heartbeatNanos = nowNanos + HEARTBEAT_NANOS;
+      watchers.removeIf(watcher -> !watcher.sendHeartbeat());
+      newWatchers.removeIf(watcher -> !watcher.sendHeartbeat());
+    }
+    boolean needsRead =
+        !isReading && hasLeases && nowNanos >= retryNanos && (!isCurrent || hasLaggingWatcher);
+    isReading |= needsRead;
+    return needsRead;
+  }
+
+  void startRead(Consumer<ReadResult> callback) {
+    watchers.addAll(newWatchers);
+    newWatchers.clear();
+    hasLaggingWatcher = false;
+    readStampNanos = computeLeaseStamp(source.clock().readNanos());
+    source.reader().read(request, callback);
+  }
+
+  void onResult(ReadResult result) {
+    isReading = false;
+    long nowNanos = source.clock().readNanos();
+    switch (result) {
+      case ReadResult.Served served -> onServed(served.values(), nowNanos);
+      case ReadResult.Refused refused -> {
+        retryNanos = nowNanos + RETRY_NANOS;
+        reportStale(refused.cause());
+      }
+    }
+  }
+
+  private void onServed(List<Value> values, long nowNanos) {
+    List<Version> previousVersions = versions;
+    versions = values.stream().map(Value::version).toList();
+    long leaseStampNanos = computeLeaseStamp(nowNanos);
+    for (int index = 0; index < entries.length; index++) {
+      Entry hit = source.reader().findHit(request.keys().get(index), List.of());
+      entries[index] = hit != null && hit.getVersion().equals(versions.get(index)) ? hit : null;
+    }
+    boolean isCurrent = checkEntries(nowNanos);
+    stampNanos = isCurrent ? leaseStampNanos : readStampNanos;
+    retryNanos =
+        !isCurrent && versions.equals(previousVersions) ? nowNanos + RETRY_NANOS : nowNanos;
+    if (!Stamps.isFresh(stampNanos, nowNanos)) {
+      reportStale(ReadResult.Cause.TIMEOUT);
+      return;
+    }
+    isStale = false;
+    List<Watcher> receivers =
+        watchers.stream().filter(watcher -> watcher.offerVersions(versions)).toList();
+    if (!receivers.isEmpty()) {
+      try {
+        byte[] event = encodeSnapshot(values);
+        receivers.forEach(watcher -> watcher.sendSnapshot(versions, event));
+      } catch (ProblemException e) {
+        receivers.forEach(watcher -> watcher.endWatch(e.getProblem()));
+      }
+    }
+  }
+
+  private byte[] encodeSnapshot(List<Value> values) {
+    ByteBuf event = Unpooled.buffer();
+    ByteBufUtil.writeAscii(
+        event, "event: snapshot\nid: " + new VersionVector(versions) + "\ndata: ");
+    for (SnapshotBody body = new SnapshotBody(request.keys(), values); body.hasNext(); ) {
+      if (event.writeBytes(body.next()).readableBytes() > MAX_EVENT_BYTES) {
+        throw Problem.createBadRequest(
+                "event_too_large",
+                "the snapshot exceeds the limit of " + MAX_EVENT_BYTES + " bytes for a watch")
+            .toException();
+      }
+    }
+    ByteBufUtil.writeAscii(event, "\n\n");
+    return ByteBufUtil.getBytes(event);
+  }
+
+  private void reportStale(ReadResult.Cause cause) {
+    isStale = true;
+    hasLaggingWatcher = true;
+    watchers.forEach(watcher -> watcher.sendStale(cause));
+    newWatchers.forEach(watcher -> watcher.sendStale(cause));
+  }
+
+  /** Returns whether every entry is a hit, and drops those that the cache no longer counts. */
+  private boolean checkEntries(long nowNanos) {
+    boolean areHits = true;
+    for (int index = 0; index < entries.length; index++) {
+      Entry entry = entries[index];
+      if (entry == null
+          || !source.hitPath().isStillHit(entry, shards[index], List.of(), nowNanos)) {
+        entries[index] = null;
+        areHits = false;
+      }
+    }
+    return areHits;
+  }
+
+  /** Returns the oldest stamp among the leases of the keys' shards. */
+  private long computeLeaseStamp(long nowNanos) {
+    long maxAgeNanos = 0;
+    for (int shard : shards) {
+      maxAgeNanos =
+          Math.max(maxAgeNanos, source.state().getStream(shard).getLeaseAgeNanos(nowNanos));
+    }
+    return nowNanos - maxAgeNanos;
+  }
+}

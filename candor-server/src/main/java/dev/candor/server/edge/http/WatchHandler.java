@@ -1,0 +1,81 @@
+package dev.candor.server.edge.http;
+
+import dev.candor.core.edge.ReadRequest;
+import dev.candor.server.access.AccessControl;
+import dev.candor.server.http.CandorHeaders;
+import dev.candor.server.http.DirectRequest;
+import dev.candor.server.http.DirectResponse;
+import dev.candor.server.http.HttpExchange;
+import dev.candor.server.http.HttpHandler;
+import dev.candor.server.http.Requests;
+import dev.candor.server.http.Responses;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Serves {@code /_candor/watch}: snapshots as server-sent events (journal/watch.md). */
+public final class WatchHandler implements HttpHandler {
+  static final String PATH = "/_candor/watch";
+
+  private final WatchSource source;
+  private final AccessControl access;
+  private final HttpHandler next;
+  private final Map<EventLoop, WatchLoop> loops = new ConcurrentHashMap<>();
+
+  /** Creates a handler that passes every other path to {@code next}. */
+  public WatchHandler(WatchSource source, AccessControl access, HttpHandler next) {
+    this.source = source;
+    this.access = access;
+    this.next = next;
+  }
+
+  @Override
+  public void handle(HttpExchange exchange) {
+    if (!exchange.getPath().equals(PATH)) {
+      next.handle(exchange);
+    } else if (exchange.getMethod().equals(HttpMethod.GET)) {
+      startWatch(exchange);
+    } else {
+      exchange.respond(Responses.createMethodNotAllowed(exchange, "GET"));
+    }
+  }
+
+  @Override
+  public void respondDirectly(DirectRequest request, DirectResponse response) {
+    next.respondDirectly(request, response);
+  }
+
+  private void startWatch(HttpExchange exchange) {
+    HttpHeaders headers = exchange.getHeaders();
+    List<String> keys = EdgeHandler.parseKeys(exchange);
+    String authorization = access.getAuthorization(headers);
+    List<String> privateKeys =
+        keys.stream().filter(key -> access.checkRead(key, authorization) != null).toList();
+    headers.getAll("last-event-id").stream()
+        .filter(id -> !id.isEmpty())
+        .forEach(id -> headers.add(CandorHeaders.AFTER, id));
+    var request =
+        new ReadRequest(keys, Requests.parseAfter(headers, source.topology().shardCount()));
+    FullHttpResponse head = Responses.create(HttpResponseStatus.OK);
+    head.headers()
+        .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.TEXT_EVENT_STREAM)
+        .set(HttpHeaderNames.CACHE_CONTROL, "no-store, no-transform")
+        // nginx would otherwise buffer the events.
+        .set("x-accel-buffering", "no");
+    exchange.startResponse(head);
+    Runnable tokenCheck =
+        privateKeys.isEmpty()
+            ? () -> {}
+            : () -> access.checkRead(privateKeys.getFirst(), authorization);
+    loops
+        .computeIfAbsent(exchange.getEventLoop(), loop -> new WatchLoop(source, loop))
+        .addWatcher(request, new Watcher(exchange, tokenCheck));
+  }
+}
