@@ -9,6 +9,7 @@ import dev.candor.server.config.ConfigLoader;
 import dev.candor.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.Security;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -140,6 +141,13 @@ final class NodeOptions {
     return loader;
   }
 
+  /** The JDK's defaults keep an old address for 30 s, and forget a good one when DNS is down. */
+  private static void configureDnsCache() {
+    Security.setProperty("networkaddress.cache.ttl", "2");
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
+    Security.setProperty("networkaddress.cache.stale.ttl", "86400");
+  }
+
   /** Runs the nodes until SIGINT or SIGTERM, and then drains them. */
   void runNodes(List<NodeConfig> configs, ManagedNode.Factory factory)
       throws IOException, InterruptedException {
@@ -147,6 +155,7 @@ final class NodeOptions {
         linkTableFile == null || (supervised && configs.getFirst().isLoopbackOnly()),
         "--link-table",
         "faults can be injected only under 'candor cluster up'");
+    configureDnsCache();
     SupervisorChannel channel = new SupervisorChannel(linkTableFile);
     if (supervised) {
       channel.startReading();

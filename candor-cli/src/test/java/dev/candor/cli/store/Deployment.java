@@ -1,5 +1,6 @@
 package dev.candor.cli.store;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.candor.cli.cluster.PortReservation;
@@ -10,6 +11,7 @@ import dev.candor.server.config.NodeConfig;
 import dev.candor.server.config.Ports;
 import dev.candor.server.edge.EdgeServer;
 import dev.candor.server.origin.OriginServer;
+import dev.candor.server.origin.StoreAdmin;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -124,6 +126,17 @@ final class Deployment implements AutoCloseable {
   HttpResponse<String> getAdmin(int nodeIndex, String path)
       throws IOException, InterruptedException {
     return send(createRequest(nodeIndex, Ports.ADMIN_OFFSET, path));
+  }
+
+  void saveBackup(int nodeIndex, Path file) {
+    HttpRequest request =
+        createRequest(nodeIndex, Ports.ADMIN_OFFSET, StoreAdmin.BACKUP_PATH).build();
+    waitUntilAsserted(
+        () -> {
+          Files.deleteIfExists(file);
+          assertThat(client.send(request, HttpResponse.BodyHandlers.ofFile(file)).statusCode())
+              .isEqualTo(200);
+        });
   }
 
   @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.server.store.BackupArchive;
 import dev.candor.server.store.DataDirectory;
+import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -24,12 +25,7 @@ class Format2StoreTest {
   @ParameterizedTest
   @CsvSource({"single-copy.zip, 1", "three-replicas.zip, 3"})
   void opensStores(String fixtureName, int replicaCount) throws Exception {
-    try (FileSystem archive = FileSystems.newFileSystem(FIXTURES.resolve(fixtureName));
-        Stream<Path> files = Files.walk(archive.getPath("/"))) {
-      for (Path file : files.skip(1).toList()) {
-        Files.copy(file, root.resolve(file.toString().substring(1)));
-      }
-    }
+    extractFixture(fixtureName, root);
     assertServesEveryWrite(replicaCount);
   }
 
@@ -40,6 +36,15 @@ class Format2StoreTest {
       BackupArchive.restore(FIXTURES.resolve(fixtureName), directory);
     }
     assertServesEveryWrite(replicaCount);
+  }
+
+  static void extractFixture(String fixtureName, Path target) throws IOException {
+    try (FileSystem archive = FileSystems.newFileSystem(FIXTURES.resolve(fixtureName));
+        Stream<Path> files = Files.walk(archive.getPath("/"))) {
+      for (Path file : files.skip(1).toList()) {
+        Files.copy(file, target.resolve(file.toString().substring(1)));
+      }
+    }
   }
 
   private void assertServesEveryWrite(int replicaCount) throws Exception {
@@ -61,6 +66,11 @@ class Format2StoreTest {
               assertThat(response.headers().firstValue("Content-Type")).hasValue("text/plain");
             }
             assertThat(nodes.get(edge, "/prices/39").statusCode()).isEqualTo(404);
+            for (int replica : replicas) {
+              assertThat(root.resolve("replica-" + replica).resolve(DataDirectory.IDENTITY_FILE))
+                  .content()
+                  .contains("format_version=3", "cluster_id=", "history_id=");
+            }
           });
     }
   }

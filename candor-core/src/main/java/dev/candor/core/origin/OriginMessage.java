@@ -8,13 +8,13 @@ import dev.candor.core.wire.TrafficKind;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
 
-/** The exchange by which an origin confirms a dependency that is ahead of its own ticks. */
+/** The exchanges between shards: to confirm a dependency, and a change of the placement rules. */
 public sealed interface OriginMessage extends Message {
   /** Asks for the receiver's sealed tick. A replica that does not serve stays silent. */
   record TickQuery(long queryNanos) implements OriginMessage {
     @Override
     public void encode(WireWriter writer) {
-      writer.writeBoolean(false);
+      writer.writeVarLong(0);
       writer.writeSignedVarLong(queryNanos);
     }
   }
@@ -28,7 +28,7 @@ public sealed interface OriginMessage extends Message {
       implements OriginMessage {
     @Override
     public void encode(WireWriter writer) {
-      writer.writeBoolean(true);
+      writer.writeVarLong(1);
       writer.writeSignedVarLong(queryNanos);
       writer.writeVarLong(shard);
       writer.writeVarLong(sealedTick);
@@ -36,8 +36,27 @@ public sealed interface OriginMessage extends Message {
     }
   }
 
+  /**
+   * Asks whether the receiver's shard has stored the placement rules with {@code fingerprint}, or
+   * confirms that the sender's has. Only a serving leader confirms.
+   */
+  record PlacementCheck(long queryId, long fingerprint, boolean isConfirmation)
+      implements OriginMessage {
+    @Override
+    public void encode(WireWriter writer) {
+      writer.writeVarLong(2);
+      writer.writeLong(queryId);
+      writer.writeLong(fingerprint);
+      writer.writeBoolean(isConfirmation);
+    }
+  }
+
   static OriginMessage decode(WireReader reader) {
-    return reader.readBoolean()
+    int type = reader.readVarInt(2);
+    if (type == 2) {
+      return new PlacementCheck(reader.readLong(), reader.readLong(), reader.readBoolean());
+    }
+    return type == 1
         ? new TickReport(
             reader.readSignedVarLong(),
             Topology.decodeShard(reader),

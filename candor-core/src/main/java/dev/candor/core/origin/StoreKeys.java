@@ -9,7 +9,7 @@ import java.nio.charset.StandardCharsets;
 /** The layout of a shard's store. The first byte of a store key selects the table. */
 public final class StoreKeys {
   /** Rises with any change to this layout, to a record's encoding or to the absent-key hash. */
-  public static final int FORMAT_VERSION = 2;
+  public static final int FORMAT_VERSION = 3;
 
   /** Absent keys hash into the IDs below this one, and stored keys are numbered from it. */
   public static final int FIRST_KEY_ID = 1 << 18;
@@ -106,6 +106,11 @@ public final class StoreKeys {
   /** Maps to the position of the last applied entry in the replicated log. */
   public static byte[] forAppliedEntry() {
     return createKey('m', 4);
+  }
+
+  /** Maps to the {@link StoredPlacement}. */
+  static byte[] forPlacement() {
+    return createKey('m', 16);
   }
 
   /** Returns the tick or index of a key that has one. */

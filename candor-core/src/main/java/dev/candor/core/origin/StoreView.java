@@ -8,6 +8,10 @@ import org.jspecify.annotations.Nullable;
 public interface StoreView {
   byte @Nullable [] get(byte[] key);
 
+  default KeyOwnership getOwnership() {
+    return KeyOwnership.ALL_KEYS;
+  }
+
   /** Visits the keys in {@code [fromKey, toKey)} in unsigned lexicographic order. */
   default void scan(byte[] fromKey, byte[] toKey, BiConsumer<byte[], byte[]> visitor) {
     scanWhile(

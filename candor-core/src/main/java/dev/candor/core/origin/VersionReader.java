@@ -6,6 +6,7 @@ import dev.candor.core.fill.ShardReader.StoredVersion;
 import dev.candor.core.fill.Value;
 import dev.candor.core.page.PurgeKeys;
 import dev.candor.core.wire.WireReader;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -83,7 +84,15 @@ record VersionReader(
     if (encoded == null) {
       int absentId = StoreKeys.computeAbsentId(key);
       KeyRecord header = readLastDelete(view, key, absentId);
-      Value absent = new Value(header.toVersion(shard, lowestTick), "", null);
+      KeyOwnership ownership = view.getOwnership();
+      Version version = header.toVersion(shard, Math.max(lowestTick, ownership.sinceTick()));
+      Value absent =
+          ownership.ownedKeys().test(key)
+              ? new Value(version, "", null)
+              : new Value(
+                  version,
+                  Value.WITHHELD_CONTENT_TYPE,
+                  KeyOwnership.REFUSAL_REASON.getBytes(StandardCharsets.UTF_8));
       return new StoredVersion(absentId, absent, currentThrough);
     }
     WireReader reader = new WireReader(encoded);

@@ -11,14 +11,20 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.security.SecureRandom;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +32,7 @@ import org.slf4j.LoggerFactory;
 /** Runs the nodes of one process, which share HTTP threads and credentials and nothing else. */
 public final class NodeHost implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeHost.class);
+  private static final int RESOLUTION_TIMEOUT_SECONDS = 60;
 
   private final ResourceStack resources = new ResourceStack();
   private final Map<String, HostedNode> nodesByName = new LinkedHashMap<>();
@@ -91,6 +98,7 @@ public final class NodeHost implements AutoCloseable {
       Function<NodeConfig, @Nullable LinkShaper> shapers)
       throws IOException {
     NodeConfig first = configs.getFirst();
+    waitUntilResolved(first);
     NodeSecurity security = resources.push(new NodeSecurity(first));
     int processorCount = Runtime.getRuntime().availableProcessors();
     // On a busy host, a shared mesh thread would starve its gateway (journal/heal.md).
@@ -113,7 +121,7 @@ public final class NodeHost implements AutoCloseable {
                     self,
                     config.getMeshBindAddress(),
                     config.toTopology(),
-                    config.computePlacementFingerprint(),
+                    config.computePurgePlacementFingerprint(),
                     security.getCredentials(),
                     shaper);
             return new NodeContext(
@@ -130,6 +138,30 @@ public final class NodeHost implements AutoCloseable {
       HostedNode node = resources.push(new HostedNode(contexts, factory, security));
       nodesByName.put(config.toPeer(0).name(), node);
       node.start();
+    }
+  }
+
+  /** At boot, DNS may lack this host's own name. That is no error of the settings. */
+  private static void waitUntilResolved(NodeConfig config) throws UnknownHostException {
+    for (int attempt = 0; ; attempt++) {
+      Optional<String> host =
+          Stream.of(config.getMeshBindAddress(), config.getAdminBindAddress())
+              .filter(InetSocketAddress::isUnresolved)
+              .map(InetSocketAddress::getHostString)
+              .findFirst();
+      if (host.isEmpty()) {
+        return;
+      }
+      if (attempt == RESOLUTION_TIMEOUT_SECONDS) {
+        throw new UnknownHostException("cannot resolve the listen host " + host.get());
+      }
+      if (attempt == 0) {
+        LOGGER.warn(
+            "Cannot resolve the listen host {}; retrying for {} s",
+            host.get(),
+            RESOLUTION_TIMEOUT_SECONDS);
+      }
+      LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
     }
   }
 

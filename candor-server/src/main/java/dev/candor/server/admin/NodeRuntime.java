@@ -74,6 +74,7 @@ public final class NodeRuntime implements AutoCloseable {
     NodeConfig config = context.config();
     context.transport().registerMetrics(context.metrics());
     ProcessMetrics.register(context.metrics(), watchdog);
+    context.transport().getAdmission().enableProbes(config.computePlacementFingerprint());
     context.transport().start(statusExchange);
     resources.push(watchdog.start());
     clientPort =

@@ -78,7 +78,28 @@ public record NodeConfig(
         new Placement(shards.size(), routes));
   }
 
-  /** Returns a hash of the shard count and the placement rules, on which all nodes must agree. */
+  public Placement toPlacement() {
+    return new Placement(shards.size(), routes);
+  }
+
+  /**
+   * Returns a hash of the rules that place the purges of pages and tags. Nodes that disagree on
+   * them would miss each other's purges, so they must not connect.
+   */
+  public long computePurgePlacementFingerprint() {
+    return new Placement(
+            shards.size(),
+            routes.stream()
+                .filter(
+                    route ->
+                        route.placement() != null
+                            && (route.upstream() != null
+                                || route.path().getLiteralPrefix().equals("/")))
+                .toList())
+        .computeFingerprint();
+  }
+
+  /** Returns a hash of the shard count and all placement rules. */
   public long computePlacementFingerprint() {
     return new Placement(shards.size(), routes).computeFingerprint();
   }

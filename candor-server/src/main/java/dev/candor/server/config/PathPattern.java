@@ -6,6 +6,7 @@ import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +67,13 @@ public final class PathPattern {
       offset = end;
     }
     return matchesSuffix || offset == key.length();
+  }
+
+  /** Returns text with which every matching key starts. */
+  String getLiteralPrefix() {
+    return segments.stream()
+        .takeWhile(segment -> !isWildcard(segment))
+        .collect(Collectors.joining("/", "/", ""));
   }
 
   /** Returns the names of the variables, in path order. */

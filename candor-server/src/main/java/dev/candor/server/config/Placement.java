@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 
 /** Maps a normalized key to its shard, by the placement rule of the first route that matches it. */
 public final class Placement implements ToIntFunction<String> {
@@ -26,6 +27,51 @@ public final class Placement implements ToIntFunction<String> {
     }
   }
 
+  /** Returns the placement that {@link #formatRules} described. */
+  public static Placement parseRules(int shardCount, String text) {
+    Placement placement = new Placement(shardCount, List.of());
+    for (String line : text.lines().toList()) {
+      String[] fields = line.split(" ", 3);
+      placement.rules.add(
+          placement.createRule(new PathPattern(fields[2]), fields[0], Integer.parseInt(fields[1])));
+    }
+    return placement;
+  }
+
+  /** Returns one line for each rule: its kind, its shard or segment index, and its pattern. */
+  public String formatRules() {
+    return rules.stream()
+        .map(
+            rule ->
+                rule.description()
+                    + " "
+                    + rule.path().toString().replaceAll("\\{\\w+}", "*")
+                    + "\n")
+        .collect(Collectors.joining());
+  }
+
+  /** Returns prefixes that cover every key to which {@code other} may assign another shard. */
+  public List<String> listChangedPrefixes(Placement other) {
+    List<String> ownLines = new ArrayList<>(formatRules().lines().toList());
+    List<String> changedLines = new ArrayList<>();
+    // A key that matches only rules of a common subsequence has the same first match in both.
+    int nextIndex = 0;
+    for (String line : other.formatRules().lines().toList()) {
+      int index = ownLines.lastIndexOf(line);
+      if (index < nextIndex) {
+        changedLines.add(line);
+      } else {
+        ownLines.remove(index);
+        nextIndex = index;
+      }
+    }
+    changedLines.addAll(ownLines);
+    return changedLines.stream()
+        .map(line -> new PathPattern(line.split(" ", 3)[2]).getLiteralPrefix())
+        .distinct()
+        .toList();
+  }
+
   @Override
   public int applyAsInt(String key) {
     for (int i = 0; i < rules.size(); i++) {
@@ -36,39 +82,39 @@ public final class Placement implements ToIntFunction<String> {
     return hashToShard(key);
   }
 
-  /**
-   * Returns a hash of the shard count and the rules. Nodes whose hashes differ must not connect.
-   */
+  /** Returns a hash of the shard count and the rules. */
   long computeFingerprint() {
-    var stream = Hashing.komihash5_0().hashStream().putInt(shardCount);
-    rules.forEach(
-        rule ->
-            stream
-                .putString(rule.path().toString().replaceAll("\\{\\w+}", "*"))
-                .putString(rule.description()));
-    return stream.getAsLong();
+    return Hashing.komihash5_0().hashCharsToLong(shardCount + "\n" + formatRules());
   }
 
   private Rule compileRule(RouteConfig route, String setting) {
     PathPattern path = route.path();
     PlacementConfig placement = route.placement();
     if (placement == null) {
-      return new Rule(path, this::hashToShard, "default");
+      return createRule(path, "default", 0);
     }
     if (placement.shard() != null) {
       int shard = placement.shard();
       ConfigException.requireRange(shard, 0, shardCount - 1L, setting + ".shard");
-      return new Rule(path, _ -> shard, "shard " + shard);
+      return createRule(path, "shard", shard);
     }
     String variable =
         placement.hash() != null ? placement.hash() : Objects.requireNonNull(placement.modulo());
     int index = path.findVariable(variable);
     ConfigException.require(
         index >= 0, setting, "path " + path + " has no segment {" + variable + "}");
-    return placement.hash() != null
-        ? new Rule(path, key -> hashToShard(PathPattern.getSegment(key, index)), "hash " + index)
-        : new Rule(
-            path, key -> computeModulo(PathPattern.getSegment(key, index)), "modulo " + index);
+    return createRule(path, placement.hash() != null ? "hash" : "modulo", index);
+  }
+
+  private Rule createRule(PathPattern path, String kind, int argument) {
+    ToIntFunction<String> function =
+        switch (kind) {
+          case "shard" -> _ -> argument;
+          case "hash" -> key -> hashToShard(PathPattern.getSegment(key, argument));
+          case "modulo" -> key -> computeModulo(PathPattern.getSegment(key, argument));
+          default -> this::hashToShard;
+        };
+    return new Rule(path, function, kind + " " + argument);
   }
 
   /** Accepts numbers of any length. A segment that is not a decimal number is hashed. */

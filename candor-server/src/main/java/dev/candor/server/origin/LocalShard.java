@@ -6,6 +6,8 @@ import dev.candor.core.fill.ShardReader;
 import dev.candor.core.fill.Value;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.StateMachine;
+import dev.candor.core.origin.Change;
+import dev.candor.core.origin.KeyOwnership;
 import dev.candor.core.origin.OriginNode;
 import dev.candor.core.origin.OriginStatus;
 import dev.candor.core.origin.StampAuthority;
@@ -33,6 +35,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,6 +67,7 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
   private long readPermitCount =
       Math.max(2, Runtime.getRuntime().maxMemory() / (32L * Value.MAX_BODY_BYTES));
   private int pendingWriteCount;
+  private @Nullable Predicate<String> writableKeys;
   private @Nullable CompletableFuture<Boolean> drained;
 
   LocalShard(
@@ -110,6 +114,13 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
         };
     submittedWrites.add(
         nowNanos -> {
+          if (writableKeys != null
+              && !request.changes().stream().map(Change::key).allMatch(writableKeys)) {
+            Problem problem =
+                Problem.createRefusal("placement_changing", KeyOwnership.REFUSAL_REASON);
+            executor.execute(() -> callback.accept(new ShardOutcome.Failed(problem)));
+            return;
+          }
           pendingWriteCount++;
           if (drained == null) {
             node.write(request, recordingCallback, nowNanos);
@@ -128,6 +139,13 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
 
   @Nullable PostgresSource getSource() {
     return source;
+  }
+
+  /**
+   * Limits the keys that clients may write, or with null ends the limit. Runs on the mesh thread.
+   */
+  void setWritableKeys(@Nullable Predicate<String> keys) {
+    writableKeys = keys;
   }
 
   /** Refuses new writes, and waits up to {@code timeout} for the pending ones. */

@@ -7,22 +7,27 @@ import dev.candor.core.node.StateMachine;
 import dev.candor.core.origin.OriginNode;
 import dev.candor.core.origin.OriginSettings;
 import dev.candor.core.origin.OriginStatus;
+import dev.candor.core.origin.StoreSnapshot;
 import dev.candor.server.admin.ManagedNode;
 import dev.candor.server.admin.MeshStatus;
 import dev.candor.server.admin.NodeContext;
 import dev.candor.server.admin.ResourceStack;
+import dev.candor.server.config.ConfigException;
 import dev.candor.server.config.NodeConfig;
 import dev.candor.server.config.OriginConfig;
 import dev.candor.server.config.RouteConfig;
 import dev.candor.server.http.HttpHandler;
+import dev.candor.server.http.Problem;
 import dev.candor.server.metrics.Meters;
 import dev.candor.server.postgres.PostgresSource;
 import dev.candor.server.replication.ReplicaGroup;
 import dev.candor.server.replication.ReplicatedStore;
+import dev.candor.server.replication.ShardHistory;
 import dev.candor.server.store.DataDirectory;
 import dev.candor.server.store.ShardStore;
 import dev.candor.server.store.SingleCopyStore;
 import dev.candor.server.store.StorageThreads;
+import dev.candor.server.store.StoreIdentity;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -31,6 +36,7 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** An origin process's own parts: the store, the {@link OriginNode} and the HTTP handlers. */
@@ -44,12 +50,16 @@ public final class OriginServer implements ManagedNode {
   private final LocalShard localShard;
   private final HttpHandler httpHandler;
   private final StoreAdmin storeAdmin;
+  private final StoreIdentity identity;
+  private final AdmissionGate admissionGate;
+  private final PlacementGate placementGate;
+  private @Nullable ShardHistory history;
 
   private OriginServer(NodeContext context, ResourceStack resources) throws IOException {
     this.resources = resources;
     NodeConfig config = context.config();
     DataDirectory directory = resources.push(DataDirectory.lock(config.origin().dataDir()));
-    directory.checkIdentity(config.origin().shard(), config.shards().size());
+    identity = StoreIdentity.open(directory, config.origin().shard(), config.shards().size());
     OriginMetrics metrics = new OriginMetrics(context.metrics(), config.region());
     node =
         new OriginNode(
@@ -92,7 +102,15 @@ public final class OriginServer implements ManagedNode {
         "store_failed",
         "1 while the disk takes no writes",
         () -> store.getFailure() == null ? 0 : 1);
-    store.start(localShard);
+    if (store instanceof SingleCopyStore singleCopy) {
+      try (StoreSnapshot view = singleCopy.openSnapshot()) {
+        String conflict = new StoredSettings(config).findConflict(view);
+        ConfigException.require(conflict == null, "", String.valueOf(conflict));
+      }
+    }
+    placementGate = new PlacementGate(context, threads, store, localShard, node.getReader());
+    admissionGate = new AdmissionGate(context, identity, placementGate);
+    store.start(admissionGate);
   }
 
   public static OriginServer start(NodeContext context) throws IOException {
@@ -107,12 +125,18 @@ public final class OriginServer implements ManagedNode {
 
   @Override
   public StateMachine getStateMachine() {
-    return localShard;
+    return placementGate;
   }
 
   @Override
   public HttpHandler getHttpHandler() {
-    return httpHandler;
+    return exchange -> {
+      Problem conflict = findConflict();
+      if (conflict != null) {
+        throw conflict.toException();
+      }
+      httpHandler.handle(exchange);
+    };
   }
 
   @Override
@@ -122,6 +146,9 @@ public final class OriginServer implements ManagedNode {
 
   @Override
   public boolean isReady(long nowNanos) {
+    if (findConflict() != null) {
+      return false;
+    }
     ShardReader.Seal seal = node.getReader().getSeal();
     if (seal != null) {
       return Stamps.isFresh(seal.stampNanos(), nowNanos);
@@ -155,6 +182,11 @@ public final class OriginServer implements ManagedNode {
       details.put("postgres", source.getDetails());
       problem = problem == null ? source.findProblem() : problem;
     }
+    Problem conflict = findConflict();
+    problem = conflict == null ? problem : conflict.detail();
+    problem = history == null ? problem : history.findConflict().orElse(problem);
+    details.put("cluster_id", "%016x".formatted(identity.getId(StoreIdentity.Field.CLUSTER_ID)));
+    details.put("history_id", "%016x".formatted(identity.getId(StoreIdentity.Field.HISTORY_ID)));
     if (problem != null) {
       details.put("problem", problem);
     }
@@ -179,6 +211,11 @@ public final class OriginServer implements ManagedNode {
     resources.close();
   }
 
+  private @Nullable Problem findConflict() {
+    Problem problem = admissionGate.findProblem();
+    return problem != null ? problem : placementGate.findProblem();
+  }
+
   private static OriginSettings createSettings(NodeContext context) {
     OriginConfig origin = context.config().origin();
     return new OriginSettings(
@@ -191,12 +228,18 @@ public final class OriginServer implements ManagedNode {
         context.config().mesh().toBroadcastSettings());
   }
 
-  private static ShardStore openStore(NodeContext context, DataDirectory directory)
-      throws IOException {
+  private ShardStore openStore(NodeContext context, DataDirectory directory) throws IOException {
     OriginConfig origin = context.config().origin();
     if (context.config().shards().get(origin.shard()).size() > 1) {
       Thread.ofPlatform().name("leader-warm-up").daemon().start(new LeaderWarmUp()::runWorkload);
-      return new ReplicatedStore(ReplicaGroup.create(context), directory, context.clock());
+      SSLContext tls =
+          context.credentials() == null ? null : context.credentials().getClientContext();
+      ReplicaGroup group = ReplicaGroup.create(context.config(), identity, tls, context.shaper());
+      history = group.history();
+      return new ReplicatedStore(group, directory, context.clock());
+    }
+    if (identity.getId(StoreIdentity.Field.HISTORY_ID) == 0) {
+      identity.startHistory();
     }
     return SingleCopyStore.open(directory, origin.blockCache().bytes());
   }

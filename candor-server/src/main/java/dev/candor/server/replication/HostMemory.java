@@ -34,7 +34,8 @@ final class HostMemory {
   private static final int ENTRY_TERM_SLOT = 2;
   private static final int ENTRY_INDEX_SLOT = 3;
   private static final int FIRST_PEER_SLOT = 4;
-  private static final int SLOT_COUNT = FIRST_PEER_SLOT + MAX_REPLICA_COUNT;
+  private static final int HISTORY_SLOT = FIRST_PEER_SLOT + MAX_REPLICA_COUNT;
+  private static final int SLOT_COUNT = HISTORY_SLOT + 1;
 
   private final MemorySegment segment;
 
@@ -104,6 +105,14 @@ final class HostMemory {
 
   void clearBounds() {
     setSlot(TERM_SLOT, 0);
+  }
+
+  long getHistoryId() {
+    return getSlot(HISTORY_SLOT);
+  }
+
+  void setHistoryId(long historyId) {
+    setSlot(HISTORY_SLOT, historyId);
   }
 
   long getPeerId(int replicaIndex) {

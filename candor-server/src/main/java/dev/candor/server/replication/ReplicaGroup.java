@@ -1,10 +1,9 @@
 package dev.candor.server.replication;
 
 import dev.candor.core.node.Address;
-import dev.candor.server.admin.NodeContext;
 import dev.candor.server.config.NodeConfig;
 import dev.candor.server.config.ReplicaConfig;
-import dev.candor.server.security.Credentials;
+import dev.candor.server.store.StoreIdentity;
 import dev.candor.server.transport.LinkShaper;
 import java.nio.file.Path;
 import java.util.List;
@@ -31,13 +30,22 @@ import org.jspecify.annotations.Nullable;
  * @param shaper null unless faults are injected
  */
 public record ReplicaGroup(
-    NodeConfig config, @Nullable SSLContext tls, @Nullable LinkShaper shaper) {
-  public static ReplicaGroup create(NodeContext context) {
-    Credentials credentials = context.credentials();
-    return new ReplicaGroup(
-        context.config(),
-        credentials == null ? null : credentials.getClientContext(),
-        context.shaper());
+    NodeConfig config,
+    ShardHistory history,
+    @Nullable SSLContext tls,
+    @Nullable LinkShaper shaper) {
+  public static ReplicaGroup create(
+      NodeConfig config,
+      StoreIdentity identity,
+      @Nullable SSLContext tls,
+      @Nullable LinkShaper shaper) {
+    ShardHistory history =
+        new ShardHistory(
+            identity,
+            HostMemory.openInTmpfs(getMemoryFile(config)),
+            config.origin().replica(),
+            config.shards().get(config.origin().shard()).size());
+    return new ReplicaGroup(config, history, tls, shaper);
   }
 
   static RaftPeerId toPeerId(int replicaIndex) {
@@ -69,7 +77,11 @@ public record ReplicaGroup(
   }
 
   Path getMemoryFile() {
-    Address address = getReplica(getOwnIndex()).getReplicationAddress();
+    return getMemoryFile(config);
+  }
+
+  private static Path getMemoryFile(NodeConfig config) {
+    Address address = config.getOwnReplica().getReplicationAddress();
     return config.replication().memoryDir().resolve("candor-replica-" + address);
   }
 

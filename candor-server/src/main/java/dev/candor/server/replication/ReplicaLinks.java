@@ -8,6 +8,7 @@ import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -19,11 +20,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLServerSocket;
@@ -35,17 +38,19 @@ import org.slf4j.LoggerFactory;
  * Blocking calls between the replicas of a shard, one at a time on each connection.
  *
  * <p>A connection begins with the protocol version, the shard, the replica count, the receiver's
- * index and the sender's index. Each request and reply is then a type byte, a length and a payload.
+ * index and the sender's index. Both ends then send a {@link HistoryClaim}. Each request and reply
+ * is a type byte, a length and a payload.
  */
 final class ReplicaLinks implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaLinks.class);
-  private static final int PROTOCOL_VERSION = 0xCA_4D_52_01;
+  private static final int PROTOCOL_VERSION = 0xCA_4D_52_02;
   private static final int MAX_PAYLOAD_BYTES = 32 << 20;
   private static final int MAX_INBOUND_COUNT = 64;
   private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
   private static final int HANDSHAKE_TIMEOUT_MILLIS = 5_000;
   private static final int IDLE_TIMEOUT_MILLIS = 60_000;
   private static final Duration CUT_DELAY = Duration.ofMillis(50);
+  private static final Duration CONFLICT_DELAY = Duration.ofMillis(500);
   private static final int REPLY = 0;
   private static final int ERROR = 1;
 
@@ -97,6 +102,10 @@ final class ReplicaLinks implements AutoCloseable {
   /** Every open socket, with the index of the replica that it calls; -1 if it was accepted. */
   private final Map<Socket, Integer> sockets = new ConcurrentHashMap<>();
 
+  /** For each replica; selects among the IP addresses of its host. */
+  private final AtomicIntegerArray failedDialCounts =
+      new AtomicIntegerArray(HostMemory.MAX_REPLICA_COUNT);
+
   private final Semaphore inboundPermits = new Semaphore(MAX_INBOUND_COUNT);
 
   ReplicaLinks(ReplicaGroup group) throws IOException {
@@ -135,7 +144,7 @@ final class ReplicaLinks implements AutoCloseable {
     Frame reply;
     try {
       applyLinkRule(peerIndex, request);
-      connection = acquireConnection(peerIndex);
+      connection = acquireConnection(peerIndex, timeout);
       connection.socket.setSoTimeout((int) timeout.toMillis());
       request.write(connection.output);
       reply = Frame.read(connection.input);
@@ -170,7 +179,7 @@ final class ReplicaLinks implements AutoCloseable {
     sockets.keySet().forEach(this::closeSocket);
   }
 
-  private Connection acquireConnection(int peerIndex) throws IOException {
+  private Connection acquireConnection(int peerIndex, Duration timeout) throws IOException {
     for (IdleConnection idle; (idle = idleConnections.get(peerIndex).poll()) != null; ) {
       if (TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - idle.idleNanos)
           < IDLE_TIMEOUT_MILLIS / 2) {
@@ -183,14 +192,43 @@ final class ReplicaLinks implements AutoCloseable {
     try {
       registerSocket(socket, peerIndex);
       Address address = group.getReplica(peerIndex).getReplicationAddress();
-      socket.connect(new InetSocketAddress(address.host(), address.port()), CONNECT_TIMEOUT_MILLIS);
+      InetAddress[] ipAddresses = InetAddress.getAllByName(address.host());
+      InetAddress ipAddress =
+          ipAddresses[Math.floorMod(failedDialCounts.get(peerIndex), ipAddresses.length)];
+      socket.connect(new InetSocketAddress(ipAddress, address.port()), CONNECT_TIMEOUT_MILLIS);
       Connection connection = Connection.create(socket);
       connection.output.write(createPreface(peerIndex));
       connection.output.writeByte(group.getOwnIndex());
+      socket.setSoTimeout((int) timeout.toMillis());
+      HistoryClaim ownClaim = group.history().getClaim();
+      ownClaim.write(connection.output);
+      checkHistory(peerIndex, ownClaim, receiveClaim(peerIndex, connection));
       return connection;
     } catch (IOException e) {
+      failedDialCounts.incrementAndGet(peerIndex);
       closeSocket(socket);
       throw e;
+    }
+  }
+
+  private HistoryClaim receiveClaim(int peerIndex, Connection connection) throws IOException {
+    if (peerIndex == group.getOwnIndex()) {
+      throw new IOException("the caller claims this replica's index");
+    }
+    HistoryClaim claim = HistoryClaim.read(connection.input);
+    group.history().addClaim(peerIndex, claim);
+    return claim;
+  }
+
+  private void checkHistory(int peerIndex, HistoryClaim ownClaim, HistoryClaim peerClaim)
+      throws IOException {
+    if (!ownClaim.hasSameHistory(peerClaim)) {
+      Optional<String> conflict = group.history().findConflict(peerIndex);
+      if (conflict.isPresent()) {
+        LockSupport.parkNanos(CONFLICT_DELAY.toNanos());
+      }
+      throw new IOException(
+          conflict.orElse("a replica without a history ID waits for all the others"));
     }
   }
 
@@ -232,6 +270,14 @@ final class ReplicaLinks implements AutoCloseable {
         throw new IOException("the caller has another protocol version or list of replicas");
       }
       int peerIndex = Objects.checkIndex(connection.input.readByte(), group.getReplicaCount());
+      HistoryClaim peerClaim = receiveClaim(peerIndex, connection);
+      HistoryClaim ownClaim = group.history().getClaim();
+      ownClaim.write(connection.output);
+      if (!ownClaim.hasSameHistory(peerClaim)) {
+        // The caller closes first, because a reset could discard the claim.
+        var _ = connection.input.read();
+        return;
+      }
       socket.setSoTimeout(IDLE_TIMEOUT_MILLIS);
       while (true) {
         Frame reply = createReply(Frame.read(connection.input), handler);

@@ -55,7 +55,7 @@ public final class BackupArchive {
   /** Extracts {@code archive} into a data directory that holds no store. */
   public static void restore(Path archive, DataDirectory directory) throws IOException {
     Path store = directory.resolve(DataDirectory.STORE_DIRECTORY);
-    if (Files.exists(store) || Files.exists(directory.resolve(DataDirectory.RAFT_DIRECTORY))) {
+    if (directory.hasStore()) {
       throw new IOException(
           directory.getRoot() + " already holds a store; restore into a new or empty directory");
     }
@@ -67,9 +67,7 @@ public final class BackupArchive {
       StoreFiles.loadLibrary(directory);
       StoreFiles.verifyChecksums(stagedStore);
       DataDirectory.sync(stagedStore);
-      directory.writeFile(
-          DataDirectory.IDENTITY_FILE,
-          Files.readString(staging.resolve(DataDirectory.IDENTITY_FILE)));
+      StoreIdentity.restore(staging.resolve(DataDirectory.IDENTITY_FILE), directory);
       Files.move(stagedStore, store, StandardCopyOption.ATOMIC_MOVE);
       DataDirectory.sync(directory.getRoot());
     } catch (ZipException | DamagedStoreException e) {

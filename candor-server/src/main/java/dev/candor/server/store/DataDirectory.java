@@ -1,22 +1,14 @@
 package dev.candor.server.store;
 
-import dev.candor.core.origin.StoreKeys;
 import java.io.IOException;
-import java.io.Reader;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Properties;
+import java.nio.file.attribute.PosixFilePermissions;
 
-/**
- * The locked data directory of one replica. Its identity file prevents an origin from serving
- * another shard's data, or a format that it cannot read.
- */
+/** The locked data directory of one replica. */
 public final class DataDirectory implements AutoCloseable {
   public static final String IDENTITY_FILE = "shard.properties";
   public static final String STORE_DIRECTORY = "store";
@@ -30,11 +22,14 @@ public final class DataDirectory implements AutoCloseable {
     this.lockChannel = lockChannel;
   }
 
-  /** Creates {@code root} if necessary, and locks it against other processes. */
+  /**
+   * Creates {@code root} if necessary, for its owner only, and locks it against other processes.
+   */
   public static DataDirectory lock(Path root) throws IOException {
     FileChannel channel;
     try {
-      Files.createDirectories(root);
+      Files.createDirectories(
+          root, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
       channel =
           FileChannel.open(
               root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -63,30 +58,8 @@ public final class DataDirectory implements AutoCloseable {
     return root;
   }
 
-  /** Records the identity in a new directory, and compares it in an existing one. */
-  public void checkIdentity(int shard, int shardCount) throws IOException {
-    Map<String, Integer> expected = new LinkedHashMap<>();
-    expected.put("format_version", StoreKeys.FORMAT_VERSION);
-    expected.put("shard", shard);
-    expected.put("shard_count", shardCount);
-    if (!Files.exists(resolve(IDENTITY_FILE))) {
-      StringBuilder text = new StringBuilder();
-      expected.forEach((name, value) -> text.append(name).append('=').append(value).append('\n'));
-      writeFile(IDENTITY_FILE, text.toString());
-      sync(Objects.requireNonNullElse(root.getParent(), root));
-    }
-    Properties stored = new Properties();
-    try (Reader reader = Files.newBufferedReader(resolve(IDENTITY_FILE))) {
-      stored.load(reader);
-    }
-    for (Map.Entry<String, Integer> property : expected.entrySet()) {
-      String storedValue = stored.getProperty(property.getKey());
-      if (!property.getValue().toString().equals(storedValue)) {
-        throw new IOException(
-            "the data directory %s has %s %s, but this origin has %s"
-                .formatted(root, property.getKey(), storedValue, property.getValue()));
-      }
-    }
+  boolean hasStore() {
+    return Files.exists(resolve(STORE_DIRECTORY)) || Files.exists(resolve(RAFT_DIRECTORY));
   }
 
   public IOException createReplicaCountError(int replicaCount) {

@@ -18,6 +18,7 @@ import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.security.cert.CertificateException;
@@ -88,6 +89,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
             settings.self(),
             settings.topology().shardCount(),
             settings.placementHash(),
+            mesh.admission().getClaim(),
             lane,
             offer);
     sendControlFrame(Frame.Type.HELLO, ownHello.encode());
@@ -148,6 +150,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
     if (state == State.OPEN) {
       mesh.errorLog().reportError(error, describeRemoteAddress(), reason);
       if (link != null && peer == null) {
+        link.resolver.selectNextAddress();
         link.delayNextDial(
             error == MeshError.BROKEN_CONNECTION ? REDIAL_DELAY : REFUSED_REDIAL_DELAY);
       }
@@ -209,8 +212,13 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
           abort(
               MeshError.REFUSED_PEER,
               "TLS error: " + Objects.requireNonNullElse(cause.getCause(), cause).getMessage());
-      case RefusedPeerException _, CertificateException _ ->
-          abort(MeshError.REFUSED_PEER, String.valueOf(cause.getMessage()));
+      case RefusedPeerException _, CertificateException _ -> {
+        String reason = String.valueOf(cause.getMessage());
+        if (link != null && mesh.verifier().isOrigin(link.address)) {
+          mesh.admission().recordConflict(link.address, reason);
+        }
+        abort(MeshError.REFUSED_PEER, reason);
+      }
       case IOException _ -> abort(MeshError.BROKEN_CONNECTION, cause.toString());
       case MalformedMessageException _ ->
           abort(MeshError.INVALID_FRAME, String.valueOf(cause.getMessage()));
@@ -251,7 +259,15 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
     Hello hello;
     try {
       hello = Hello.decode(payload);
-      mesh.verifier().verifyHello(hello, identity);
+      ClusterClaim ownClaim = mesh.admission().getClaim();
+      mesh.verifier().verifyHello(hello, ownClaim, identity);
+      if (link != null) {
+        mesh.verifier().verifyDialedPeer(link.address, hello.peer());
+      }
+      mesh.admission().admitPeer(hello);
+      if (mesh.admission().getClusterId() != ownClaim.clusterId()) {
+        links.disconnectForeignPeers();
+      }
     } catch (MalformedMessageException | RefusedPeerException e) {
       if (isDialer) {
         throw e;
@@ -263,8 +279,8 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
     if (peerLink == null) {
       peerLink = links.getLink(hello.peer().address());
       joinLink(peerLink, hello.lane());
-    } else {
-      mesh.verifier().verifyDialedPeer(peerLink.address, hello.peer());
+    } else if (hello.peer().equals(mesh.settings().self()) && peerLink.resolver.hasAlternatives()) {
+      throw new IOException(peerLink.address + " resolved to this node");
     }
     Hello sentHello = Objects.requireNonNull(ownHello);
     if (hello.lane() != sentHello.lane()) {
@@ -272,7 +288,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
           "expected a hello for lane " + sentHello.lane() + ", not " + hello.lane());
     }
     peer = hello.peer();
-    peerLink.onHello(hello.peer().bootId());
+    peerLink.onHello(hello);
     timers.onEstablished(hello.peer().region().equals(sentHello.peer().region()), hello.lane());
     if (sentHello.offer() != null && hello.offer() != null) {
       session =
@@ -310,10 +326,10 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
       created.link.selectSession(created, getSocketAddress());
     } else {
       // The connection's source address can differ from the one that the peer listens on.
-      Resolver.resolveAddress(
-          created.link.address,
-          mesh.loop(),
-          destination -> created.link.selectSession(created, destination),
+      InetAddress source = getSocketAddress().getAddress();
+      Resolver resolver = created.link.resolver;
+      resolver.resolveHost(
+          () -> created.link.selectSession(created, resolver.getDestination(source)),
           reason ->
               mesh.errorLog().reportError(MeshError.UNKNOWN_HOST, created.link.address, reason));
     }

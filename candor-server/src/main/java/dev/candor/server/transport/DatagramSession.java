@@ -29,6 +29,9 @@ final class DatagramSession {
   /** The kind of the first pending message, to which the packet's headers are attributed. */
   TrafficKind pendingKind = TrafficKind.CONTROL;
 
+  /** Counts ticks, from 1, since the first packet that was sent after the last one received. */
+  int silentTicks;
+
   private final PacketCodec codec;
   private int idleTicks;
   private int sentPacketCount;
@@ -44,6 +47,7 @@ final class DatagramSession {
 
   int sealPacket(WireWriter payload, byte[] packet) {
     idleTicks = 0;
+    silentTicks = Math.max(silentTicks, 1);
     if (++sentPacketCount == RENEWAL_PACKET_COUNT) {
       lifetime.shorten();
     }
@@ -53,6 +57,7 @@ final class DatagramSession {
   int openPacket(byte[] packet, int packetLength, byte[] payload) {
     int payloadLength = codec.open(packet, packetLength, payload);
     if (payloadLength >= 0) {
+      silentTicks = 0;
       idleTicks = 0;
     }
     return payloadLength;
@@ -60,6 +65,7 @@ final class DatagramSession {
 
   void onTick() {
     idleTicks++;
+    silentTicks += Integer.signum(silentTicks);
     lifetime.onTick();
   }
 

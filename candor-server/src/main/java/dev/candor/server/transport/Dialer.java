@@ -27,10 +27,8 @@ final class Dialer {
         link.getDialDelayNanos() + (link.path == null ? 0 : link.path.getRoundTripNanos());
     Runnable resolve =
         () ->
-            Resolver.resolveAddress(
-                link.address,
-                loop,
-                destination -> enqueueDial(new Dial(link, connection, destination)),
+            link.resolver.resolveHost(
+                () -> enqueueDial(new Dial(link, connection, link.resolver.getDestination(null))),
                 reason -> connection.abort(MeshError.UNKNOWN_HOST, reason));
     var _ = loop.schedule(resolve, delayNanos, TimeUnit.NANOSECONDS);
   }
@@ -66,7 +64,8 @@ final class Dialer {
                 result -> {
                   if (!result.isSuccess()) {
                     if (result.cause() instanceof ConnectException
-                        && !(result.cause() instanceof ConnectTimeoutException)) {
+                        && !(result.cause() instanceof ConnectTimeoutException)
+                        && !dial.link.resolver.hasUntriedAddress()) {
                       dial.link.recordRefusal();
                     }
                     dial.connection.abort(MeshError.BROKEN_CONNECTION, result.cause().toString());

@@ -15,7 +15,12 @@ import org.jspecify.annotations.Nullable;
  * @param offer the sender's half of a new datagram session; present only on the datagram lane
  */
 record Hello(
-    Peer peer, int shardCount, long placementHash, Lane lane, @Nullable SessionOffer offer) {
+    Peer peer,
+    int shardCount,
+    long placementHash,
+    ClusterClaim claim,
+    Lane lane,
+    @Nullable SessionOffer offer) {
   /** "CNDR" in ASCII, little-endian. */
   private static final int MAGIC = 0x52444E43;
 
@@ -32,12 +37,14 @@ record Hello(
     Peer peer = Peer.decode(reader);
     int shardCount = reader.readVarInt(Topology.MAX_SHARD_COUNT);
     long placementHash = reader.readLong();
+    ClusterClaim claim = ClusterClaim.decode(reader);
     Lane lane = reader.readEnum(Lane.values());
     // Trailing bytes are ignored, so that a later release can append optional fields.
     return new Hello(
         peer,
         shardCount,
         placementHash,
+        claim,
         lane,
         lane == Lane.DATAGRAM ? SessionOffer.decode(reader) : null);
   }
@@ -49,6 +56,7 @@ record Hello(
     peer.encode(writer);
     writer.writeVarLong(shardCount);
     writer.writeLong(placementHash);
+    claim.encode(writer);
     writer.writeEnum(lane);
     if (offer != null) {
       offer.encode(writer);

@@ -4,11 +4,14 @@ import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
 import dev.candor.core.wire.Lane;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that a node holds for one remote address: its connections and datagram sessions. */
@@ -18,21 +21,29 @@ final class Link {
 
   private static final int REFUSAL_RETENTION_TICKS = Ticks.fromSeconds(1);
 
+  /** How long a session sends without receiving before its host is resolved again. */
+  private static final int SILENCE_TICKS = Ticks.fromSeconds(1);
+
   final Address address;
+  final Resolver resolver;
 
   /** Null unless fault injection is enabled. */
   final @Nullable ShapedPath path;
 
-  private final SessionTable sessionTable;
+  private final MeshContext mesh;
   private final List<Connection> connections = new ArrayList<>(2);
   private final List<DatagramSession> sessions = new ArrayList<>(2);
   private @Nullable DatagramSession sendSession;
   private long nextDialNanos = System.nanoTime();
   private int refusalTicksLeft;
+  private @Nullable Hello lastHello;
+  private @Nullable Peer replacedPeer;
 
-  Link(Address address, @Nullable LinkShaper shaper, SessionTable sessionTable) {
+  Link(Address address, MeshContext mesh) {
     this.address = address;
-    this.sessionTable = sessionTable;
+    this.mesh = mesh;
+    resolver = new Resolver(address, mesh.loop());
+    LinkShaper shaper = mesh.settings().shaper();
     path =
         shaper == null
             ? null
@@ -64,7 +75,7 @@ final class Link {
 
   /** Starts receiving on {@code session}. */
   void addSession(DatagramSession session) throws IOException {
-    if (!sessionTable.tryAdd(session)) {
+    if (!mesh.sessions().tryAdd(session)) {
       throw new IOException("session ID " + session.localId + " is already in use");
     }
     sessions.add(session);
@@ -87,18 +98,42 @@ final class Link {
     }
   }
 
-  /** Discards what belongs to other runs of the node at this address than {@code bootId}. */
-  void onHello(long bootId) {
+  /** Discards what belongs to other runs of the node at this address than the sender's. */
+  void onHello(Hello hello) {
+    Peer peer = hello.peer();
+    if (lastHello != null && !lastHello.peer().equals(peer)) {
+      // A run that has ended does not return.
+      if (peer.equals(replacedPeer) && peer.address().equals(lastHello.peer().address())) {
+        mesh.errorLog()
+            .reportError(
+                MeshError.DUPLICATE_ADDRESS,
+                address,
+                PeerVerifier.describeDuplicate(peer, lastHello.peer()));
+      }
+      replacedPeer = lastHello.peer();
+    }
+    lastHello = hello;
     refusalTicksLeft = 0;
     nextDialNanos = System.nanoTime();
+    disconnectPeers(other -> other.bootId() != peer.bootId());
+  }
+
+  /** Disconnects a peer that was admitted before this node knew its cluster. */
+  void disconnectIfForeign() {
+    if (lastHello != null && mesh.admission().isForeign(lastHello)) {
+      disconnectPeers(_ -> true);
+    }
+  }
+
+  private void disconnectPeers(Predicate<Peer> filter) {
     for (Connection connection : List.copyOf(connections)) {
       Peer peer = connection.getPeer();
-      if (peer != null && peer.bootId() != bootId) {
+      if (peer != null && filter.test(peer)) {
         connection.close();
       }
     }
     for (int index = sessions.size() - 1; index >= 0; index--) {
-      if (sessions.get(index).peer.bootId() != bootId) {
+      if (filter.test(sessions.get(index).peer)) {
         removeSession(index);
       }
     }
@@ -129,6 +164,9 @@ final class Link {
 
   void onTick(boolean hasNewCredentials) {
     refusalTicksLeft = Math.max(0, refusalTicksLeft - 1);
+    if (sendSession != null && sendSession.silentTicks > SILENCE_TICKS) {
+      checkDestination(sendSession);
+    }
     for (int index = sessions.size() - 1; index >= 0; index--) {
       DatagramSession session = sessions.get(index);
       if (hasNewCredentials) {
@@ -145,9 +183,29 @@ final class Link {
     return connections.isEmpty() && sessions.isEmpty() && getDialDelayNanos() == 0 && !isRefusing();
   }
 
+  /** Makes the next message dial again if the host has moved. A failed lookup changes nothing. */
+  private void checkDestination(DatagramSession session) {
+    session.silentTicks = 0;
+    InetAddress destination = Objects.requireNonNull(session.destination).getAddress();
+    resolver.resolveHost(
+        () -> {
+          if (!resolver.hasAddress(destination)) {
+            mesh.errorLog()
+                .reportError(
+                    MeshError.UNKNOWN_HOST,
+                    address,
+                    "the host no longer resolves to "
+                        + destination.getHostAddress()
+                        + "; redialing");
+            deselectSession(session);
+          }
+        },
+        reason -> mesh.errorLog().reportError(MeshError.UNKNOWN_HOST, address, reason));
+  }
+
   private void removeSession(int index) {
     DatagramSession session = sessions.remove(index);
-    sessionTable.remove(session);
+    mesh.sessions().remove(session);
     deselectSession(session);
   }
 }

@@ -29,7 +29,7 @@ final class LinkTable {
   Link getLink(Address address) {
     Link link = links.get(address);
     if (link == null) {
-      link = new Link(address, mesh.settings().shaper(), mesh.sessions());
+      link = new Link(address, mesh);
       links.put(address, link);
     }
     return link;
@@ -50,7 +50,11 @@ final class LinkTable {
     Connection connection = new Connection(mesh, this, true);
     connections.add(connection);
     connection.joinLink(link, lane);
-    dialer.dialLink(link, connection);
+    if (mesh.verifier().isOrigin(link.address)) {
+      dialer.dialLink(link, connection);
+    } else {
+      mesh.admission().runAfterProbes(() -> dialer.dialLink(link, connection));
+    }
     return connection;
   }
 
@@ -68,7 +72,12 @@ final class LinkTable {
     connections.remove(connection);
   }
 
+  void disconnectForeignPeers() {
+    links.values().forEach(Link::disconnectIfForeign);
+  }
+
   void onTick() {
+    mesh.admission().onTick(origin -> ensureConnection(getLink(origin), Lane.DATAGRAM));
     long generation = getCredentialsGeneration();
     boolean hasNewCredentials = generation != credentialsGeneration;
     credentialsGeneration = generation;

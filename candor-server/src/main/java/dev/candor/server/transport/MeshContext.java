@@ -11,6 +11,7 @@ record MeshContext(
     SessionTable sessions,
     SendBuffer.Group sendBuffers,
     PeerVerifier verifier,
+    ClusterAdmission admission,
     ErrorLog errorLog) {
   static MeshContext create(MeshSettings settings, EventLoop loop, MachineDriver driver) {
     MeshMetrics metrics = new MeshMetrics();
@@ -22,6 +23,7 @@ record MeshContext(
         new SessionTable(),
         new SendBuffer.Group(driver),
         new PeerVerifier(settings),
+        new ClusterAdmission(settings),
         new ErrorLog(settings.self().name(), metrics));
   }
 

@@ -12,9 +12,11 @@ enum MeshError {
   INVALID_FRAME,
   /** A TLS handshake or a hello was refused, by either side. */
   REFUSED_PEER,
+  /** Two running nodes advertise one address. */
+  DUPLICATE_ADDRESS,
   /** A dial failed, or a connection broke or timed out. */
   BROKEN_CONNECTION,
-  /** A host name did not resolve. */
+  /** A host name did not resolve, or no longer resolves to the address in use. */
   UNKNOWN_HOST,
   /** A message, a send buffer or the number of connections exceeded its limit. */
   LIMIT_EXCEEDED

@@ -5,6 +5,7 @@ import dev.candor.core.edge.EdgeStream;
 import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Network;
+import dev.candor.core.node.Role;
 import dev.candor.core.node.StateMachine;
 import dev.candor.core.wire.Lane;
 import dev.candor.core.wire.Message;
@@ -79,14 +80,26 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
     mesh.verifier()
         .verifyPeer(settings.self(), credentials == null ? null : credentials.getIdentity());
     awaitBind("UDP", Sockets.bindDatagramSocket(loop, settings.bindAddress(), datagrams));
-    awaitBind("TCP", Sockets.bindListener(loop, settings.bindAddress(), links::acceptConnection));
+    ChannelFuture listener =
+        Sockets.bindListener(loop, settings.bindAddress(), links::acceptConnection);
+    awaitBind("TCP", listener);
     loop.execute(
         () -> {
+          Runnable startAccepting = () -> listener.channel().config().setAutoRead(true);
+          if (settings.self().role() == Role.ORIGIN) {
+            startAccepting.run();
+          } else {
+            mesh.admission().runAfterProbes(startAccepting);
+          }
           maintenance =
               loop.scheduleWithFixedDelay(
                   links::onTick, 0, Ticks.INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
           mesh.driver().start(worker == null ? machine : worker.createDispatcher(machine));
         });
+  }
+
+  public ClusterAdmission getAdmission() {
+    return mesh.admission();
   }
 
   public void registerMetrics(PrometheusRegistry registry) {

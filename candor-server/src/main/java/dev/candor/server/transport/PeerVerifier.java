@@ -4,24 +4,28 @@ import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.Role;
 import dev.candor.server.security.NodeIdentity;
-import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a peer's hello and certificate admit it to the cluster, and in which role. */
 final class PeerVerifier {
   private final MeshSettings settings;
-  private final Set<Address> originAddresses;
+  private final Map<Address, Integer> shardsByAddress = new HashMap<>();
 
   PeerVerifier(MeshSettings settings) {
     this.settings = settings;
-    originAddresses =
-        settings.topology().origins().stream().flatMap(List::stream).collect(Collectors.toSet());
+    for (int shard = 0; shard < settings.topology().shardCount(); shard++) {
+      for (Address origin : settings.topology().origins().get(shard)) {
+        shardsByAddress.put(origin, shard);
+      }
+    }
   }
 
   /** Checks a hello. {@code identity} is null on a plaintext mesh. */
-  void verifyHello(Hello hello, @Nullable NodeIdentity identity) throws RefusedPeerException {
+  void verifyHello(Hello hello, ClusterClaim ownClaim, @Nullable NodeIdentity identity)
+      throws RefusedPeerException {
     String peerName = hello.peer().name();
     String ownName = settings.self().name();
     int shardCount = settings.topology().shardCount();
@@ -35,6 +39,31 @@ final class PeerVerifier {
           "placement rules differ between " + peerName + " and " + ownName);
     }
     verifyPeer(hello.peer(), identity);
+    if (Collections.disjoint(hello.claim().originHashes(), ownClaim.originHashes())) {
+      throw new RefusedPeerException(
+          "%s and %s are configured for different clusters: their 'shards' settings list other origins, or list them in another order"
+              .formatted(peerName, ownName));
+    }
+    Address address = hello.peer().address();
+    int expectedShard = shardsByAddress.getOrDefault(address, -1);
+    if (hello.claim().shard() != expectedShard) {
+      throw new RefusedPeerException(
+          "%s runs shard %d, but the 'shards' setting of %s lists it under shard %d"
+              .formatted(peerName, hello.claim().shard(), ownName, expectedShard));
+    }
+    if (address.equals(settings.self().address())
+        && hello.peer().bootId() != settings.self().bootId()) {
+      throw new RefusedPeerException(describeDuplicate(hello.peer(), settings.self()));
+    }
+  }
+
+  static String describeDuplicate(Peer first, Peer second) {
+    return "two running nodes, %s and %s, claim the address %s"
+        .formatted(first.name(), second.name(), first.address());
+  }
+
+  boolean isOrigin(Address address) {
+    return shardsByAddress.containsKey(address);
   }
 
   /**
@@ -46,7 +75,7 @@ final class PeerVerifier {
           "%s runs as %s, but its certificate has the role %s"
               .formatted(peer.name(), peer.role(), identity.role()));
     }
-    boolean hasOriginAddress = originAddresses.contains(peer.address());
+    boolean hasOriginAddress = isOrigin(peer.address());
     if (hasOriginAddress != (peer.role() == Role.ORIGIN)) {
       throw new RefusedPeerException(
           "%s runs as %s, but its address %s is %s configured origin address"
@@ -60,7 +89,7 @@ final class PeerVerifier {
 
   /** Checks that an origin's address is held by an origin certificate for that host. */
   void verifyCertificate(Address address, NodeIdentity identity) throws RefusedPeerException {
-    if (originAddresses.contains(address)
+    if (isOrigin(address)
         && !(identity.role() == Role.ORIGIN && identity.hasHost(address.host()))) {
       throw new RefusedPeerException(
           "origin address %s needs an ORIGIN certificate for host %s, but the certificate has the role %s and the hosts %s"
@@ -70,7 +99,7 @@ final class PeerVerifier {
 
   /** Checks who answered a dial. Only an edge may be reached under an alias, as seeds are. */
   void verifyDialedPeer(Address dialedAddress, Peer peer) throws RefusedPeerException {
-    if (originAddresses.contains(dialedAddress) && !peer.address().equals(dialedAddress)) {
+    if (isOrigin(dialedAddress) && !peer.address().equals(dialedAddress)) {
       throw new RefusedPeerException(
           "origin address %s is answered by %s, which advertises %s"
               .formatted(dialedAddress, peer.name(), peer.address()));

@@ -5,36 +5,94 @@ import io.netty.channel.EventLoop;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Resolves host names off the mesh thread, with the system's resolver and the JDK's cache. */
+/**
+ * The IP addresses of one link's host. Lookups run off the mesh thread, with the system's resolver
+ * and the JDK's cache.
+ *
+ * <p>A failed dial moves on to the host's next address. They are sorted, so that edges whose seed
+ * is a name with many addresses meet at one of them, in whatever order DNS lists them.
+ */
 final class Resolver {
-  private Resolver() {}
+  private static final Comparator<byte[]> ADDRESS_ORDER =
+      Comparator.<byte[]>comparingInt(bytes -> bytes.length).thenComparing(Arrays::compareUnsigned);
 
-  /** Calls one of the two callbacks on {@code loop}; at once if the host is an IP address. */
-  static void resolveAddress(
-      Address address,
-      EventLoop loop,
-      Consumer<InetSocketAddress> onSuccess,
-      Consumer<String> onFailure) {
+  private final Address address;
+  private final EventLoop loop;
+  private final boolean isLiteral;
+  private List<InetAddress> ipAddresses;
+  private int selectedIndex;
+
+  Resolver(Address address, EventLoop loop) {
+    this.address = address;
+    this.loop = loop;
     InetAddress literal = NetUtil.createInetAddressFromIpAddressString(address.host());
-    if (literal != null) {
-      onSuccess.accept(new InetSocketAddress(literal, address.port()));
+    isLiteral = literal != null;
+    ipAddresses = literal == null ? List.of() : List.of(literal);
+  }
+
+  /** Calls one of the two callbacks on the mesh thread; at once if the host is an IP address. */
+  void resolveHost(Runnable onSuccess, Consumer<String> onFailure) {
+    if (isLiteral) {
+      onSuccess.run();
       return;
     }
     var _ =
-        CompletableFuture.supplyAsync(
-                () -> new InetSocketAddress(address.host(), address.port()),
-                Thread::startVirtualThread)
+        CompletableFuture.supplyAsync(this::lookUpAddresses, Thread::startVirtualThread)
             .thenAcceptAsync(
                 result -> {
-                  if (result.isUnresolved()) {
+                  if (result.isEmpty()) {
                     onFailure.accept("cannot resolve host " + address.host());
                   } else {
-                    onSuccess.accept(result);
+                    ipAddresses = result;
+                    onSuccess.run();
                   }
                 },
                 loop);
+  }
+
+  /**
+   * Returns {@code preferred} if the last successful lookup has it, or else the selected address.
+   */
+  InetSocketAddress getDestination(@Nullable InetAddress preferred) {
+    return new InetSocketAddress(
+        preferred != null && hasAddress(preferred)
+            ? preferred
+            : ipAddresses.get(Math.floorMod(selectedIndex, ipAddresses.size())),
+        address.port());
+  }
+
+  boolean hasAddress(InetAddress ipAddress) {
+    return ipAddresses.contains(ipAddress);
+  }
+
+  boolean hasAlternatives() {
+    return ipAddresses.size() > 1;
+  }
+
+  /** Returns whether an address other than the selected one has never been dialed. */
+  boolean hasUntriedAddress() {
+    return selectedIndex < ipAddresses.size() - 1;
+  }
+
+  void selectNextAddress() {
+    selectedIndex++;
+  }
+
+  private List<InetAddress> lookUpAddresses() {
+    try {
+      return Arrays.stream(InetAddress.getAllByName(address.host()))
+          .sorted(Comparator.comparing(InetAddress::getAddress, ADDRESS_ORDER))
+          .toList();
+    } catch (UnknownHostException _) {
+      return List.of();
+    }
   }
 }

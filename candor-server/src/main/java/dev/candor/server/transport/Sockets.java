@@ -37,12 +37,14 @@ final class Sockets {
 
   private Sockets() {}
 
+  /** Binds a listener, which accepts connections once its auto-read option is set. */
   static ChannelFuture bindListener(
       EventLoop loop, InetSocketAddress address, Consumer<Channel> initializer) {
     return new ServerBootstrap()
         .group(loop)
         .channel(EventLoops.getServerChannelClass())
         .option(ChannelOption.SO_REUSEADDR, true)
+        .option(ChannelOption.AUTO_READ, false)
         .option(
             ChannelOption.RECVBUF_ALLOCATOR,
             new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(HANDSHAKES_PER_ITERATION))

@@ -11,6 +11,7 @@ import dev.candor.server.config.NodeConfig;
 import dev.candor.server.store.CommitLog;
 import dev.candor.server.store.DataDirectory;
 import dev.candor.server.store.ShardStore;
+import dev.candor.server.store.StoreIdentity;
 import dev.candor.server.transport.LinkRule;
 import dev.candor.server.transport.LinkShaper;
 import java.io.IOException;
@@ -55,7 +56,11 @@ abstract class ReplicaCluster {
               "{role: origin, origin: {replica: %d}, replication: {snapshot_entries: 16, memory_dir: '%s'}, shards: [%s]}"
                   .formatted(index, memoryPath, endpoints));
       directory = DataDirectory.lock(path);
-      store = new ReplicatedStore(new ReplicaGroup(config, null, shaper), directory, clock);
+      store =
+          new ReplicatedStore(
+              ReplicaGroup.create(config, StoreIdentity.open(directory, 0, 1), null, shaper),
+              directory,
+              clock);
       store.start(this);
     }
 

@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import dev.candor.core.node.Role;
 import dev.candor.server.config.ConfigLoader;
 import dev.candor.server.security.TestAuthority;
+import dev.candor.server.store.DataDirectory;
+import dev.candor.server.store.StoreIdentity;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
@@ -99,6 +103,15 @@ class ReplicaLinksTest {
           - [{host: 127.0.0.1, mesh_port: 40, replication_port: %3$d}, '127.0.0.1:50', '127.0.0.1:60']
         """
             .formatted(shard, replicaIndex, port);
-    return new ReplicaLinks(new ReplicaGroup(ConfigLoader.parse(settings), tls, null));
+    try (DataDirectory data = DataDirectory.lock(directory.resolve(shard + "-" + replicaIndex))) {
+      StoreIdentity identity = StoreIdentity.open(data, shard, 2);
+      identity.saveIds(Map.of(StoreIdentity.Field.HISTORY_ID, List.of(1L)));
+      return new ReplicaLinks(
+          ReplicaGroup.create(
+              ConfigLoader.parse(settings + "replication: {memory_dir: '" + directory + "'}"),
+              identity,
+              tls,
+              null));
+    }
   }
 }

@@ -31,7 +31,7 @@ class DamagedStoreTest {
   @BeforeEach
   void writeKeys() throws IOException {
     directory = DataDirectory.lock(root.resolve("source"));
-    directory.checkIdentity(0, 1);
+    StoreIdentity.open(directory, 0, 1);
     try (RocksStore store = openStore()) {
       for (int index = 0; index < KEY_COUNT; index++) {
         Mutations mutations = new Mutations();

@@ -63,11 +63,13 @@ class RocksStoreTest {
   @Test
   void directoryOfAnotherShardOrFormatIsRejected() throws IOException {
     try (DataDirectory directory = DataDirectory.lock(root)) {
-      directory.checkIdentity(1, 4);
-      assertThatThrownBy(() -> directory.checkIdentity(2, 4)).hasMessageContaining("has shard 1");
-      assertThatThrownBy(() -> directory.checkIdentity(1, 8)).hasMessageContaining("shard_count 4");
+      StoreIdentity.open(directory, 1, 4);
+      assertThatThrownBy(() -> StoreIdentity.open(directory, 2, 4))
+          .hasMessageContaining("has shard 1");
+      assertThatThrownBy(() -> StoreIdentity.open(directory, 1, 8))
+          .hasMessageContaining("shard_count 4");
       directory.writeFile(DataDirectory.IDENTITY_FILE, "format_version=99");
-      assertThatThrownBy(() -> directory.checkIdentity(1, 4))
+      assertThatThrownBy(() -> StoreIdentity.open(directory, 1, 4))
           .hasMessageContaining("format_version 99");
     }
   }
@@ -76,9 +78,11 @@ class RocksStoreTest {
   void restoresOnlyAnIntactBackupAndNeverOverAStore() throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     List<String> expectedRows;
+    try (DataDirectory directory = DataDirectory.lock(root.resolve("source"))) {
+      StoreIdentity.open(directory, 0, 1);
+    }
     try (DataDirectory directory = DataDirectory.lock(root.resolve("source"));
         RocksStore store = RocksStore.open(directory, 1 << 20)) {
-      directory.checkIdentity(0, 1);
       Mutations mutations = createMutations(new SplittableRandom(1));
       store.write(mutations.getCount(), true, mutations.getEncoded());
       expectedRows = listRows(store.openSnapshot());

@@ -37,7 +37,10 @@ class InvalidFrameTest {
     TestNode origin = mesh.startOrigin(null);
     TestNode edge = mesh.startEdge(null);
     edge.sendOnceAndWait(origin, Lane.LIVE, 1);
-    byte[] hello = new Hello(edge.self, 1, TestMesh.PLACEMENT_HASH, Lane.LIVE, null).encode();
+    byte[] hello =
+        new Hello(
+                edge.self, 1, TestMesh.PLACEMENT_HASH, mesh.createClaim(edge.self), Lane.LIVE, null)
+            .encode();
     ByteBuf frames = Unpooled.buffer();
     appendFrame(frames, Frame.Type.HELLO, hello);
     appendFrame(frames, Frame.Type.MESSAGE, encodeMessage(2));

@@ -186,6 +186,7 @@ class PeerAdmissionTest {
             mesh.createPeer(Role.EDGE, TestMesh.findFreeAddress()),
             1,
             TestMesh.PLACEMENT_HASH,
+            mesh.createClaim(mesh.createPeer(Role.EDGE, TestMesh.findFreeAddress())),
             Lane.DATAGRAM,
             offer);
     Frame reply = exchangeFrames(sockets.createSocket(), hello);
@@ -237,8 +238,9 @@ class PeerAdmissionTest {
     }
   }
 
-  private static Hello createHello(Peer peer, int shardCount) {
-    return new Hello(peer, shardCount, TestMesh.PLACEMENT_HASH, Lane.LIVE, null);
+  private Hello createHello(Peer peer, int shardCount) {
+    return new Hello(
+        peer, shardCount, TestMesh.PLACEMENT_HASH, mesh.createClaim(peer), Lane.LIVE, null);
   }
 
   private static byte[] encodeHelloAndMessage(Hello hello) {

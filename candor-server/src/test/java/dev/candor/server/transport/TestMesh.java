@@ -40,6 +40,11 @@ final class TestMesh implements AutoCloseable {
         new LinkShaper());
   }
 
+  ClusterClaim createClaim(Peer peer) {
+    return ClusterClaim.create(
+        createSettings(peer, null, PLACEMENT_HASH).topology(), peer.address());
+  }
+
   TestNode startNode(MeshSettings settings) throws IOException {
     nodes.add(new TestNode(settings, loops.next()));
     return nodes.getLast();

@@ -1,0 +1,176 @@
+package dev.candor.cli.store;
+
+import static dev.candor.cli.store.Deployment.waitUntilAsserted;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.candor.server.store.BackupArchive;
+import dev.candor.server.store.DataDirectory;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Data directories, backups and nodes of one cluster meet those of another. */
+class ForeignDataTest {
+  private static final String KEY = "/prices/1";
+
+  @TempDir Path root;
+  private Deployment nodes;
+
+  @BeforeEach
+  void createDeployment() throws IOException {
+    nodes = new Deployment(root);
+  }
+
+  @AfterEach
+  void closeDeployment() {
+    nodes.close();
+  }
+
+  @Test
+  void replicasRefuseAForeignDirectoryAndAForeignBackup() throws Exception {
+    String settings = "shards: [" + nodes.formatAddresses(0, 1, 2) + "]";
+    Path backup = root.resolve("staging.zip");
+    // The second start gives staging a higher term than production.
+    for (int startCount = 0; startCount < 2; startCount++) {
+      nodes.rebootHosts();
+      startReplicas("staging", settings);
+      writeValue(0, KEY, "staging");
+    }
+    nodes.saveBackup(0, backup);
+    nodes.rebootHosts();
+    startReplicas("production", settings);
+    writeValue(0, KEY, "production");
+    restoreBackup(backup, "restored");
+    Format2StoreTest.extractFixture("three-replicas.zip", root);
+
+    for (String directoryName : List.of("staging-0", "restored", "replica-0")) {
+      nodes.stopNode(0);
+      nodes.startOrigin(0, directoryName, settings);
+      assertReplicaIsRefused(0);
+      waitUntilServed(1, KEY, "production");
+    }
+    nodes.stopNode(0);
+    nodes.startOrigin(0, "empty", settings);
+    waitUntilAsserted(() -> assertThat(nodes.getAdmin(0, "/readyz").statusCode()).isEqualTo(200));
+  }
+
+  @Test
+  void restoredShardRefusesADiskFromBeforeTheRestore() throws Exception {
+    String settings = "shards: [" + nodes.formatAddresses(0, 1, 2) + "]";
+    Path backup = root.resolve("backup.zip");
+    startReplicas("old", settings);
+    writeValue(0, KEY, "saved");
+    nodes.saveBackup(0, backup);
+    writeValue(0, KEY, "discarded");
+    nodes.rebootHosts();
+    restoreBackup(backup, "new-1");
+    startReplicas("new", settings);
+    writeValue(0, KEY, "current");
+
+    nodes.stopNode(2);
+    nodes.startOrigin(2, "old-2", settings);
+    assertReplicaIsRefused(2);
+    waitUntilServed(0, KEY, "current");
+  }
+
+  @Test
+  void foreignEdgeOnASeedsAddressIsRefused() throws Exception {
+    String seeds = "\nseeds: " + nodes.formatAddresses(2);
+    String production = "shards: [" + nodes.formatAddresses(0) + "]" + seeds;
+    String staging = "shards: [" + nodes.formatAddresses(1) + "]" + seeds;
+    nodes.startOrigin(0, "production", production);
+    nodes.startOrigin(1, "staging", staging);
+    writeValue(0, KEY, "production");
+    writeValue(1, KEY, "staging");
+    nodes.startEdge(2, staging);
+    waitUntilServed(2, KEY, "staging");
+
+    nodes.startEdge(3, production);
+    waitUntilServed(3, KEY, "production");
+    assertThat(nodes.getAdmin(3, "/metrics").body()).containsPattern("refused_peer\"} [1-9]");
+    assertThat(nodes.get(2, KEY).body()).isEqualTo("staging");
+  }
+
+  @Test
+  void originWithReversedShardsOrAForeignStoreAcknowledgesNothing() throws Exception {
+    String template =
+        "shards: [%s, %s]\nroutes: [{path: /**, access: public, placement: {shard: 0}}]";
+    String settings = template.formatted(nodes.formatAddresses(0), nodes.formatAddresses(1));
+    String reversed = template.formatted(nodes.formatAddresses(1), nodes.formatAddresses(0));
+    for (String cluster : List.of("staging", "production")) {
+      nodes.rebootHosts();
+      nodes.startOrigin(0, cluster + "-0", settings);
+      nodes.startOrigin(1, cluster + "-1", settings);
+      writeValue(0, KEY, cluster);
+      Path identityFile = root.resolve(cluster + "-1").resolve(DataDirectory.IDENTITY_FILE);
+      waitUntilAsserted(() -> assertThat(identityFile).content().contains("cluster_id"));
+    }
+
+    nodes.stopNode(1);
+    nodes.startOrigin(1, "empty", reversed);
+    assertWritesAreRefused(1, "in another order");
+    writeValue(0, KEY, "unaffected");
+
+    nodes.stopNode(1);
+    nodes.startOrigin(1, "production-1", settings);
+    waitUntilAsserted(() -> assertThat(nodes.getAdmin(1, "/readyz").statusCode()).isEqualTo(200));
+    nodes.stopNode(0);
+    nodes.startOrigin(0, "staging-0", settings);
+    assertWritesAreRefused(0, "belongs to cluster");
+    assertThat(nodes.get(0, KEY).statusCode()).isEqualTo(503);
+    assertThat(nodes.getAdmin(1, "/readyz").statusCode()).isEqualTo(200);
+  }
+
+  private void assertWritesAreRefused(int nodeIndex, String reason) {
+    Set<Integer> statusCodes = new HashSet<>();
+    waitUntilAsserted(
+        () -> {
+          var response = nodes.put(nodeIndex, KEY, "lost");
+          statusCodes.add(response.statusCode());
+          assertThat(response.body()).contains("cluster_conflict", reason);
+        });
+    assertThat(statusCodes).containsOnly(503);
+  }
+
+  private void assertReplicaIsRefused(int nodeIndex) throws Exception {
+    for (int reporter : List.of(nodeIndex, 1)) {
+      waitUntilAsserted(
+          () ->
+              assertThat(nodes.getAdmin(reporter, "/status").body())
+                  .contains("belongs to another cluster or to another restore"));
+    }
+    assertThat(nodes.getAdmin(nodeIndex, "/readyz").statusCode()).isEqualTo(503);
+    assertThat(nodes.get(nodeIndex, KEY).statusCode()).isEqualTo(503);
+  }
+
+  private void startReplicas(String directoryPrefix, String settings) throws IOException {
+    for (int replica = 0; replica < 3; replica++) {
+      nodes.startOrigin(replica, directoryPrefix + "-" + replica, settings);
+    }
+    for (int replica : List.of(0, 1, 2)) {
+      waitUntilAsserted(
+          () -> assertThat(nodes.getAdmin(replica, "/readyz").statusCode()).isEqualTo(200));
+    }
+  }
+
+  private void restoreBackup(Path backup, String directoryName) throws IOException {
+    try (DataDirectory directory = DataDirectory.lock(root.resolve(directoryName))) {
+      BackupArchive.restore(backup, directory);
+    }
+  }
+
+  private void writeValue(int nodeIndex, String key, String value) {
+    waitUntilAsserted(
+        () -> assertThat(nodes.put(nodeIndex, key, value).statusCode()).isEqualTo(204));
+  }
+
+  private void waitUntilServed(int nodeIndex, String key, String value) {
+    waitUntilAsserted(() -> assertThat(nodes.get(nodeIndex, key).body()).isEqualTo(value));
+  }
+}

@@ -1,0 +1,81 @@
+package dev.candor.server.origin;
+
+import dev.candor.core.origin.StampAuthority;
+import dev.candor.server.admin.NodeContext;
+import dev.candor.server.http.Problem;
+import dev.candor.server.store.CommitLog;
+import dev.candor.server.store.ShardStore;
+import dev.candor.server.store.StoreIdentity;
+import dev.candor.server.transport.ClusterAdmission;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes a leadership on only while the cluster admits this origin; see {@link ClusterAdmission}.
+ */
+final class AdmissionGate implements ShardStore.Listener {
+  private final Executor meshThread;
+  private final ClusterAdmission admission;
+  private final ShardStore.Listener next;
+  private @Nullable Runnable leadershipStart;
+  private boolean isStarted;
+
+  AdmissionGate(NodeContext context, StoreIdentity identity, ShardStore.Listener next) {
+    this.next = next;
+    meshThread = context.transport();
+    admission = context.transport().getAdmission();
+    admission.attachStore(
+        identity.getId(StoreIdentity.Field.CLUSTER_ID),
+        clusterId -> {
+          try {
+            identity.saveIds(Map.of(StoreIdentity.Field.CLUSTER_ID, List.of(clusterId)));
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        },
+        context.config().origin().witnessWait(),
+        this::updateLeadership);
+  }
+
+  @Override
+  public void onLeadershipStarted(CommitLog log, StampAuthority authority) {
+    setLeadership(() -> next.onLeadershipStarted(log, authority));
+  }
+
+  @Override
+  public void onLeadershipEnded() {
+    setLeadership(null);
+  }
+
+  /** Returns why this origin refuses all requests, or null. */
+  @Nullable Problem findProblem() {
+    String conflict = admission.getConflict();
+    return conflict == null
+        ? null
+        : Problem.createRefusal(
+            "cluster_conflict",
+            "this origin's settings or data directory conflict with the cluster: " + conflict);
+  }
+
+  private void setLeadership(@Nullable Runnable start) {
+    meshThread.execute(
+        () -> {
+          leadershipStart = start;
+          updateLeadership();
+        });
+  }
+
+  private void updateLeadership() {
+    Runnable start = admission.isAdmitted() ? leadershipStart : null;
+    if (start != null && !isStarted) {
+      start.run();
+    } else if (start == null && isStarted) {
+      next.onLeadershipEnded();
+    }
+    isStarted = start != null;
+  }
+}

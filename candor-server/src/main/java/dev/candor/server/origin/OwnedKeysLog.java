@@ -1,0 +1,42 @@
+package dev.candor.server.origin;
+
+import dev.candor.core.origin.KeyOwnership;
+import dev.candor.core.origin.Mutations;
+import dev.candor.core.origin.StoreSnapshot;
+import dev.candor.server.store.CommitLog;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** A commit log whose snapshots carry {@code ownership}. */
+record OwnedKeysLog(CommitLog log, KeyOwnership ownership) implements CommitLog {
+  @Override
+  public boolean append(Mutations mutations) throws InterruptedException {
+    return log.append(mutations);
+  }
+
+  @Override
+  public StoreSnapshot openSnapshot() {
+    StoreSnapshot snapshot = log.openSnapshot();
+    return new StoreSnapshot() {
+      @Override
+      public KeyOwnership getOwnership() {
+        return ownership;
+      }
+
+      @Override
+      public byte @Nullable [] get(byte[] key) {
+        return snapshot.get(key);
+      }
+
+      @Override
+      public void scanWhile(byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
+        snapshot.scanWhile(fromKey, toKey, visitor);
+      }
+
+      @Override
+      public void close() {
+        snapshot.close();
+      }
+    };
+  }
+}

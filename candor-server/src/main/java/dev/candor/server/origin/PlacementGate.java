@@ -1,0 +1,215 @@
+package dev.candor.server.origin;
+
+import dev.candor.core.fill.ShardReader;
+import dev.candor.core.lease.Stamps;
+import dev.candor.core.node.Address;
+import dev.candor.core.node.Peer;
+import dev.candor.core.node.StateMachine;
+import dev.candor.core.origin.KeyOwnership;
+import dev.candor.core.origin.OriginMessage;
+import dev.candor.core.origin.StampAuthority;
+import dev.candor.core.origin.Storage;
+import dev.candor.core.origin.StoreSnapshot;
+import dev.candor.core.origin.StoredPlacement;
+import dev.candor.core.wire.Message;
+import dev.candor.server.admin.NodeContext;
+import dev.candor.server.http.Problem;
+import dev.candor.server.store.CommitLog;
+import dev.candor.server.store.ShardStore;
+import dev.candor.server.store.StorageThreads;
+import dev.candor.server.store.StoreIdentity;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Passes a leadership on only if the settings fit the store, and lets placement rules change node
+ * by node. Confined to the mesh thread, except for the listener's methods and {@link #findProblem}.
+ *
+ * <p>A leader with new rules stores them if they move none of its keys. From then on it refuses the
+ * keys that it loses. It refuses those that it gains until every other shard has confirmed, after
+ * that commit, that it stores the same rules. No key is therefore ever served by two shards.
+ */
+final class PlacementGate implements ShardStore.Listener, StateMachine {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PlacementGate.class);
+
+  /**
+   * Also precedes the first query, so that a confirming leader's stamp is later than the commit.
+   */
+  private static final long QUERY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private record Inspection(@Nullable StoredPlacement stored, @Nullable String conflict) {}
+
+  private final NodeContext context;
+  private final StoredSettings settings;
+  private final StorageThreads threads;
+  private final ShardStore store;
+  private final LocalShard shard;
+  private final ShardReader reader;
+  private final String rules;
+  private final long fingerprint;
+  private @Nullable Term term;
+  private volatile @Nullable String conflict;
+
+  PlacementGate(
+      NodeContext context,
+      StorageThreads threads,
+      ShardStore store,
+      LocalShard shard,
+      ShardReader reader) {
+    this.context = context;
+    this.threads = threads;
+    this.store = store;
+    this.shard = shard;
+    this.reader = reader;
+    settings = new StoredSettings(context.config());
+    rules = context.config().toPlacement().formatRules();
+    fingerprint = context.config().computePlacementFingerprint();
+  }
+
+  /** Returns why this origin refuses all requests, or null. */
+  @Nullable Problem findProblem() {
+    String detail = conflict;
+    return detail == null ? null : Problem.createRefusal("settings_conflict", detail);
+  }
+
+  @Override
+  public void onLeadershipStarted(CommitLog log, StampAuthority authority) {
+    context.transport().execute(() -> new Term(log, authority).start(false));
+  }
+
+  @Override
+  public void onLeadershipEnded() {
+    context
+        .transport()
+        .execute(
+            () -> {
+              term = null;
+              shard.onLeadershipEnded();
+            });
+  }
+
+  @Override
+  public void onMessage(Peer sender, Message message, long nowNanos) {
+    if (!(message instanceof OriginMessage.PlacementCheck check)) {
+      shard.onMessage(sender, message, nowNanos);
+    } else if (term != null && check.fingerprint() == fingerprint) {
+      ShardReader.Seal seal = reader.getSeal();
+      if (check.isConfirmation() && check.queryId() == term.queryId) {
+        term.addConfirmation(sender.address());
+      } else if (!check.isConfirmation()
+          && seal != null
+          && Stamps.isFresh(seal.stampNanos(), nowNanos)) {
+        context
+            .transport()
+            .send(
+                sender.address(),
+                new OriginMessage.PlacementCheck(check.queryId(), fingerprint, true));
+      }
+    }
+  }
+
+  @Override
+  public long poll(long nowNanos) {
+    if (term != null && nowNanos >= term.nextQueryNanos) {
+      term.nextQueryNanos = nowNanos + QUERY_INTERVAL_NANOS;
+      Message query = new OriginMessage.PlacementCheck(term.queryId, fingerprint, false);
+      term.unconfirmedShards.stream()
+          .flatMap(List::stream)
+          .forEach(replica -> context.transport().send(replica, query));
+    }
+    return shard.poll(nowNanos);
+  }
+
+  /** A leadership, up to the next change of the stored placement. */
+  private final class Term {
+    final long queryId = StoreIdentity.createId();
+    final List<List<Address>> unconfirmedShards = new ArrayList<>();
+    final CommitLog log;
+    final StampAuthority authority;
+    final Storage storage;
+    long nextQueryNanos = Long.MAX_VALUE;
+
+    Term(CommitLog log, StampAuthority authority) {
+      this.log = log;
+      this.authority = authority;
+      storage = threads.createStorage(log, _ -> {}, () -> restart(false));
+    }
+
+    void start(boolean isConfirmed) {
+      term = this;
+      storage.read(
+          Storage.ReadKind.SCAN,
+          this::inspectStore,
+          inspection -> {
+            if (inspection == null) {
+              CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, context.transport())
+                  .execute(() -> restart(false));
+            } else if (equals(term)) {
+              onInspection(inspection, isConfirmed);
+            }
+          });
+    }
+
+    void restart(boolean isConfirmed) {
+      if (equals(term)) {
+        shard.onLeadershipEnded();
+        new Term(log, authority).start(isConfirmed);
+      }
+    }
+
+    void addConfirmation(Address sender) {
+      if (unconfirmedShards.removeIf(replicas -> replicas.contains(sender))
+          && unconfirmedShards.isEmpty()) {
+        LOGGER.info("Every shard has stored the new placement rules");
+        restart(true);
+      }
+    }
+
+    Inspection inspectStore() {
+      try (StoreSnapshot view = log.openSnapshot()) {
+        return new Inspection(StoredPlacement.load(view), settings.findConflict(view));
+      }
+    }
+
+    void onInspection(Inspection inspection, boolean isConfirmed) {
+      StoredPlacement stored = inspection.stored;
+      conflict = inspection.conflict;
+      if (conflict != null) {
+        LOGGER.error("Refusing all requests, because {}", conflict);
+        CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, context.transport())
+            .execute(() -> restart(false));
+        Thread.startVirtualThread(store::transferLeadership);
+      } else if (stored == null || isConfirmed || !stored.rules().equals(rules)) {
+        List<String> previousRules =
+            stored == null || isConfirmed || context.config().shards().size() == 1
+                ? List.of()
+                : Stream.concat(stored.previousRules().stream(), Stream.of(stored.rules()))
+                    .distinct()
+                    .toList();
+        storage.commit(
+            view -> StoredPlacement.createUpdate(view, rules, previousRules),
+            snapshot -> {
+              snapshot.close();
+              restart(false);
+            });
+      } else {
+        if (!stored.previousRules().isEmpty()) {
+          LOGGER.warn(
+              "Refusing the keys that change shard until every shard has the new placement rules");
+          unconfirmedShards.addAll(context.config().toTopology().origins());
+          unconfirmedShards.remove(shard.getShard());
+          nextQueryNanos = context.clock().readNanos() + QUERY_INTERVAL_NANOS;
+        }
+        KeyOwnership ownership = settings.createOwnership(stored);
+        shard.setWritableKeys(stored.previousRules().isEmpty() ? null : ownership.ownedKeys());
+        shard.onLeadershipStarted(new OwnedKeysLog(log, ownership), authority);
+      }
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package dev.candor.server.origin;
+
+import dev.candor.client.Keys;
+import dev.candor.core.node.Topology;
+import dev.candor.core.origin.KeyOwnership;
+import dev.candor.core.origin.StoreKeys;
+import dev.candor.core.origin.StoreView;
+import dev.candor.core.origin.StoredPlacement;
+import dev.candor.core.origin.StoredRecord;
+import dev.candor.server.config.NodeConfig;
+import dev.candor.server.config.Placement;
+import dev.candor.server.config.PostgresConfig;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Compares an origin's settings with those under which its store was written. */
+record StoredSettings(NodeConfig config) {
+  private static final int KEYS_PER_SCAN = 4_096;
+
+  /** Returns why the store cannot be served with these settings, or null. May scan the store. */
+  @Nullable String findConflict(StoreView view) {
+    int shard = config.origin().shard();
+    PostgresConfig postgres = config.postgres();
+    if (postgres == null && view.get(StoreKeys.forSourcePosition()) != null) {
+      return "the store of shard "
+          + shard
+          + " holds rows from PostgreSQL, but this origin has no 'postgres' settings; restore them, or start on an empty data directory";
+    }
+    Placement placement = config.toPlacement();
+    StoredPlacement stored = StoredPlacement.load(view);
+    List<String> prefixes =
+        stored == null ? List.of("/") : placement.listChangedPrefixes(parseRules(stored.rules()));
+    // A new snapshot of the database moves the keys of its rows.
+    List<PostgresConfig.Table> tables = postgres == null ? List.of() : postgres.tables();
+    for (String prefix : prefixes) {
+      String afterKey = prefix;
+      for (List<String> keys =
+              StoredRecord.find(view, prefix) == null
+                  ? listKeys(view, prefix, afterKey)
+                  : List.of(prefix);
+          !keys.isEmpty();
+          keys = listKeys(view, prefix, afterKey)) {
+        for (String key : keys) {
+          if (placement.applyAsInt(key) != shard
+              && !Keys.isReserved(key)
+              && tables.stream().noneMatch(table -> table.key().matches(key))) {
+            return "shard %d stores the key %s, but this origin's 'routes[].placement' puts it on shard %d; Candor does not move data, so restore the earlier rules"
+                .formatted(shard, key, placement.applyAsInt(key));
+          }
+        }
+        afterKey = keys.getLast();
+      }
+    }
+    return null;
+  }
+
+  /** Returns the keys that all of the stored sets of rules put on this shard. */
+  KeyOwnership createOwnership(StoredPlacement stored) {
+    List<Topology> topologies =
+        Stream.concat(Stream.of(stored.rules()), stored.previousRules().stream())
+            .map(rules -> new Topology(List.of(), List.of(), parseRules(rules)))
+            .toList();
+    return new KeyOwnership(
+        key ->
+            topologies.stream()
+                .allMatch(topology -> topology.getShard(key) == config.origin().shard()),
+        stored.tick());
+  }
+
+  private Placement parseRules(String rules) {
+    return Placement.parseRules(config.shards().size(), rules);
+  }
+
+  private static List<String> listKeys(StoreView view, String prefix, String afterKey) {
+    return List.copyOf(StoredRecord.listKeyIds(view, prefix, afterKey, KEYS_PER_SCAN).keySet());
+  }
+}

@@ -1,0 +1,157 @@
+package dev.candor.server.store;
+
+import dev.candor.core.origin.StoreKeys;
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * The identity file of a data directory: the format of its store, and the shard, cluster and
+ * history that it belongs to. Thread-safe.
+ */
+public final class StoreIdentity {
+  private static final String FORMAT_VERSION = "format_version";
+  private static final String UPGRADABLE_FORMAT_VERSION = "2";
+
+  /** A property that holds hexadecimal IDs, and is absent until they are known. */
+  public enum Field {
+    CLUSTER_ID,
+    /** Random for each creation or restore of a shard, and the same on all its replicas. */
+    HISTORY_ID,
+    /** Random for a directory that held data before it had a history ID. */
+    UPGRADE_ID,
+    /** The upgrade IDs of the replicas that were present when the history ID was created. */
+    UPGRADED_REPLICAS;
+
+    private String getName() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  private final DataDirectory directory;
+  private volatile Map<String, String> properties;
+
+  private StoreIdentity(DataDirectory directory, Path file) throws IOException {
+    this.directory = directory;
+    Properties stored = new Properties();
+    if (Files.exists(file)) {
+      stored.load(new StringReader(Files.readString(file)));
+    }
+    properties =
+        stored.stringPropertyNames().stream()
+            .collect(Collectors.toMap(name -> name, stored::getProperty));
+    for (Field field : Field.values()) {
+      try {
+        var _ = getIds(field);
+      } catch (NumberFormatException e) {
+        throw new IOException(file + " has an invalid " + field.getName(), e);
+      }
+    }
+  }
+
+  /** Records the shard in a new directory, and compares it in an existing one. */
+  public static StoreIdentity open(DataDirectory directory, int shard, int shardCount)
+      throws IOException {
+    StoreIdentity identity =
+        new StoreIdentity(directory, directory.resolve(DataDirectory.IDENTITY_FILE));
+    Map<String, String> expected = new TreeMap<>();
+    expected.put(FORMAT_VERSION, Integer.toString(StoreKeys.FORMAT_VERSION));
+    expected.put("shard", Integer.toString(shard));
+    expected.put("shard_count", Integer.toString(shardCount));
+    Path root = directory.getRoot();
+    if (identity.properties.isEmpty()) {
+      if (directory.hasStore()) {
+        throw new IOException(
+            "the data directory "
+                + root
+                + " holds a store, but no "
+                + DataDirectory.IDENTITY_FILE
+                + " that identifies it");
+      }
+      identity.saveProperties(expected);
+      DataDirectory.sync(Objects.requireNonNullElse(root.getParent(), root));
+    }
+    Map<String, String> stored = new HashMap<>(identity.properties);
+    boolean isUpgrade =
+        stored.replace(FORMAT_VERSION, UPGRADABLE_FORMAT_VERSION, expected.get(FORMAT_VERSION));
+    for (Map.Entry<String, String> property : expected.entrySet()) {
+      String storedValue = stored.get(property.getKey());
+      if (!property.getValue().equals(storedValue)) {
+        throw new IOException(
+            "the data directory %s has %s %s, but this origin has %s"
+                .formatted(root, property.getKey(), storedValue, property.getValue()));
+      }
+    }
+    if (isUpgrade) {
+      stored.put(Field.UPGRADE_ID.getName(), formatIds(List.of(createId())));
+      identity.saveProperties(stored);
+    }
+    return identity;
+  }
+
+  /** Gives {@code directory} the identity in a backup's {@code file}, with a new history ID. */
+  static void restore(Path file, DataDirectory directory) throws IOException {
+    new StoreIdentity(directory, file).startHistory();
+  }
+
+  /** Stores a new history ID. */
+  public void startHistory() throws IOException {
+    saveIds(
+        Map.of(
+            Field.HISTORY_ID,
+            List.of(createId()),
+            Field.UPGRADE_ID,
+            List.of(),
+            Field.UPGRADED_REPLICAS,
+            List.of()));
+  }
+
+  public static long createId() {
+    return new SecureRandom().nextLong(1, Long.MAX_VALUE);
+  }
+
+  /** Returns 0 if {@code field} is absent. */
+  public long getId(Field field) {
+    return getIds(field).stream().findFirst().orElse(0L);
+  }
+
+  public List<Long> getIds(Field field) {
+    String text = properties.getOrDefault(field.getName(), "");
+    return text.isEmpty()
+        ? List.of()
+        : Arrays.stream(text.split(",", -1)).map(id -> Long.parseUnsignedLong(id, 16)).toList();
+  }
+
+  /** Replaces fields atomically and durably. */
+  public void saveIds(Map<Field, List<Long>> idsByField) throws IOException {
+    Map<String, String> changes = new HashMap<>();
+    idsByField.forEach((field, ids) -> changes.put(field.getName(), formatIds(ids)));
+    saveProperties(changes);
+  }
+
+  private static String formatIds(List<Long> ids) {
+    return ids.stream().map(HexFormat.of()::toHexDigits).collect(Collectors.joining(","));
+  }
+
+  private synchronized void saveProperties(Map<String, String> changes) throws IOException {
+    Map<String, String> updated = new TreeMap<>(properties);
+    updated.putAll(changes);
+    updated.values().removeIf(String::isEmpty);
+    StringBuilder text = new StringBuilder();
+    updated.forEach((name, value) -> text.append(name).append('=').append(value).append('\n'));
+    directory.writeFile(DataDirectory.IDENTITY_FILE, text.toString());
+    properties = updated;
+  }
+}

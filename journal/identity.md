@@ -1,0 +1,43 @@
+# Identities of clusters, histories and placements
+
+## Problem
+
+Nothing identified a cluster. A replica on a staging directory with a higher term overwrote the other
+two, a staging edge on a seed's address merged two meshes, an origin with reversed `shards` acknowledged
+writes that nobody read, and a changed placement hid saved keys. `ForeignDataTest` and
+`StoredSettingsTest` hold the cases. The options below were compared by reasoning, not by measurement.
+
+## Cluster
+
+| Option | Outcome |
+| --- | --- |
+| A cluster name in the settings | Copied with the file, and unsafe by default. |
+| An exact hash of `shards` | Breaks the rolling replacement of one address. Kept as a test for overlap, which also separates a cluster restored from another's backups. |
+| One ID for each shard | Needs no creator, but an edge would have to reach every shard before it trusts a peer. |
+| One ID, created when every origin has none | Chosen. Shards serve without it, so its creator is no coordinator. |
+
+Refusing a peer does not stop writers, so a contradicted origin must stop itself. A vote cannot say
+which of two shards is wrong. The rule is therefore that an origin confirmed in this run continues, and
+an unconfirmed one stops.
+
+## History
+
+Putting the ID into the Raft log is too late, since a foreign log wins before it is compared. Putting
+it into the Raft group ID would rename the directories of existing stores. It is compared when a
+replication connection opens. A directory of format 2 has no ID, and letting it adopt the majority's would
+reopen the fault. It gets a random upgrade ID instead, and the history lists those present at its creation.
+
+## Placement
+
+A scan of the own store is not enough: under `shard: 0`, shard 0 loses no key, passes, and answers 404
+for the keys of shard 1. A shard therefore refuses the keys that it gains until every other one has
+stored the same rules. Edges with old rules may cache a 404 from the former shard, so each change
+invalidates all absent keys.
+
+A wrong guess: that an edge with the new rules serves a moved key at once. The read times out while the
+region's owner has the old rules.
+
+## Host names
+
+A UDP session kept its first address, and the JDK caches a lookup for 30 s. Resolving every link on a
+timer would cost a lookup for each of a region's edges; only sessions that send without an answer do it.
