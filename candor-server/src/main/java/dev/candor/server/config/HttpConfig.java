@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxConnections open connections above which a new one gets 503; 0 selects one per 256 KiB
  *     of heap, up to 65,536
  * @param clientTimeout how long a client may take to send a request head or the next 16 KiB of a
- *     body, or to take the next 64 KiB of a response
+ *     body, or may take none of a response
  * @param idleTimeout how long a connection stays open between requests
  * @param tls whether a node with a certificate serves TLS to clients; false suits a port behind a
  *     proxy that terminates TLS, and leaves the mesh and the admin port encrypted

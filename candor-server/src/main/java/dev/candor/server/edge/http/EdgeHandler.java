@@ -217,6 +217,10 @@ public final class EdgeHandler implements HttpHandler {
         .set(CandorHeaders.CACHE_STATUS, getCacheStatus(served.source()))
         .set(CandorHeaders.VERSION, new VersionVector(versions).toString())
         .set(CandorHeaders.INPUTS, InputsHeader.format(inputs));
+    // A longer body is sent in several chunks, and holds its values until the last.
+    if (served.values().stream().mapToLong(Value::getBodyLength).sum() > HttpExchange.SLICE_BYTES) {
+      served.values().stream().map(ValueResponses::getBody).forEach(exchange::retainBody);
+    }
     metrics.recordServed(served.source());
     exchange.respond(head, new SnapshotBody(keys, served.values()));
   }

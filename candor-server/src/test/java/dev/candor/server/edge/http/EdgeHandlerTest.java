@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.candor.client.Version;
 import dev.candor.core.edge.ReadResult;
 import dev.candor.server.access.AccessControl;
+import dev.candor.server.http.HttpOptions;
 import dev.candor.server.http.RawClient;
 import dev.candor.server.http.RawClient.Response;
 import dev.candor.server.http.TestServers;
@@ -12,6 +13,7 @@ import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -31,6 +33,22 @@ class EdgeHandlerTest {
     reader.putValue("/absent", "0:9:0", "", null);
     reader.putValue("/b+c;d%2Fe", "1:1000:0", "", new byte[] {-1, 0});
     client = servers.connectClient(new EdgeHandler(reader, 4, AccessControl.OPEN, registry));
+  }
+
+  @Test
+  void refusesASnapshotWhoseValuesExceedTheMemoryLimit() throws IOException {
+    reader.putValue("/first", "1:21:0", "", new byte[300_000]);
+    reader.putValue("/second", "1:22:0", "", new byte[300_000]);
+    var options = new HttpOptions(1, 500_000, Duration.ofMinutes(1), Duration.ofMinutes(1), null);
+    RawClient limited =
+        servers.connectClient(
+            servers.startServer(
+                options, new EdgeHandler(reader, 4, AccessControl.OPEN, new PrometheusRegistry())));
+    limited
+        .sendRequest("GET /_candor/snapshot?key=/first&key=/second")
+        .assertProblem(503, "overloaded");
+    assertThat(limited.sendRequest("GET /_candor/snapshot?key=/second&key=/second").status())
+        .isEqualTo(200);
   }
 
   @Test
