@@ -4,6 +4,7 @@ import dev.candor.core.causal.CausalState;
 import dev.candor.core.causal.ShardStream;
 import dev.candor.core.edge.EdgeNode;
 import dev.candor.core.edge.EdgeSettings;
+import dev.candor.core.edge.EdgeStream;
 import dev.candor.core.node.StateMachine;
 import dev.candor.core.node.Topology;
 import dev.candor.server.admin.ManagedNode;
@@ -37,6 +38,7 @@ public final class EdgeServer implements ManagedNode {
   private final MeshTransport transport;
   private final CaffeineEntryCache cache;
   private final EdgeNode node;
+  private final EdgeStream edgeStream;
   private final HttpHandler handler;
 
   private EdgeServer(NodeContext context) {
@@ -53,6 +55,8 @@ public final class EdgeServer implements ManagedNode {
             new SplittableRandom(context.self().bootId()),
             new EdgeSettings(config.mesh().toBroadcastSettings()),
             context.clock().readNanos());
+    edgeStream = node.detachStream();
+    transport.splitThreads(edgeStream);
     EdgeReader reader = new MeshReader(node, topology, context.clock(), transport);
     var keyHandler =
         new EdgeHandler(reader, topology.shardCount(), context.access(), context.metrics());
@@ -117,7 +121,7 @@ public final class EdgeServer implements ManagedNode {
     details.put("floor", state.getFloor());
     details.put("owned_shards", node.listOwnedShards());
     details.put("waiting_reads", node.getWaitingReadCount());
-    details.put("broadcast", node.getDisseminator().getStatus());
+    details.put("broadcast", edgeStream.getStatus());
     return new MeshStatus(node.getMembership().getLiveMembers(), List.of(), shards, details);
   }
 
