@@ -6,6 +6,7 @@ import dev.candor.core.node.Topology;
 import dev.candor.simulator.hotkeys.HotKeyOptions;
 import dev.candor.simulator.hotkeys.HotKeyReport;
 import dev.candor.simulator.hotkeys.HotKeyRun;
+import dev.candor.simulator.hotkeys.OwnerFault;
 import java.io.IOException;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
@@ -25,9 +26,10 @@ final class HotKeysCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    requireRange("--edges", options.edgeCount, 1, 10_000);
+    requireRange("--edges", options.edgeCount, options.fault == OwnerFault.NONE ? 1 : 2, 10_000);
     requireRange("--shards", options.shardCount, 1, Topology.MAX_SHARD_COUNT);
-    requireRange("--keys", options.keyCount, 1, 1_000_000);
+    requireRange("--keys", options.keyCount, 1, 100_000_000);
+    requireRange("--warm-up in ms", options.warmUp.toMillis(), 0, 3_600_000);
     requireRange("--write-rate", options.writesPerSecond, 1, 1_000_000);
     requireRange("--read-rate", options.readsPerSecond, 1, 10_000_000);
     requireRange("--key-lifetime in ms", options.keyLifetime.toMillis(), 0, 3_600_000);

@@ -90,6 +90,15 @@ public final class EntryStore implements Invalidator {
    * @param isOwner whether this edge holds the key for its region, and so pins it
    */
   public Entry install(String key, ShardReader.StoredVersion fill, boolean isOwner, long nowNanos) {
+    return install(key, fill, isOwner, isOwner, nowNanos);
+  }
+
+  private Entry install(
+      String key,
+      ShardReader.StoredVersion fill,
+      boolean isOwner,
+      boolean pinsNewest,
+      long nowNanos) {
     Version version = fill.value().version();
     Entry newest = getNewest(key);
     int order = newest == null ? 1 : version.compareTo(newest.getVersion());
@@ -100,7 +109,9 @@ public final class EntryStore implements Invalidator {
     entry.validThrough = Math.max(entry.validThrough, fill.currentThrough());
     if (isOwner) {
       entry.markOwned();
-      pinned.pin(entry, nowNanos);
+      if (pinsNewest || order < 0) {
+        pinned.pin(entry, nowNanos);
+      }
     }
     if (newest != null && order > 0) {
       newest.isCached = false;
@@ -119,6 +130,14 @@ public final class EntryStore implements Invalidator {
   /** Lists the entries of {@code shard} that no delta has invalidated. */
   public List<Entry> listValidEntries(int shard) {
     return indexes[shard].listEntries();
+  }
+
+  /**
+   * Records another owner's entry. It is not pinned while it is the newest, or the copy of a whole
+   * slot would displace every pin.
+   */
+  public Entry installCopy(String key, ShardReader.StoredVersion fill, long nowNanos) {
+    return install(key, fill, true, false, nowNanos);
   }
 
   /** Iterates over the cache. Entries may be installed and evicted between its steps. */
@@ -153,7 +172,7 @@ public final class EntryStore implements Invalidator {
       releaseIfUnused(entry);
       evictionListener.accept(entry);
     }
-    pinned.removeExpired(nowNanos);
+    pinned.removeExpired(evictionListener, nowNanos);
   }
 
   @Override

@@ -56,9 +56,11 @@ final class PinnedVersions {
         .removeIf(versions -> versions.sequencedValues().getFirst().getShard() == shard);
   }
 
-  void removeExpired(long nowNanos) {
+  /** Tells {@code evictionListener} of each entry that the byte limit removes before its time. */
+  void removeExpired(Consumer<Entry> evictionListener, long nowNanos) {
     while (!pins.isEmpty() && (byteCount > MAX_BYTES || pins.getFirst().expiryNanos <= nowNanos)) {
-      Entry entry = pins.removeFirst().entry;
+      Pin pin = pins.removeFirst();
+      Entry entry = pin.entry;
       if (--entry.pinCount == 0) {
         byteCount -= entry.getWeight();
         NavigableMap<Long, Entry> versions = versionsByKey.get(entry.getKey());
@@ -68,6 +70,9 @@ final class PinnedVersions {
           versionsByKey.remove(entry.getKey());
         }
         unpinListener.accept(entry);
+        if (pin.expiryNanos > nowNanos && !entry.isCached) {
+          evictionListener.accept(entry);
+        }
       }
     }
   }

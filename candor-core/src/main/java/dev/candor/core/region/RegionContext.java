@@ -37,19 +37,19 @@ record RegionContext(
   }
 
   /**
-   * Installs {@code fill}. Returns null if its body was omitted and is not held, or its key belongs
-   * to another shard.
+   * Returns the version in {@code fill}; null if its body was omitted and is not held, or its key
+   * belongs to another shard.
    */
-  @Nullable Entry install(Fill fill, boolean isOwned, long nowNanos) {
+  ShardReader.@Nullable StoredVersion restoreVersion(Fill fill) {
     if (environment.topology().getShard(fill.key()) != fill.getVersion().shard()) {
       return null;
     }
     if (!fill.isBodyOmitted()) {
-      return store.install(fill.key(), fill.stored(), isOwned, nowNanos);
+      return fill.stored();
     }
     for (Entry held : store.listVersions(fill.key(), fill.getVersion().tick())) {
       if (held.getVersion().equals(fill.getVersion())) {
-        return store.install(fill.key(), fill.replaceValue(held.getValue()), isOwned, nowNanos);
+        return fill.replaceValue(held.getValue());
       }
     }
     return null;

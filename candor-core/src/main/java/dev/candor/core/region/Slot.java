@@ -8,6 +8,7 @@ import dev.candor.core.fill.Grant;
 import dev.candor.core.fill.LogMessage;
 import dev.candor.core.fill.RegionMessage;
 import dev.candor.core.fill.Report;
+import dev.candor.core.fill.ShardReader;
 import dev.candor.core.fill.log.LogRecord;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Peer;
@@ -173,9 +174,9 @@ final class Slot {
     }
     List<Entry> entries = new ArrayList<>(record.fills().size());
     for (Fill fill : record.fills()) {
-      Entry entry = context.install(fill, true, nowNanos);
-      if (entry != null) {
-        entries.add(entry);
+      ShardReader.StoredVersion stored = context.restoreVersion(fill);
+      if (stored != null) {
+        entries.add(context.store().install(fill.key(), stored, true, nowNanos));
       } else if (record.kind() == LogRecord.Kind.SUFFIX
           || !state.getPlaceholders(fill.key()).isEmpty()) {
         state.addPlaceholder(fill);
@@ -187,8 +188,12 @@ final class Slot {
   }
 
   private void installFill(Peer sender, Fill fill, boolean isCopy, long nowNanos) {
-    Entry entry = context.install(fill, isCopy, nowNanos);
-    if (entry != null) {
+    ShardReader.StoredVersion stored = context.restoreVersion(fill);
+    if (stored != null) {
+      Entry entry =
+          isCopy
+              ? context.store().installCopy(fill.key(), stored, nowNanos)
+              : context.store().install(fill.key(), stored, false, nowNanos);
       if (isCopy) {
         replication.addCopiedEntry(sender, entry);
       }

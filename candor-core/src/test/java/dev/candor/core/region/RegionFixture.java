@@ -75,6 +75,7 @@ final class RegionFixture implements ShardReader, MemberView {
   private final List<EpochChain.Link> epochs =
       new ArrayList<>(List.of(new EpochChain.Link(8, 0, 0)));
   private long tick = 1_000;
+  private boolean isBusy;
 
   RegionFixture(int edgeCount) {
     FillObserver observer =
@@ -229,6 +230,8 @@ final class RegionFixture implements ShardReader, MemberView {
 
   @Override
   public void read(List<ShardReader.Lookup> lookups, Consumer<ShardReader.Result> callback) {
+    // As in a node, a poll follows the callback of each read.
+    isBusy = true;
     callback.accept(
         new ShardReader.Result(
             getSeal(),
@@ -278,9 +281,12 @@ final class RegionFixture implements ShardReader, MemberView {
         edge.backlog.clear();
       }
     }
-    boolean isBusy = true;
+    isBusy = true;
     while (isBusy) {
-      isBusy = service.poll(nowNanos) <= nowNanos;
+      isBusy = false;
+      if (service.poll(nowNanos) <= nowNanos) {
+        isBusy = true;
+      }
       running.forEach(edge -> edge.fills.poll(nowNanos));
       network.takeMessages(isLost);
       for (QueuedNetwork.Envelope envelope :

@@ -46,4 +46,8 @@ final class LruCache implements EntryCache {
   public @Nullable Entry pollEvicted() {
     return evicted.poll();
   }
+
+  long sumWeights() {
+    return entries.values().stream().mapToLong(Entry::getWeight).sum();
+  }
 }

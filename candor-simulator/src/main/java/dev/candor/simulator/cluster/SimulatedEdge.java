@@ -27,6 +27,7 @@ public final class SimulatedEdge {
   private final Host host;
   private @Nullable EdgeNode node;
   private @Nullable EdgePages pages;
+  private LruCache cache = new LruCache(0);
   private long stallEndNanos;
 
   SimulatedEdge(Cluster cluster, Host host) {
@@ -47,6 +48,10 @@ public final class SimulatedEdge {
     return Objects.requireNonNull(pages);
   }
 
+  public long getCacheBytes() {
+    return cache.sumWeights();
+  }
+
   public boolean isReady() {
     return node != null && node.isReady(host.getLeaseClock().readNanos());
   }
@@ -60,6 +65,8 @@ public final class SimulatedEdge {
 
   public void startNode() {
     ClusterSpec spec = cluster.getSpec();
+    LruCache newCache = new LruCache(spec.cacheEntryCount());
+    cache = newCache;
     node =
         cluster
             .getNetwork()
@@ -70,7 +77,7 @@ public final class SimulatedEdge {
                         host.getPeer(),
                         cluster.getTopology(),
                         network,
-                        new LruCache(spec.cacheEntryCount()),
+                        newCache,
                         cluster.splitRandom(),
                         spec.edgeSettings(),
                         host.getLeaseClock().readNanos()));

@@ -53,4 +53,17 @@ public final class HotKeyOptions {
 
   @Option(names = "--push", paramLabel = "POLICY", description = "recent, always or never.")
   public PushPolicy pushPolicy = PushPolicy.RECENT;
+
+  @Option(
+      names = "--warm-up",
+      paramLabel = "TIME",
+      description = "Simulated load before the measurement.")
+  public Duration warmUp = Duration.ofSeconds(3);
+
+  @Option(
+      names = "--fault",
+      paramLabel = "KIND",
+      description =
+          "A fault of the busiest owner, whose own reads then stop: ${COMPLETION-CANDIDATES}.")
+  public OwnerFault fault = OwnerFault.NONE;
 }

@@ -12,6 +12,8 @@ public record HotKeyReport(
     Percentiles reads,
     Percentiles snapshots,
     long refusedCount,
+    long missCount,
+    long maxCacheBytes,
     long bodiesPerSecond,
     long wanBytesPerSecond,
     double meanCpuPercent,
@@ -24,13 +26,16 @@ public record HotKeyReport(
         %s
         %s
         %s
-        refused: %d
+        refused: %d of %,d misses
+        largest cache: %,d bytes
         fills from origins: %,d bodies/s, %,d bytes/s
         mesh thread: %.1f%% of a core on the mean edge, %.1f%% on the busiest""",
         Percentiles.HEADING,
         reads.formatRow("read"),
         snapshots.formatRow("snapshot"),
         refusedCount,
+        missCount,
+        maxCacheBytes,
         bodiesPerSecond,
         wanBytesPerSecond,
         meanCpuPercent,

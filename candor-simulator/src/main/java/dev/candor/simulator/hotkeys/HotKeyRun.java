@@ -21,6 +21,9 @@ import dev.candor.simulator.engine.Geography;
 import dev.candor.simulator.engine.Host;
 import dev.candor.simulator.engine.Percentiles;
 import dev.candor.simulator.engine.Scheduler;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -31,7 +34,7 @@ import org.HdrHistogram.Histogram;
 
 /** Times reads of keys that change all the time, on real edges and origins. */
 public final class HotKeyRun {
-  private static final long WARM_UP_NANOS = 3 * SECOND;
+
   private static final double SNAPSHOT_SHARE = 0.05;
   private static final double DEPENDENT_SHARE = 0.3;
   private static final byte[] BODY = new byte[150];
@@ -46,6 +49,8 @@ public final class HotKeyRun {
   private final Histogram readLatencies = new Histogram(3);
   private final Histogram snapshotLatencies = new Histogram(3);
   private List<Version> latestWrite = List.of();
+  private final List<SimulatedEdge> readEdges = new ArrayList<>();
+  private long missCount;
   private long refusedCount;
   private long bodyCount;
 
@@ -75,13 +80,15 @@ public final class HotKeyRun {
     cluster.setPushPolicy(options.pushPolicy);
     cluster.startOrigins();
     cluster.startEdges();
+    readEdges.addAll(cluster.getEdges());
     startArrivals(options.writesPerSecond, this::writeKey);
     startArrivals(options.readsPerSecond, this::readKeys);
-    scheduler.runFor(WARM_UP_NANOS);
+    scheduler.runFor(options.warmUp.toNanos());
 
     readLatencies.reset();
     snapshotLatencies.reset();
     refusedCount = 0;
+    missCount = 0;
     bodyCount = 0;
     long initialBytes = sumOriginFillBytes();
     Map<Host, Long> initialCpuNanos =
@@ -89,6 +96,13 @@ public final class HotKeyRun {
             .map(SimulatedEdge::getHost)
             .collect(Collectors.toMap(host -> host, Host::getCpuNanos));
     long durationNanos = options.duration.toNanos();
+    if (options.fault != OwnerFault.NONE) {
+      SimulatedEdge owner =
+          Collections.max(
+              readEdges, Comparator.comparingInt(edge -> edge.getNode().listOwnedShards().size()));
+      readEdges.remove(owner);
+      options.fault.inject(cluster, owner, durationNanos);
+    }
     scheduler.runFor(durationNanos);
 
     LongSummaryStatistics cpuNanos = new LongSummaryStatistics();
@@ -99,6 +113,8 @@ public final class HotKeyRun {
         Percentiles.fromHistogram(readLatencies),
         Percentiles.fromHistogram(snapshotLatencies),
         refusedCount,
+        missCount,
+        readEdges.stream().mapToLong(SimulatedEdge::getCacheBytes).max().orElseThrow(),
         Math.round(bodyCount / seconds),
         Math.round((sumOriginFillBytes() - initialBytes) / seconds),
         100 * cpuNanos.getAverage() / durationNanos,
@@ -133,13 +149,17 @@ public final class HotKeyRun {
   private void readKeys() {
     int keyCount = random.nextDouble() < SNAPSHOT_SHARE ? random.nextInt(2, 21) : 1;
     List<String> keys = Stream.generate(this::drawKey).limit(keyCount).distinct().toList();
-    SimulatedEdge edge = cluster.getEdges().get(random.nextInt(options.edgeCount));
+    SimulatedEdge edge = readEdges.get(random.nextInt(readEdges.size()));
     long startNanos = scheduler.getNowNanos();
     edge.readKeys(
         new ReadRequest(keys, List.of()),
         result -> {
           (keyCount == 1 ? readLatencies : snapshotLatencies)
               .recordValue(scheduler.getNowNanos() - startNanos);
+          missCount +=
+              result instanceof ReadResult.Served served && served.source() == ReadResult.Source.HIT
+                  ? 0
+                  : 1;
           refusedCount += result instanceof ReadResult.Refused ? 1 : 0;
         });
   }

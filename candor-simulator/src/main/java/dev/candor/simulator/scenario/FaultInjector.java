@@ -72,6 +72,16 @@ final class FaultInjector {
       case PARTIAL_PARTITION -> cutBothWays(drawGroup(), drawGroup(), durationNanos);
       case ONE_WAY_PARTITION ->
           affectLinks(drawGroup(), drawGroup(), new LinkFault.Cut(), durationNanos);
+      case HALF_CUT -> cutHalf(edge.getHost(), regionEdges, durationNanos);
+      case SLOW_LOSSY_LINK ->
+          degradeLinks(List.of(edge.getHost()), shard.getHosts(), durationNanos);
+      case INTERMITTENT_PAUSE ->
+          affectHost(
+              kind,
+              Fault.Kind.DEGRADE,
+              edge.getHost(),
+              durationNanos,
+              _ -> pauseRepeatedly(edge.getHost(), durationNanos));
       case FLAPPING_PARTITION -> flapPartition(drawGroup(), durationNanos);
       case DEPOSED_LEADER -> cutBothWays(List.of(leader), shard.getHosts(), durationNanos);
       case PAUSE -> affectHost(kind, Fault.Kind.PAUSE, host, durationNanos, host::pauseFor);
@@ -165,6 +175,38 @@ final class FaultInjector {
     for (long startNanos = 0; startNanos < durationNanos; startNanos += 2 * phaseNanos) {
       long cutNanos = Math.min(phaseNanos, durationNanos - startNanos);
       scheduler.scheduleAfter(startNanos, () -> isolateHosts(hosts, cutNanos));
+    }
+  }
+
+  private void cutHalf(Host host, List<Host> regionEdges, long durationNanos) {
+    List<Host> peers =
+        choices.drawChance(0.5)
+            ? listOthers(listRegion(host, _ -> true))
+            : regionEdges.stream().filter(other -> !other.equals(host)).toList();
+    boolean cutsOutbound = choices.drawChance(2.0 / 3);
+    if (cutsOutbound) {
+      affectLinks(List.of(host), peers, new LinkFault.Cut(), durationNanos);
+    }
+    if (!cutsOutbound || choices.drawChance(0.5)) {
+      affectLinks(peers, List.of(host), new LinkFault.Cut(), durationNanos);
+    }
+  }
+
+  private void degradeLinks(List<Host> left, List<Host> right, long durationNanos) {
+    for (LinkFault.Effect effect :
+        List.of(
+            new LinkFault.Loss(choices.drawInt(2, 8) / 100.0),
+            new LinkFault.Delay(choices.drawNanos(50, 250), 0))) {
+      affectLinks(left, right, effect, durationNanos);
+      affectLinks(right, left, effect, durationNanos);
+    }
+  }
+
+  private void pauseRepeatedly(Host host, long durationNanos) {
+    for (long startNanos = 0; startNanos < durationNanos; ) {
+      long pauseNanos = Math.min(choices.drawNanos(100, 600), durationNanos - startNanos);
+      scheduler.scheduleAfter(startNanos, () -> host.pauseFor(pauseNanos));
+      startNanos += pauseNanos + choices.drawNanos(20, 600);
     }
   }
 

@@ -18,6 +18,14 @@ public enum FaultKind {
   /** Two nodes or regions cannot reach each other, but both reach all others. */
   PARTIAL_PARTITION,
   ONE_WAY_PARTITION,
+  /**
+   * One edge loses its links inside its region or to the other regions, in one direction or both.
+   */
+  HALF_CUT,
+  /** A link with a long delay and a few percent of loss, in both directions. */
+  SLOW_LOSSY_LINK,
+  /** One edge pauses again and again, for up to 600 ms. */
+  INTERMITTENT_PAUSE,
   FLAPPING_PARTITION,
   PAUSE,
   /** Only an edge's mesh thread stops, and its hit path keeps answering. */

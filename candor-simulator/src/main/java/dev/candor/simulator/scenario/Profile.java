@@ -74,6 +74,10 @@ public enum Profile {
               FaultKind.REGION_PARTITION,
               FaultKind.NODE_PARTITION,
               FaultKind.REGION_SPLIT,
+              FaultKind.HALF_CUT,
+              FaultKind.HALF_CUT,
+              FaultKind.SLOW_LOSSY_LINK,
+              FaultKind.INTERMITTENT_PAUSE,
               FaultKind.ORIGIN_CUT);
       case ROLLBACK -> List.of(FaultKind.REPLAY, FaultKind.DUPLICATION, FaultKind.CLOCK_DRIFT);
       case REPLAY -> List.of(FaultKind.EDGE_CRASH, FaultKind.ORIGIN_CRASH, FaultKind.CHURN);

@@ -8,6 +8,8 @@ import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class HotKeyRunTest {
   private static HotKeyReport measureReads(Consumer<HotKeyOptions> customizer) {
@@ -48,5 +50,13 @@ class HotKeyRunTest {
               options.duration = Duration.ofSeconds(30);
             });
     assertThat(report.reads().p99()).isLessThan(20);
+  }
+
+  @ParameterizedTest
+  @EnumSource(OwnerFault.class)
+  void otherEdgesRefuseNoReadOfAFaultyOwnersHotKeys(OwnerFault fault) {
+    HotKeyReport report = measureReads(options -> options.fault = fault);
+
+    assertThat(report.reads().p50()).isLessThan(20);
   }
 }

@@ -52,6 +52,7 @@ final class Election {
     candidates.removeIf(
         candidate ->
             candidate.report.candidacy().generation() != ownership.generation()
+                || candidate.sender.getCursor() < candidate.deposedEnd
                 || candidate.echoNanos < contestStartNanos
                 || nowNanos - candidate.reportNanos > Report.SILENCE_NANOS
                 || (owner != null && !outranks(candidate, owner)));

@@ -178,6 +178,9 @@ final class RegionSlot {
 
   private void completeTakeover(StoredGrant next, Reporter successor, long cursor, long nowNanos) {
     Reporter deposed = getOwner();
+    if (deposed != null) {
+      deposed.deposedEnd = deposed.sender.getState().end();
+    }
     suffixEnd = Report.NO_CURSOR;
     if (deposed != null
         && deposed.log.containsCursor(cursor)

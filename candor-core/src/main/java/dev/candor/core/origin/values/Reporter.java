@@ -30,6 +30,12 @@ final class Reporter {
   /** The latest time at which this leader sent a message that is known to have arrived. */
   long echoNanos = Stamps.NONE;
 
+  /**
+   * The end of the log when the edge was last deposed. It is no candidate until it has received
+   * that.
+   */
+  long deposedEnd;
+
   /** When the last grant was sent. */
   long grantNanos;
 

@@ -1,0 +1,178 @@
+package dev.candor.core.fill.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.candor.client.Version;
+import dev.candor.core.causal.Position;
+import dev.candor.core.fill.Fill;
+import dev.candor.core.fill.LogMessage;
+import dev.candor.core.fill.Report;
+import dev.candor.core.fill.ShardReader;
+import dev.candor.core.fill.Value;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A sender, a receiver and its rate controller on a link with a round trip of 200 ms and a queue of
+ * 200 ms.
+ */
+class LogTransportTest {
+  private static final long MILLISECOND = 1_000_000;
+  private static final long DELAY_NANOS = 100 * MILLISECOND;
+  private static final long NARROW_BITS_PER_SECOND = 3_000_000;
+
+  private record Delivery(long dueNanos, Runnable action) {}
+
+  private final LogSender sender = new LogSender(0, 1, this::sendSegment);
+  private final LogReceiver receiver = new LogReceiver(1);
+  private final RateController rate = new RateController();
+  private final ArrayDeque<Delivery> downstream = new ArrayDeque<>();
+  private final ArrayDeque<Delivery> upstream = new ArrayDeque<>();
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  /** For each received record, its delay above the link's own. */
+  private final List<Long> excessMillis = new ArrayList<>();
+
+  private long bitsPerSecond = 1_000_000_000;
+  private double lossRatio;
+  private long nowNanos;
+  private long echoNanos;
+  private long linkFreeNanos;
+  private long sentBytes;
+
+  @Test
+  void lightLossCostsNoRoundTripAndNoRate() {
+    lossRatio = 0.01;
+    runSeconds(20, true);
+
+    assertThat(getExcessMillis(0.995)).isLessThan(20);
+    assertThat(rate.getBytesPerSecond()).isEqualTo(RateController.INITIAL_BYTES_PER_SECOND);
+  }
+
+  @Test
+  void everyRecordArrivesOnceUnderHeavyLoss() {
+    lossRatio = 0.3;
+    runSeconds(2, true);
+    runSeconds(20, false);
+
+    assertThat(receiver.getCursor())
+        .isEqualTo(sender.getState().end())
+        .isEqualTo(excessMillis.size())
+        .isGreaterThan(100);
+  }
+
+  @Test
+  void nothingIsRetransmittedToASilentReceiver() {
+    lossRatio = 1;
+    runSeconds(1, true);
+    runSeconds(1, false);
+    sentBytes = 0;
+    runSeconds(5, false);
+
+    assertThat(sentBytes).isZero();
+  }
+
+  @Test
+  void rateFollowsANarrowLinkAndRecovers() {
+    bitsPerSecond = NARROW_BITS_PER_SECOND;
+    lossRatio = 0.01;
+    runSeconds(5, true);
+    sentBytes = 0;
+    excessMillis.clear();
+    runSeconds(30, true);
+    System.out.printf(
+        "narrow link: %d bit/s sent; excess p50 %d, p99 %d ms%n",
+        sentBytes * 8 / 30, getExcessMillis(0.5), getExcessMillis(0.99));
+
+    assertThat(sentBytes * 8 / 30)
+        .isBetween(NARROW_BITS_PER_SECOND * 2 / 3, NARROW_BITS_PER_SECOND);
+    bitsPerSecond = 1_000_000_000;
+    runSeconds(5, true);
+    assertThat(rate.getBytesPerSecond())
+        .isGreaterThanOrEqualTo(RateController.INITIAL_BYTES_PER_SECOND);
+  }
+
+  /** With {@code isPushing}, offers 8 Mbit/s, of which it appends what the sender has room for. */
+  private void runSeconds(int seconds, boolean isPushing) {
+    for (int millis = 0; millis < 1_000 * seconds; millis++) {
+      nowNanos += MILLISECOND;
+      for (ArrayDeque<Delivery> queue : List.of(downstream, upstream)) {
+        while (!queue.isEmpty() && queue.getFirst().dueNanos <= nowNanos) {
+          queue.removeFirst().action.run();
+        }
+      }
+      if (isPushing && sender.getSpareBytes(25 * MILLISECOND) > 1_000) {
+        var stored =
+            new ShardReader.StoredVersion(
+                1, new Value(new Version(0, 1, 0), "", new byte[1_000]), nowNanos);
+        sender.append(
+            new LogRecord(
+                LogRecord.Kind.PUSH, Position.NONE, List.of(new Fill("/key", stored, false))));
+      }
+      if (millis % 50 == 0) {
+        sendReport();
+      }
+      sender.poll(nowNanos);
+    }
+  }
+
+  private void sendReport() {
+    long reportNanos = nowNanos;
+    var receipt =
+        new Report.Receipt(
+            1,
+            echoNanos,
+            receiver.getCursor(),
+            receiver.getReceivedOffsets(),
+            rate.getBytesPerSecond(),
+            0);
+    upstream.add(
+        new Delivery(
+            nowNanos + DELAY_NANOS,
+            () -> {
+              sender.onReceipt(receipt);
+              long grantNanos = nowNanos;
+              long sentCount = sender.getState().sentCount();
+              transmitPacket(
+                  100,
+                  () -> {
+                    echoNanos = grantNanos;
+                    rate.recordRoundTrip(nowNanos - reportNanos, sentCount, 64 << 10, nowNanos);
+                  });
+            }));
+  }
+
+  private void sendSegment(LogMessage.Segment segment) {
+    sentBytes += segment.payload().length + 72;
+    transmitPacket(
+        segment.payload().length + 72,
+        () -> {
+          rate.recordSegment(segment);
+          LogRecord record = receiver.addSegment(segment);
+          if (record != null) {
+            excessMillis.add(
+                (nowNanos - record.fills().getFirst().stored().currentThrough() - DELAY_NANOS)
+                    / MILLISECOND);
+          }
+        });
+  }
+
+  private void transmitPacket(int byteCount, Runnable delivery) {
+    if (linkFreeNanos - nowNanos < 2 * DELAY_NANOS) {
+      linkFreeNanos =
+          Math.max(linkFreeNanos, nowNanos) + 8_000 * MILLISECOND * byteCount / bitsPerSecond;
+      if (random.nextDouble() >= lossRatio) {
+        downstream.add(new Delivery(linkFreeNanos + DELAY_NANOS, delivery));
+      }
+    }
+  }
+
+  private long getExcessMillis(double quantile) {
+    Collections.sort(excessMillis);
+    return excessMillis.get((int) (quantile * excessMillis.size()));
+  }
+}
