@@ -165,7 +165,8 @@ class PostgresBenchmark {
             });
     List<ClusterManifest.Node> edges = cluster.nodes().getEdges();
     double maxAgeSeconds = 0;
-    while (!update.isDone() || System.nanoTime() - update.get() < 1_500_000_000) {
+    Future<Long> pauseNanos = threads.submit(() -> measurePause(update));
+    while (!pauseNanos.isDone()) {
       for (ClusterManifest.Node edge : edges) {
         maxAgeSeconds =
             Math.max(
@@ -173,8 +174,22 @@ class PostgresBenchmark {
       }
     }
     System.out.printf(
-        "UPDATE of %,d rows: highest lease age %.0f ms (it lapses at 900 ms)%n",
-        STORM_ROW_COUNT, maxAgeSeconds * 1e3);
+        "UPDATE of %,d rows: highest lease age %.0f ms (it lapses at 900 ms); longest pause of reads %d ms%n",
+        STORM_ROW_COUNT, maxAgeSeconds * 1e3, pauseNanos.get() / 1_000_000);
+  }
+
+  /** Returns the longest time between two served reads, until 1.5 s after {@code update}. */
+  private long measurePause(Future<Long> update) throws Exception {
+    long servedNanos = System.nanoTime();
+    long pauseNanos = 0;
+    while (!update.isDone() || servedNanos - update.get() < 1_500_000_000) {
+      Thread.sleep(2);
+      if (cluster.readKey("/items/-1").statusCode() == 200) {
+        pauseNanos = Math.max(pauseNanos, System.nanoTime() - servedNanos);
+        servedNanos = System.nanoTime();
+      }
+    }
+    return pauseNanos;
   }
 
   private static String formatWindows(Histogram micros) {

@@ -16,6 +16,51 @@ class PostgresStoreIT {
   private static final String KEY = "/items/1";
 
   @Test
+  void secondClusterWithTheSameNameIsRefusedAndTakesNoSlot(@TempDir Path directory)
+      throws Exception {
+    try (PostgresServer server = new PostgresServer()) {
+      TestDatabase source = server.createDatabase("shared");
+      source.execute(PostgresCluster.ITEM_SCHEMA);
+      Path config =
+          PostgresCluster.writeConfig(
+              directory, List.of(source), "postgres", PostgresCluster.ITEM_SETTINGS);
+      try (PostgresCluster production = PostgresCluster.start(config, 1, 1)) {
+        String slotsQuery = "SELECT array_agg((slot_name, active_pid)) FROM pg_replication_slots";
+        String expectedSlots = source.queryText(slotsQuery);
+        Path stagingDirectory = directory.resolve("staging");
+        Process staging =
+            new ProcessBuilder(
+                    System.getProperty("candor.launcher"),
+                    "cluster",
+                    "up",
+                    "--data-dir=" + stagingDirectory,
+                    "--config=" + config,
+                    "--shards=1",
+                    "--regions=1",
+                    "--edges-per-region=1")
+                .redirectErrorStream(true)
+                .redirectOutput(directory.resolve("staging.log").toFile())
+                .start();
+        try {
+          await()
+              .atMost(PostgresCluster.TIMEOUT)
+              .ignoreExceptions()
+              .until(
+                  () ->
+                      Files.readString(stagingDirectory.resolve("logs/origin-0.log"))
+                          .contains("another cluster follows this database"));
+        } finally {
+          staging.destroy();
+          staging.waitFor();
+        }
+        source.execute("INSERT INTO items VALUES (1, 'served')");
+        production.assertFresh(KEY, PostgresCluster.formatItem(1, "served"));
+        assertThat(source.queryText(slotsQuery)).isEqualTo(expectedSlots);
+      }
+    }
+  }
+
+  @Test
   void changedMappingDeletesTheOldKeys(@TempDir Path directory) throws Exception {
     try (PostgresServer server = new PostgresServer()) {
       List<TestDatabase> databases = List.of(server.createDatabase("remapped"));

@@ -94,6 +94,10 @@ public final class StoreKeys {
     return createKey('m', 1);
   }
 
+  static byte[] forWithheldKeys() {
+    return new byte[] {'w'};
+  }
+
   static byte[] forEpochChain() {
     return createKey('m', 2);
   }

@@ -20,7 +20,6 @@ public final class WithheldKeys {
   /** No key that a client can name has this prefix. */
   private static final String CHANGE_PREFIX = "withhold:";
 
-  private static final byte[] STORE_KEY = {'w'};
   private static final WithheldKeys NONE = new WithheldKeys(List.of());
 
   /** The state of {@code pattern} since {@code tick}. {@code reason} is null after a release. */
@@ -71,7 +70,7 @@ public final class WithheldKeys {
   }
 
   static WithheldKeys load(StoreView view) {
-    byte[] encoded = view.get(STORE_KEY);
+    byte[] encoded = view.get(StoreKeys.forWithheldKeys());
     return encoded == null
         ? NONE
         : new WithheldKeys(
@@ -96,7 +95,7 @@ public final class WithheldKeys {
             output.writeBytes(rule.reason);
           }
         });
-    mutations.put(STORE_KEY, writer);
+    mutations.put(StoreKeys.forWithheldKeys(), writer);
   }
 
   WithheldKeys withRule(Rule added) {

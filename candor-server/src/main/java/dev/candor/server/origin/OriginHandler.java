@@ -169,7 +169,7 @@ final class OriginHandler implements HttpHandler {
             exchange.respond(
                 value.isWithheld()
                     ? Problem.createRefusal(
-                            "row_withheld", ReadResult.Cause.ROW_WITHHELD.getDescription())
+                            "row_withheld", ReadResult.Refused.forWithheld(value).description())
                         .toResponse()
                     : ValueResponses.render(value, exchange.getHeaders()));
           } else if (nowNanos - arrivalNanos > AFTER_TIMEOUT_NANOS) {

@@ -81,7 +81,12 @@ public final class OriginServer implements ManagedNode {
     PostgresSource source =
         config.postgres() == null
             ? null
-            : resources.push(new PostgresSource(config, context.clock(), context.metrics()));
+            : resources.push(
+                new PostgresSource(
+                    config,
+                    context.clock(),
+                    context.transport().getAdmission()::getClusterId,
+                    context.metrics()));
     localShard = new LocalShard(context, node, store, threads, metrics, source);
     BatchHandler batchHandler = resources.push(new BatchHandler(context, localShard));
     httpHandler =

@@ -36,11 +36,12 @@ public final class PostgresSource implements AutoCloseable {
   private final SourceStatus status;
   private volatile @Nullable SessionLoop lastLoop;
 
-  public PostgresSource(NodeConfig node, LeaseClock leaseClock, PrometheusRegistry metrics) {
+  public PostgresSource(
+      NodeConfig node, LeaseClock leaseClock, LongSupplier clusterId, PrometheusRegistry metrics) {
     this.node = node;
     config = Objects.requireNonNull(node.postgres());
     database = new Database(config, node.origin().shard());
-    clusterId = () -> config.name().hashCode() | 1;
+    this.clusterId = clusterId;
     primaries = new PrimaryWatcher(database, config.fenceInterval());
     clock = leaseClock::readNanos;
     status = new SourceStatus(database, clock, metrics);
