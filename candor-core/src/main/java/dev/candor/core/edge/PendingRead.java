@@ -17,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import org.agrona.collections.MutableLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,11 @@ import org.jspecify.annotations.Nullable;
 final class PendingRead {
 
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** The fetched bodies that all waiting snapshots may hold: as much as the largest one needs. */
+  private static final long MAX_SNAPSHOT_BYTES =
+      (long) ReadRequest.MAX_KEY_COUNT * Value.MAX_BODY_BYTES;
+
   private static final long NOT_WAITING = Long.MAX_VALUE;
 
   /** What every read of an edge shares. {@code fetchListener} learns when a read's fills end. */
@@ -42,7 +48,8 @@ final class PendingRead {
       EntryStore store,
       HitPath hitPath,
       Fetcher fetcher,
-      Consumer<PendingRead> fetchListener) {}
+      Consumer<PendingRead> fetchListener,
+      MutableLong snapshotBytes) {}
 
   private enum Phase {
     CHOOSE_TICKS,
@@ -76,6 +83,8 @@ final class PendingRead {
   private ReadResult.Cause cause = ReadResult.Cause.TIMEOUT;
   private int blockingShard;
   private int fetchCount;
+  private long reservedBytes;
+  private boolean isReleased;
   private long dependencyWaitNanos = NOT_WAITING;
   private long retryNanos = Long.MIN_VALUE;
 
@@ -105,6 +114,14 @@ final class PendingRead {
 
   long getDeadlineNanos() {
     return deadlineNanos;
+  }
+
+  /** Releases the bytes of this first attempt and of all later ones. */
+  void releaseEntries() {
+    isReleased = true;
+    context.snapshotBytes.addAndGet(-reservedBytes);
+    reservedBytes = 0;
+    inputs.forEach(input -> input.entry = null);
   }
 
   boolean isFetching() {
@@ -238,8 +255,11 @@ final class PendingRead {
     context.fetcher.fetch(
         new Demand(input.key, input.shard, input.requiredTick, isSnapshot(), deadlineNanos),
         (status, entry, fetchedNanos) -> {
-          input.entry = entry;
-          if (status == FillStatus.OVERLOADED) {
+          boolean isRefused =
+              status == FillStatus.OVERLOADED
+                  || (entry != null && isSnapshot() && !firstAttempt.reserveBytes(entry));
+          input.entry = isRefused ? null : entry;
+          if (isRefused) {
             cause = ReadResult.Cause.OVERLOADED;
           } else if (entry == null) {
             phase = Phase.CHOOSE_TICKS;
@@ -276,6 +296,17 @@ final class PendingRead {
   private boolean isFresh(Input input, long nowNanos) {
     return input.incarnation == input.stream.getWitness().lineage().incarnation()
         && input.stream.isFreshAt(context.store.getCurrentThrough(getEntry(input)), nowNanos);
+  }
+
+  private boolean reserveBytes(Entry entry) {
+    int byteCount = entry.getValue().getBodyLength();
+    if (isReleased || context.snapshotBytes.get() + byteCount > MAX_SNAPSHOT_BYTES) {
+      releaseEntries();
+      return false;
+    }
+    reservedBytes += byteCount;
+    context.snapshotBytes.addAndGet(byteCount);
+    return true;
   }
 
   private boolean isStreamBehind() {

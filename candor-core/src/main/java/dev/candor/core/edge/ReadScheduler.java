@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.agrona.collections.MutableLong;
 
 /** Holds waiting reads, advances them when a fill or a stream does, and enforces their limits. */
 final class ReadScheduler {
@@ -49,7 +50,9 @@ final class ReadScheduler {
 
   ReadScheduler(
       Topology topology, CausalState state, EntryStore store, HitPath hitPath, Fetcher fetcher) {
-    context = new PendingRead.Context(topology, state, store, hitPath, fetcher, fetchedReads::add);
+    context =
+        new PendingRead.Context(
+            topology, state, store, hitPath, fetcher, fetchedReads::add, new MutableLong());
   }
 
   int getWaitingCount() {
@@ -144,6 +147,7 @@ final class ReadScheduler {
   private void complete(PendingRead read, ReadResult result) {
     Waiter waiter = Objects.requireNonNull(waiters.remove(read));
     waitingKeyCount -= waiter.keyCount;
+    read.releaseEntries();
     waiter.callback.accept(result);
   }
 }

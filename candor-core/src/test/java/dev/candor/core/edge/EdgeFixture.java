@@ -39,6 +39,7 @@ final class EdgeFixture {
   final DeltaReceiver receiver = new DeltaReceiver(state, store, 0);
   final HitPath hitPath = new HitPath(state, cache);
   long nowNanos;
+  byte[] body = new byte[0];
 
   private final List<Fetch> fetches = new ArrayList<>();
   private final ReadScheduler reads =
@@ -83,7 +84,7 @@ final class EdgeFixture {
 
   /** Installs a fill, and completes the fetches that it covers. */
   void receiveFill(String key, int keyId, long versionTick, long currentThrough) {
-    Value value = new Value(new Version(getShard(key), versionTick, 0), "", new byte[0]);
+    Value value = new Value(new Version(getShard(key), versionTick, 0), "", body);
     Entry entry =
         store.install(
             key, new ShardReader.StoredVersion(keyId, value, currentThrough), false, nowNanos);

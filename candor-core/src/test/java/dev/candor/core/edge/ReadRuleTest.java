@@ -9,6 +9,7 @@ import dev.candor.client.Version;
 import dev.candor.core.causal.DeltaSink;
 import dev.candor.core.causal.EpochChain;
 import dev.candor.core.delta.Delta;
+import dev.candor.core.fill.Value;
 import dev.candor.core.lease.Stamps;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -246,5 +247,26 @@ class ReadRuleTest {
       edge.startRead(BALANCE);
     }
     assertThat(edge.startRead(BALANCE)).containsExactly(ReadResult.Cause.OVERLOADED);
+  }
+
+  @Test
+  void waitingSnapshotsShareOneByteLimit() {
+    EdgeFixture fixture = new EdgeFixture(3);
+    fixture.body = new byte[Value.MAX_BODY_BYTES];
+    for (int round = 0; round < 2; round++) {
+      String prefix = "/0/" + round + "/";
+      String[] keys =
+          IntStream.range(0, ReadRequest.MAX_KEY_COUNT)
+              .mapToObj(index -> prefix + index)
+              .toArray(String[]::new);
+      List<Object> first = fixture.startRead(keys);
+      List<Object> second = fixture.startRead(keys);
+      for (String key : keys) {
+        fixture.receiveFill(key, 1, 50, 100);
+      }
+
+      assertThat(first).containsExactly(ReadResult.Cause.OVERLOADED);
+      assertThat(second).hasSize(keys.length);
+    }
   }
 }

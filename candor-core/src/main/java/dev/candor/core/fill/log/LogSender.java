@@ -32,8 +32,8 @@ public final class LogSender {
   /** Parity that is sent with a small segment would share its packet, and so its loss. */
   private static final long PARITY_DELAY_NANOS = 3 * GROUP_NANOS / 2;
 
-  /** The sending time that an idle log accumulates. */
-  private static final long BURST_NANOS = GROUP_NANOS / 2;
+  /** The sending time that an idle log accumulates: a tick, so that its pushes leave together. */
+  private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private static final int PACKET_OVERHEAD_BYTES = 72;
 

@@ -57,6 +57,9 @@ public final class RateController {
       previousBaseNanos = baseNanos;
       baseNanos = Long.MAX_VALUE;
     }
+    if (intervalStartNanos == Stamps.NONE) {
+      intervalStartNanos = nowNanos - roundTripNanos;
+    }
     baseNanos = Math.min(baseNanos, roundTripNanos);
     intervalMinNanos = Math.min(intervalMinNanos, roundTripNanos);
     long pathNanos = Math.min(baseNanos, previousBaseNanos);
@@ -66,11 +69,13 @@ public final class RateController {
       return;
     }
     long expectedCount = sentCount - startSentCount;
-    boolean isCongested =
-        intervalMinNanos - pathNanos > MAX_QUEUEING_NANOS
-            || expectedCount - receivedCount
-                > Math.max(MIN_HEAVY_LOSS_COUNT, HEAVY_LOSS_RATIO * (double) expectedCount);
-    adjustRate(isCongested, 1e9 * (double) receivedBytes / (double) elapsedNanos);
+    boolean hasHeavyLoss =
+        expectedCount - receivedCount
+            > Math.max(MIN_HEAVY_LOSS_COUNT, HEAVY_LOSS_RATIO * (double) expectedCount);
+    adjustRate(
+        intervalMinNanos - pathNanos > MAX_QUEUEING_NANOS,
+        hasHeavyLoss,
+        1e9 * (double) receivedBytes / (double) elapsedNanos);
     bytesPerSecond = Math.clamp(bytesPerSecond, minBytesPerSecond, MAX_BYTES_PER_SECOND);
     intervalStartNanos = nowNanos;
     intervalMinNanos = Long.MAX_VALUE;
@@ -80,10 +85,16 @@ public final class RateController {
     receivedBytes = 0;
   }
 
-  private void adjustRate(boolean isCongested, double deliveredBytesPerSecond) {
+  private void adjustRate(boolean hasQueue, boolean hasHeavyLoss, double deliveredBytesPerSecond) {
+    boolean isCongested = hasQueue || hasHeavyLoss;
     clearIntervalCount = isCongested ? 0 : clearIntervalCount + 1;
     if (isCongested) {
-      bytesPerSecond = Math.min(bytesPerSecond, DECREASE_FACTOR * deliveredBytesPerSecond);
+      // A log that sends little did not cause the delay, and its rate says nothing of the capacity.
+      bytesPerSecond =
+          Math.clamp(
+              DECREASE_FACTOR * deliveredBytesPerSecond,
+              hasHeavyLoss ? 0 : bytesPerSecond / 2,
+              bytesPerSecond);
     } else if (bytesPerSecond < Math.max(INITIAL_BYTES_PER_SECOND, 2 * deliveredBytesPerSecond)) {
       bytesPerSecond *= clearIntervalCount > CAUTIOUS_INTERVAL_COUNT ? 2 : INCREASE_FACTOR;
     }

@@ -90,6 +90,7 @@ class LogTransportTest {
 
     assertThat(sentBytes * 8 / 30)
         .isBetween(NARROW_BITS_PER_SECOND * 2 / 3, NARROW_BITS_PER_SECOND);
+    assertThat(getExcessMillis(0.99)).isLessThan(900);
     bitsPerSecond = 1_000_000_000;
     runSeconds(5, true);
     assertThat(rate.getBytesPerSecond())
