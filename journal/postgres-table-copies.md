@@ -1,0 +1,21 @@
+# PostgreSQL: ordered DDL, and one table at a time
+
+The problem: the WAL has no DDL, and has a commit before its standby does. Fences hashed the catalog, so a transaction's rows could appear up to a lease before its DDL, and any difference copied the whole shard through a new slot.
+
+## When a transaction may be stored
+
+| Option | Result |
+| --- | --- |
+| Event triggers | Not built: they need a superuser. |
+| Compare the commit's LSN with `pg_stat_replication` | Not built: it repeats the server's quorum rule, and does nothing for DDL. |
+| One query returns `pg_current_snapshot()` and the catalog hashes; a transaction waits until that snapshot shows it | Chosen. It covers the standby and the DDL, and one probe covers every commit before it. |
+
+The probe adds a round trip and up to 1 ms of pacing to the window from COMMIT. That cost has not been measured.
+
+## Refusing one table
+
+A marker for each row would rewrite the table twice. One stored rule makes a pattern read as a marker instead, and its release raises the table's versions. The rule must invalidate cached rows inside one commit, so above about 25,000 keys it names every ID of the shard.
+
+A new slot waits for every open transaction of the server, so a copy uses an ordinary snapshot and skips the streamed transactions that it shows. Applying the stream directly during the copy would fail on an UPDATE that keeps a TOAST value whose row is not copied yet, so the changes are spooled. A large transaction withholds its tables in the same way, which removes its 1.1 s wait.
+
+Wrong guess: that a dropped publication always ends the stream. PostgreSQL 18 continues, and every table then retried its copy without end. The session now checks the publication itself.
