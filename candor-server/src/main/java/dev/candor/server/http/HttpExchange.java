@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.RejectedExecutionException;
@@ -124,6 +125,8 @@ public final class HttpExchange {
    * in the socket. It needs {@link HttpHandler#getArrivalClock}. Not thread-safe.
    */
   public long getArrivalNanos() {
+    Objects.requireNonNull(
+        ArrivalTracker.find(connection.getChannel()), "the port's handler has no arrival clock");
     return arrivalNanos;
   }
 

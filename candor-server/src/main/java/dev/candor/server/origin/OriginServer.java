@@ -16,6 +16,7 @@ import dev.candor.server.config.ConfigException;
 import dev.candor.server.config.NodeConfig;
 import dev.candor.server.config.OriginConfig;
 import dev.candor.server.config.RouteConfig;
+import dev.candor.server.http.HttpExchange;
 import dev.candor.server.http.HttpHandler;
 import dev.candor.server.http.Problem;
 import dev.candor.server.metrics.Meters;
@@ -36,6 +37,7 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -135,12 +137,20 @@ public final class OriginServer implements ManagedNode {
 
   @Override
   public HttpHandler getHttpHandler() {
-    return exchange -> {
-      Problem conflict = findConflict();
-      if (conflict != null) {
-        throw conflict.toException();
+    return new HttpHandler() {
+      @Override
+      public void handle(HttpExchange exchange) {
+        Problem conflict = findConflict();
+        if (conflict != null) {
+          throw conflict.toException();
+        }
+        httpHandler.handle(exchange);
       }
-      httpHandler.handle(exchange);
+
+      @Override
+      public @Nullable LongSupplier getArrivalClock() {
+        return httpHandler.getArrivalClock();
+      }
     };
   }
 
