@@ -7,9 +7,9 @@ package dev.candor.core.wire;
 public enum Lane {
   /** UDP. A message above {@link #MAX_DATAGRAM_BYTES} takes {@link #LIVE} instead. */
   DATAGRAM,
-  /** Live deltas and control messages. */
+  /** Deltas, repairs and control messages. */
   LIVE,
-  /** Repair and membership state transfer. */
+  /** Membership state transfer. */
   BULK,
   /** Fill requests and responses. */
   FILL;

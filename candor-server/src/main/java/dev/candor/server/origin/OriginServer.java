@@ -73,13 +73,8 @@ public final class OriginServer implements ManagedNode {
             new SecureRandom());
     node.setPushPolicies(RouteConfig.createPushPolicies(config.routes()));
     store = resources.push(openStore(context, directory));
-    // Leases depend on a PostgreSQL source's commits, and Raft's threads could inherit a priority.
-    int commitPriority =
-        config.postgres() == null && store instanceof SingleCopyStore
-            ? Thread.MIN_PRIORITY
-            : Thread.NORM_PRIORITY;
-    StorageThreads threads =
-        resources.push(new StorageThreads(context.transport(), commitPriority));
+
+    StorageThreads threads = resources.push(new StorageThreads(context.transport()));
     PostgresSource source =
         config.postgres() == null
             ? null

@@ -34,25 +34,20 @@ public final class StorageThreads implements AutoCloseable {
   private final ExecutorService lookupThreads = createPool("store-lookup", LOOKUP_THREAD_COUNT);
   private final ExecutorService scanThread = createPool("store-scan", 1);
 
-  public StorageThreads(Executor meshThread, int commitPriority) {
+  public StorageThreads(Executor meshThread) {
     this.meshThread = meshThread;
-    commitThread = createPool("store-commit", 1, commitPriority);
-  }
-
-  public static ExecutorService createPool(String name, int threadCount) {
-    return createPool(name, threadCount, Thread.NORM_PRIORITY);
+    commitThread = createPool("store-commit", 1);
   }
 
   /** Returns a pool of daemon threads that discards tasks after its shutdown. */
-  @SuppressWarnings("ThreadPriorityCheck") // The launcher maps priorities to niceness.
-  public static ExecutorService createPool(String name, int threadCount, int priority) {
+  public static ExecutorService createPool(String name, int threadCount) {
     return new ThreadPoolExecutor(
         threadCount,
         threadCount,
         0,
         TimeUnit.SECONDS,
         new LinkedBlockingQueue<>(),
-        Thread.ofPlatform().name(name + "-", 0).priority(priority).daemon().factory(),
+        Thread.ofPlatform().name(name + "-", 0).daemon().factory(),
         new ThreadPoolExecutor.DiscardPolicy());
   }
 

@@ -5,14 +5,17 @@ import static dev.candor.simulator.engine.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.core.broadcast.BroadcastSettings;
+import dev.candor.core.lease.Stamps;
 import dev.candor.simulator.engine.Geography;
 import dev.candor.simulator.engine.LinkFault;
+import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Gateways and relays that are too slow for the stream, but never silent for good. */
 class SlowRelayTest {
   private static final int EDGE_COUNT = 40;
+  private static final long LEASE_MILLIS = Stamps.LEASE_NANOS / MILLISECOND;
 
   /** The gateways and the admitted reserves. */
   private static final int MAX_ORIGIN_SUBSCRIBERS = 6;
@@ -40,6 +43,53 @@ class SlowRelayTest {
     fleet.scheduler.runFor(5 * SECOND);
     assertThat(OverlayReport.measure(fleet, 60 * SECOND).recoveryMillis()).isZero();
     assertThat(fleet.listTopEdges(0, 1)).isEqualTo(slowEdges);
+  }
+
+  @Test
+  void noOtherLeaseLapsesWhileTheTopTwoLevelsAreSlow() {
+    fleet.listTopEdges(0, 1).forEach(edge -> fleet.slowDown(edge, 2_000, 10 * SECOND));
+    OverlayReport report = OverlayReport.measure(fleet, 10 * SECOND);
+    assertThat(report.failoverCount()).isPositive();
+    assertThat(report.maxLeaseAgeMillis()).isLessThan(LEASE_MILLIS);
+  }
+
+  @Test
+  void noOtherLeaseLapsesWhenTheRelaysAndThenTheirSuccessorsPause() {
+    for (OverlayEdge edge : fleet.listTopEdges(0, 1)) {
+      fleet.pauseRepeatedly(edge, 20 * SECOND, 20 * SECOND);
+    }
+    assertThat(OverlayReport.measure(fleet, SECOND).maxLeaseAgeMillis()).isLessThan(LEASE_MILLIS);
+    List<OverlayEdge> successors =
+        fleet.edges.stream()
+            .filter(
+                edge ->
+                    fleet.isMeasured(edge.host)
+                        && edge.disseminator.getStatus().subscriberCount() > 0)
+            .toList();
+    assertThat(successors).isNotEmpty();
+    successors.forEach(edge -> fleet.pauseRepeatedly(edge, 20 * SECOND, 20 * SECOND));
+    assertThat(OverlayReport.measure(fleet, 12 * SECOND).maxLeaseAgeMillis())
+        .isLessThan(LEASE_MILLIS);
+  }
+
+  @Test
+  void noLeaseLapsesWhenAnyFourOfSevenEdgesAreKilled() {
+    for (int mask = 0; mask < 1 << 7; mask++) {
+      if (Integer.bitCount(mask) == 4) {
+        OverlayFleet region =
+            new OverlayFleet(
+                new OverlaySpec(
+                    1, 7, 2, 1_000, 200, 20, fleet.spec.geography(), BroadcastSettings.DEFAULT, 10),
+                mask);
+        BitSet.valueOf(new long[] {mask}).stream()
+            .mapToObj(region.edges::get)
+            .toList()
+            .forEach(region::killEdge);
+        assertThat(OverlayReport.measure(region, 10 * SECOND).maxLeaseAgeMillis())
+            .as("mask %d", mask)
+            .isLessThan(LEASE_MILLIS);
+      }
+    }
   }
 
   @Test
