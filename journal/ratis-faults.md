@@ -1,0 +1,31 @@
+# Races in Ratis, and damaged files
+
+An acknowledged write was lost when a follower voted between an append's term check and its write. No
+release up to 3.3.1 has the fix. We moved to 3.3.1, read the titles of Ratis's commits since 3.2.1 and the
+changes that concerned votes, appends and step-down, and enforce the missing rules in our transport.
+
+| fault in Ratis | guard |
+| --- | --- |
+| RATIS-2644: a vote overtakes an append | `CallHandler` runs one call at a time and rechecks the term. By our reading, the recheck alone would let a stalled append truncate a successor's entries. |
+| RATIS-2761: a candidate votes for itself under the wrong lock | `RecoveryGate` allows one candidate in each term. |
+| RATIS-2902: installing a snapshot drops queued writes | One call at a time. |
+| RATIS-2646: a deposed leader waits for its appenders under a lock that they need | `FollowerAppender.stopAsync` completes at once. |
+| RATIS-2843: a restarted appender is not counted | The appender never restarts. Our earlier handling of a wiped follower forced that restart. |
+| RATIS-2834: a transfer that fails at once stays pending | The call returns a rejection. |
+
+Only the first two have tests, on a stub follower: 3.3.1 has no injection point between the check and the
+write. These guards are why the transport stays ours, and the unused gRPC module is gone. Their effect on
+latency was not measured.
+
+## A torn entry or damage
+
+Ratis writes zeros ahead of its log, so a torn entry fails its checksum, while a damaged length can look
+like the end of the file. Its `WARN_AND_RETURN` policy would accept both. `LogSegments` calls an entry torn
+only if no valid entry follows, and its end or a whole sector is zero. A power cut that persists a later
+entry before an earlier one therefore counts as damage, and costs a rebuild.
+
+Emptying a damaged replica at once could destroy the last copies of a write. It first waits for a peer
+whose log reaches its remembered bound, or after a reboot for all peers.
+
+RocksDB's recovery modes cannot tell a torn record from damage either. A single copy records its synced
+sequence number in a separate file, synced once a second, and refuses a log that ends below it.
