@@ -108,7 +108,8 @@ final class NetworkFaults {
             : new String[] {
               "Authorization", "Bearer " + CredentialFiles.readFirstToken(Path.of(tokenFile))
             };
-    assertThat(context.cluster().put("/large", "x".repeat(500_000), headers).statusCode())
+    var response = context.cluster().put("/large", "x".repeat(500_000), headers);
+    assertThat(response.statusCode()).as(response::body)
         .isEqualTo(204);
   }
 
