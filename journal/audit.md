@@ -284,3 +284,51 @@ the origins' HTTP and compiler threads. The two causes were not separated.
 | One large batch a second passes any limit | none |
 | A lag that stays between three quarters of the threshold and the threshold keeps a limit at its minimum | none |
 | Replacing remote contacts can evict the present detour, which then ranks as impaired | none |
+
+## The repeat after cursors, the value log and cluster identities
+
+A model that wrote no product code extended the audit to 39 scenarios and address changes, and ran parts of it on 4 cores of one machine:
+9 edges, 2 shards, 400 operations started a second. `make audit` has not been run from start to end, and no run used separate machines, power loss, clock steps or PostgreSQL.
+
+| Commit | Run | Result |
+| --- | --- | --- |
+| `7ee75b5`, before the fixes | 14 scenarios, 3 replicas | 8 violations of no coordinator while an edge had lost its remote links |
+| `7ee75b5` | Address changes, 1 and 3 replicas | 1,348 and 1,994 violations of convergence |
+| `7ee75b5` | Foreign seed | A healthy origin took the other cluster's position for a rollback, and refused for the rest of the run |
+| `2b486b4`, the value log | 19 scenarios, single copies | No violation in 402,509 operations |
+| `e68894c`, cursors | 13 scenarios, 3 replicas | No violation in 327,230 operations |
+| `135ff57` to `ebca0b2` | Four attempts | The first write got 503 `write_expired`: a wrapper hid the arrival clock, so every write failed once an origin was 5 s old. Fixed in `2fdb370` |
+| `543a06d` | Address changes, 1 and 3 replicas | No violation in 4,554 cases of convergence. That defect was present, so this tests only reads |
+| `2fdb370` | 20 distinct scenarios, below | No violation in 632,672 operations |
+
+| Cases at `2fdb370` | Single copies, seed 3 | 3 replicas and TLS, seed 4 |
+| --- | --- | --- |
+| integrity; durability | 305,622; 49,024 | 323,662; 45,258 |
+| freshness; no blind serving | 256,598; 16,302 | 278,404; 0 |
+| causal order; consistent page; no resurrection | 262,086; 31,468; 180,824 | 287,829; 57,720; 234,552 |
+| one refetch | 76,261 | 147,354 |
+| convergence; no coordinator | 15,408; 22,628 | 18,999; 28,093 |
+| conditional, repeated and late writes | 7,408; 4,850; 0 | 4,586; 2,817; 4 |
+| watch order | 6,015 | 10,746 |
+| foreign data; damage recovery; overload | 2; 1; 0 | 1; 4; 1 |
+| Connected reads served | 99.989% | 99.925% |
+
+Under overload, 53,595 of 119,107 reads got no answer, where a quick refusal is intended. The load generator shared the cores, and the audit
+does not tell its own failures from the edge's, so it counts neither as a violation.
+
+### Changes to tests since `43a08f9`
+
+Diffs of test sources were read, long ones in part, and rewritten protocol tests were compared by name. None showed a relaxed seed or time limit.
+
+| Change | Judgement |
+| --- | --- |
+| The tests of claims, `OverloadDetector`, `DeltaHistory` and `BatchThrottle` went with their mechanisms | The value log has tests for paused, crashed and leaving owners. The audit has no storm during a heal, which `BatchThrottle` was for |
+| `PageProxyIT` accepts an aborted stream as well as a 502 for a truncated page | Wider; a truncated page still never counts as complete |
+| `HotKeyRunTest` bounds a rarely read key's latency, no longer its bodies a second | Follows the new push default |
+| `ReorderBufferTest` lost its test that 20 s of a full shard fit | No replacement was identified |
+| A stalled commit is undone, and a commit that awaits its standby is not served | Stricter |
+
+### Documented limits that remain
+
+A page that joins several snapshots can show an effect without its cause. An application's `ETag` that ignores the body yields a stale 304. A PostgreSQL URL
+is verified only with `sslmode=verify-full`, and an asynchronous standby that is not in the URL can be promoted unnoticed. Replication connections outlive the removal of their CA.

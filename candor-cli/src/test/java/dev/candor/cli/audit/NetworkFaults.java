@@ -109,8 +109,7 @@ final class NetworkFaults {
               "Authorization", "Bearer " + CredentialFiles.readFirstToken(Path.of(tokenFile))
             };
     var response = context.cluster().put("/large", "x".repeat(500_000), headers);
-    assertThat(response.statusCode()).as(response::body)
-        .isEqualTo(204);
+    assertThat(response.statusCode()).as(response::body).isEqualTo(204);
   }
 
   /**
