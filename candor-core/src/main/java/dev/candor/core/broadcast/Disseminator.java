@@ -123,6 +123,7 @@ public final class Disseminator implements StateMachine {
       Delta delta = remote.withStamp(context.clocks().translate(sender, remote.stampNanos()));
       Stripe stripe = getStripe(shard);
       upstream.deliveredTicks[shard] = Math.max(upstream.deliveredTicks[shard], delta.toTick());
+      stripe.selector.recordDelta(delta, nowNanos);
       if (sender.role() == Role.ORIGIN) {
         stripe.getDetour(shard).recordDirectDelta(nowNanos);
       }

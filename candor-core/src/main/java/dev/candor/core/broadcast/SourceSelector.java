@@ -1,7 +1,9 @@
 package dev.candor.core.broadcast;
 
+import dev.candor.core.delta.Delta;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Address;
+import dev.candor.core.repair.DeltaLog;
 import dev.candor.core.repair.RepairMessage;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class SourceSelector {
   static final int NO_SOURCE_RANK = Short.MAX_VALUE;
+
+  /** Four times the reference rate of a shard. */
+  private static final int STORM_IDS_PER_TICK = 16;
 
   /** The hold time doubles with each relapse, up to this. */
   private static final long MAX_HOLD_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -55,6 +60,7 @@ final class SourceSelector {
   private long followedLagNanos;
   private long holdNanos;
   private long failoverCount;
+  private long stormEndNanos = Stamps.NONE;
 
   SourceSelector(int stripe, EdgeContext context, StreamMonitor monitor, Upstreams upstreams) {
     this.stripe = stripe;
@@ -139,11 +145,29 @@ final class SourceSelector {
     extendLead(originLead, transferNanos, nowNanos);
   }
 
+  void recordDelta(Delta delta, long nowNanos) {
+    if (!delta.keyIds().isSmall()
+        && delta.keyIds().size() > STORM_IDS_PER_TICK * (delta.toTick() - delta.fromTick())
+        && !DeltaLog.isBulk(delta)) {
+      stormEndNanos = nowNanos + Stamps.LEASE_NANOS;
+    }
+  }
+
+  /**
+   * Returns whether lag gets as much time as a long gap. A storm slows all edges at once, and their
+   * second streams would double its cost (journal/cursors.md).
+   */
+  boolean isInStorm(long nowNanos) {
+    return nowNanos < stormEndNanos;
+  }
+
   void onOriginDigest(Address origin, int shard, long tick, long nowNanos) {
     if (originLead == null && !isGateway() && monitor.lacksTick(shard, tick, nowNanos)) {
       // After a partition there is no lease to save, and the gateways are about to fetch the gap.
       long delayNanos =
-          context.isFarBehind(shard, nowNanos) ? Relay.EXPIRY_NANOS : 2 * settings.silenceNanos();
+          (context.isFarBehind(shard, nowNanos) || isInStorm(nowNanos))
+              ? Relay.EXPIRY_NANOS
+              : 2 * settings.silenceNanos();
       originLead = new Lead(origin, shard, tick, nowNanos + delayNanos);
     }
   }
@@ -183,7 +207,7 @@ final class SourceSelector {
     } else if (leadIndex >= 0) {
       int shard = monitor.shards.get(leadIndex);
       long delayNanos =
-          hasLongGap(shard, nowNanos)
+          (hasLongGap(shard, nowNanos) || isInStorm(nowNanos))
               ? EdgeContext.LONG_GAP_NANOS
               : settings.bundleNanos()
                   + (monitor.isLagging(shard, nowNanos) ? 0 : settings.silenceNanos());

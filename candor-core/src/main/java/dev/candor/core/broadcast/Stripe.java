@@ -112,7 +112,10 @@ final class Stripe {
       for (int shard : isGateway() ? monitor.listLaggingShards(nowNanos) : List.<Integer>of()) {
         if (monitor.lacksTick(shard, digest.ticks().get(shard / context.getStripeCount()), nowNanos)
             && getDetour(shard)
-                .offerContact(sender.address(), context.isFarBehind(shard, nowNanos), nowNanos)) {
+                .offerContact(
+                    sender.address(),
+                    context.isFarBehind(shard, nowNanos) || selector.isInStorm(nowNanos),
+                    nowNanos)) {
           upstreams.requestUpdate();
         }
       }

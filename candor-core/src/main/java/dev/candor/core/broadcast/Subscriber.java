@@ -20,10 +20,8 @@ import java.util.Map;
  * unacknowledged; beyond it the subscriber falls behind, and later gets a merge from the log.
  */
 final class Subscriber {
-  static final int WINDOW_BYTES = 256 << 10;
-
-  /** A path between regions holds a round trip of the stream. */
-  private static final int WAN_WINDOW_BYTES = 4 * WINDOW_BYTES;
+  /** Holds a storm. With less, starved relays spend their time on merges (journal/cursors.md). */
+  static final int WINDOW_BYTES = 4 << 20;
 
   private static final int MAX_LOST_ANSWER_COUNT = 3;
 
@@ -39,7 +37,7 @@ final class Subscriber {
   private final Map<Integer, Subscription> subscriptionsByShard = new LinkedHashMap<>();
   private List<Subscription> subscriptions = List.of();
   private final Relay relay;
-  private int availableBytes;
+  private int availableBytes = WINDOW_BYTES;
   private boolean isAcceptingLiveDeltas;
   private int nextRepairIndex;
   private long lastNumber = -1;
@@ -49,7 +47,6 @@ final class Subscriber {
     this.peer = peer;
     this.channel = channel;
     this.isLocal = relay.isLocal(peer);
-    this.availableBytes = isLocal ? WINDOW_BYTES : WAN_WINDOW_BYTES;
   }
 
   /** Applies {@code message} unless a later one has overtaken it. */

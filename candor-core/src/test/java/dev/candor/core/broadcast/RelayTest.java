@@ -34,12 +34,15 @@ class RelayTest {
   @Test
   void childThatStopsAcknowledgingGetsOneWindowAndThenAMerge() {
     sendSubscribe(CHILD, 0, 0);
-    for (int count = 0; count < 150; count++) {
+    while (!relay.getSubscribers().iterator().next().isWindowFull()) {
+      publishDelta(47_000);
+    }
+    for (int count = 0; count < 20; count++) {
       publishDelta(1_500);
     }
     List<Push> pushes = takePushes();
     assertThat(pushes.stream().mapToInt(Push::estimateBytes).sum())
-        .isBetween(Subscriber.WINDOW_BYTES, Subscriber.WINDOW_BYTES + 4_096);
+        .isBetween(Subscriber.WINDOW_BYTES, Subscriber.WINDOW_BYTES + 40_000);
 
     sendSubscribe(CHILD, pushes.getLast().sequence(), 0);
     assertThat(takePushes())
