@@ -25,7 +25,7 @@ import picocli.CommandLine.Option;
 
 /** The subcommands of {@code candor bench} that add a fault or a storm to the load. */
 final class ScenarioCommands {
-  /** Origins defer a storm during a slow heal, and the reads must continue after it resumes. */
+  /** A storm can outlast a slow heal, and the reads must continue after both. */
   private static final Duration STORM_EXTENSION = Duration.ofSeconds(20);
 
   static final Duration STORM_SPREAD = Duration.ofMillis(900);

@@ -127,11 +127,6 @@ public final class EntryStore implements Invalidator {
     return entry;
   }
 
-  /** Lists the entries of {@code shard} that no delta has invalidated. */
-  public List<Entry> listValidEntries(int shard) {
-    return indexes[shard].listEntries();
-  }
-
   /**
    * Records another owner's entry. It is not pinned while it is the newest, or the copy of a whole
    * slot would displace every pin.
@@ -182,7 +177,7 @@ public final class EntryStore implements Invalidator {
 
   @Override
   public void dropShard(int shard) {
-    listValidEntries(shard).forEach(indexes[shard]::remove);
+    indexes[shard].listEntries().forEach(indexes[shard]::remove);
     pinned.removeShard(shard);
     cache.removeShard(shard);
   }

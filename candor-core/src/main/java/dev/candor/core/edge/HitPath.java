@@ -35,10 +35,7 @@ public final class HitPath {
    */
   public @Nullable Entry findHit(String key, List<Version> after, long nowNanos) {
     Entry entry = cache.get(key);
-    if (entry == null || !isHit(entry, after, nowNanos)) {
-      return null;
-    }
-    return entry;
+    return entry != null && isHit(entry, after, nowNanos) ? entry : null;
   }
 
   /** Returns whether {@code entry} answers a read that arrived before {@code nowNanos}. */

@@ -89,7 +89,7 @@ public final class WindowOptions {
   @Option(
       names = "--edges-per-seed-machine",
       paramLabel = "N",
-      description = "Give each region two larger machines with N edges, for prefer_seeds.")
+      description = "Give each region two larger machines with N edges.")
   public int edgesPerSeedMachine;
 
   @Option(
