@@ -1,5 +1,7 @@
 package dev.candor.cli.postgres;
 
+import static org.awaitility.Awaitility.await;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,6 +35,12 @@ class PostgresFailoverIT {
     try (var primary = new PostgresServer();
         var standby = primary.createStandby()) {
       Path config = prepareDatabase(primary);
+      await("the standby's copy of the row")
+          .atMost(Duration.ofMinutes(1))
+          .ignoreExceptionsInstanceOf(SQLException.class)
+          // The division fails while the table is empty.
+          .untilAsserted(
+              () -> new TestDatabase(standby, "shard0").execute("SELECT 1 / count(*) FROM items"));
       Files.writeString(
           config,
           Files.readString(config)

@@ -82,7 +82,7 @@ class OriginIT {
 
   @Test
   @EnabledOnOs(OS.LINUX)
-  void writesAndCompilationHaveALowerPriorityThanTheMesh() throws IOException {
+  void threadsInheritTheLaunchersPriority() throws IOException {
     postBatch(formatLines(List.of(cluster.findKey("/priority/", 0))));
     int expectedNiceness = readNiceness(Path.of("/proc/self/stat"));
     Path taskDirectory = Path.of("/proc/" + cluster.getOrigin(0).pid() + "/task");
@@ -90,9 +90,7 @@ class OriginIT {
     assertThat(listNiceness(taskDirectory, "mesh-")).containsOnly(expectedNiceness);
     assertThat(listNiceness(taskDirectory, "GC Thread")).containsOnly(expectedNiceness);
     for (String prefix : List.of("http-", "batch-parser", "store-commit", "C2 Compiler")) {
-      assertThat(listNiceness(taskDirectory, prefix))
-          .as(prefix)
-          .containsOnly(Math.min(expectedNiceness + 5, 19));
+      assertThat(listNiceness(taskDirectory, prefix)).as(prefix).containsOnly(expectedNiceness);
     }
   }
 
