@@ -30,13 +30,23 @@ run-integration-tests:
 # The long fault audit (docs/checking.md). MAVEN_FLAGS takes its properties, such as -Daudit.seed=2.
 AUDIT_ROUNDS = 1
 AUDIT_CLUSTER = --shards 2
-RUN_AUDIT = $(MAVEN_PREBUILT) --quiet failsafe:integration-test failsafe:verify -Dfailsafe.failIfNoSpecifiedTests=false -Daudit.rounds=$(AUDIT_ROUNDS)
+RUN_AUDIT = $(MAVEN) --quiet -Dlint.skip -Dmaven.main.skip --projects candor-cli --also-make test-compile \
+  failsafe:integration-test failsafe:verify -Dfailsafe.failIfNoSpecifiedTests=false -Daudit.rounds=$(AUDIT_ROUNDS)
+
+.PHONY: audit-replicas audit-single-copies audit-addresses audit-postgres
+audit-replicas: AUDIT_FLAGS = -Dit.test='FaultAuditIT\#*EveryFault' -Daudit.cluster='$(AUDIT_CLUSTER) --replicas 3 --secure'
+audit-single-copies: AUDIT_FLAGS = -Dit.test='FaultAuditIT\#*EveryFault' -Daudit.cluster='$(AUDIT_CLUSTER)'
+audit-addresses: AUDIT_FLAGS = -Dit.test=AddressChangeAuditIT
+audit-postgres: AUDIT_FLAGS = -Dit.test=PostgresAuditIT
 
 audit: build
+	@$(MAKE) --no-print-directory --keep-going --old-file=build audit-replicas audit-single-copies audit-addresses audit-postgres
+
+# Maven succeeds if it finds no test, so the summary must show one.
+audit-replicas audit-single-copies audit-addresses audit-postgres: build
 	@rm -f */target/failsafe-reports/failsafe-summary.xml
-	@$(RUN_AUDIT) -Dit.test='FaultAuditIT#*EveryFault' -Daudit.cluster='$(AUDIT_CLUSTER) --replicas 3 --secure'
-	@$(RUN_AUDIT) -Dit.test='FaultAuditIT#*EveryFault' -Daudit.cluster='$(AUDIT_CLUSTER)'
-	@$(RUN_AUDIT) -Dit.test=AddressChangeAuditIT,PostgresAuditIT
+	@$(RUN_AUDIT) $(AUDIT_FLAGS)
+	@grep -q '<completed>[1-9]' candor-cli/target/failsafe-reports/failsafe-summary.xml
 
 dist: build
 	@packaging/create-archive
