@@ -134,6 +134,29 @@ class OriginIT {
     assertThat(getVersion(served)).isGreaterThan(lost);
   }
 
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void writeThatAFullDiskRejectsNeverAppearsAndReadsContinue() throws InterruptedException {
+    Node origin = cluster.getOrigin(0);
+    String key = cluster.findKey("/full/", 0);
+    cluster.put(key, "saved");
+    // The write-ahead log can take the idle commits, and only a part of the write.
+    var limit = new ProcessBuilder("prlimit", "--pid=" + origin.pid(), "--fsize=500000:");
+    assertThat(Candor.run(limit).exitCode()).isZero();
+
+    try {
+      assertThat(cluster.put(key, "x".repeat(1_000_000)).body()).contains("store_failed");
+      Thread.sleep(10_000);
+      assertThat(cluster.get(origin, key).body()).isEqualTo("saved");
+      assertThat(cluster.get(cluster.getEdges().getFirst(), key).body()).isEqualTo("saved");
+    } finally {
+      cluster.getControl().killNode(origin.name());
+      cluster.getControl().startNode(origin.name());
+    }
+    await().atMost(TIMEOUT).until(() -> cluster.get(origin, key).statusCode() == 200);
+    assertThat(cluster.get(origin, key).body()).isEqualTo("saved");
+  }
+
   private static List<Integer> listNiceness(Path taskDirectory, String namePrefix)
       throws IOException {
     List<Integer> values = new ArrayList<>();

@@ -70,10 +70,12 @@ public final class DeltaReceiver implements DeltaSink {
   public boolean acceptChain(int shard, EpochChain chain, long nowNanos) {
     ShardStream stream = state.getStream(shard);
     EpochChain current = stream.getChain();
-    if (!chain.covers(stream.getWitness()) || (current != null && isSuperseded(chain, current))) {
+    if (chain.contradicts(stream.getWitness())
+        || (current != null && isSuperseded(chain, current))) {
       return false;
     }
-    if (current != null && chain.incarnation() > current.incarnation()) {
+    if (current != null
+        && (chain.incarnation() > current.incarnation() || chain.hasDropped(stream.getWitness()))) {
       stream.stampNanos = Stamps.NONE;
       invalidator.dropShard(shard);
       state.raiseFloor(stream.receivedTick);

@@ -6,8 +6,11 @@ import dev.candor.core.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The epochs of one incarnation of a shard, oldest first. The last one is current. */
+/** The latest epochs of one incarnation of a shard, oldest first. The last one is current. */
 public record EpochChain(long incarnation, List<Link> links) {
+  /** A chain of this length fits in one datagram. */
+  public static final int MAX_LINK_COUNT = 32;
+
   /**
    * One start or leader term.
    *
@@ -56,6 +59,24 @@ public record EpochChain(long incarnation, List<Link> links) {
       }
     }
     return false;
+  }
+
+  /**
+   * Returns whether {@code position} may belong to an epoch that this chain has dropped. It then
+   * proves no loss, but what was read at it may be of another history.
+   */
+  public boolean hasDropped(Position position) {
+    Link oldest = links.getFirst();
+    return links.size() >= MAX_LINK_COUNT
+        && position.lineage().incarnation() == incarnation
+        && position.lineage().writeCount() <= oldest.startWriteCount
+        && position.tick() <= oldest.startTick
+        && !covers(position);
+  }
+
+  /** Returns whether {@code position} proves that a store with this chain has lost writes. */
+  public boolean contradicts(Position position) {
+    return !covers(position) && !hasDropped(position);
   }
 
   /**

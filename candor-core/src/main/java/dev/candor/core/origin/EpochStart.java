@@ -52,7 +52,10 @@ record EpochStart(EpochChain chain, ShardMetadata metadata, Delta firstDelta) {
       inheritedTick = Math.min(EARLIEST_ISSUED_TICK, startTick);
     }
     links.add(new EpochChain.Link(plan.epoch, startTick, metadata.writeCount, inheritedTick));
-    EpochChain chain = new EpochChain(incarnation, links);
+    EpochChain chain =
+        new EpochChain(
+            incarnation,
+            links.subList(Math.max(0, links.size() - EpochChain.MAX_LINK_COUNT), links.size()));
     WireWriter writer = new WireWriter();
     chain.encode(writer);
     mutations.put(StoreKeys.forEpochChain(), writer);

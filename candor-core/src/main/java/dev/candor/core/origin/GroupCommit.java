@@ -153,6 +153,11 @@ final class GroupCommit {
     }
   }
 
+  void refuseWrites() {
+    writes.forEach(
+        write -> write.complete(new WriteResult.Refused(WriteResult.Cause.STORE_FAILED)));
+  }
+
   /** Tells the writers that the outcome is unknown. The commit itself continues. */
   void abandonWrites() {
     writes.forEach(write -> write.complete(new WriteResult.Indeterminate()));

@@ -282,7 +282,7 @@ public final class OriginNode implements StateMachine {
       context.clock().advanceTo(Math.max(highestTick, witness.tick()), nowNanos);
 
       EpochChain chain = getChain();
-      if (witness.isKnown() && (chain == null || !chain.covers(witness))) {
+      if (witness.isKnown() && (chain == null || chain.contradicts(witness))) {
         witnesses.add(peer.name(), witness);
         if (leadership != null) {
           leadership.checkWitnesses(nowNanos);

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,10 @@ import org.jspecify.annotations.Nullable;
  * an earlier commit reserved.
  */
 final class Sequencer {
-  /** A slower commit is undone before anyone sees it, so no write takes effect late. */
+  /**
+   * A slower commit is undone before anyone sees it. A successor would keep it, so no stamp denies
+   * its writes after this time either (journal/late-and-repeated-writes.md).
+   */
   static final long COMMIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(8);
 
   /** A commit that ends sooner renews the leases with its own delta, which halves the datagrams. */
@@ -201,7 +205,7 @@ final class Sequencer {
   }
 
   Seal getSeal(long nowNanos) {
-    return new Seal(lineage, sealedTick, authority.getStampNanos(nowNanos));
+    return new Seal(lineage, sealedTick, getStampNanos(nowNanos));
   }
 
   /** Returns a seal whose stamp proves only that no higher version had been issued. */
@@ -239,6 +243,13 @@ final class Sequencer {
     queue.refuseAll();
   }
 
+  private long getStampNanos(long nowNanos) {
+    long stampNanos = authority.getStampNanos(nowNanos);
+    return runningCommit != null && runningCommit.hasWrites()
+        ? Math.min(stampNanos, commitStartNanos + COMMIT_TIMEOUT_NANOS)
+        : stampNanos;
+  }
+
   private long getCommitAgeNanos(long nowNanos) {
     return runningCommit == null ? 0 : nowNanos - commitStartNanos;
   }
@@ -250,15 +261,28 @@ final class Sequencer {
             context.shard(), shardCount, sealedTick, tick, queue.takeCommit(tick, nowNanos));
     runningCommit = commit;
     commitStartNanos = nowNanos;
-    storage.commit(
-        view -> commit.build(view, indexes, changeIndex, nowNanos),
+    Function<StoreView, Mutations> builder =
+        view -> commit.build(view, indexes, changeIndex, nowNanos);
+    Consumer<StoreSnapshot> onDurable =
         snapshot -> {
           if (isClosed) {
             snapshot.close();
           } else {
             durableSnapshot = snapshot;
           }
-        });
+        };
+    if (commit.isReversible()) {
+      storage.tryCommit(builder, onDurable, () -> discardCommit(commit));
+    } else {
+      storage.commit(builder, onDurable);
+    }
+  }
+
+  /** Forgets a commit of which the store holds nothing. */
+  private void discardCommit(GroupCommit commit) {
+    indexes = context.indexesFactory().get();
+    runningCommit = null;
+    commit.refuseWrites();
   }
 
   /** Keeps {@code commit} running, and so invisible, until its inverse is durable. */
@@ -273,8 +297,7 @@ final class Sequencer {
                 _ -> Objects.requireNonNull(inverse, "the store failed to read a replaced value"),
                 snapshot -> {
                   snapshot.close();
-                  indexes = context.indexesFactory().get();
-                  runningCommit = null;
+                  discardCommit(commit);
                 });
           }
         },
@@ -298,7 +321,7 @@ final class Sequencer {
   }
 
   private void seal(long tick, KeySet keyIds, Dependencies tickDependencies, long nowNanos) {
-    long stampNanos = authority.getStampNanos(nowNanos);
+    long stampNanos = getStampNanos(nowNanos);
     Delta delta =
         new Delta(context.shard(), lineage, sealedTick, tick, keyIds, tickDependencies, stampNanos);
     sealedTick = tick;

@@ -26,6 +26,17 @@ public interface Storage {
    */
   void commit(Function<StoreView, Mutations> builder, Consumer<StoreSnapshot> onDurable);
 
+  /**
+   * Like {@link #commit}, but runs {@code onRejected} instead of retrying if the disk has refused
+   * the mutations in such a way that they cannot appear after a crash.
+   */
+  default void tryCommit(
+      Function<StoreView, Mutations> builder,
+      Consumer<StoreSnapshot> onDurable,
+      Runnable onRejected) {
+    commit(builder, onDurable);
+  }
+
   /** Runs {@code task}, which reads snapshots. The callback receives null if the disk failed. */
   <T> void read(ReadKind kind, Supplier<T> task, Consumer<@Nullable T> callback);
 }

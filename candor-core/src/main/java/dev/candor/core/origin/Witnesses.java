@@ -33,7 +33,7 @@ final class Witnesses {
 
   /** Discards what {@code chain} covers, and returns the furthest remaining position, if any. */
   OriginStatus.@Nullable Rollback findRollback(EpochChain chain) {
-    furthestByEpoch.values().removeIf(witness -> chain.covers(witness.position));
+    furthestByEpoch.values().removeIf(witness -> !chain.contradicts(witness.position));
     if (furthestByEpoch.isEmpty()) {
       return null;
     }

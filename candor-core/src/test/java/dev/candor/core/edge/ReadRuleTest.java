@@ -242,6 +242,20 @@ class ReadRuleTest {
   }
 
   @Test
+  void chainThatHasDroppedTheEdgesEpochDropsTheShard() {
+    List<EpochChain.Link> links =
+        IntStream.range(0, EpochChain.MAX_LINK_COUNT)
+            .mapToObj(index -> new EpochChain.Link(16 + index, 200 + index, 1_000))
+            .toList();
+    var shortChain = new EpochChain(0, links.subList(1, links.size()));
+    assertThat(edge.receiver.acceptChain(0, shortChain, edge.nowNanos)).isFalse();
+
+    assertThat(edge.receiver.acceptChain(0, new EpochChain(0, links), edge.nowNanos)).isTrue();
+    assertThat(edge.store.getNewest(PRICE)).isNull();
+    assertThat(edge.receiver.getReceivedTick(0)).isZero();
+  }
+
+  @Test
   void readsPastTheLimitAreRefusedAtOnce() {
     for (int count = 0; count < ReadScheduler.MAX_WAITING_KEY_COUNT; count++) {
       edge.startRead(BALANCE);

@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 /** Storage whose commits and reads complete when the test says so. */
 final class ManualStorage implements Storage {
   final MemoryStore store;
+  boolean isFull;
   private final Queue<Runnable> commits = new ArrayDeque<>();
   private final Queue<Runnable> reads = new ArrayDeque<>();
 
@@ -26,12 +27,25 @@ final class ManualStorage implements Storage {
   }
 
   @Override
+  public void tryCommit(
+      Function<StoreView, Mutations> builder,
+      Consumer<StoreSnapshot> onDurable,
+      Runnable onRejected) {
+    if (isFull) {
+      var _ = builder.apply(store.openSnapshot());
+      onRejected.run();
+    } else {
+      commit(builder, onDurable);
+    }
+  }
+
+  @Override
   public <T> void read(ReadKind kind, Supplier<T> task, Consumer<T> callback) {
     reads.add(() -> callback.accept(task.get()));
   }
 
   void completeCommits() {
-    while (!commits.isEmpty()) {
+    while (!isFull && !commits.isEmpty()) {
       commits.remove().run();
     }
   }

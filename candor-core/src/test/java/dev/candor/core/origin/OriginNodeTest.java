@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.client.Version;
 import dev.candor.core.broadcast.BroadcastMessage;
+import dev.candor.core.causal.EpochChain;
 import dev.candor.core.causal.Position;
 import dev.candor.core.fill.ShardReader;
 import dev.candor.core.node.Address;
@@ -95,6 +96,23 @@ class OriginNodeTest {
     assertThat(readVersion("/key").tick()).isGreaterThan(witness.tick());
     assertThat(readVersion("/absent").tick()).isGreaterThan(witness.tick());
     assertThat(nodes[0].acceptLoss()).isFalse();
+  }
+
+  @Test
+  void chainStaysBoundedAndOnlyAWitnessOfMoreWritesStopsTheShard() {
+    write(0);
+    Position saved = nodes[0].getStatus().position();
+    MemoryStore oldDisk = storages[0].store.createCopy();
+    write(0);
+    Position lost = nodes[0].getStatus().position();
+    for (int restartCount = 0; restartCount < 2 * EpochChain.MAX_LINK_COUNT; restartCount++) {
+      restartWithWitness(oldDisk, saved);
+      assertThat(nodes[0].getStatus().state()).isEqualTo(State.SERVING);
+    }
+    assertThat(nodes[0].getDeltaSource().getChain().links()).hasSize(EpochChain.MAX_LINK_COUNT);
+
+    reportWitness(lost);
+    assertThat(nodes[0].getStatus().state()).isEqualTo(State.ROLLED_BACK);
   }
 
   @Test

@@ -89,13 +89,14 @@ class SequencerTest {
         submit(Precondition.NONE, Change.createDelete("/a"), createPut("/b", "2"));
     advanceMillis(50);
     List<WriteResult> queued = submit(Precondition.NONE, createPut("/a", "3"));
-    advanceMillis(11_000);
+    advanceMillis(7_900);
+    assertThat(nowNanos - deltas.getLast().stampNanos()).isLessThan(10_000_000);
+    advanceMillis(3_100);
 
     assertThat(running).containsExactly(new WriteResult.Indeterminate());
     assertThat(queued).containsExactly(new Refused(Cause.OVERLOADED));
     assertThat(read("/a").value().version()).isEqualTo(first);
     assertThat(deltas.getLast().toTick()).isEqualTo(first.tick());
-    assertThat(nowNanos - deltas.getLast().stampNanos()).isLessThan(10_000_000);
 
     isDiskStalled = false;
     advanceMillis(10);
@@ -107,6 +108,44 @@ class SequencerTest {
     put("/a", "4");
     assertThat(deltas.getLast().keyIds()).isEqualTo(KeySet.of(keyId));
     assertThat(running).hasSize(1);
+  }
+
+  @Test
+  void lateCommitThatASuccessorKeepsWasNotDeniedAfterItsTimeout() {
+    put("/a", "1");
+    isDiskStalled = true;
+    long arrivalNanos = nowNanos;
+    submit(Precondition.NONE, createPut("/a", "2"));
+    advanceMillis(20_000);
+    long lastStampNanos = deltas.stream().mapToLong(Delta::stampNanos).max().orElseThrow();
+    long sealStampNanos = leadership.getSequencer().getSeal(nowNanos).stampNanos();
+    storage.completeCommits();
+    isDiskStalled = false;
+    restart();
+
+    assertThat(read("/a").value().body()).asString().isEqualTo("2");
+    assertThat(List.of(lastStampNanos, sealStampNanos))
+        .allMatch(stampNanos -> stampNanos - arrivalNanos <= 8_010_000_000L);
+  }
+
+  @Test
+  void commitThatAFullDiskRejectsIsRefusedWhileLeasesStayAlive() {
+    Version first = put("/a", "1");
+    storage.isFull = true;
+    List<WriteResult> results =
+        submit(Precondition.NONE, Change.createDelete("/a"), createPut("/b", "2"));
+    advanceMillis(20_000);
+
+    assertThat(results).containsExactly(new Refused(Cause.STORE_FAILED));
+    assertThat(nowNanos - deltas.getLast().stampNanos()).isLessThan(10_000_000);
+
+    storage.isFull = false;
+    advanceMillis(20);
+    assertThat(read("/a").value().version()).isEqualTo(first);
+    assertThat(read("/b").value().body()).isNull();
+    int keyId = read("/a").keyId();
+    put("/a", "3");
+    assertThat(deltas.getLast().keyIds()).isEqualTo(KeySet.of(keyId));
   }
 
   @Test

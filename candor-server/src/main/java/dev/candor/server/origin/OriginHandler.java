@@ -27,6 +27,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The origin's client port: reads and writes of one key, and the dispatch to other endpoints. */
@@ -37,23 +39,36 @@ final class OriginHandler implements HttpHandler {
   private final NodeContext context;
   private final Topology topology;
   private final LocalShard localShard;
+  private final Supplier<@Nullable Problem> conflict;
   private final Map<String, HttpHandler> endpoints;
 
-  /** Creates a handler with {@code endpoints} for paths under {@code /_candor/}. */
-  OriginHandler(NodeContext context, LocalShard localShard, Map<String, HttpHandler> endpoints) {
+  /**
+   * Creates a handler with {@code endpoints} for paths under {@code /_candor/}. It refuses every
+   * request while {@code conflict} returns a problem.
+   */
+  OriginHandler(
+      NodeContext context,
+      LocalShard localShard,
+      Supplier<@Nullable Problem> conflict,
+      Map<String, HttpHandler> endpoints) {
     this.context = context;
     this.topology = context.config().toTopology();
     this.localShard = localShard;
+    this.conflict = conflict;
     this.endpoints = endpoints;
   }
 
   @Override
   public void handle(HttpExchange exchange) {
-    // The path of a page may be longer than a key.
-    String path =
-        exchange.getMethod().name().equals("PURGE")
-            ? Requests.parseUrlPath(exchange.getPath())
-            : Requests.parsePath(exchange.getPath());
+    Problem problem = conflict.get();
+    if (problem != null) {
+      throw problem.toException();
+    }
+    if (exchange.getMethod().equals(PurgeHandler.METHOD)) {
+      getEndpoint(PurgeHandler.PATH).handle(exchange);
+      return;
+    }
+    String path = Requests.parsePath(exchange.getPath());
     if (Keys.isReserved(path)) {
       getEndpoint(path).handle(exchange);
       return;
@@ -83,6 +98,11 @@ final class OriginHandler implements HttpHandler {
       exchange.readBody(
           Value.MAX_BODY_BYTES, body -> write(exchange, new Change(path, contentType, body)));
     }
+  }
+
+  @Override
+  public LongSupplier getArrivalClock() {
+    return context.clock()::readNanos;
   }
 
   private HttpHandler getEndpoint(String path) {

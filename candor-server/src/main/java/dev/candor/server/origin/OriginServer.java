@@ -16,7 +16,6 @@ import dev.candor.server.config.ConfigException;
 import dev.candor.server.config.NodeConfig;
 import dev.candor.server.config.OriginConfig;
 import dev.candor.server.config.RouteConfig;
-import dev.candor.server.http.HttpExchange;
 import dev.candor.server.http.HttpHandler;
 import dev.candor.server.http.Problem;
 import dev.candor.server.metrics.Meters;
@@ -37,7 +36,6 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongSupplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -87,17 +85,17 @@ public final class OriginServer implements ManagedNode {
     localShard = new LocalShard(context, node, store, threads, metrics, source);
     BatchHandler batchHandler = resources.push(new BatchHandler(context, localShard));
     httpHandler =
-        new PurgeHandler(
+        new OriginHandler(
             context,
-            batchHandler,
-            new OriginHandler(
-                context,
-                localShard,
-                Map.of(
-                    BatchHandler.PATH,
-                    batchHandler,
-                    PostgresVersionHandler.PATH,
-                    new PostgresVersionHandler(context, localShard))));
+            localShard,
+            this::findConflict,
+            Map.of(
+                BatchHandler.PATH,
+                batchHandler,
+                PurgeHandler.PATH,
+                new PurgeHandler(context, batchHandler),
+                PostgresVersionHandler.PATH,
+                new PostgresVersionHandler(context, localShard)));
     storeAdmin = resources.push(new StoreAdmin(localShard, store, directory));
     metrics.registerStatus(localShard::getStatus);
     metrics.registerGauge(
@@ -132,21 +130,7 @@ public final class OriginServer implements ManagedNode {
 
   @Override
   public HttpHandler getHttpHandler() {
-    return new HttpHandler() {
-      @Override
-      public void handle(HttpExchange exchange) {
-        Problem conflict = findConflict();
-        if (conflict != null) {
-          throw conflict.toException();
-        }
-        httpHandler.handle(exchange);
-      }
-
-      @Override
-      public @Nullable LongSupplier getArrivalClock() {
-        return httpHandler.getArrivalClock();
-      }
-    };
+    return httpHandler;
   }
 
   @Override

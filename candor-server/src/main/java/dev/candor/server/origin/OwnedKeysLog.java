@@ -15,6 +15,11 @@ record OwnedKeysLog(CommitLog log, KeyOwnership ownership) implements CommitLog 
   }
 
   @Override
+  public boolean tryAppend(Mutations mutations) throws InterruptedException {
+    return log.tryAppend(mutations);
+  }
+
+  @Override
   public StoreSnapshot openSnapshot() {
     StoreSnapshot snapshot = log.openSnapshot();
     return new StoreSnapshot() {

@@ -17,34 +17,27 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** {@code POST /_candor/purge} and {@code PURGE /path}. Other requests go to the next handler. */
+/** {@code POST /_candor/purge} and {@code PURGE /path}. */
 final class PurgeHandler implements HttpHandler {
-  private static final String PATH = "/_candor/purge";
+  static final String PATH = "/_candor/purge";
+  static final HttpMethod METHOD = HttpMethod.valueOf("PURGE");
   private static final int MAX_FORWARDED_BODY_BYTES = 2 * Tags.MAX_COUNT * Tags.MAX_LENGTH;
 
   private final NodeContext context;
   private final BatchHandler batches;
-  private final HttpHandler next;
 
-  PurgeHandler(NodeContext context, BatchHandler batches, HttpHandler next) {
+  PurgeHandler(NodeContext context, BatchHandler batches) {
     this.context = context;
     this.batches = batches;
-    this.next = next;
   }
 
   @Override
   public void handle(HttpExchange exchange) {
-    boolean isPathPurge = exchange.getMethod().name().equals("PURGE");
-    if (!isPathPurge && !exchange.getPath().equals(PATH)) {
-      next.handle(exchange);
-      return;
-    }
     context.access().checkWrite(exchange.getHeaders());
-    if (isPathPurge) {
+    if (exchange.getMethod().equals(METHOD)) {
       purge(exchange, List.of(PurgeKeys.forPath(Requests.parseUrlPath(exchange.getPath()))));
     } else if (!exchange.getMethod().equals(HttpMethod.POST)) {
       exchange.respond(Responses.createMethodNotAllowed(exchange, "POST"));
@@ -53,11 +46,6 @@ final class PurgeHandler implements HttpHandler {
     } else {
       purge(exchange, List.of());
     }
-  }
-
-  @Override
-  public LongSupplier getArrivalClock() {
-    return context.clock()::readNanos;
   }
 
   /** Purges {@code keys} and the tags in the request's fields. */

@@ -33,7 +33,8 @@ final class ShardProblems {
     return status.state() == OriginStatus.State.STARTING
         ? Problem.createRefusal("starting", "shard " + shard + " is starting")
         : Problem.createRefusal(
-            "no_leader", "shard " + shard + " has no leader that can prove its quorum");
+            "no_leader",
+            "shard " + shard + " has no leader that can prove its quorum and finish its commits");
   }
 
   /** Explains a result other than {@link WriteResult.Written}. */
@@ -53,6 +54,7 @@ final class ShardProblems {
       case UNCONFIRMED_DEPENDENCY,
           LOST_VERSION,
           SHARD_FULL,
+          STORE_FAILED,
           OVERLOADED,
           WRITE_EXPIRED,
           TOO_MANY_IDEMPOTENCY_KEYS ->

@@ -12,6 +12,13 @@ public interface CommitLog {
     }
   }
 
+  /** The disk refused a commit, and holds too little of it to recover it after a crash. */
+  final class RejectedException extends IllegalStateException {
+    RejectedException(Throwable cause) {
+      super(cause);
+    }
+  }
+
   /** Returns a snapshot that contains every appended commit. */
   StoreSnapshot openSnapshot();
 
@@ -21,4 +28,9 @@ public interface CommitLog {
    * @return false if the leadership has ended; the outcome is then unknown
    */
   boolean append(Mutations mutations) throws InterruptedException;
+
+  /** Like {@link #append}, but may throw a {@link RejectedException} instead of retrying. */
+  default boolean tryAppend(Mutations mutations) throws InterruptedException {
+    return append(mutations);
+  }
 }

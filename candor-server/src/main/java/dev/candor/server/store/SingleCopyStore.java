@@ -50,22 +50,19 @@ public final class SingleCopyStore implements ShardStore, CommitLog {
    */
   @Override
   public boolean append(Mutations mutations) throws InterruptedException {
-    while (true) {
-      try {
-        store.write(mutations.getCount(), true, mutations.getEncoded());
-        if (failure != null) {
-          LOGGER.info("The store takes writes again");
-          failure = null;
-        }
-        return true;
-      } catch (UncheckedIOException e) {
-        if (failure == null) {
-          LOGGER.error("Refusing writes and serving reads, because {}", e.getMessage());
-        }
-        failure = e.getMessage();
-        Thread.sleep(RETRY_INTERVAL);
-      }
+    while (writeCommit(mutations) != null) {
+      Thread.sleep(RETRY_INTERVAL);
     }
+    return true;
+  }
+
+  @Override
+  public boolean tryAppend(Mutations mutations) throws InterruptedException {
+    UncheckedIOException error = writeCommit(mutations);
+    if (error != null && StoreFiles.isIncompleteWrite(error)) {
+      throw new RejectedException(error);
+    }
+    return error == null || append(mutations);
   }
 
   @Override
@@ -100,5 +97,23 @@ public final class SingleCopyStore implements ShardStore, CommitLog {
   @Override
   public void close() {
     store.close();
+  }
+
+  /** Returns the disk's error, or null if the commit is durable. */
+  private @Nullable UncheckedIOException writeCommit(Mutations mutations) {
+    try {
+      store.write(mutations.getCount(), true, mutations.getEncoded());
+      if (failure != null) {
+        LOGGER.info("The store takes writes again");
+        failure = null;
+      }
+      return null;
+    } catch (UncheckedIOException e) {
+      if (failure == null) {
+        LOGGER.error("Refusing writes, because {}", e.getMessage());
+      }
+      failure = e.getMessage();
+      return e;
+    }
   }
 }

@@ -5,6 +5,7 @@ import dev.candor.core.origin.Storage;
 import dev.candor.core.origin.StoreSnapshot;
 import dev.candor.core.origin.StoreView;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -62,17 +63,35 @@ public final class StorageThreads implements AutoCloseable {
       @Override
       public void commit(
           Function<StoreView, Mutations> builder, Consumer<StoreSnapshot> onDurable) {
+        submitCommit(builder, onDurable, null);
+      }
+
+      @Override
+      public void tryCommit(
+          Function<StoreView, Mutations> builder,
+          Consumer<StoreSnapshot> onDurable,
+          Runnable onRejected) {
+        submitCommit(builder, onDurable, onRejected);
+      }
+
+      private void submitCommit(
+          Function<StoreView, Mutations> builder,
+          Consumer<StoreSnapshot> onDurable,
+          @Nullable Runnable onRejected) {
         commitThread.execute(
             () -> {
               try {
                 long startNanos = System.nanoTime();
-                if (log.append(buildMutations(log, builder))) {
+                Mutations mutations = buildMutations(log, builder);
+                if (onRejected == null ? log.append(mutations) : log.tryAppend(mutations)) {
                   StoreSnapshot snapshot = log.openSnapshot();
                   meshThread.execute(() -> onDurable.accept(snapshot));
                   durationListener.accept(System.nanoTime() - startNanos);
                 }
               } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
+              } catch (CommitLog.RejectedException _) {
+                meshThread.execute(Objects.requireNonNull(onRejected));
               } catch (RuntimeException e) {
                 (e instanceof CommitLog.LeadershipException ? LOGGER.atDebug() : LOGGER.atError())
                     .setCause(e)

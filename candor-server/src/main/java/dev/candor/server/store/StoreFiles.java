@@ -1,6 +1,7 @@
 package dev.candor.server.store;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.NativeLibraryLoader;
@@ -69,6 +70,17 @@ public final class StoreFiles {
     return isCorruption(failure)
         ? new DamagedStoreException(directory, String.valueOf(failure.getMessage()))
         : new IOException("the store " + directory + " failed: " + failure.getMessage(), failure);
+  }
+
+  /**
+   * Returns whether {@code failure} came from opening or extending a file, as on a full disk. The
+   * write-ahead log then lacks the end of the batch, which is not so after a failed sync. RocksDB
+   * tells these apart only in its message.
+   */
+  static boolean isIncompleteWrite(UncheckedIOException failure) {
+    String message = String.valueOf(failure.getMessage());
+    return message.contains("While appending to file")
+        || message.contains("While open a file for appending");
   }
 
   private static boolean isCorruption(RocksDBException failure) {
