@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.candor.cli.Candor;
+import dev.candor.core.node.Role;
 import dev.candor.server.admin.Json;
+import dev.candor.server.security.CertificateAuthority;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -146,6 +149,37 @@ class PostgresCheckIT {
     }
   }
 
+  /** The names exist only in the command's own hosts file, and lead to the test's server. */
+  @Test
+  void hostOtherThanLoopbackNeedsAVerifiedCertificate() throws Exception {
+    CertificateAuthority.openOrCreate(directory)
+        .issue("server", Role.ORIGIN, List.of("database.test"), Duration.ofDays(1), directory);
+    Path hosts =
+        Files.writeString(directory.resolve("hosts"), "127.0.0.1 database.test other.test");
+    try (PostgresServer server = new PostgresServer()) {
+      TestDatabase database = server.createDatabase("shard0");
+      database.execute(PostgresCluster.ITEM_SCHEMA);
+      String trusted = "&sslrootcert=" + directory.resolve("ca.crt");
+      assertThat(runCheckAt(database, hosts, "database.test", trusted).stdout())
+          .contains("does not support SSL", "sslmode=disable");
+      assertThat(runCheckAt(database, hosts, "database.test", "&sslmode=disable").exitCode())
+          .isZero();
+      server.killServer();
+      for (String name : List.of("server.crt", "server.key")) {
+        Files.setOwner(
+            Files.move(directory.resolve(name), server.getDataDirectory().resolve(name)),
+            Files.getOwner(server.getDataDirectory()));
+      }
+      Files.writeString(server.getDataDirectory().resolve("postgresql.auto.conf"), "ssl = on");
+      server.startServer();
+      assertThat(runCheckAt(database, hosts, "database.test", trusted).exitCode()).isZero();
+      assertThat(runCheckAt(database, hosts, "database.test", "").stdout())
+          .contains("root certificate", "sslrootcert=FILE");
+      assertThat(runCheckAt(database, hosts, "other.test", trusted).stdout())
+          .contains("other.test could not be verified");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -169,5 +203,17 @@ class PostgresCheckIT {
     assertThat(result.exitCode()).as(result.toString()).isOne();
     assertThat(result.toString()).doesNotContain(TestDatabase.PASSWORD);
     return Json.MAPPER.readTree(result.stdout());
+  }
+
+  private Candor.Result runCheckAt(
+      TestDatabase database, Path hosts, String host, String parameters) throws IOException {
+    Path config =
+        PostgresCluster.writeConfig(
+            directory, List.of(database), "postgres" + parameters, PostgresCluster.ITEM_SETTINGS);
+    Files.writeString(config, Files.readString(config).replace("127.0.0.1", host));
+    ProcessBuilder builder =
+        Candor.createProcessBuilder(List.of("postgres", "check", "--config", config));
+    builder.environment().put("CANDOR_JAVA_OPTS", "-Djdk.net.hosts.file=" + hosts);
+    return Candor.run(builder);
   }
 }

@@ -1,7 +1,9 @@
 package dev.candor.cli.postgres;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.candor.cli.Candor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -52,6 +54,54 @@ class PostgresFailoverIT {
         standby.killServer();
         Thread.sleep(Duration.ofSeconds(2)); // A snapshot of the old primary would have ended.
         cluster.assertRefusedAfterLease(KEY);
+      }
+    }
+  }
+
+  @Test
+  void primaryThatLostAnUnlistedStandbyIsServedOnlyWhileItIsWritten() throws Exception {
+    try (var primary = new PostgresServer();
+        var standby = primary.createStandby()) {
+      Path config = prepareDatabase(primary);
+      TestDatabase database = new TestDatabase(primary, "shard0");
+      try (var cluster = PostgresCluster.start(config, 1, 1)) {
+        cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "old"));
+        assertThat(Candor.run("postgres", "check", "--config", config).stdout())
+            .contains("lacks some of the standbys [standby]");
+        standby.killServer();
+        cluster.assertRefusedAfterLease(KEY);
+        await()
+            .atMost(PostgresCluster.TIMEOUT)
+            .until(
+                () -> {
+                  database.execute("UPDATE items SET value = 'old'");
+                  return cluster.readKey(KEY).statusCode() == 200;
+                });
+        cluster.assertRefusedAfterLease(KEY);
+        standby.startServer();
+        cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "old"));
+        promoteAndUpdate(standby);
+        cluster.assertRefusedAfterLease(KEY);
+        cluster.nodes().getControl().killNode("origin-0");
+        cluster.nodes().getControl().startNode("origin-0");
+        await()
+            .atMost(PostgresCluster.TIMEOUT)
+            .ignoreExceptions()
+            .until(
+                () ->
+                    cluster
+                        .nodes()
+                        .getAdmin(cluster.nodes().getOrigin(0), "/status")
+                        .body()
+                        .contains("may have been promoted"));
+        cluster.assertRefusedAfterLease(KEY);
+      }
+      Files.writeString(
+          config,
+          Files.readString(config)
+              .replace("  tables:", "  ignored_standbys: [standby]\n  tables:"));
+      try (var cluster = PostgresCluster.start(config, 1, 1)) {
+        cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "old"));
       }
     }
   }

@@ -175,7 +175,7 @@ class PostgresRowsIT {
   }
 
   @Test
-  void rowOfAnotherShardIsANamedError() throws Exception {
+  void rowInTheWrongDatabaseIsRefusedUnlessItsShardHasItToo() throws Exception {
     String foreignKey = cluster.nodes().findKey("/prices/X", 1);
     String ownKey = cluster.nodes().findKey("/prices/X", 0);
     database.execute(
@@ -188,8 +188,15 @@ class PostgresRowsIT {
           .contains("wrong_shard", foreignKey + " belongs to shard 1")
           .doesNotContain(TestDatabase.PASSWORD);
     }
+    awaitMisplaced(foreignKey);
+    otherDatabase.execute("ALTER TABLE prices ALTER price TYPE numeric USING price + 1");
+    otherDatabase.execute("INSERT INTO prices VALUES ('%s', 3)".formatted(foreignKey.substring(8)));
+    cluster.assertFresh(foreignKey, "{\"symbol\":\"" + foreignKey.substring(8) + "\",\"price\":3}");
+    otherDatabase.execute("TRUNCATE prices");
+    awaitMisplaced(foreignKey);
     database.execute("DELETE FROM prices");
     cluster.assertFresh(ownKey, null);
+    cluster.awaitBody(foreignKey, null);
   }
 
   @Test
@@ -497,8 +504,34 @@ class PostgresRowsIT {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, junk", "true, 0:99999999999999:0", "false, 0:1:0"})
+  void invalidDependencyStillOrdersItsTransaction(boolean isTransactional, String version)
+      throws Exception {
+    String upsert =
+        "INSERT INTO items VALUES (%d, '%s') ON CONFLICT (id) DO UPDATE SET value = excluded.value";
+    database.execute(upsert.formatted(4, "old"));
+    cluster.awaitBody("/items/4", PostgresCluster.formatItem(4, "old"));
+    try {
+      cluster
+          .nodes()
+          .getControl()
+          .shapeLink("origin-0", "edge-0-0", new LinkRule(false, Duration.ofMillis(400), 0, 0));
+      database.execute(upsert.formatted(4, "cause"));
+      openSessionAfterCommits();
+      otherDatabase.execute(
+          "SELECT pg_logical_emit_message(%s, 'candor.after', '%s');"
+                  .formatted(isTransactional, version)
+              + upsert.formatted(5, version));
+      cluster.awaitBody("/items/5", PostgresCluster.formatItem(5, version));
+      assertThat(client.openSession().get("/items/4").getText()).contains("cause");
+    } finally {
+      cluster.nodes().getControl().healLinks();
+    }
+  }
+
   @Test
-  void invalidDependenciesAreReportedAndOmitted() throws Exception {
+  void invalidDependenciesAreReported() throws Exception {
     long errorCount = cluster.getCounter("data_errors", "invalid_dependency");
     // Each shard waits for the other one's verdict at the same time.
     otherDatabase.execute(
@@ -513,6 +546,15 @@ class PostgresRowsIT {
                 .get(cluster.nodes().getOrigin(0), "/_candor/postgres/version?shard=2")
                 .statusCode())
         .isEqualTo(400);
+  }
+
+  private static void awaitMisplaced(String key) {
+    await()
+        .atMost(PostgresCluster.TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(cluster.readKey(key).body())
+                    .contains("row_withheld", "misplaced in the database of shard 0"));
   }
 
   private static void awaitWalSender(String condition) {

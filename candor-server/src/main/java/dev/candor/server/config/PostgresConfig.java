@@ -11,6 +11,8 @@ import org.postgresql.Driver;
  *
  * @param shards one JDBC URL per shard; may contain passwords
  * @param name distinguishes the slots and publications of clusters that follow the same database
+ * @param ignoredStandbys the application names of standbys that never replace a running primary, or
+ *     {@code *}
  * @param fenceInterval the interval between the transactions that prove freshness
  * @param transactionBuffer a larger transaction is stored in parts while its tables are refused
  */
@@ -18,6 +20,7 @@ public record PostgresConfig(
     List<String> shards,
     List<Table> tables,
     @Default("main") String name,
+    List<String> ignoredStandbys,
     @Default("50ms") Duration fenceInterval,
     @Nullable ByteSize transactionBuffer) {
 

@@ -66,6 +66,16 @@ final class ChangeMapper {
     }
     String newKey = newRow == null ? null : mapper.findNewKey(newRow);
     String oldKey = oldRow == null ? newKey : mapper.findOldKey(oldRow);
+    if ((oldKey == null || newKey == null) && (oldRow != null || change.isInsert())) {
+      String removedKey = oldRow == null ? null : mapper.findForeignKey(oldRow);
+      String addedKey = newRow == null ? null : mapper.findForeignKey(newRow);
+      if (removedKey != null && !removedKey.equals(addedKey)) {
+        sink.recordForeignRow(table.mapping(), removedKey, false);
+      }
+      if (addedKey != null && !addedKey.equals(removedKey)) {
+        sink.recordForeignRow(table.mapping(), addedKey, true);
+      }
+    }
     boolean mayShareKeys = !table.partitionColumns().isEmpty();
     Change previous = null;
     if (oldKey != null && mayShareKeys) {

@@ -14,12 +14,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keyPatterns the templates of all keys that the source may have stored
  * @param tables by key pattern, the tables whose stored rows are those after {@code transaction}
+ * @param standbyNames see {@link StandbyMonitor#getExpectedNames}
  * @param transaction the last stored transaction; null if the store matches no point in the WAL
  */
 record Checkpoint(
     Source source,
     List<String> keyPatterns,
     Map<String, TableSignature> tables,
+    List<String> standbyNames,
     WalMessage.@Nullable Begin transaction) {
   private static final int FORMAT_VERSION = 2;
 
@@ -49,7 +51,11 @@ record Checkpoint(
     if (version == 1) {
       reader.readLong(); // One hash of all tables, which a snapshot replaces with signatures.
       return new Checkpoint(
-          new Source(systemId, 0, 0), reader.readList(WireReader::readString), Map.of(), null);
+          new Source(systemId, 0, 0),
+          reader.readList(WireReader::readString),
+          Map.of(),
+          List.of(),
+          null);
     }
     return new Checkpoint(
         new Source(systemId, reader.readVarLong(), reader.readVarLong()),
@@ -58,6 +64,7 @@ record Checkpoint(
             .readList(input -> Map.entry(input.readString(), TableSignature.decode(input)))
             .stream()
             .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
+        reader.readList(WireReader::readString),
         reader.readBoolean()
             ? new WalMessage.Begin(reader.readLong(), reader.readLong(), reader.readInt())
             : null);
@@ -65,7 +72,11 @@ record Checkpoint(
 
   Checkpoint withState(
       Map<String, TableSignature> newTables, WalMessage.@Nullable Begin newTransaction) {
-    return new Checkpoint(source, keyPatterns, newTables, newTransaction);
+    return new Checkpoint(source, keyPatterns, newTables, standbyNames, newTransaction);
+  }
+
+  Checkpoint withStandbyNames(List<String> newNames) {
+    return new Checkpoint(source, keyPatterns, tables, newNames, transaction);
   }
 
   byte[] encode() {
@@ -81,6 +92,7 @@ record Checkpoint(
           output.writeString(entry.getKey());
           entry.getValue().encode(output);
         });
+    writer.writeList(standbyNames, (name, output) -> output.writeString(name));
     writer.writeBoolean(transaction != null);
     if (transaction != null) {
       writer.writeLong(transaction.commitLsn());

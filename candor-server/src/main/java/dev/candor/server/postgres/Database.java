@@ -36,7 +36,7 @@ public final class Database {
   private volatile String selectedUrl;
 
   public Database(PostgresConfig config, int shard) {
-    url = config.shards().get(shard);
+    url = addTlsDefault(config.shards().get(shard));
     selectedUrl = url;
     publicationName = "candor_" + config.name() + "_" + shard;
   }
@@ -82,6 +82,19 @@ public final class Database {
     return connection;
   }
 
+  /** The driver's default, {@code prefer}, accepts any certificate and falls back to plain text. */
+  private static String addTlsDefault(String url) {
+    Properties parameters = Objects.requireNonNull(Driver.parseURL(url, null));
+    boolean isLoopback =
+        Arrays.stream(String.valueOf(PGProperty.PG_HOST.getOrDefault(parameters)).split(","))
+            .allMatch(host -> host.matches("localhost|127(\\.[0-9]+){3}|\\[::1]"));
+    return isLoopback
+            || PGProperty.SSL_MODE.isPresent(parameters)
+            || PGProperty.SSL.isPresent(parameters)
+        ? url
+        : url + (url.contains("?") ? "&" : "?") + "sslmode=verify-full";
+  }
+
   private String formatUrl(List<String> hosts) {
     return url.replaceFirst("//[^/]+", Matcher.quoteReplacement("//" + String.join(",", hosts)));
   }
@@ -96,8 +109,19 @@ public final class Database {
     PGProperty.CONNECT_TIMEOUT.set(properties, TIMEOUT_SECONDS);
     PGProperty.SOCKET_TIMEOUT.set(properties, TIMEOUT_SECONDS);
     PGProperty.TCP_KEEP_ALIVE.set(properties, true);
-    var connection =
-        new SqlConnection(Objects.requireNonNull(new Driver().connect(url, properties)));
+    SqlConnection connection;
+    try {
+      connection = new SqlConnection(Objects.requireNonNull(new Driver().connect(url, properties)));
+    } catch (SQLException e) {
+      if (!String.valueOf(e.getMessage()).contains("SSL")) {
+        throw e;
+      }
+      throw new SQLException(
+          e.getMessage()
+              + " (sslmode is verify-full by default, except on loopback: give the server's CA in the URL as sslrootcert=FILE, or set sslmode=disable on a trusted network)",
+          e.getSQLState(),
+          e);
+    }
     try {
       // A pooler invents its own process IDs, and would pass the settings on to other clients.
       if (!connection.queryBoolean(

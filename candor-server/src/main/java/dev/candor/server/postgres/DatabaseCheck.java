@@ -56,7 +56,11 @@ public final class DatabaseCheck {
   static List<Finding> checkShard(TableMapping mapping, int shard) {
     Database database = new Database(mapping.postgres(), shard);
     try (SqlConnection connection = database.openConnection()) {
-      return new DatabaseCheck(connection, database, mapping.listTables(shard)).findings;
+      List<Finding> findings =
+          new DatabaseCheck(connection, database, mapping.listTables(shard)).findings;
+      StandbyMonitor.findUnlisted(connection, database, mapping.postgres())
+          .ifPresent(findings::add);
+      return findings;
     } catch (SQLException e) {
       return List.of(
           Finding.createError(

@@ -20,7 +20,7 @@ final class FenceAuthority implements StampAuthority {
   static final Duration VERSION_TIMEOUT = Duration.ofSeconds(2);
 
   /** Longer than 1 s of real time on a clock that runs 8.3% fast. */
-  private static final Duration LEASE_EXPIRY_WAIT = Duration.ofMillis(1_100);
+  static final Duration LEASE_EXPIRY_WAIT = Duration.ofMillis(1_100);
 
   private static final int MAX_REQUEST_COUNT = 16_384;
 

@@ -14,6 +14,7 @@ import java.time.Duration;
 record FenceWriter(
     SourceContext context,
     SqlConnection connection,
+    StandbyMonitor standbys,
     String slotName,
     String prefix,
     long timeline,
@@ -37,9 +38,10 @@ record FenceWriter(
         formatComment(slotName)
             + "SELECT pg_logical_emit_message(true, ?::text, ?::text) IS NOT NULL FROM pg_replication_slots WHERE active_pid = ?";
     while (true) {
+      long startNanos = context.clock().getAsLong();
       context.primaries().requireLatest(timeline);
-      if (!connection.queryBoolean(
-          query, prefix, Long.toString(context.clock().getAsLong()), senderPid)) {
+      standbys.pollStandbys(connection);
+      if (!connection.queryBoolean(query, prefix, Long.toString(startNanos), senderPid)) {
         throw new SourceException("the server ended the replication connection");
       }
       Thread.sleep(MIN_INTERVAL);

@@ -17,6 +17,7 @@ final class FollowedTable {
   private final Publication publication;
   private final PostgresConfig.Table mapping;
   private final Semaphore copyPermits;
+  private final MisplacedRows misplacedRows;
 
   /** Not null while the table is served. */
   private @Nullable ChangeMapper mapper;
@@ -30,7 +31,9 @@ final class FollowedTable {
       SourceContext context,
       Publication publication,
       PostgresConfig.Table mapping,
-      Semaphore copyPermits) {
+      Semaphore copyPermits,
+      MisplacedRows misplacedRows) {
+    this.misplacedRows = misplacedRows;
     this.context = context;
     this.publication = publication;
     this.mapping = mapping;
@@ -39,6 +42,10 @@ final class FollowedTable {
 
   String getKeyPattern() {
     return mapping.key().toString();
+  }
+
+  boolean hasKey(String key) {
+    return mapping.key().matches(key);
   }
 
   boolean isServed() {
@@ -101,6 +108,7 @@ final class FollowedTable {
     } else if (leafCount > 0) {
       transaction.addTable(mapping);
       transaction.deleteKeys(new KeyTemplate(mapping.key()));
+      misplacedRows.exchangeKeys(mapping);
     }
   }
 
@@ -138,6 +146,7 @@ final class FollowedTable {
       backlog.replayChanges(transaction);
       cancelCopy();
       transaction.setWithheld(mapping, null);
+      misplacedRows.exchangeKeys(mapping);
       context.status().setTableProblem(mapping, null);
     } catch (SourceException.CopyRequired e) {
       withholdTable(e, transaction);

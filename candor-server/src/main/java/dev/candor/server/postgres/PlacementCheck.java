@@ -113,23 +113,8 @@ final class PlacementCheck {
 
   /** Visits keys while {@code visitor} returns true. Returns false if the table is unreadable. */
   private boolean scanKeys(int shard, Predicate<String> visitor) {
-    Database database = new Database(mapping.postgres(), shard);
-    List<String> keyColumns = table.key().getVariables();
-    try (SqlConnection connection = database.openConnection()) {
-      TableSchema schema = Catalog.readTable(new Publication(connection, database), table);
-      if (schema == null || !schema.listColumnNames().containsAll(keyColumns)) {
-        return false;
-      }
-      var mapper =
-          new RowMapper(new RowMapper.Context(shard, _ -> shard, (_, _) -> {}), schema, keyColumns);
-      CopyOut copy = RowCopier.startCopy(connection, schema, keyColumns, "");
-      for (byte[] line = copy.readFromCopy(); line != null; line = copy.readFromCopy()) {
-        String key = mapper.findNewKey(Tuple.parseCopyLine(line));
-        if (key != null && !visitor.test(key)) {
-          break;
-        }
-      }
-      return true;
+    try {
+      return scanKeys(new Database(mapping.postgres(), shard), table, visitor);
     } catch (SQLException e) {
       if (Finding.selectErrors(findings.get(shard)).isEmpty()
           && mapping.listTables(shard).contains(table)) {
@@ -142,6 +127,31 @@ final class PlacementCheck {
                     "-- run the check again"));
       }
       return false;
+    }
+  }
+
+  /**
+   * Visits keys while {@code visitor} returns true. Returns false if the table lacks its key
+   * columns.
+   */
+  static boolean scanKeys(Database database, PostgresConfig.Table table, Predicate<String> visitor)
+      throws SQLException {
+    List<String> keyColumns = table.key().getVariables();
+    try (SqlConnection connection = database.openConnection()) {
+      TableSchema schema = Catalog.readTable(new Publication(connection, database), table);
+      if (schema == null || !schema.listColumnNames().containsAll(keyColumns)) {
+        return false;
+      }
+      var mapper =
+          new RowMapper(new RowMapper.Context(0, _ -> 0, (_, _) -> {}), schema, keyColumns);
+      CopyOut copy = RowCopier.startCopy(connection, schema, keyColumns, "");
+      for (byte[] line = copy.readFromCopy(); line != null; line = copy.readFromCopy()) {
+        String key = mapper.findNewKey(Tuple.parseCopyLine(line));
+        if (key != null && !visitor.test(key)) {
+          break;
+        }
+      }
+      return true;
     }
   }
 }

@@ -16,10 +16,11 @@ import java.util.concurrent.atomic.AtomicLong;
 final class PrimaryWatcher implements AutoCloseable {
   private static final long UNREACHABLE = -1;
   private static final long STANDBY = 0;
+  private static final long STREAMING_STANDBY = -2;
   private static final Duration RECONNECT_DELAY = Duration.ofMillis(250);
 
   private static final String TIMELINE_QUERY =
-      "SELECT CASE WHEN pg_is_in_recovery() THEN '0' ELSE left(pg_walfile_name(pg_current_wal_lsn()), 8) END";
+      "SELECT CASE WHEN pg_is_in_recovery() THEN (SELECT (-2 * count(*))::text FROM pg_stat_wal_receiver) ELSE left(pg_walfile_name(pg_current_wal_lsn()), 8) END";
 
   private final Database database;
   private final List<String> hosts;
@@ -56,8 +57,14 @@ final class PrimaryWatcher implements AutoCloseable {
       throw new SourceException(
           "no reachable host is a primary on timeline " + requiredTimeline + " or later");
     }
-    highestTimeline.set(best.getValue());
+    highestTimeline.set(Math.max(STANDBY, best.getValue()));
     database.selectHosts(best.getValue() > STANDBY ? List.of(best.getKey()) : hosts);
+  }
+
+  long countStreamingStandbys() {
+    return timelinesByHost.values().stream()
+        .filter(timeline -> timeline == STREAMING_STANDBY)
+        .count();
   }
 
   /** Throws if a host has become the primary of a later timeline. */

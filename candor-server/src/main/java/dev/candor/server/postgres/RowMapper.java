@@ -60,6 +60,12 @@ final class RowMapper {
     return findKey(row, context.errorListener);
   }
 
+  /** Returns the key of {@code row} if it is valid and belongs to another shard, or else null. */
+  @Nullable String findForeignKey(Tuple row) {
+    String key = formatKey(row, (_, _) -> {});
+    return key != null && context.placement.applyAsInt(key) != context.shard ? key : null;
+  }
+
   /** Returns whether the body has a column that {@code row} marks as unchanged. */
   boolean needsPreviousRow(Tuple row) {
     return !row.unchangedColumns().isEmpty()
@@ -148,7 +154,7 @@ final class RowMapper {
     output.writeRawBytes(body, start, findMemberStart(body, index + 1) - start - 1);
   }
 
-  private @Nullable String findKey(Tuple row, BiConsumer<DataError, String> errorListener) {
+  private @Nullable String formatKey(Tuple row, BiConsumer<DataError, String> errorListener) {
     for (int index : keyIndexes) {
       byte[] text = row.values().get(index);
       if (text != null && !isUtf8(text)) {
@@ -171,6 +177,14 @@ final class RowMapper {
     if (!template.matches(key)) {
       errorListener.accept(
           DataError.INVALID_KEY, describeSkip("a column of key " + key + " is NULL or empty"));
+      return null;
+    }
+    return key;
+  }
+
+  private @Nullable String findKey(Tuple row, BiConsumer<DataError, String> errorListener) {
+    String key = formatKey(row, errorListener);
+    if (key == null) {
       return null;
     }
     int shard = context.placement.applyAsInt(key);

@@ -16,7 +16,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -173,6 +175,37 @@ final class ShardWriter {
         .accept(
             nowNanos -> leader.node().confirmDependencies(List.of(dependency), callback, nowNanos));
     return awaitResult(result);
+  }
+
+  /**
+   * Returns a tick at or above every version that {@code shards} have issued. A shard that does not
+   * answer is left out after {@link FenceAuthority#LEASE_EXPIRY_WAIT}, when freshness alone hides
+   * what its versions replaced.
+   */
+  long synchronizeClock(List<Integer> shards) throws InterruptedException {
+    CountDownLatch reports = new CountDownLatch(shards.size());
+    for (int shard : shards) {
+      // The refusal of an unreachable tick proves that the clock has followed a new report.
+      List<Version> probe = List.of(new Version(shard, Long.MAX_VALUE, 0));
+      leader
+          .meshQueue()
+          .accept(
+              nowNanos ->
+                  leader
+                      .node()
+                      .confirmDependencies(
+                          probe,
+                          cause -> {
+                            if (cause == WriteResult.Cause.UNKNOWN_DEPENDENCY) {
+                              reports.countDown();
+                            }
+                          },
+                          nowNanos));
+    }
+    var _ = reports.await(FenceAuthority.LEASE_EXPIRY_WAIT.toNanos(), TimeUnit.NANOSECONDS);
+    CompletableFuture<Long> tick = new CompletableFuture<>();
+    leader.meshQueue().accept(nowNanos -> tick.complete(leader.node().getNextTick(nowNanos)));
+    return awaitResult(tick);
   }
 
   private CompletableFuture<Version> submitRequest(WriteRequest request) {

@@ -81,7 +81,13 @@ final class SourceSession {
           followStream(
               stream,
               new FenceWriter(
-                  context, fenceConnection, slot.getName(), prefix, source.timeline(), senderPid),
+                  context,
+                  fenceConnection,
+                  new StandbyMonitor(context, start.standbyNames()),
+                  slot.getName(),
+                  prefix,
+                  source.timeline(),
+                  senderPid),
               control,
               start);
         } catch (SQLException e) {
@@ -173,6 +179,12 @@ final class SourceSession {
   private Checkpoint takeSnapshot(
       String snapshotName, List<TableSchema> tables, Checkpoint.Source source)
       throws SQLException, InterruptedException {
+    List<String> standbyNames =
+        stored != null
+                && stored.source().systemId().equals(source.systemId())
+                && stored.source().timeline() == source.timeline()
+            ? stored.standbyNames()
+            : List.of();
     List<String> patterns = context.listKeyPatterns();
     List<String> allPatterns =
         stored == null
@@ -185,8 +197,8 @@ final class SourceSession {
                   connection,
                   snapshotName,
                   tables,
-                  new Checkpoint(source, allPatterns, Map.of(), null));
-      Checkpoint checkpoint = new Checkpoint(source, patterns, signatures, null);
+                  new Checkpoint(source, allPatterns, Map.of(), standbyNames, null));
+      Checkpoint checkpoint = new Checkpoint(source, patterns, signatures, standbyNames, null);
       writer.writeChanges(List.of(), List.of(), checkpoint);
       writer.awaitSealed();
       snapshotListener.run();
@@ -201,10 +213,14 @@ final class SourceSession {
     Thread fenceThread =
         Thread.ofPlatform().name("postgres-fence").daemon().start(() -> writeFences(fences));
     try (var reader = new WalReader(stream, control, context.node().origin().dataDir());
-        var follower = new WalFollower(context, writer, reader, control, fences.prefix())) {
+        var follower = new WalFollower(context, writer, reader, control, fences)) {
       follower.followStream(
           new Checkpoint(
-              start.source(), context.listKeyPatterns(), start.tables(), start.transaction()));
+              start.source(),
+              context.listKeyPatterns(),
+              start.tables(),
+              start.standbyNames(),
+              start.transaction()));
     } finally {
       fenceThread.interrupt();
       fences.connection().abort();

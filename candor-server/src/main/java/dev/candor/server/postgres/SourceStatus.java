@@ -50,6 +50,7 @@ final class SourceStatus {
   private final NavigableMap<String, String> problemsByKeyPattern = new ConcurrentSkipListMap<>();
   private State state = State.STANDBY;
   private String activity = "";
+  private @Nullable String missingStandby;
   private String lastError = "";
   private long lastErrorNanos = Stamps.NONE;
 
@@ -65,6 +66,11 @@ final class SourceStatus {
         .name("candor_postgres_withheld_tables")
         .help("At the leader, the tables whose keys are refused")
         .callback(callback -> callback.call(problemsByKeyPattern.size()))
+        .register(registry);
+    GaugeWithCallback.builder()
+        .name("candor_postgres_standby_missing")
+        .help("1 while a standby that the URL does not list has stopped replicating")
+        .callback(callback -> callback.call(isStandbyMissing() ? 1 : 0))
         .register(registry);
     splitTransactions =
         buildCounter("split_transactions", "Transactions above postgres.transaction_buffer")
@@ -92,6 +98,15 @@ final class SourceStatus {
 
   void setStreaming() {
     setState(State.STREAMING, "following the WAL");
+  }
+
+  /** Records why an idle database proves no freshness, or with null that it does. */
+  synchronized void setMissingStandby(@Nullable String problem) {
+    missingStandby = problem;
+  }
+
+  private synchronized boolean isStandbyMissing() {
+    return state == State.STREAMING && missingStandby != null;
   }
 
   void recordRowChange() {
@@ -156,13 +171,20 @@ final class SourceStatus {
   }
 
   synchronized String describeActivity() {
-    return "PostgreSQL " + database + ": " + state.getLabel() + ": " + activity;
+    return "PostgreSQL "
+        + database
+        + ": "
+        + state.getLabel()
+        + ": "
+        + (isStandbyMissing() ? missingStandby : activity);
   }
 
   synchronized @Nullable String findRecentError() {
     Map.Entry<String, String> tableProblem = problemsByKeyPattern.firstEntry();
     if (tableProblem != null) {
       return tableProblem.getValue();
+    } else if (isStandbyMissing()) {
+      return missingStandby;
     }
     return clock.getAsLong() - lastErrorNanos < ERROR_DISPLAY_NANOS ? lastError : null;
   }

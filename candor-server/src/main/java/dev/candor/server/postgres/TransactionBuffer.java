@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class TransactionBuffer implements ChangeSink {
   private final SourceContext context;
   private final ShardWriter writer;
+  private final MisplacedRows misplacedRows;
   private final Checkpoint previous;
   private final WalMessage.Begin begin;
   private final Map<String, Change> changes = new LinkedHashMap<>();
@@ -36,9 +38,14 @@ final class TransactionBuffer implements ChangeSink {
   private boolean isSplit;
 
   TransactionBuffer(
-      SourceContext context, ShardWriter writer, Checkpoint previous, WalMessage.Begin begin) {
+      SourceContext context,
+      ShardWriter writer,
+      MisplacedRows misplacedRows,
+      Checkpoint previous,
+      WalMessage.Begin begin) {
     this.context = context;
     this.writer = writer;
+    this.misplacedRows = misplacedRows;
     this.previous = previous;
     this.begin = begin;
     maxByteCount = context.config().getTransactionBufferBytes();
@@ -90,6 +97,11 @@ final class TransactionBuffer implements ChangeSink {
         previous.withState(intactTables, previous.transaction()));
   }
 
+  @Override
+  public void recordForeignRow(PostgresConfig.Table table, String key, boolean isPresent) {
+    misplacedRows.recordRow(table, key, isPresent);
+  }
+
   /** Deletes every key of {@code template}, because TRUNCATE names no rows. */
   void deleteKeys(KeyTemplate template) throws InterruptedException {
     changes.keySet().removeIf(template::matches);
@@ -99,18 +111,36 @@ final class TransactionBuffer implements ChangeSink {
     }
   }
 
-  /** The transaction has committed, so an invalid dependency can only be reported and omitted. */
-  void addDependencies(String versions) throws InterruptedException {
+  /** Reports each invalid version, and returns false if there is one. */
+  boolean addDependencies(String versions) throws InterruptedException {
+    boolean isValid = true;
     for (String element : versions.split(",", -1)) {
       try {
         for (Version version :
             VersionVector.parse(element, context.node().shards().size()).versions()) {
-          addDependency(version);
+          isValid &= addDependency(version);
         }
       } catch (IllegalArgumentException e) {
         context.status().recordError(DataError.INVALID_DEPENDENCY, String.valueOf(e.getMessage()));
+        isValid = false;
       }
     }
+    return isValid;
+  }
+
+  /**
+   * Depends on every version issued so far. The transaction has committed and cannot be rejected,
+   * and whichever version its invalid dependency meant is among those.
+   */
+  void addAllShardDependencies() throws InterruptedException {
+    List<Integer> shards =
+        IntStream.range(0, context.node().shards().size())
+            .filter(shard -> shard != context.node().origin().shard())
+            .boxed()
+            .toList();
+    long tick = writer.synchronizeClock(shards);
+    shards.forEach(
+        shard -> dependencies = dependencies.merge(VersionVector.of(new Version(shard, tick, 0))));
   }
 
   @Override
@@ -124,13 +154,14 @@ final class TransactionBuffer implements ChangeSink {
   }
 
   /** Returns the new checkpoint. {@code servedTables} has the signatures by key pattern. */
-  Checkpoint commitChanges(Map<String, TableSignature> servedTables) throws InterruptedException {
+  Checkpoint commitChanges(Map<String, TableSignature> servedTables, List<String> standbyNames)
+      throws InterruptedException {
     if (isSplit) {
       tablesByKeyPattern.keySet().retainAll(servedTables.keySet());
       tablesByKeyPattern.values().forEach(table -> setWithheld(table, null));
       context.status().setStreaming();
     }
-    Checkpoint checkpoint = previous.withState(servedTables, begin);
+    Checkpoint checkpoint = previous.withState(servedTables, begin).withStandbyNames(standbyNames);
     flushChanges(finalChanges, checkpoint);
     sealActions.forEach(action -> writer.runWhenSealed(_ -> action.run()));
     return checkpoint;
@@ -143,19 +174,20 @@ final class TransactionBuffer implements ChangeSink {
         : WithheldKeys.createWithholding(pattern, reason);
   }
 
-  private void addDependency(Version version) throws InterruptedException {
+  private boolean addDependency(Version version) throws InterruptedException {
     if (version.shard() == context.node().origin().shard()) {
-      return; // A version follows every earlier version of its own shard.
+      return true; // A version follows every earlier version of its own shard.
     }
     if (writer.confirmDependency(version)) {
       dependencies = dependencies.merge(VersionVector.of(version));
-    } else {
-      context
-          .status()
-          .recordError(
-              DataError.INVALID_DEPENDENCY,
-              "version " + version + " names a tick that its shard has not reached");
+      return true;
     }
+    context
+        .status()
+        .recordError(
+            DataError.INVALID_DEPENDENCY,
+            "version " + version + " names a tick that its shard has not reached");
+    return false;
   }
 
   private void flushChanges(List<Change> withholdings, Checkpoint position)

@@ -39,28 +39,37 @@ final class WalFollower implements AutoCloseable {
   private final WalReader reader;
   private final SqlConnection connection;
   private final Publication publication;
-  private final String fencePrefix;
+  private final FenceWriter fences;
+  private final MisplacedRows misplacedRows;
   private final List<FollowedTable> tables;
   private final Map<Long, WalMessage.Relation> relationsByOid = new HashMap<>();
   private @Nullable XidSnapshot visibleXids;
   private long nextProbeNanos = System.nanoTime();
+  private boolean hasRowChanges;
+  private boolean hasUnknownDependency;
+
+  /** The transactions that this snapshot shows already follow every other shard. */
+  private @Nullable XidSnapshot orderedXids;
 
   WalFollower(
       SourceContext context,
       ShardWriter writer,
       WalReader reader,
       SqlConnection connection,
-      String fencePrefix) {
+      FenceWriter fences) {
     this.context = context;
     this.writer = writer;
     this.reader = reader;
     this.connection = connection;
-    this.fencePrefix = fencePrefix;
+    this.fences = fences;
+    misplacedRows = new MisplacedRows(context);
     publication = new Publication(connection, context.database());
     var copyPermits = new Semaphore(MAX_RUNNING_COPY_COUNT, true);
     tables =
         context.listTables().stream()
-            .map(mapping -> new FollowedTable(context, publication, mapping, copyPermits))
+            .map(
+                mapping ->
+                    new FollowedTable(context, publication, mapping, copyPermits, misplacedRows))
             .toList();
   }
 
@@ -69,15 +78,23 @@ final class WalFollower implements AutoCloseable {
     if (start.transaction() != null) {
       skipStoredTransaction(start.transaction());
     }
-    var transaction = new TransactionBuffer(context, writer, start, readBegin());
+    var transaction = new TransactionBuffer(context, writer, misplacedRows, start, readBegin());
     for (FollowedTable table : tables) {
       table.resumeTable(start.tables().get(table.getKeyPattern()), transaction);
     }
+    misplacedRows.startThread();
     Checkpoint stored = start;
+    long pendingFenceNanos = Stamps.NONE;
     long confirmedNanos = Stamps.NONE;
     while (true) {
       awaitVisibility(transaction);
       long fenceStartNanos = readTransaction(transaction);
+      pendingFenceNanos = Math.max(pendingFenceNanos, fenceStartNanos);
+      if (hasUnknownDependency && !Objects.equals(orderedXids, visibleXids)) {
+        transaction.addAllShardDependencies();
+        orderedXids = visibleXids;
+      }
+      hasUnknownDependency = false;
       long nowNanos = context.clock().getAsLong();
       boolean isConfirmDue = nowNanos - confirmedNanos >= CONFIRM_INTERVAL_NANOS;
       if (isConfirmDue) {
@@ -85,20 +102,27 @@ final class WalFollower implements AutoCloseable {
         publication.requireAllOperations();
         reader.confirmLsn(writer.getDurableLsn());
       }
-      if (isConfirmDue || !transaction.isEmpty()) {
-        stored = transaction.commitChanges(collectSignatures());
+      if (isConfirmDue
+          || !transaction.isEmpty()
+          || !stored.standbyNames().equals(fences.standbys().getExpectedNames())) {
+        stored =
+            transaction.commitChanges(collectSignatures(), fences.standbys().getExpectedNames());
       }
-      if (fenceStartNanos != Stamps.NONE) {
-        writer.runWhenSealed(
-            version -> context.authority().completeFence(fenceStartNanos, version));
+      if (pendingFenceNanos != Stamps.NONE
+          && (hasRowChanges || !fences.standbys().isStandbyMissing())) {
+        long provenNanos = pendingFenceNanos;
+        writer.runWhenSealed(version -> context.authority().completeFence(provenNanos, version));
+        pendingFenceNanos = Stamps.NONE;
       }
-      transaction = new TransactionBuffer(context, writer, stored, readBegin());
+      hasRowChanges = false;
+      transaction = new TransactionBuffer(context, writer, misplacedRows, stored, readBegin());
     }
   }
 
   @Override
   public void close() {
     tables.forEach(FollowedTable::cancelCopy);
+    misplacedRows.close();
   }
 
   private void awaitVisibility(TransactionBuffer transaction)
@@ -134,6 +158,7 @@ final class WalFollower implements AutoCloseable {
             table.applyRowChange(relation, change, transaction);
           }
           context.status().recordRowChange();
+          hasRowChanges = true;
         }
         case WalMessage.Truncate truncate -> {
           for (FollowedTable table : tables) {
@@ -141,8 +166,10 @@ final class WalFollower implements AutoCloseable {
           }
         }
         case WalMessage.Logical logical when logical.prefix().equals(DEPENDENCY_PREFIX) ->
-            transaction.addDependencies(logical.content());
-        case WalMessage.Logical logical when logical.prefix().equals(fencePrefix) -> {
+            hasUnknownDependency |= !transaction.addDependencies(logical.content());
+        case WalMessage.Logical logical when logical.prefix().equals(misplacedRows.getPrefix()) ->
+            misplacedRows.applyMessage(logical.content(), tables, transaction);
+        case WalMessage.Logical logical when logical.prefix().equals(fences.prefix()) -> {
           fenceStartNanos = Long.parseLong(logical.content());
           for (FollowedTable table : tables) {
             table.applyFence(fenceStartNanos, transaction);
@@ -195,6 +222,9 @@ final class WalFollower implements AutoCloseable {
                 "a "
                     + DEPENDENCY_PREFIX
                     + " message is not transactional; pass true to pg_logical_emit_message");
+        // The transaction that emitted it commits later, and so follows the next one.
+        hasUnknownDependency = true;
+        orderedXids = null;
       }
     }
   }

@@ -34,7 +34,11 @@ sealed interface WalMessage {
    */
   record RowChange(
       long relationOid, @Nullable Tuple oldRow, @Nullable Tuple newRow, ByteBuffer encoded)
-      implements WalMessage {}
+      implements WalMessage {
+    boolean isInsert() {
+      return encoded.get(0) == 'I';
+    }
+  }
 
   record Truncate(List<Long> relationOids) implements WalMessage {}
 

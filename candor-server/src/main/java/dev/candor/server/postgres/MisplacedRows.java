@@ -1,0 +1,198 @@
+package dev.candor.server.postgres;
+
+import dev.candor.core.origin.Change;
+import dev.candor.server.config.PostgresConfig;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a row in the wrong shard's database from answering 404. The origin that sees it sends its
+ * key to the key's own shard, as a logical message in that shard's database. That shard refuses the
+ * key unless it has a row too, as for a reference table.
+ *
+ * <p>A message is the sender's shard, then one line for each event: {@code +KEY} or {@code -KEY}
+ * for a row that the sender has or has deleted, and {@code ?PATTERN} to request a table's keys
+ * again. Nothing is queued durably: after a restart, an overflow or a failure, the table is
+ * scanned.
+ */
+final class MisplacedRows implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MisplacedRows.class);
+  private static final String REASON_PREFIX = "it is misplaced in the database of shard ";
+  private static final int MAX_PENDING_COUNT = 65_536;
+  private static final int MAX_MESSAGE_LENGTH = 32 << 10;
+  private static final Duration SEND_INTERVAL = Duration.ofMillis(100);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
+
+  private final SourceContext context;
+  private final int ownShard;
+  private final ToIntFunction<String> placement;
+  private final Thread thread;
+  private final BlockingQueue<String> pendingLines = new LinkedBlockingQueue<>(MAX_PENDING_COUNT);
+  private final Set<PostgresConfig.Table> tablesToScan = ConcurrentHashMap.newKeySet();
+  private final Set<PostgresConfig.Table> tablesToRequest = ConcurrentHashMap.newKeySet();
+  private final Set<PostgresConfig.Table> tablesWithForeignRows = ConcurrentHashMap.newKeySet();
+
+  /** The state of one round, confined to {@link #thread}. */
+  private final Map<Integer, StringBuilder> messagesByShard = new HashMap<>();
+
+  private final Set<Integer> failedShards = new HashSet<>();
+
+  MisplacedRows(SourceContext context) {
+    this.context = context;
+    ownShard = context.node().origin().shard();
+    placement = context.node().toTopology()::getShard;
+    thread = Thread.ofPlatform().name("postgres-placement").daemon().unstarted(this::runRounds);
+    context.config().tables().forEach(this::exchangeKeys);
+  }
+
+  /** The slot must exist, so that it retains the answers to this session's requests. */
+  void startThread() {
+    if (context.config().shards().size() > 1) {
+      thread.start();
+    }
+  }
+
+  String getPrefix() {
+    return "candor.rows." + context.config().name();
+  }
+
+  /** Compares {@code table} with the other shards again. A copy has deleted its markers. */
+  void exchangeKeys(PostgresConfig.Table table) {
+    tablesToRequest.add(table);
+    if (context.listTables().contains(table)) {
+      tablesToScan.add(table);
+    }
+  }
+
+  /** Records that this database has gained or lost the row of another shard's {@code key}. */
+  void recordRow(PostgresConfig.Table table, String key, boolean isPresent) {
+    tablesWithForeignRows.add(table);
+    if (!pendingLines.offer((isPresent ? "+" : "-") + key)) {
+      tablesToScan.add(table);
+    }
+  }
+
+  /** Stores another shard's message. A table that is being copied requests its keys afterward. */
+  void applyMessage(String content, List<FollowedTable> tables, TransactionBuffer transaction)
+      throws InterruptedException {
+    List<String> lines = content.lines().filter(line -> !line.isEmpty()).toList();
+    for (String line : lines.stream().skip(1).toList()) {
+      String key = line.substring(1);
+      if (line.startsWith("?")) {
+        tablesWithForeignRows.stream()
+            .filter(table -> table.key().toString().equals(key))
+            .forEach(tablesToScan::add);
+      } else if (context.config().tables().stream().anyMatch(table -> table.key().matches(key))
+          && placement.applyAsInt(key) == ownShard
+          && tables.stream().noneMatch(table -> !table.isServed() && table.hasKey(key))) {
+        Change marker = RowMapper.createMarker(key, REASON_PREFIX + lines.getFirst());
+        Change stored = transaction.findContent(key);
+        byte[] storedBody = stored == null ? null : stored.body();
+        if (line.startsWith("+") && storedBody == null) {
+          transaction.addChange(marker);
+        } else if (line.startsWith("-") && Arrays.equals(storedBody, marker.body())) {
+          transaction.addChange(Change.createDelete(key));
+        }
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+  }
+
+  private void runRounds() {
+    try {
+      while (true) {
+        boolean isComplete = true;
+        failedShards.clear();
+        // Another shard whose database is down scans its tables when its origin reconnects.
+        for (PostgresConfig.Table table : takeAll(tablesToRequest)) {
+          IntStream.range(0, context.config().shards().size())
+              .filter(shard -> shard != ownShard)
+              .forEach(shard -> appendLine(shard, "?" + table.key()));
+        }
+        for (PostgresConfig.Table table : takeAll(tablesToScan)) {
+          if (!scanTable(table)) {
+            isComplete = false;
+            tablesToScan.add(table);
+          }
+        }
+        List<String> lines = new ArrayList<>();
+        pendingLines.drainTo(lines);
+        lines.forEach(line -> appendLine(placement.applyAsInt(line.substring(1)), line));
+        List.copyOf(messagesByShard.keySet()).forEach(this::sendMessage);
+        if (!failedShards.isEmpty()) {
+          isComplete &= !tablesToScan.addAll(tablesWithForeignRows);
+        }
+        Thread.sleep(isComplete ? SEND_INTERVAL : RETRY_DELAY);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Returns false if the scan must be repeated. The copy of a missing table requests its own. */
+  private boolean scanTable(PostgresConfig.Table table) {
+    try {
+      PlacementCheck.scanKeys(
+          context.database(),
+          table,
+          key -> {
+            int shard = placement.applyAsInt(key);
+            if (shard != ownShard) {
+              tablesWithForeignRows.add(table);
+              appendLine(shard, "+" + key);
+            }
+            return !thread.isInterrupted();
+          });
+      return true;
+    } catch (SQLException e) {
+      LOGGER.warn("Cannot scan the keys of {}: {}", table.table(), e.getMessage());
+      return false;
+    }
+  }
+
+  private void appendLine(int shard, String line) {
+    StringBuilder message =
+        messagesByShard.computeIfAbsent(shard, _ -> new StringBuilder().append(ownShard));
+    if (message.append('\n').append(line).length() >= MAX_MESSAGE_LENGTH) {
+      sendMessage(shard);
+    }
+  }
+
+  private void sendMessage(int shard) {
+    String message = String.valueOf(messagesByShard.remove(shard));
+    if (failedShards.contains(shard) || thread.isInterrupted()) {
+      return;
+    }
+    Database database = new Database(context.config(), shard);
+    try (SqlConnection connection = database.openConnection()) {
+      connection.execute("SET synchronous_commit = local");
+      connection.queryText(
+          "SELECT pg_logical_emit_message(true, ?::text, ?::text)", getPrefix(), message);
+    } catch (SQLException e) {
+      failedShards.add(shard);
+      LOGGER.warn("Cannot compare the placement of rows with {}: {}", database, e.getMessage());
+    }
+  }
+
+  private static List<PostgresConfig.Table> takeAll(Set<PostgresConfig.Table> tables) {
+    return List.copyOf(tables).stream().filter(tables::remove).toList();
+  }
+}
