@@ -85,6 +85,88 @@ class PageInvalidationIT {
     assertThat(renderCount).hasValueLessThanOrEqualTo(4 * PageCluster.REGION_COUNT);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"public", "private"})
+  void pageThatJoinsSnapshotsShowsNoEffectWithoutItsCause(String directive) {
+    String cause = cluster.findKey("/joined/" + directive, 0);
+    String effect = cluster.findKey("/joined/" + directive, 1);
+    String path = "/pages/joined/" + directive;
+    cluster.put(cause, "old");
+    application.addPath(
+        path,
+        (exchange, number) -> {
+          String after = exchange.getRequestHeaders().getFirst("Candor-After");
+          HttpResponse<String> first =
+              pages.get(toSnapshotTarget(List.of(cause, "/joined/a")), "Candor-After", after);
+          if (number == 1) {
+            String version = getField(cluster.put(cause, "cause"), "Candor-Version");
+            after =
+                getField(cluster.put(effect, "effect", "Candor-After", version), "Candor-Version");
+          }
+          HttpResponse<String> second =
+              pages.get(toSnapshotTarget(List.of(effect, "/joined/b")), "Candor-After", after);
+          send(
+              exchange,
+              200,
+              first.body() + second.body(),
+              "Cache-Control",
+              directive,
+              "Candor-Inputs",
+              getField(first, "Candor-Inputs"),
+              "Candor-Inputs",
+              getField(second, "Candor-Inputs"));
+        });
+    assertThat(pages.get(path).body()).contains("\"effect\"", "\"cause\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"public", "private"})
+  void applicationsEntityTagIsNotTrustedAcrossVersions(String directive) {
+    String key = "/constant/" + directive;
+    String path = "/pages" + key;
+    application.addPath(
+        path,
+        (exchange, _) -> {
+          if (exchange.getRequestMethod().equals("PUT")) {
+            send(exchange, 200, exchange.getRequestHeaders().getFirst("If-Match"));
+            return;
+          }
+          exchange.getResponseHeaders().set("ETag", "\"constant\"");
+          exchange.getResponseHeaders().set("Cache-Control", directive);
+          renderSnapshot(exchange, List.of(key), 0);
+        });
+    String tag = getField(pages.get(path), "ETag");
+    assertThat(pages.get(path, "If-None-Match", tag).statusCode()).isEqualTo(304);
+    String version = getField(cluster.put(key, "new value"), "Candor-Version");
+    assertThat(pages.get(path, "If-None-Match", tag, "Candor-After", version).body())
+        .contains("new value");
+    assertThat(cluster.send("PUT", pages.getUrl(path), "", "If-Match", tag).body())
+        .isEqualTo("\"constant\"");
+  }
+
+  @Test
+  void entityTagOrdersReadsAcrossEdges() throws Exception {
+    List<String> keys = List.of(cluster.findKey("/ordered/", 0), cluster.findKey("/ordered/", 1));
+    application.addPath("/pages/ordered", (exchange, _) -> renderSnapshot(exchange, keys, 0));
+    pages.readEverywhere("/pages/ordered");
+    var lagging = pages.edges.getLast();
+    String tag;
+    try {
+      cluster.getControl().partitionRegion(lagging.region());
+      String version = getField(cluster.put(keys.getLast(), "new value"), "Candor-Version");
+      tag = getField(pages.get("/pages/ordered", "Candor-After", version), "ETag");
+      assertThat(cluster.get(lagging, "/pages/ordered", "If-None-Match", tag).statusCode())
+          .isEqualTo(503);
+    } finally {
+      pages.healLinks();
+    }
+    assertThat(cluster.get(lagging, "/pages/ordered", "If-None-Match", tag).statusCode())
+        .isEqualTo(304);
+    String unknownTag = tag.replaceAll("_1:[0-9]+", "_1:999999999999999");
+    assertThat(cluster.get(lagging, "/pages/ordered", "If-None-Match", unknownTag).body())
+        .contains("new value");
+  }
+
   @Test
   void applicationThatKeepsAnOldSnapshotIsRefused() {
     cluster.put("/kept/price", "old");

@@ -9,7 +9,7 @@ import static org.awaitility.Awaitility.await;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
+import java.net.Socket;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -25,6 +25,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The edge as a shared HTTP cache and reverse proxy, on real processes. */
 @ExtendWith(PageCluster.Resolver.class)
@@ -186,28 +187,52 @@ class PageProxyIT {
   }
 
   @Test
-  void truncatedResponseIsNeitherStoredNorPassedOffAsComplete() {
+  void responseThatIsTruncatedAtOnceIsA502AndNotStored() throws IOException {
+    pages.rawApplication.setSoTimeout(10_000);
+    for (var edge : pages.edges) {
+      var response =
+          CompletableFuture.supplyAsync(
+              () -> pages.cluster.get(edge, "/raw/truncated"), Thread::startVirtualThread);
+      try (Socket server = pages.rawApplication.accept()) {
+        WebApplicationIT.readHead(server);
+        WebApplicationIT.writeText(
+            server,
+            "HTTP/1.1 200 OK\r\nCache-Control: max-age=600\r\nTransfer-Encoding: chunked\r\n\r\n4\r\npart\r\n");
+      }
+      assertThat(response.join().body()).contains("\"status\":502");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"max-age=600", "no-store"})
+  void responseThatIsTruncatedWhileStreamedIsAbortedAndNotStored(String directive)
+      throws Exception {
+    String path = "/pages/truncated/" + directive;
+    Semaphore headReceived = new Semaphore(0);
     application.addPath(
-        "/pages/truncated",
-        (exchange, _) -> {
-          exchange.getResponseHeaders().set("Cache-Control", exchange.getRequestURI().getQuery());
+        path,
+        (exchange, number) -> {
+          if (number > 1) {
+            send(exchange, 200, "complete");
+            return;
+          }
+          exchange.getResponseHeaders().set("Cache-Control", directive);
           exchange.sendResponseHeaders(200, 0);
           exchange.getResponseBody().write(new byte[100]);
           exchange.getResponseBody().flush();
+          headReceived.acquire();
           throw new IOException("the render fails");
         });
-
-    for (var edge : pages.edges) {
-      // The edge streams the response if the failure comes late.
-      try {
-        assertThat(pages.cluster.get(edge, "/pages/truncated?max-age=600").statusCode())
-            .isEqualTo(502);
-      } catch (UncheckedIOException e) {
-        assertThat(e).hasMessageContaining("chunked");
-      }
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      var response =
+          client.send(
+              HttpRequest.newBuilder(pages.getUrl(path)).build(),
+              HttpResponse.BodyHandlers.ofInputStream());
+      headReceived.release();
+      assertThat(response.statusCode()).isEqualTo(200);
+      assertThatThrownBy(response.body()::readAllBytes).isInstanceOf(IOException.class);
     }
-    assertThatThrownBy(() -> pages.get("/pages/truncated?no-store"))
-        .isInstanceOf(UncheckedIOException.class);
+    assertThat(pages.readEverywhere(path)).containsOnly("complete");
   }
 
   @Test

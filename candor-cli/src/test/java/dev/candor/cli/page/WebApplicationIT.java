@@ -331,11 +331,11 @@ class WebApplicationIT {
     return client;
   }
 
-  private static void writeText(Socket socket, String text) throws IOException {
+  static void writeText(Socket socket, String text) throws IOException {
     socket.getOutputStream().write(text.getBytes(US_ASCII));
   }
 
-  private static String readHead(Socket socket) throws IOException {
+  static String readHead(Socket socket) throws IOException {
     socket.setSoTimeout(10_000);
     StringBuilder head = new StringBuilder();
     while (head.indexOf("\r\n\r\n") < 0) {

@@ -23,6 +23,7 @@ public sealed interface ReadResult {
     LOST_VERSION(
         "Candor-After names a write that its shard's store lacks: restart that origin on its current data directory, or begin a new session"),
     ROW_WITHHELD("the key's database row cannot be served"),
+    INTERNAL_ERROR("the read failed unexpectedly; the node's log has the stack trace"),
     OVERLOADED("the limit on waiting reads or on origin fills is reached");
 
     private final String description;
@@ -43,6 +44,11 @@ public sealed interface ReadResult {
   record Refused(Cause cause, int shard, String description) implements ReadResult {
     public Refused(Cause cause, int shard) {
       this(cause, shard, cause.description);
+    }
+
+    /** Returns whether the read would not have been refused without its {@code Candor-After}. */
+    public boolean isVersionRefused() {
+      return cause == Cause.LOST_VERSION || cause == Cause.UNKNOWN_VERSION;
     }
 
     public static Refused forWithheld(Value marker) {

@@ -11,14 +11,21 @@ import dev.candor.core.wire.WireWriter;
  * @param version the version that the page shows
  * @param throughTick the page reflects every write to {@code key} up to this tick, and is
  *     superseded by any later one
+ * @param joinedTick the highest tick among the inputs that the page took from other snapshots,
+ *     whose past may hold a later write to {@code key}; 0 if there are none
  */
-public record Dependency(String key, Version version, long throughTick) {
+public record Dependency(String key, Version version, long throughTick, long joinedTick) {
   public Dependency {
     throughTick = Math.max(throughTick, version.tick());
   }
 
+  public Dependency(String key, Version version, long throughTick) {
+    this(key, version, throughTick, 0);
+  }
+
   static Dependency decode(WireReader reader) {
-    return new Dependency(reader.readString(), decodeVersion(reader), reader.readVarLong());
+    return new Dependency(
+        reader.readString(), decodeVersion(reader), reader.readVarLong(), reader.readVarLong());
   }
 
   static Version decodeVersion(WireReader reader) {
@@ -36,5 +43,6 @@ public record Dependency(String key, Version version, long throughTick) {
     writer.writeString(key);
     encodeVersion(version, writer);
     writer.writeVarLong(throughTick);
+    writer.writeVarLong(joinedTick);
   }
 }

@@ -44,6 +44,9 @@ final class Validation {
     @Nullable Entry entry;
     boolean isFetching;
 
+    /** The tick through which the past of the page's other snapshots may reach on this shard. */
+    long pastTick;
+
     Lookup(Dependency dependency, int shard) {
       this.dependency = dependency;
       this.shard = shard;
@@ -69,6 +72,7 @@ final class Validation {
   private int fetchCount;
   private boolean hasFetched;
   private boolean isPathIgnored;
+  private boolean hasPastTicks;
   private long retryNanos = Long.MIN_VALUE;
   private long dependencyWaitNanos = Long.MAX_VALUE;
 
@@ -105,7 +109,7 @@ final class Validation {
       if (isBlocked(Validation::isUnresolved)) {
         lookups.forEach(lookup -> fetchEntry(lookup, nowNanos));
       } else if (awaitApplied(nowNanos)) {
-        return Verdict.CURRENT;
+        return raisePastTicks() ? advance(nowNanos) : Verdict.CURRENT;
       }
     }
     return cause == ReadResult.Cause.TIMEOUT && nowNanos < deadlineNanos
@@ -176,8 +180,33 @@ final class Validation {
     return isPathIgnored ? null : entries;
   }
 
+  /**
+   * Makes a page that joins snapshots consistent, and returns whether a key needs another lookup.
+   * The past of an applied version is below both its own tick and the applied vector.
+   */
+  private boolean raisePastTicks() {
+    if (hasPastTicks) {
+      return false;
+    }
+    hasPastTicks = true;
+    boolean isRaised = false;
+    for (Lookup lookup : lookups) {
+      long pastTick = Math.min(lookup.dependency.joinedTick(), state.getAppliedTick(lookup.shard));
+      if (pastTick > getLookupTick(lookup)) {
+        lookup.pastTick = pastTick;
+        lookup.entry = null;
+        isRaised = true;
+      }
+    }
+    return isRaised;
+  }
+
+  private long getRequiredTick(Lookup lookup) {
+    return Math.max(required.getTick(lookup.shard), lookup.pastTick);
+  }
+
   private long getLookupTick(Lookup lookup) {
-    return Math.max(required.getTick(lookup.shard), lookup.dependency.throughTick());
+    return Math.max(getRequiredTick(lookup), lookup.dependency.throughTick());
   }
 
   private static boolean isUnresolved(Lookup lookup) {
@@ -192,7 +221,7 @@ final class Validation {
   }
 
   private boolean isSuperseded(Lookup lookup) {
-    return lookup.isChanged() && required.getTick(lookup.shard) > lookup.dependency.throughTick();
+    return lookup.isChanged() && getRequiredTick(lookup) > lookup.dependency.throughTick();
   }
 
   private void findEntry(Lookup lookup) {

@@ -15,12 +15,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers hits on the calling thread, and hands every other read to the mesh thread. */
 final class MeshReader implements EdgeReader {
+
   private final HitPath hitPath;
   private final Topology topology;
   private final LeaseClock clock;
   private final ReadQueue queue;
 
   MeshReader(EdgeNode node, Topology topology, LeaseClock clock, MeshTransport transport) {
+
     this.hitPath = node.getHitPath();
     this.topology = topology;
     this.clock = clock;
@@ -28,7 +30,8 @@ final class MeshReader implements EdgeReader {
         new ReadQueue(
             transport,
             clock::readNanos,
-            read -> node.read(read.request(), read.callback(), clock.readNanos()));
+            read -> node.read(read.request, read, clock.readNanos()),
+            this::refuseRead);
   }
 
   @Override
@@ -38,9 +41,10 @@ final class MeshReader implements EdgeReader {
 
   @Override
   public void read(ReadRequest request, Consumer<ReadResult> callback) {
-    if (!queue.offer(new ReadQueue.Read(request, callback))) {
-      int shard = topology.getShard(request.keys().getFirst());
-      callback.accept(new ReadResult.Refused(ReadResult.Cause.OVERLOADED, shard));
-    }
+    queue.submit(new ReadQueue.Read(request, callback));
+  }
+
+  private void refuseRead(ReadQueue.Read read, ReadResult.Cause cause) {
+    read.accept(new ReadResult.Refused(cause, topology.getShard(read.request.keys().getFirst())));
   }
 }

@@ -6,8 +6,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.slf4j.LoggerFactory;
 
 /**
  * Hands reads to the thread that runs them, in batches, and refuses at once those that the thread
@@ -22,11 +24,30 @@ final class ReadQueue {
   static final int MAX_KEY_COUNT = 32_768;
   private static final long INTERVAL_NANOS = 5 * TARGET_DELAY_NANOS;
 
-  record Read(ReadRequest request, Consumer<ReadResult> callback) {}
+  /** Passes on only its first result, because a read that has thrown may still time out. */
+  static final class Read implements Consumer<ReadResult> {
+    final ReadRequest request;
+    private final Consumer<ReadResult> callback;
+    private boolean isAnswered;
+
+    Read(ReadRequest request, Consumer<ReadResult> callback) {
+      this.request = request;
+      this.callback = callback;
+    }
+
+    @Override
+    public void accept(ReadResult result) {
+      if (!isAnswered) {
+        isAnswered = true;
+        callback.accept(result);
+      }
+    }
+  }
 
   private final Executor thread;
   private final LongSupplier clock;
   private final Consumer<Read> starter;
+  private final BiConsumer<Read, ReadResult.Cause> refuser;
   private final Runnable drainTask = this::drainBatch;
   private List<Read> batch = new ArrayList<>();
   private int keyCount;
@@ -34,19 +55,30 @@ final class ReadQueue {
   private long batchStartNanos;
   private long lateNanos;
 
-  ReadQueue(Executor thread, LongSupplier clock, Consumer<Read> starter) {
+  ReadQueue(
+      Executor thread,
+      LongSupplier clock,
+      Consumer<Read> starter,
+      BiConsumer<Read, ReadResult.Cause> refuser) {
+    this.refuser = refuser;
     this.thread = thread;
     this.clock = clock;
     this.starter = starter;
   }
 
-  /** Queues {@code read}, or returns false if it must be refused. Thread-safe. */
-  boolean offer(Read read) {
+  /** Queues or refuses {@code read}. Thread-safe. */
+  void submit(Read read) {
+    if (!offer(read)) {
+      refuser.accept(read, ReadResult.Cause.OVERLOADED);
+    }
+  }
+
+  private boolean offer(Read read) {
     synchronized (this) {
       if (keyCount >= keyLimit) {
         return false;
       }
-      keyCount += read.request().keys().size();
+      keyCount += read.request.keys().size();
       batch.add(read);
       if (batch.size() > 1) {
         return true;
@@ -58,7 +90,15 @@ final class ReadQueue {
   }
 
   private void drainBatch() {
-    takeBatch().forEach(starter);
+    for (Read read : takeBatch()) {
+      try {
+        starter.accept(read);
+      } catch (RuntimeException e) {
+        LoggerFactory.getLogger(ReadQueue.class)
+            .error("The read of {} failed", read.request.keys(), e);
+        refuser.accept(read, ReadResult.Cause.INTERNAL_ERROR);
+      }
+    }
   }
 
   private synchronized List<Read> takeBatch() {

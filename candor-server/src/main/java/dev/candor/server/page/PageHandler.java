@@ -2,6 +2,7 @@ package dev.candor.server.page;
 
 import dev.candor.client.Keys;
 import dev.candor.client.Version;
+import dev.candor.client.VersionVector;
 import dev.candor.core.edge.EdgeNode;
 import dev.candor.core.edge.ReadResult;
 import dev.candor.core.page.CachedPage;
@@ -185,6 +186,10 @@ public final class PageHandler implements HttpHandler {
     HttpExchange exchange = routed.exchange();
     HttpHeaders headers = exchange.getHeaders();
     List<Version> after = Requests.parseAfter(headers, shardCount);
+    List<Version> afterTags =
+        headers.contains(HttpHeaderNames.IF_NONE_MATCH)
+            ? new VersionVector(after).merge(PageTags.parseVersions(headers, shardCount)).versions()
+            : after;
     PageRequest request = null;
     // Credentials that this edge has not verified name no principal to store the page under.
     if ((principal != null || !routed.isAuthorized())
@@ -198,7 +203,7 @@ public final class PageHandler implements HttpHandler {
               headers.get(HttpHeaderNames.HOST));
       request = new PageRequest(key, PageFields.combine(ProxyHeaders.copyEndToEnd(exchange)));
       CachedPage hit =
-          services.pages().findHit(key, request, after, services.node().clock().readNanos());
+          services.pages().findHit(key, request, afterTags, services.node().clock().readNanos());
       if (hit != null) {
         PageMiss.sendPage(services, routed, hit, hit.getVersions(), ReadResult.Source.HIT);
         return;
@@ -209,7 +214,7 @@ public final class PageHandler implements HttpHandler {
     if (!missPermits.tryAcquire()) {
       throw PageServices.describeFailure(PageFailure.UPSTREAM_OVERLOADED).toException();
     }
-    miss.start(after, missPermits::release);
+    miss.start(after, afterTags, missPermits::release);
   }
 
   /**

@@ -1,6 +1,5 @@
 package dev.candor.server.page;
 
-import com.dynatrace.hash4j.hashing.Hashing;
 import dev.candor.client.VersionVector;
 import dev.candor.core.edge.ReadResult;
 import dev.candor.core.page.CachedPage;
@@ -19,7 +18,6 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.AsciiString;
-import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +27,6 @@ import org.jspecify.annotations.Nullable;
 final class PageHead {
   private static final byte[] LINE_END = DirectResponse.encodeFragment("\r\n");
   private static final AsciiString FETCH_SITE = AsciiString.cached("sec-fetch-site");
-
-  /** Ends the entity tag of a body that this edge has compressed. */
-  private static final String GZIP_TAG_END = "-candor-gzip\"";
 
   /** One content coding of the page. */
   private static final class Representation {
@@ -58,12 +53,8 @@ final class PageHead {
     boolean hasInputsOrTags = page.dependencies().size() > 1;
     HttpHeaders headers = PageFields.toHeaders(page);
     PageFields.prepareForClient(headers, hasInputsOrTags, isAuthorized);
-    if (hasInputsOrTags && !headers.contains(HttpHeaderNames.ETAG)) {
-      headers.set(
-          HttpHeaderNames.ETAG,
-          '"'
-              + HexFormat.of().toHexDigits(Hashing.komihash5_0().hashBytesToLong(page.body()))
-              + '"');
+    if (hasInputsOrTags) {
+      PageTags.addBodyHash(headers, page.body());
     }
     identity = new Representation(headers);
     boolean isCompressible =
@@ -86,16 +77,6 @@ final class PageHead {
     PageHead head = new PageHead(cached, isAuthorized);
     cached.setAttachment(head);
     return head;
-  }
-
-  /** Replaces the tags of compressed bodies in a request's conditions with the application's. */
-  static HttpHeaders restoreTags(HttpHeaders request) {
-    for (AsciiString name : List.of(HttpHeaderNames.IF_MATCH, HttpHeaderNames.IF_NONE_MATCH)) {
-      if (request.contains(name)) {
-        request.set(name, String.join(", ", request.getAll(name)).replace(GZIP_TAG_END, "\""));
-      }
-    }
-    return request;
   }
 
   /** Returns the whole page, without Cache-Status and Candor-Version. */
@@ -141,11 +122,12 @@ final class PageHead {
     return true;
   }
 
-  /** Adds the fields that say how the read was answered. */
+  /** Adds the fields that say how the read was answered, and the versions to the entity tag. */
   static void addResult(HttpHeaders headers, VersionVector versions, String cacheStatus) {
     headers.add(CandorHeaders.CACHE_STATUS, cacheStatus);
     if (!versions.isEmpty()) {
       headers.set(CandorHeaders.VERSION, versions.toString());
+      PageTags.addVersions(headers, versions);
     }
   }
 
@@ -169,10 +151,8 @@ final class PageHead {
         identity.copy().set(HttpHeaderNames.CONTENT_ENCODING, HttpHeaderValues.GZIP);
     List.of("accept-ranges", "content-digest", "content-md5", "digest", "repr-digest")
         .forEach(headers::remove);
-    String tag = identity.get(HttpHeaderNames.ETAG, "");
-    return tag.endsWith("\"")
-        ? headers.set(HttpHeaderNames.ETAG, tag.substring(0, tag.length() - 1) + GZIP_TAG_END)
-        : headers;
+    PageTags.addGzip(headers);
+    return headers;
   }
 
   private byte[] encodeHead(HttpHeaders fields) {

@@ -42,21 +42,32 @@ final class PageMiss implements Renderer {
     this.routed = routed;
     this.request = request;
     exchange = routed.exchange();
-    forwardedHeaders = PageHead.restoreTags(ProxyHeaders.createForwarded(exchange));
+    forwardedHeaders = PageTags.restoreTags(ProxyHeaders.createForwarded(exchange));
   }
 
-  /** Starts the read, and runs {@code endListener} on the mesh thread when it ends. */
-  void start(List<Version> after, Runnable endListener) {
+  /**
+   * Starts the read, and runs {@code endListener} on the mesh thread when it ends.
+   *
+   * @param afterTags {@code after} and the versions in If-None-Match. A browser cannot drop its
+   *     entity tag, so one that the live streams do not know is ignored.
+   */
+  void start(List<Version> after, List<Version> afterTags, Runnable endListener) {
     // A render goes on without its client, because other reads may be waiting for it.
     exchange.setAbortListener(() -> isFinished = true);
-    this.after = after;
+    this.after = afterTags;
     Consumer<PageResult> callback =
         result -> {
-          endListener.run();
-          exchange.execute(() -> onResult(result));
+          if (result instanceof PageResult.Refused(ReadResult.Refused refusal)
+              && refusal.isVersionRefused()
+              && !afterTags.equals(after)) {
+            exchange.getEventLoop().execute(() -> start(after, after, endListener));
+          } else {
+            endListener.run();
+            exchange.execute(() -> onResult(result));
+          }
         };
     services.executeOnMesh(
-        nowNanos -> services.pages().read(request, after, this, callback, nowNanos));
+        nowNanos -> services.pages().read(request, afterTags, this, callback, nowNanos));
   }
 
   @Override

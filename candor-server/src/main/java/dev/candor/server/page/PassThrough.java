@@ -51,7 +51,7 @@ final class PassThrough implements UpstreamCall.Listener {
             HttpVersion.HTTP_1_1,
             exchange.getMethod(),
             routed.target(),
-            PageHead.restoreTags(ProxyHeaders.createForwarded(exchange)));
+            PageTags.restoreTags(ProxyHeaders.createForwarded(exchange)));
     if (exchange.getHeaders().contains(HttpHeaderNames.TRANSFER_ENCODING)) {
       HttpUtil.setTransferEncodingChunked(request, true);
     } else if (exchange.getMethod().equals(HttpMethod.GET)

@@ -31,18 +31,17 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.concurrent.Future;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One request to the application for a page, up to its outcome. It runs on the client's loop. */
@@ -144,7 +143,9 @@ final class Render implements UpstreamCall.Listener {
         routed.principal() != null || (hasInputsOrTags && routed.isAuthorized()));
     PageHead.addResult(headers, versions, cacheStatus);
     FullHttpResponse complete =
-        request == null ? null : Conditions.findNotModified(exchange.getHeaders(), response);
+        request == null && versions.isEmpty()
+            ? null
+            : Conditions.findNotModified(exchange.getHeaders(), response);
     if (complete == null && renewed != null) {
       complete =
           new DefaultFullHttpResponse(
@@ -229,14 +230,29 @@ final class Render implements UpstreamCall.Listener {
   private List<Dependency> parseInputs(HttpHeaders headers) {
     Set<Dependency> parsed =
         new LinkedHashSet<>(renewed == null ? List.of() : renewed.dependencies());
-    List<InputsHeader.Input> declared =
+    Set<String> keptKeys = parsed.stream().map(Dependency::key).collect(Collectors.toSet());
+    List<List<InputsHeader.Input>> snapshots =
         InputsHeader.parse(String.join(",", headers.getAll(CandorHeaders.INPUTS)));
-    for (InputsHeader.Input input : declared) {
-      if (declared.size() > ReadRequest.MAX_KEY_COUNT
-          || input.version().shard() != services.topology().getShard(input.key())) {
-        throw new IllegalArgumentException("no snapshot has the input " + input);
+    if (snapshots.stream().mapToInt(List::size).sum() > ReadRequest.MAX_KEY_COUNT) {
+      throw new IllegalArgumentException(
+          "a page has at most " + ReadRequest.MAX_KEY_COUNT + " inputs");
+    }
+    for (List<InputsHeader.Input> snapshot : snapshots) {
+      long joinedTick =
+          snapshots.stream()
+              .filter(other -> !other.equals(snapshot))
+              .flatMap(List::stream)
+              .mapToLong(input -> input.version().tick())
+              .max()
+              .orElse(0);
+      for (InputsHeader.Input input : snapshot) {
+        if (input.version().shard() != services.topology().getShard(input.key())) {
+          throw new IllegalArgumentException("no snapshot has the input " + input);
+        }
+        if (!keptKeys.contains(input.key())) {
+          parsed.add(new Dependency(input.key(), input.version(), input.afterTick(), joinedTick));
+        }
       }
-      parsed.add(new Dependency(input.key(), input.version(), input.afterTick()));
     }
     return List.copyOf(parsed);
   }
@@ -287,17 +303,19 @@ final class Render implements UpstreamCall.Listener {
             computeAgeMillis(headers));
   }
 
-  /** Keeps the lowest tick of each key, since the body may reflect no later one. */
+  /** A key can occur several times, and the page is then current only while each occurrence is. */
   private List<Dependency> listDependencies(List<String> tags) {
-    Stream<Dependency> purges =
-        Stream.concat(
-                Stream.of(PurgeKeys.forPath(routed.path())), tags.stream().map(PurgeKeys::forTag))
-            .map(key -> ticks.createDependency(key, services.topology()));
-    Map<String, Dependency> byKey = new LinkedHashMap<>();
-    Stream.concat(inputs.stream(), purges)
-        .sorted(Comparator.comparingLong(Dependency::throughTick))
-        .forEach(dependency -> byKey.putIfAbsent(dependency.key(), dependency));
-    return List.copyOf(byKey.values());
+    List<Dependency> all = new ArrayList<>(inputs);
+    Set<String> keys = new HashSet<>();
+    inputs.forEach(input -> keys.add(input.key()));
+    List<String> purgeKeys = new ArrayList<>(List.of(PurgeKeys.forPath(routed.path())));
+    tags.forEach(tag -> purgeKeys.add(PurgeKeys.forTag(tag)));
+    for (String key : purgeKeys) {
+      if (keys.add(key)) {
+        all.add(ticks.createDependency(key, services.topology()));
+      }
+    }
+    return List.copyOf(all);
   }
 
   private long computeAgeMillis(HttpHeaders headers) {

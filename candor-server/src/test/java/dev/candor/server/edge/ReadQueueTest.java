@@ -3,7 +3,9 @@ package dev.candor.server.edge;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.core.edge.ReadRequest;
+import dev.candor.core.edge.ReadResult;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -16,12 +18,14 @@ class ReadQueueTest {
 
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private long nowNanos;
+  private int refusedCount;
   private long busyUntilNanos;
   private final ReadQueue queue =
       new ReadQueue(
           tasks::add,
           () -> nowNanos,
-          _ -> busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + READ_COST_NANOS);
+          _ -> busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + READ_COST_NANOS,
+          (_, _) -> refusedCount++);
 
   @Test
   void pauseRefusesNoRead() {
@@ -48,17 +52,44 @@ class ReadQueueTest {
     assertThat(countAdmitted(100, 1_000)).isEqualTo(ReadQueue.MAX_KEY_COUNT);
   }
 
+  @Test
+  void readThatThrowsIsRefusedOnceAndItsBatchContinues() {
+    ReadResult served = new ReadResult.Served(List.of(), ReadResult.Source.MISS);
+    ReadQueue failing =
+        new ReadQueue(
+            tasks::add,
+            () -> nowNanos,
+            read -> {
+              if (read.request.keys().contains("/defect")) {
+                tasks.add(() -> read.accept(served));
+                throw new IllegalStateException("a defect");
+              }
+              read.accept(served);
+            },
+            (read, cause) -> read.accept(new ReadResult.Refused(cause, 0)));
+    List<ReadResult> results = new ArrayList<>();
+    for (String key : List.of("/a", "/defect", "/b")) {
+      failing.submit(new ReadQueue.Read(new ReadRequest(List.of(key), List.of()), results::add));
+    }
+    while (!tasks.isEmpty()) {
+      tasks.remove().run();
+    }
+    assertThat(results)
+        .containsExactly(
+            served, new ReadResult.Refused(ReadResult.Cause.INTERNAL_ERROR, 0), served);
+  }
+
   private int countAdmitted(int readsPerMillisecond, int durationMillis) {
-    int admittedCount = 0;
+    refusedCount = 0;
     for (int step = 0; step < durationMillis; step++) {
       nowNanos += MILLISECOND;
       for (int read = 0; read < readsPerMillisecond; read++) {
-        admittedCount += queue.offer(READ) ? 1 : 0;
+        queue.submit(READ);
       }
       if (busyUntilNanos <= nowNanos && !tasks.isEmpty()) {
         tasks.remove().run();
       }
     }
-    return admittedCount;
+    return readsPerMillisecond * durationMillis - refusedCount;
   }
 }

@@ -147,9 +147,7 @@ public final class EdgeHandler implements HttpHandler {
           switch (result) {
             case ReadResult.Served served ->
                 sendValue(exchange, served.values().getFirst(), served.source());
-            case ReadResult.Refused refused
-                when refused.cause() == ReadResult.Cause.LOST_VERSION
-                    || refused.cause() == ReadResult.Cause.UNKNOWN_VERSION ->
+            case ReadResult.Refused refused when refused.isVersionRefused() ->
                 sendValue(exchange, value, source);
             case ReadResult.Refused refused -> sendRefusal(exchange, refused);
           }
@@ -216,7 +214,7 @@ public final class EdgeHandler implements HttpHandler {
         .set(HttpHeaderNames.CACHE_CONTROL, ValueResponses.getCacheControl(exchange.getHeaders()))
         .set(CandorHeaders.CACHE_STATUS, getCacheStatus(served.source()))
         .set(CandorHeaders.VERSION, new VersionVector(versions).toString())
-        .set(CandorHeaders.INPUTS, InputsHeader.format(inputs));
+        .set(CandorHeaders.INPUTS, InputsHeader.format(inputs, !after.isEmpty()));
     // A longer body is sent in several chunks, and holds its values until the last.
     if (served.values().stream().mapToLong(Value::getBodyLength).sum() > HttpExchange.SLICE_BYTES) {
       served.values().stream().map(ValueResponses::getBody).forEach(exchange::retainBody);

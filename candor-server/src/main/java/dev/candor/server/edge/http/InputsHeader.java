@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /**
  * The value of {@code Candor-Inputs}: a Structured Fields list (RFC 9651) of the keys that a
@@ -18,7 +17,7 @@ public final class InputsHeader {
   private static final long MAX_INTEGER = 999_999_999_999_999L;
   private static final Pattern MEMBER =
       Pattern.compile(
-          "\\G[ \\t]*\"([^\"]*)\"; *v=\"([^\"]*)\"(?:; *t=([0-9]{1,15}))?[ \\t]*(?:,|\\z)");
+          "\\G[ \\t]*\"([^\"]*)\"; *v=\"([^\"]*)\"(?:; *t=([0-9]{1,15}))?(?:; *n=([1-9][0-9]{0,2}))?[ \\t]*(?:,|\\z)");
 
   /**
    * A normalized key and the version at which it was read.
@@ -35,26 +34,40 @@ public final class InputsHeader {
 
   private InputsHeader() {}
 
-  public static String format(List<Input> inputs) {
-    return inputs.stream()
-        .map(
-            input ->
-                "\""
-                    + input.key()
-                    + "\";v=\""
-                    + input.version()
-                    + "\""
-                    + (input.afterTick() == 0 ? "" : ";t=" + input.afterTick()))
-        .collect(Collectors.joining(", "));
+  /**
+   * Formats the inputs of one snapshot.
+   *
+   * @param marksSnapshot whether the first of several inputs gets their count as the parameter
+   *     {@code n}, which shows that they are consistent with each other
+   */
+  public static String format(List<Input> inputs, boolean marksSnapshot) {
+    StringBuilder text = new StringBuilder();
+    for (Input input : inputs) {
+      boolean isFirst = text.isEmpty();
+      text.append(isFirst ? "\"" : ", \"")
+          .append(input.key())
+          .append("\";v=\"")
+          .append(input.version())
+          .append('"');
+      if (input.afterTick() != 0) {
+        text.append(";t=").append(input.afterTick());
+      }
+      if (isFirst && marksSnapshot && inputs.size() > 1) {
+        text.append(";n=").append(inputs.size());
+      }
+    }
+    return text.toString();
   }
 
   /**
-   * Parses what {@link #format} returned, or several such values joined by commas.
+   * Parses what {@link #format} returned, or several such values joined by commas, into snapshots.
+   * An input that no {@code n} covers is a snapshot of its own.
    *
    * @throws IllegalArgumentException if {@code text} has another form
    */
-  public static List<Input> parse(String text) {
-    List<Input> inputs = new ArrayList<>();
+  public static List<List<Input>> parse(String text) {
+    List<List<Input>> snapshots = new ArrayList<>();
+    int remainingCount = 0;
     Matcher matcher = MEMBER.matcher(text);
     for (int offset = 0; offset < text.length(); offset = matcher.end()) {
       if (!matcher.find()) {
@@ -62,9 +75,17 @@ public final class InputsHeader {
             "Candor-Inputs has no \"KEY\";v=\"VERSION\" at index " + offset);
       }
       long afterTick = matcher.group(3) == null ? 0 : Long.parseLong(matcher.group(3));
-      inputs.add(
-          new Input(Keys.normalize(matcher.group(1)), Version.parse(matcher.group(2)), afterTick));
+      if (remainingCount == 0 || matcher.group(4) != null) {
+        snapshots.add(new ArrayList<>());
+        remainingCount = matcher.group(4) == null ? 1 : Integer.parseInt(matcher.group(4));
+      }
+      remainingCount--;
+      snapshots
+          .getLast()
+          .add(
+              new Input(
+                  Keys.normalize(matcher.group(1)), Version.parse(matcher.group(2)), afterTick));
     }
-    return inputs;
+    return snapshots;
   }
 }

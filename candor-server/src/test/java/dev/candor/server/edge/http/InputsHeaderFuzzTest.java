@@ -11,12 +11,17 @@ class InputsHeaderFuzzTest {
   @ValueSource(strings = "\"/a\";v=\"0:1:2\", \"/b\";v=\"3:4:5\"")
   @FuzzTest(maxDuration = "30s")
   void rejectsOrRoundTrips(@NotNull String text) {
-    List<InputsHeader.Input> inputs;
+    List<List<InputsHeader.Input>> snapshots;
     try {
-      inputs = InputsHeader.parse(text);
+      snapshots = InputsHeader.parse(text);
     } catch (IllegalArgumentException e) {
       return;
     }
-    assertThat(InputsHeader.parse(InputsHeader.format(inputs))).isEqualTo(inputs);
+    assertThat(
+            InputsHeader.parse(
+                String.join(
+                    ",",
+                    snapshots.stream().map(inputs -> InputsHeader.format(inputs, true)).toList())))
+        .isEqualTo(snapshots);
   }
 }

@@ -61,6 +61,9 @@ class SnapshotCodecTest {
                     new InputsHeader.Input(
                         key, new Version(1, tick, key.length()), key.length() % 3))
             .toList();
-    assertThat(InputsHeader.parse(InputsHeader.format(inputs))).isEqualTo(inputs);
+    assertThat(InputsHeader.parse(InputsHeader.format(inputs, true)))
+        .isEqualTo(inputs.isEmpty() ? List.of() : List.of(inputs));
+    assertThat(InputsHeader.parse(InputsHeader.format(inputs, false)))
+        .isEqualTo(inputs.stream().map(List::of).toList());
   }
 }
