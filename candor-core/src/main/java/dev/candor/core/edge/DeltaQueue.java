@@ -104,7 +104,9 @@ final class DeltaQueue implements DeltaSink {
     if (outcome == Outcome.JOINED || outcome == Outcome.ADVANCED || outcome == Outcome.GAP) {
       addUpdate(
           applyNanos -> {
-            if (target.acceptDelta(delta, applyNanos) == Outcome.UNKNOWN_EPOCH) {
+            // Only a join depends on the time. A later join would leave a gap that nobody repairs.
+            long acceptNanos = outcome == Outcome.JOINED ? nowNanos : applyNanos;
+            if (target.acceptDelta(delta, acceptNanos) == Outcome.UNKNOWN_EPOCH) {
               divergedShards.set(delta.shard());
             }
           });

@@ -64,6 +64,21 @@ class DeltaQueueTest {
   }
 
   @Test
+  void lateCacheThreadJoinsAtTheSameTickAsTheStream() {
+    long lateNanos = 2 * Stamps.LEASE_NANOS;
+    queue.acceptChain(0, new EpochChain(2, List.of(EPOCH)), 0);
+    LongStream.rangeClosed(1, 5).forEach(tick -> offerDelta(new Lineage(2, 8, tick), tick, 0));
+    queue.applyUpdates(lateNanos);
+    assertThat(state.getStream(0).isLeaseLive(lateNanos)).isFalse();
+
+    offerDelta(new Lineage(2, 8, 3), 3, lateNanos);
+    offerDelta(new Lineage(2, 8, 6), 6, lateNanos);
+    queue.applyUpdates(lateNanos);
+    assertThat(state.getStream(0).getReceivedTick()).isEqualTo(6);
+    assertThat(state.getStream(0).isLeaseLive(lateNanos)).isTrue();
+  }
+
+  @Test
   void fillThatRacesWithTheStreamNeverOutlivesItsInvalidation() {
     HitPath hitPath = new HitPath(state, cache);
     CompletableFuture<Void> stream =
@@ -105,16 +120,13 @@ class DeltaQueueTest {
 
   /** Every tick writes the key. */
   private void offerDelta(long epoch, long tick) {
+    offerDelta(new Lineage(1, epoch, tick), tick, 0);
+  }
+
+  private void offerDelta(Lineage lineage, long tick, long nowNanos) {
     queue.acceptDelta(
-        new Delta(
-            0,
-            new Lineage(1, epoch, tick),
-            tick - 1,
-            tick,
-            KeySet.of(KEY_ID),
-            Dependencies.NONE,
-            0),
-        0);
+        new Delta(0, lineage, tick - 1, tick, KeySet.of(KEY_ID), Dependencies.NONE, nowNanos),
+        nowNanos);
   }
 
   private void installFill(long tick) {
