@@ -14,7 +14,8 @@ public interface EntryCache {
   /** Returns an iterator that tolerates changes, and visits each key that stays in the cache. */
   Iterator<Entry> iterateEntries();
 
-  void removeShard(int shard);
+  /** Removes {@code entry}, which is not reported as evicted. */
+  void remove(Entry entry);
 
   /** Returns the next entry that capacity has evicted, or null. */
   @Nullable Entry pollEvicted();

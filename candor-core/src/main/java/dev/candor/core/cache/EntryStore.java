@@ -7,6 +7,8 @@ import dev.candor.core.delta.Delta;
 import dev.candor.core.fill.ShardReader;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -15,11 +17,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Every version that an edge holds, and the ticks at which each is known to be current. */
 public final class EntryStore implements Invalidator {
+  /** The cached entries that one step of a drop visits, in about a millisecond. */
+  static final int DROP_STEP_SIZE = 4_096;
+
   private final CausalState state;
   private final EntryCache cache;
   private final Consumer<Entry> evictionListener;
   private final KeyIdIndex[] indexes;
   private final PinnedVersions pinned;
+  private final BitSet droppingShards = new BitSet();
+  private Iterator<Entry> dropCursor = Collections.emptyIterator();
 
   /** Creates a store that tells {@code evictionListener} of each entry that capacity evicts. */
   public EntryStore(CausalState state, EntryCache cache, Consumer<Entry> evictionListener) {
@@ -53,17 +60,22 @@ public final class EntryStore implements Invalidator {
     return last == null ? null : last.getValue();
   }
 
-  /** Returns an entry of {@code key} that {@link #covers} the tick, or null. */
+  /**
+   * Returns an entry of {@code key} that {@link #covers} the tick, or null. It prefers the version
+   * at {@code tick} to a later one, which a reader may show only when its stream has reached it.
+   */
   public @Nullable Entry find(String key, long tick, boolean isExact) {
     Entry newest = getNewest(key);
     if (newest == null) {
       return null;
     }
-    if (covers(newest, tick, isExact)) {
-      return newest;
+    if (newest.getVersion().tick() > tick) {
+      Map.Entry<Long, Entry> older = pinned.getVersions(key).floorEntry(tick);
+      if (older != null && covers(older.getValue(), tick, true)) {
+        return older.getValue();
+      }
     }
-    Map.Entry<Long, Entry> older = pinned.getVersions(key).floorEntry(tick);
-    return older != null && covers(older.getValue(), tick, isExact) ? older.getValue() : null;
+    return covers(newest, tick, isExact) ? newest : null;
   }
 
   /** Lists the entries of {@code key} that may have been current at {@code fromTick} or later. */
@@ -162,11 +174,7 @@ public final class EntryStore implements Invalidator {
 
   /** Releases evicted entries and expired pins. */
   public void removeExpired(long nowNanos) {
-    for (Entry entry = cache.pollEvicted(); entry != null; entry = cache.pollEvicted()) {
-      entry.isCached = false;
-      releaseIfUnused(entry);
-      evictionListener.accept(entry);
-    }
+    releaseEvicted();
     pinned.removeExpired(evictionListener, nowNanos);
   }
 
@@ -177,9 +185,40 @@ public final class EntryStore implements Invalidator {
 
   @Override
   public void dropShard(int shard) {
-    indexes[shard].listEntries().forEach(indexes[shard]::remove);
-    pinned.removeShard(shard);
-    cache.removeShard(shard);
+    pinned.removeShard(shard).forEach(indexes[shard]::remove);
+    droppingShards.set(shard);
+    dropCursor = cache.iterateEntries();
+    runDropStep();
+  }
+
+  @Override
+  public boolean isDropping(int shard) {
+    return droppingShards.get(shard);
+  }
+
+  /** Continues {@link #dropShard}, and returns whether another step is needed. */
+  public boolean runDropStep() {
+    for (int count = 0; count < DROP_STEP_SIZE && dropCursor.hasNext(); count++) {
+      Entry entry = dropCursor.next();
+      if (isDropping(entry.getShard())) {
+        cache.remove(entry);
+        entry.isCached = false;
+        indexes[entry.getShard()].remove(entry);
+      }
+    }
+    if (!droppingShards.isEmpty() && !dropCursor.hasNext()) {
+      releaseEvicted();
+      droppingShards.clear();
+    }
+    return !droppingShards.isEmpty();
+  }
+
+  private void releaseEvicted() {
+    for (Entry entry = cache.pollEvicted(); entry != null; entry = cache.pollEvicted()) {
+      entry.isCached = false;
+      releaseIfUnused(entry);
+      evictionListener.accept(entry);
+    }
   }
 
   private void addToIndex(Entry entry) {

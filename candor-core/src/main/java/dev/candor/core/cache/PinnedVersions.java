@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -50,10 +51,12 @@ final class PinnedVersions {
     return new ArrayList<>(pins).reversed().stream().map(Pin::entry).iterator();
   }
 
-  void removeShard(int shard) {
+  /** Hides the versions of {@code shard} from lookups, and returns every pinned entry of it. */
+  List<Entry> removeShard(int shard) {
     versionsByKey
         .values()
         .removeIf(versions -> versions.sequencedValues().getFirst().getShard() == shard);
+    return pins.stream().map(Pin::entry).filter(entry -> entry.getShard() == shard).toList();
   }
 
   /** Tells {@code evictionListener} of each entry that the byte limit removes before its time. */

@@ -40,7 +40,7 @@ public final class DeltaReceiver implements DeltaSink {
     long receivedTick = stream.receivedTick;
     Outcome outcome = Outcome.ADVANCED;
     if (receivedTick == 0) {
-      if (!Stamps.isFresh(stampNanos, nowNanos)) {
+      if (!Stamps.isFresh(stampNanos, nowNanos) || invalidator.isDropping(delta.shard())) {
         return Outcome.REJECTED;
       }
       // The dependencies of earlier ticks are unknown, but none is above toTick.

@@ -7,6 +7,13 @@ public interface Invalidator {
   /** Stops serving every entry under the delta's IDs that is not known current at its end. */
   void invalidate(Delta delta);
 
-  /** Drops every entry of a shard whose history an operator has replaced. */
+  /** Starts to drop every entry of a shard whose history an operator has replaced. */
   void dropShard(int shard);
+
+  /**
+   * Returns whether entries of the replaced history remain, so that the stream must not be joined.
+   */
+  default boolean isDropping(int shard) {
+    return false;
+  }
 }

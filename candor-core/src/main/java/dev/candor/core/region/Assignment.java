@@ -8,7 +8,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /**
  * The three candidates of each shard's slot: the preferred owner, its standby and a spare. They are
@@ -25,13 +27,17 @@ final class Assignment {
   /** An update takes time in proportion to the members, so updates are spaced by this for each. */
   private static final long UPDATE_DELAY_PER_MEMBER_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+  private final Peer self;
   private final MemberView members;
   private final List<List<Peer>> candidatesByShard;
   private long revision = Long.MIN_VALUE;
   private long nextUpdateNanos = Stamps.NONE;
   private int maxSlotCount;
+  private Relays relays;
 
-  Assignment(MemberView members, int shardCount) {
+  Assignment(Peer self, MemberView members, int shardCount) {
+    this.self = self;
+    relays = new Relays(self, List.of(), Set.of());
     this.members = members;
     candidatesByShard = new ArrayList<>(Collections.nCopies(shardCount, List.of()));
     maxSlotCount = shardCount;
@@ -40,6 +46,10 @@ final class Assignment {
   /** Returns the candidates, best first; none until this edge has joined its region. */
   List<Peer> getCandidates(int shard) {
     return candidatesByShard.get(shard);
+  }
+
+  List<Peer> getRelays(int shard) {
+    return relays.getRelays(shard);
   }
 
   /** Returns the highest number of slots that prefer one owner. */
@@ -76,6 +86,11 @@ final class Assignment {
       }
       candidatesByShard.set(shard, candidates);
     }
+    relays =
+        new Relays(
+            self,
+            peers,
+            candidatesByShard.stream().map(List::getFirst).collect(Collectors.toSet()));
     return true;
   }
 

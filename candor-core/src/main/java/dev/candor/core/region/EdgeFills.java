@@ -60,7 +60,7 @@ public final class EdgeFills implements StateMachine {
             environment,
             state,
             store,
-            new Assignment(environment.members, shardCount),
+            new Assignment(environment.self, environment.members, shardCount),
             peers,
             evictedKeys,
             new AnswerOutbox(environment.network),
@@ -154,13 +154,14 @@ public final class EdgeFills implements StateMachine {
       nextCheckNanos = RegionContext.alignNanos(nowNanos, Report.INTERVAL_NANOS);
       checkPeers(nowNanos);
     }
+    boolean isDropping = context.store().runDropStep();
     boolean isScanDue = !context.scans().isIdle() && nowNanos >= nextScanNanos;
     if (isScanDue) {
       nextScanNanos = nowNanos + SCAN_INTERVAL_NANOS;
       context.scans().runSteps();
     }
     context.store().removeExpired(nowNanos);
-    long deadlineNanos = nextCheckNanos;
+    long deadlineNanos = isDropping ? nowNanos + SCAN_INTERVAL_NANOS : nextCheckNanos;
     for (Slot slot : slots) {
       if (slot != null) {
         deadlineNanos = Math.min(deadlineNanos, slot.poll(hasPeer, isScanDue, nowNanos));

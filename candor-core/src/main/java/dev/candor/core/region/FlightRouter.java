@@ -6,7 +6,6 @@ import dev.candor.core.fill.FillReason;
 import dev.candor.core.fill.RegionMessage;
 import dev.candor.core.fill.Report;
 import dev.candor.core.node.Peer;
-import dev.candor.core.node.Rendezvous;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,13 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FlightRouter {
   /** Ends a loop among edges that disagree on the owner. */
-  private static final int MAX_HOP_COUNT = 3;
-
-  /** The edges that share one relay for a hot key. */
-  private static final int RELAY_BLOCK_SIZE = 32;
-
-  /** A key is hot if this edge misses it again within this time of an invalidation. */
-  private static final long HOT_TICKS = 250;
+  private static final int MAX_HOP_COUNT = 4;
 
   /** A push arrives within this time of its delta, also if parity has to restore it. */
   private static final long PUSH_DELAY_TICKS = 40;
@@ -77,10 +70,12 @@ final class FlightRouter {
     if (context.self().equals(owner)) {
       return null;
     }
+    Peer relay = flight.hopCount == 0 ? selectRelay() : null;
+    if (relay != null) {
+      return relay;
+    }
     if (owner != null && !isDoubtful(owner)) {
-      return flight.hopCount == 0 && flight.queryCount == 0
-          ? selectRelay(flight.demand, owner)
-          : owner;
+      return owner;
     }
     if (owner != null) {
       slot.getCandidates().forEach(peers::watch);
@@ -97,7 +92,10 @@ final class FlightRouter {
             .filter(peer -> !peer.equals(context.self()) && !isDoubtful(peer))
             .findFirst()
             .orElse(owner);
-    return flight.hopCount == 0 ? candidate : owner;
+    return flight.hopCount == 0
+            || context.assignment().getRelays(slot.shard).contains(context.self())
+        ? candidate
+        : owner;
   }
 
   private boolean isDoubtful(Peer peer) {
@@ -108,22 +106,17 @@ final class FlightRouter {
     return context.peers().isSilent(peer, Report.SILENCE_NANOS / 2);
   }
 
-  /** In a large region, a hot key is asked of a relay, so that its owner answers once per block. */
-  private Peer selectRelay(Demand demand, Peer owner) {
-    List<Peer> members = context.environment().members().getMembers();
-    Entry held =
-        members.size() > 2 * RELAY_BLOCK_SIZE ? context.store().getNewest(demand.key()) : null;
-    if (held == null || demand.tick() - context.store().getCurrentThrough(held) > HOT_TICKS) {
-      return owner;
+  /** Returns null if this edge asks the owner itself. */
+  private @Nullable Peer selectRelay() {
+    for (Peer relay : context.assignment().getRelays(slot.shard)) {
+      if (relay.equals(context.self())) {
+        return null;
+      }
+      if (!isDoubtful(relay)) {
+        return relay;
+      }
     }
-    long block =
-        Math.floorMod(
-            Rendezvous.computeWeight(context.self().address(), 0),
-            members.size() / RELAY_BLOCK_SIZE);
-    Peer relay =
-        members.get(
-            Math.floorMod(demand.key().hashCode() + block * RELAY_BLOCK_SIZE, members.size()));
-    return relay.equals(context.self()) || isDoubtful(relay) ? owner : relay;
+    return null;
   }
 
   private void sendQuery(Flight flight, Peer target, long nowNanos) {

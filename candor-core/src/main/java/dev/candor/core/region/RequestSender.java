@@ -3,18 +3,23 @@ package dev.candor.core.region;
 import dev.candor.core.fill.FillQuery;
 import dev.candor.core.fill.LogMessage;
 import dev.candor.core.fill.Report;
+import dev.candor.core.lease.Stamps;
 import dev.candor.core.wire.Lane;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Batches an edge's requests to the leader. Each batch is sent again with the next one, or after a
- * short delay, so that a lost request costs no round trip.
+ * Batches an edge's requests to the leader, into one packet per tick unless that is full. Each
+ * batch is sent again with the next one, or after a short delay, so that a lost request costs no
+ * round trip.
  */
 final class RequestSender {
   private static final int MAX_BATCH_BYTES = Lane.MAX_DATAGRAM_BYTES - 48;
   private static final long REPEAT_DELAY_NANOS = Report.INTERVAL_NANOS / 2;
+
+  /** A request after an idle interval leaves at once. */
+  private static final long BATCH_INTERVAL_NANOS = Report.INTERVAL_NANOS / 5;
 
   private final SlotState slot;
   private final LeaderLink link;
@@ -23,6 +28,7 @@ final class RequestSender {
   private final List<LogMessage.Request> unrepeated = new ArrayList<>(0);
   private long sequence;
   private int batchBytes;
+  private long nextBatchNanos = Stamps.NONE;
   private long repeatNanos = Long.MAX_VALUE;
 
   RequestSender(SlotState slot, LeaderLink link, LeaderRoute route) {
@@ -52,7 +58,14 @@ final class RequestSender {
 
   /** Returns the time by which it must be called again. */
   long flush(long nowNanos) {
+    if (unsent.size() == 1 && nowNanos < nextBatchNanos) {
+      return nextBatchNanos;
+    }
     if (!unsent.isEmpty() || nowNanos >= repeatNanos) {
+      if (!unsent.isEmpty()) {
+        nextBatchNanos = RegionContext.alignNanos(nowNanos, BATCH_INTERVAL_NANOS);
+      }
+
       unrepeated.forEach(route::send);
       unrepeated.clear();
       unrepeated.addAll(unsent);

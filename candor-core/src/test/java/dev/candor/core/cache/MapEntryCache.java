@@ -31,8 +31,8 @@ public final class MapEntryCache implements EntryCache {
   }
 
   @Override
-  public void removeShard(int shard) {
-    entries.values().removeIf(entry -> entry.getShard() == shard);
+  public void remove(Entry entry) {
+    entries.remove(entry.getKey(), entry);
   }
 
   @Override

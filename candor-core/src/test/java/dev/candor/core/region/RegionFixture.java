@@ -138,7 +138,7 @@ final class RegionFixture implements ShardReader, MemberView {
 
   /** Returns the preferred owner, the standby or the spare. */
   Edge getCandidate(int rank) {
-    Assignment assignment = new Assignment(this, 1);
+    Assignment assignment = new Assignment(ORIGIN, this, 1);
     assignment.update(0);
     return edges.get(assignment.getCandidates(0).get(rank).address().port() - 1);
   }

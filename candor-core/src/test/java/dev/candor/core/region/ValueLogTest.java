@@ -9,10 +9,14 @@ import static dev.candor.core.region.RegionFixture.matchType;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.client.Version;
+import dev.candor.core.cache.Entry;
 import dev.candor.core.fill.FillMessage;
 import dev.candor.core.fill.FillObserver;
 import dev.candor.core.fill.LogMessage;
 import dev.candor.core.fill.PushPolicy;
+import dev.candor.core.fill.RegionMessage;
+import dev.candor.core.node.Peer;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -39,12 +43,7 @@ class ValueLogTest {
     assertEveryEdgeReads();
 
     assertThat(region.fillLog).containsExactly("VALUE FIRST_READ", "VALUE INVALIDATED");
-    assertThat(
-            region.deliveredMessages.stream()
-                .filter(LogMessage.Request.class::isInstance)
-                .distinct()
-                .flatMap(request -> ((LogMessage.Request) request).queries().stream()))
-        .hasSize(2);
+    assertThat(listRequests()).flatMap(LogMessage.Request::queries).hasSize(2);
   }
 
   /** [PushOnlyAtSeal, KeyInEntry] */
@@ -250,6 +249,128 @@ class ValueLogTest {
     assertThat(150 * region.fillLog.size()).isBetween(128 << 10, 512 << 10);
     assertThat(region.logEvents).hasSize(50_000 - region.fillLog.size());
     region.assertReads(reader, "/49500", 100);
+  }
+
+  @Test
+  void onlyTheStartOfAWriteBurstIsPushedWithoutInterest() {
+    region.writeKeys(OTHER_KEY);
+    for (int tick = 0; tick < 500; tick++) {
+      region.writeKeys(KEY);
+    }
+    assertThat(region.fillLog).containsOnly("PUSHED INVALIDATED").hasSizeBetween(99, 200);
+  }
+
+  @Test
+  void readAtTheStartOfAWriteBurstNeedsNoRequest() {
+    region.isLost = matchType(LogMessage.Request.class);
+    for (int tick = 0; tick < 500; tick++) {
+      region.writeKeys(KEY);
+      if (tick >= 2) {
+        region.assertReads(reader, KEY, 10);
+      }
+    }
+  }
+
+  @Test
+  void snapshotDuringAFirstReadNeedsNoSecondRequest() {
+    region.pushPolicy = PushPolicy.NEVER;
+    region.isDelayed = matchType(LogMessage.Request.class);
+    region.writeKeys(KEY);
+    region.startRead(reader, KEY);
+    region.writeKeys(KEY);
+    Version replaced = region.getVersion(KEY);
+    List<Object> snapshot = region.startExactRead(reader, KEY, replaced.tick());
+    region.writeKeys(KEY);
+    region.isDelayed = _ -> false;
+    region.runMillis(100);
+
+    assertThat(snapshot).containsExactly(replaced);
+    assertThat(listRequests()).hasSize(1);
+  }
+
+  @Test
+  void readGetsTheVersionAtItsTickWhenAPushOvertakesTheStream() {
+    region.assertReads(owner, KEY, 10);
+    Version replaced = region.getVersion(KEY);
+    long readTick = region.getSeal().tick();
+    region.laggingEdges.add(owner);
+    region.writeKeys(KEY);
+
+    assertThat(owner.fills().getStore().find(KEY, readTick, false))
+        .extracting(Entry::getVersion)
+        .isEqualTo(replaced);
+    assertThat(owner.fills().getStore().getNewest(KEY))
+        .extracting(Entry::getVersion)
+        .isEqualTo(region.getVersion(KEY));
+  }
+
+  @Test
+  void requestsOfOneTickShareAPacket() {
+    long nowNanos = region.getSeal().stampNanos();
+    for (int index = 0; index < 10; index++) {
+      region.startRead(owner, "/" + index);
+      owner.fills().poll(nowNanos + index * 500_000L);
+    }
+    region.runMillis(10);
+
+    assertThat(listRequests()).map(request -> request.queries().size()).containsExactly(1, 9);
+  }
+
+  @Test
+  void smallAnswerPrecedesALargeOneOfItsBatch() {
+    List<Object> largeRead = region.startRead(owner, LARGE_KEY);
+    region.assertReads(owner, KEY, 10);
+    assertThat(largeRead).isEmpty();
+  }
+
+  @Test
+  void delayedAnswerIsNotSentAgain() {
+    region.isDelayed = matchType(LogMessage.Segment.class);
+    List<Object> read = region.startRead(reader, KEY);
+    region.runMillis(3_000);
+    region.isDelayed = _ -> false;
+    region.runMillis(100);
+
+    assertThat(read).containsExactly(region.getVersion(KEY));
+    assertThat(region.fillLog).containsExactly("VALUE FIRST_READ");
+  }
+
+  @Test
+  void largeRegionAsksThroughOneRelayPerBlock() {
+    RegionFixture large = new RegionFixture(128);
+    Peer largeOwner = large.getOwner().peer();
+    Set<Peer> askers = new HashSet<>();
+    large.isLost =
+        envelope -> {
+          if (envelope.message() instanceof RegionMessage.Query
+              && envelope.destination().equals(largeOwner.address())) {
+            askers.add(envelope.sender());
+          }
+          return false;
+        };
+    List<List<Object>> reads =
+        large.edges.stream().map(edge -> large.startRead(edge, KEY)).toList();
+    large.runMillis(20);
+    assertThat(reads).containsOnly(List.of(large.getVersion(KEY)));
+    assertThat(askers).hasSizeBetween(1, 4);
+
+    large.edges.stream()
+        .filter(edge -> askers.contains(edge.peer()))
+        .toList()
+        .forEach(large::pauseEdge);
+    reads =
+        large.listRunningEdges().stream().map(edge -> large.startRead(edge, OTHER_KEY)).toList();
+    large.runMillis(500);
+    assertThat(reads).containsOnly(List.of(large.getVersion(OTHER_KEY)));
+    assertThat(large.fillLog).containsExactly("VALUE FIRST_READ", "VALUE FIRST_READ");
+  }
+
+  private List<LogMessage.Request> listRequests() {
+    return region.deliveredMessages.stream()
+        .filter(LogMessage.Request.class::isInstance)
+        .distinct()
+        .map(LogMessage.Request.class::cast)
+        .toList();
   }
 
   @Test

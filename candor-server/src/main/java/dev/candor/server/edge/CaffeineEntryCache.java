@@ -71,10 +71,8 @@ public final class CaffeineEntryCache implements EntryCache {
   }
 
   @Override
-  public void removeShard(int shard) {
-    for (Segment segment : segments) {
-      segment.cache.asMap().values().removeIf(entry -> entry.getShard() == shard);
-    }
+  public void remove(Entry entry) {
+    getSegment(entry.getKey()).cache.asMap().remove(entry.getKey(), entry);
   }
 
   @Override

@@ -38,8 +38,8 @@ final class LruCache implements EntryCache {
   }
 
   @Override
-  public void removeShard(int shard) {
-    entries.values().removeIf(entry -> entry.getShard() == shard);
+  public void remove(Entry entry) {
+    entries.remove(entry.getKey(), entry);
   }
 
   @Override

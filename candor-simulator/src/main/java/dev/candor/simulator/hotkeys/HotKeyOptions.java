@@ -29,7 +29,7 @@ public final class HotKeyOptions {
   @Option(
       names = "--key-lifetime",
       paramLabel = "TIME",
-      description = "Time after which a new key replaces each hot key; 0s for never.")
+      description = "Time after which a new key replaces each of the 1,000 hottest; 0s for never.")
   public Duration keyLifetime = Duration.ZERO;
 
   @Option(names = "--duration", paramLabel = "TIME", description = "Simulated time to measure.")

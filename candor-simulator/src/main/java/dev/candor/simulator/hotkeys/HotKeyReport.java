@@ -6,11 +6,14 @@ import java.util.Locale;
 /**
  * The simulated figures of a hot-key measurement. CPU excludes hits and HTTP.
  *
+ * @param recentReads of keys that the region has read in the last minute
  * @param bodiesPerSecond sent by the origins to the region
  */
 public record HotKeyReport(
     Percentiles reads,
     Percentiles snapshots,
+    Percentiles recentReads,
+    Percentiles recentSnapshots,
     long refusedCount,
     long missCount,
     long maxCacheBytes,
@@ -26,6 +29,8 @@ public record HotKeyReport(
         %s
         %s
         %s
+        %s
+        %s
         refused: %d of %,d misses
         largest cache: %,d bytes
         fills from origins: %,d bodies/s, %,d bytes/s
@@ -33,6 +38,8 @@ public record HotKeyReport(
         Percentiles.HEADING,
         reads.formatRow("read"),
         snapshots.formatRow("snapshot"),
+        recentReads.formatRow("read of a recent key"),
+        recentSnapshots.formatRow("snapshot of recent keys"),
         refusedCount,
         missCount,
         maxCacheBytes,

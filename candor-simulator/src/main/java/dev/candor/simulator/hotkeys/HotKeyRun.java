@@ -24,6 +24,7 @@ import dev.candor.simulator.engine.Scheduler;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -37,6 +38,8 @@ public final class HotKeyRun {
 
   private static final double SNAPSHOT_SHARE = 0.05;
   private static final double DEPENDENT_SHARE = 0.3;
+  private static final long RECENT_NANOS = 60 * SECOND;
+  private static final int HOT_SET_SIZE = 1_000;
   private static final byte[] BODY = new byte[150];
 
   /** Stretches the 93 ms between the first two sites to 200 ms. */
@@ -48,6 +51,9 @@ public final class HotKeyRun {
   private final Scheduler scheduler;
   private final Histogram readLatencies = new Histogram(3);
   private final Histogram snapshotLatencies = new Histogram(3);
+  private final Histogram recentReadLatencies = new Histogram(3);
+  private final Histogram recentSnapshotLatencies = new Histogram(3);
+  private final Map<String, Long> readNanosByKey = new HashMap<>();
   private List<Version> latestWrite = List.of();
   private final List<SimulatedEdge> readEdges = new ArrayList<>();
   private long missCount;
@@ -87,6 +93,8 @@ public final class HotKeyRun {
 
     readLatencies.reset();
     snapshotLatencies.reset();
+    recentReadLatencies.reset();
+    recentSnapshotLatencies.reset();
     refusedCount = 0;
     missCount = 0;
     bodyCount = 0;
@@ -112,6 +120,8 @@ public final class HotKeyRun {
     return new HotKeyReport(
         Percentiles.fromHistogram(readLatencies),
         Percentiles.fromHistogram(snapshotLatencies),
+        Percentiles.fromHistogram(recentReadLatencies),
+        Percentiles.fromHistogram(recentSnapshotLatencies),
         refusedCount,
         missCount,
         readEdges.stream().mapToLong(SimulatedEdge::getCacheBytes).max().orElseThrow(),
@@ -151,17 +161,32 @@ public final class HotKeyRun {
     List<String> keys = Stream.generate(this::drawKey).limit(keyCount).distinct().toList();
     SimulatedEdge edge = readEdges.get(random.nextInt(readEdges.size()));
     long startNanos = scheduler.getNowNanos();
+    boolean isRecent = recordReads(keys, startNanos);
     edge.readKeys(
         new ReadRequest(keys, List.of()),
         result -> {
           (keyCount == 1 ? readLatencies : snapshotLatencies)
               .recordValue(scheduler.getNowNanos() - startNanos);
+          if (isRecent) {
+            (keyCount == 1 ? recentReadLatencies : recentSnapshotLatencies)
+                .recordValue(scheduler.getNowNanos() - startNanos);
+          }
           missCount +=
               result instanceof ReadResult.Served served && served.source() == ReadResult.Source.HIT
                   ? 0
                   : 1;
           refusedCount += result instanceof ReadResult.Refused ? 1 : 0;
         });
+  }
+
+  /** Returns whether the region has read all of {@code keys} in the last minute. */
+  private boolean recordReads(List<String> keys, long nowNanos) {
+    boolean isRecent = true;
+    for (String key : keys) {
+      Long previousNanos = readNanosByKey.put(key, nowNanos);
+      isRecent &= previousNanos != null && nowNanos - previousNanos < RECENT_NANOS;
+    }
+    return isRecent;
   }
 
   /** The keys of the hot set are replaced one after another. */
@@ -172,9 +197,11 @@ public final class HotKeyRun {
             : random.nextInt(options.keyCount);
     long lifetimeNanos = options.keyLifetime.toNanos();
     long generation =
-        lifetimeNanos == 0
+        lifetimeNanos == 0 || rank >= HOT_SET_SIZE
             ? 0
-            : (scheduler.getNowNanos() + lifetimeNanos / options.keyCount * rank) / lifetimeNanos;
+            : (scheduler.getNowNanos()
+                    + lifetimeNanos / Math.min(HOT_SET_SIZE, options.keyCount) * rank)
+                / lifetimeNanos;
     return "/prices/" + rank + "-" + generation;
   }
 

@@ -42,6 +42,21 @@ class HotKeyRunTest {
   }
 
   @Test
+  void rarelyReadKeyCostsOneBodyPerReadWithoutPushesAndOnePerTickWithThem() {
+    Consumer<HotKeyOptions> rareReads =
+        options -> {
+          options.readsPerSecond = 2;
+          options.duration = Duration.ofSeconds(30);
+        };
+    assertThat(
+            measureReads(rareReads.andThen(options -> options.pushPolicy = PushPolicy.NEVER))
+                .bodiesPerSecond())
+        .isLessThan(40);
+    assertThat(measureReads(rareReads).bodiesPerSecond())
+        .isLessThanOrEqualTo(2_000 / OriginSettings.DEFAULT_TICK_MILLIS);
+  }
+
+  @Test
   void rarelyReadKeyIsAnsweredInTheRegion() {
     HotKeyReport report =
         measureReads(

@@ -34,6 +34,7 @@ public final class FillService implements StateMachine {
   private final Map<String, RegionSlot> slots = new LinkedHashMap<>();
   private final Set<String> loadingRegions = new HashSet<>();
   private final List<SealedTick> unpushedTicks = new ArrayList<>();
+  private final WriteBursts bursts = new WriteBursts();
   private Function<String, PushPolicy> pushPolicies = _ -> PushPolicy.RECENT;
   private long epoch;
   private boolean hasUnflushedDelta;
@@ -82,7 +83,7 @@ public final class FillService implements StateMachine {
       return nowNanos;
     }
     for (SealedTick tick : unpushedTicks) {
-      List<PushFilter.Offer> offers = listOffers(tick.changes);
+      List<PushFilter.Offer> offers = listOffers(tick.changes, nowNanos);
       slots.values().forEach(slot -> slot.pushValues(tick.position, offers, nowNanos));
     }
     unpushedTicks.clear();
@@ -128,14 +129,17 @@ public final class FillService implements StateMachine {
   }
 
   /** Only the last change of a key in a tick is ever read. */
-  private List<PushFilter.Offer> listOffers(List<Fill> changes) {
+  private List<PushFilter.Offer> listOffers(List<Fill> changes, long nowNanos) {
     Set<String> keys = HashSet.newHashSet(changes.size());
     List<PushFilter.Offer> offers = new ArrayList<>(changes.size());
     for (Fill fill : changes.reversed()) {
       String key = fill.key();
       PushPolicy policy = keys.add(key) ? pushPolicies.apply(key) : PushPolicy.NEVER;
       if (policy != PushPolicy.NEVER) {
-        offers.add(new PushFilter.Offer(fill, policy == PushPolicy.RECENT));
+        boolean needsInterest = policy == PushPolicy.RECENT;
+        offers.add(
+            new PushFilter.Offer(
+                fill, needsInterest, needsInterest && bursts.recordWrite(key, nowNanos)));
       }
     }
     return offers;

@@ -9,13 +9,13 @@ import java.util.concurrent.TimeUnit;
 /** Selects the sealed values that one region is sent: by its interest, and within its budget. */
 final class PushFilter {
   /** A read keeps a key's pushes going for one to two such periods. */
-  private static final long INTEREST_PERIOD_NANOS = TimeUnit.MINUTES.toNanos(5);
+  static final long INTEREST_PERIOD_NANOS = TimeUnit.MINUTES.toNanos(5);
 
   private static final int INTEREST_BITS = 22;
   private static final int HASH_MULTIPLIER = 0x9E3779B9;
 
   /** A sealed value that its route allows to be pushed. */
-  record Offer(Fill fill, boolean needsInterest) {}
+  record Offer(Fill fill, boolean needsInterest, boolean isNewBurst) {}
 
   private BitSet interest = new BitSet();
   private BitSet previousInterest = new BitSet();
@@ -32,7 +32,7 @@ final class PushFilter {
     interest.set(getBitIndex(keyHashCode));
   }
 
-  /** Lists the offers that the region is interested in. */
+  /** Lists the offers that the region is interested in, and after them those of new bursts. */
   List<Fill> selectByInterest(List<Offer> offers, long nowNanos) {
     if (nowNanos - periodStartNanos > INTEREST_PERIOD_NANOS) {
       periodStartNanos = nowNanos;
@@ -40,12 +40,16 @@ final class PushFilter {
       interest = new BitSet();
     }
     List<Fill> fills = new ArrayList<>();
+    List<Fill> burstFills = new ArrayList<>();
     for (Offer offer : offers) {
       int bitIndex = getBitIndex(offer.fill.key().hashCode());
       if (!offer.needsInterest || interest.get(bitIndex) || previousInterest.get(bitIndex)) {
         fills.add(offer.fill);
+      } else if (offer.isNewBurst) {
+        burstFills.add(offer.fill);
       }
     }
+    fills.addAll(burstFills);
     return fills;
   }
 
@@ -66,7 +70,7 @@ final class PushFilter {
     return selected;
   }
 
-  private static int getBitIndex(int keyHashCode) {
+  static int getBitIndex(int keyHashCode) {
     return (keyHashCode * HASH_MULTIPLIER) >>> (Integer.SIZE - INTEREST_BITS);
   }
 }

@@ -7,8 +7,10 @@ import dev.candor.core.fill.FillQuery;
 import dev.candor.core.fill.LogMessage;
 import dev.candor.core.fill.ShardReader;
 import dev.candor.core.fill.log.LogRecord;
+import dev.candor.core.fill.log.LogSender;
 import dev.candor.core.lease.Stamps;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -80,7 +82,7 @@ final class RequestQueue {
     List<ShardReader.Lookup> lookups = new ArrayList<>();
     while (!queue.isEmpty() && batch.size() < MAX_READ_SIZE) {
       Queued queued = queue.sequencedValues().removeFirst();
-      long fromTick = queued.query.isExact() ? queued.query.tick() : ShardReader.Lookup.LATEST;
+      long fromTick = selectFromTick(queued.query, oldestTick);
       queueingNanos = nowNanos - queued.arrivalNanos;
       // An answer that waits in the log for longer than a lease is fresh for no read.
       if (fromTick >= oldestTick
@@ -94,6 +96,30 @@ final class RequestQueue {
       isReading = true;
       context.reader().read(lookups, result -> onRead(batch, result, nowNanos));
     }
+  }
+
+  /**
+   * A request for a key that the region has not followed also gets the versions since its tick. The
+   * snapshots that arrive during this round trip need them, and would otherwise take a second one.
+   */
+  private static long selectFromTick(FillQuery query, long oldestTick) {
+    return query.isExact()
+            || (query.tick() >= oldestTick
+                && query.heldVersions().stream().allMatch(held -> held.tick() < oldestTick))
+        ? query.tick()
+        : ShardReader.Lookup.LATEST;
+  }
+
+  /** Only a snapshot is worth a replaced version that is larger than a segment. */
+  private static List<ShardReader.StoredVersion> selectVersions(
+      FillQuery query, List<ShardReader.StoredVersion> versions) {
+    List<ShardReader.StoredVersion> selected = new ArrayList<>(versions);
+    selected.removeIf(
+        stored ->
+            !query.isExact()
+                && stored.currentThrough() < versions.getLast().currentThrough()
+                && stored.value().getBodyLength() > LogSender.MAX_FRAGMENT_BYTES);
+    return selected;
   }
 
   private void onRead(List<Queued> batch, ShardReader.@Nullable Result result, long nowNanos) {
@@ -112,7 +138,7 @@ final class RequestQueue {
                 new Reply(
                     queued.query,
                     queued.request.cursor(),
-                    new ArrayList<>(result.versions().get(index))));
+                    selectVersions(queued.query, result.versions().get(index))));
       } else {
         context.observer().onLogEvents(region, FillObserver.LogEvent.DISCARDED_REQUEST, 1);
       }
@@ -153,6 +179,9 @@ final class RequestQueue {
         }
       }
     }
+    // A large value takes many segments, for which no small one of its batch should wait.
+    fills.sort(
+        Comparator.comparingInt(fill -> fill.estimateBytes() / LogSender.MAX_FRAGMENT_BYTES));
     return fills;
   }
 }
