@@ -1,5 +1,6 @@
 package dev.candor.bench.report;
 
+import dev.candor.bench.summary.Latency;
 import dev.candor.bench.summary.ProbeSample;
 import dev.candor.bench.summary.Summary;
 import dev.candor.bench.summary.WorkerLoad;
@@ -11,7 +12,12 @@ import java.util.stream.Collectors;
 /** Attributes load and excess to the workers' machines, so that a slow one can be found. */
 public final class Machines {
   /** One worker's machine, with the excess of each pair of a write and one of its edges. */
-  public record Machine(int workerIndex, double cpuPercent, Distribution pairExcess) {}
+  public record Machine(
+      int workerIndex,
+      double cpuPercent,
+      double stealPercent,
+      Map<Latency, Double> p99Millis,
+      Distribution pairExcess) {}
 
   private Machines() {}
 
@@ -26,6 +32,8 @@ public final class Machines {
                 new Machine(
                     load.workerIndex(),
                     load.cpuPercent(),
+                    load.stealPercent(),
+                    load.p99Millis(),
                     Distribution.fromMillis(
                         samples.getOrDefault(load.workerIndex(), List.of()).stream()
                             .mapToDouble(

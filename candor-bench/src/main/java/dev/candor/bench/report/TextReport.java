@@ -43,8 +43,13 @@ public final class TextReport {
         report.machines().stream().mapToDouble(Machines.Machine::cpuPercent).sorted().toArray();
     if (loads.length > 0) {
       text.format(
-          "CPU load of the workers' machines: median %.0f%%, highest %.0f%%%n",
-          loads[loads.length / 2], loads[loads.length - 1]);
+          "CPU load of the workers' machines: median %.0f%%, highest %.0f%%; highest CPU steal %.0f%%%n",
+          loads[loads.length / 2],
+          loads[loads.length - 1],
+          report.machines().stream()
+              .mapToDouble(Machines.Machine::stealPercent)
+              .max()
+              .orElseThrow());
     }
     report.maxima().forEach((name, value) -> text.format("highest %s: %,.3f%n", name, value));
     text.format(

@@ -92,6 +92,7 @@ final class LoadRun implements AutoCloseable {
       thread.loop().awaitResponses();
       summary.mergeEncoded(thread.summary().encode());
     }
+    meter.recordWorkerLoad(summary);
   }
 
   private void startDrivers(ProbeDriver probes) throws IOException {

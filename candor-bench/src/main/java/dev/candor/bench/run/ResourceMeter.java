@@ -4,12 +4,15 @@ import com.sun.management.OperatingSystemMXBean;
 import dev.candor.bench.cluster.Edge;
 import dev.candor.bench.cluster.Node;
 import dev.candor.bench.http.ClientLoop;
+import dev.candor.bench.report.Distribution;
 import dev.candor.bench.report.Resources;
+import dev.candor.bench.summary.Latency;
 import dev.candor.bench.summary.Metrics;
 import dev.candor.bench.summary.Summary;
 import dev.candor.bench.summary.WorkerLoad;
 import dev.candor.bench.workload.RunPlan;
 import java.lang.management.ManagementFactory;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -25,6 +28,9 @@ final class ResourceMeter {
   private final List<Node> origins;
   private Map<Node, Metrics> initialMetrics = Map.of();
   private double initialCpuSeconds;
+  private MachineTimes initialTimes = MachineTimes.readTimes();
+  private double cpuPercent;
+  private double stealPercent;
 
   ResourceMeter(RunPlan plan, ClientLoop loop) {
     this.plan = plan;
@@ -35,12 +41,14 @@ final class ResourceMeter {
   void readInitialValues() {
     initialCpuSeconds = getCpuSeconds();
     initialMetrics = scrapeNodes();
+    initialTimes = MachineTimes.readTimes();
     var _ = pollMachineCpuPercent();
   }
 
   void recordIncrease(Summary summary) {
     summary.addToSum(Resources.GENERATOR_CPU_SECONDS, getCpuSeconds() - initialCpuSeconds);
-    summary.addWorkerLoad(new WorkerLoad(plan.assignment().workerIndex(), pollMachineCpuPercent()));
+    cpuPercent = pollMachineCpuPercent();
+    stealPercent = MachineTimes.readTimes().computeStealPercent(initialTimes);
     Map<Node, Metrics> finalMetrics = scrapeNodes();
     // A restart resets an edge's counters.
     plan.edges().stream()
@@ -68,6 +76,17 @@ final class ResourceMeter {
                             name.startsWith("process_") ? value / nodeCount : value));
           }
         });
+  }
+
+  /** Adds the machine's load, with the latencies that {@code summary} holds by now. */
+  void recordWorkerLoad(Summary summary) {
+    Map<Latency, Double> p99Millis = new EnumMap<>(Latency.class);
+    summary
+        .getLatencies()
+        .forEach(
+            (latency, micros) -> p99Millis.put(latency, Distribution.fromMicros(micros).p99()));
+    summary.addWorkerLoad(
+        new WorkerLoad(plan.assignment().workerIndex(), cpuPercent, stealPercent, p99Millis));
   }
 
   private Map<Node, Metrics> scrapeNodes() {
