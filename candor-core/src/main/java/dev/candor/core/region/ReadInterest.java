@@ -16,13 +16,11 @@ final class ReadInterest {
   private static final int MAX_RENEWED_COUNT = 8_192;
   private static final int MAX_RENEWALS_PER_REPORT = 128;
 
-  /**
-   * Pushed values stay pinned for 2 s at the owner and the standby, which bounds them for an edge.
-   */
-  private static final int MAX_EDGE_PUSH_BYTES_PER_SECOND = 8 << 20;
+  /** A pushed value costs the owner and the standby CPU time, which a storm must leave to reads. */
+  private static final int MAX_EDGE_PUSH_BYTES_PER_SECOND = 4 << 20;
 
   private static final int MIN_PUSH_BYTES_PER_SECOND = 256 << 10;
-  private static final int PUSH_BYTES_PER_READ = 16 << 10;
+  private static final int PUSH_BYTES_PER_READ = 8 << 10;
 
   private final IntHashSet renewed = new IntHashSet();
   private List<Integer> renewals = new ArrayList<>(0);

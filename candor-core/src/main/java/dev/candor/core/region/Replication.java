@@ -45,6 +45,9 @@ final class Replication {
   private long receiveDutyNanos = Stamps.NONE;
   private long probationStartNanos;
 
+  /** Whether an entry of this edge's log has arrived without a session since the last scan. */
+  private boolean hasUncopiedEntries;
+
   Replication(RegionContext context, SlotState slot, LeaderLink link) {
     this.context = context;
     this.slot = slot;
@@ -84,6 +87,8 @@ final class Replication {
   void addEntry(Entry entry) {
     if (sender != null) {
       sender.add(entry);
+    } else {
+      hasUncopiedEntries = true;
     }
   }
 
@@ -91,6 +96,20 @@ final class Replication {
   void addCopiedEntry(Peer source, Entry entry) {
     if (slot.isOwner() && sender != null && !sender.getReceiver().equals(source)) {
       sender.add(entry);
+    }
+  }
+
+  /**
+   * After a takeover, starts a session to the predecessor without a scan, because this edge has its
+   * values from it. A takeover is often due to overload, which a copy of the whole slot would
+   * prolong.
+   */
+  void onGrant(long nowNanos) {
+    Peer predecessor = slot.takePredecessor();
+    if (predecessor != null && sender == null && !hasUncopiedEntries) {
+      probationStartNanos = getRunningNanos();
+      sender = new CopySender(context, slot.shard, predecessor, nowNanos);
+      sender.onScanEnd();
     }
   }
 
@@ -151,6 +170,7 @@ final class Replication {
     if (sender == null) {
       sender = new CopySender(context, slot.shard, receiver, nowNanos);
       context.scans().add(sender);
+      hasUncopiedEntries = false;
     }
     sender.sendCopies(
         new Copy.Progress(

@@ -116,7 +116,10 @@ final class Slot {
   private void onControlMessage(Peer sender, FillMessage message, long nowNanos) {
     scheduleDuties();
     switch (message) {
-      case Grant grant -> link.onGrant(sender, grant, nowNanos);
+      case Grant grant -> {
+        link.onGrant(sender, grant, nowNanos);
+        replication.onGrant(nowNanos);
+      }
       case RegionMessage.Notice notice -> {
         state.learnOwnership(notice.ownership());
         if (notice.isHandoverRequest()) {

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an edge knows of one slot's ownership. After a takeover, the new owner awaits the copies of
@@ -38,6 +39,7 @@ final class SlotState {
 
   private long standbyCursor = Report.NO_CURSOR;
   private boolean hasSuffix;
+  private @Nullable Peer predecessor;
   private long nextRequestNanos;
   private long revision;
 
@@ -76,6 +78,13 @@ final class SlotState {
     return formerOwners.contains(peer);
   }
 
+  /** Returns, once per takeover, the owner whose ready standby this edge was; otherwise null. */
+  @Nullable Peer takePredecessor() {
+    Peer taken = predecessor;
+    predecessor = null;
+    return isOwner() ? taken : null;
+  }
+
   boolean isAwaiting() {
     return !awaitedOwners.isEmpty();
   }
@@ -109,6 +118,10 @@ final class SlotState {
     if (grantedGeneration == 0) {
       formerOwners = grant.formerOwners();
       awaitedOwners.addAll(formerOwners);
+      predecessor =
+          grant.suffixEnd() != Report.NO_CURSOR && formerOwners.size() == 1
+              ? formerOwners.getFirst()
+              : null;
     }
     if (!isOwner()) {
       grantedGeneration = getGeneration();

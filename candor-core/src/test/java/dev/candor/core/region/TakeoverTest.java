@@ -8,6 +8,7 @@ import static dev.candor.core.region.RegionFixture.matchType;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.core.fill.Copy;
+import dev.candor.core.fill.Fill;
 import dev.candor.core.fill.FillObserver;
 import dev.candor.core.fill.Grant;
 import dev.candor.core.fill.LogMessage;
@@ -225,6 +226,28 @@ class TakeoverTest {
     region.runMillis(7_000);
 
     assertThat(region.getOwner()).isEqualTo(owner);
+  }
+
+  @Test
+  void briefPauseCausesNoCopyOfTheWholeSlot() {
+    region.deliveredMessages.clear();
+    region.pauseEdge(owner);
+    region.runMillis(600);
+    region.resumeEdge(owner);
+    region.assertReads(reader, OTHER_KEY, 500);
+    assertThat(region.getOwner()).isEqualTo(standby);
+    region.runMillis(12_000);
+    region.crashEdge(standby);
+
+    assertThat(
+            region.deliveredMessages.stream()
+                .filter(Copy.class::isInstance)
+                .distinct()
+                .flatMap(copy -> ((Copy) copy).fills().stream()))
+        .map(Fill::key)
+        .containsExactly(OTHER_KEY);
+    region.assertReads(region.getOwner(), OTHER_KEY, 0);
+    assertThat(region.fillLog).containsExactly("VALUE FIRST_READ", "VALUE FIRST_READ");
   }
 
   /** [RequireBetterCandidate, DirectFetch] */

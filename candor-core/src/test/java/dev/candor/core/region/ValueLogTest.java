@@ -245,10 +245,24 @@ class ValueLogTest {
               .toArray(String[]::new));
     }
 
-    // An unread slot may be pushed 256 KiB in a second, and as much from the second before.
-    assertThat(150 * region.fillLog.size()).isBetween(128 << 10, 512 << 10);
+    // An unread slot may be pushed 256 KiB in a second, and a quarter of that from before.
+    assertThat(150 * region.fillLog.size()).isBetween(128 << 10, 320 << 10);
     assertThat(region.logEvents).hasSize(50_000 - region.fillLog.size());
     region.assertReads(reader, "/49500", 100);
+  }
+
+  @Test
+  void stormDoesNotSpendTheBudgetOfAHotKey() {
+    region.pushPolicy = PushPolicy.ALWAYS;
+    region.isLost = matchType(LogMessage.Request.class);
+    region.writeKeys(KEY);
+    for (int batch = 0; batch < 100; batch++) {
+      region.writeKeys(
+          IntStream.range(500 * batch, 500 * (batch + 1))
+              .mapToObj(index -> index % 500 == 0 ? KEY : "/" + index)
+              .toArray(String[]::new));
+      region.assertReads(owner, KEY, 0);
+    }
   }
 
   @Test

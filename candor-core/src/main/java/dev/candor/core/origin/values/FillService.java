@@ -136,10 +136,9 @@ public final class FillService implements StateMachine {
       String key = fill.key();
       PushPolicy policy = keys.add(key) ? pushPolicies.apply(key) : PushPolicy.NEVER;
       if (policy != PushPolicy.NEVER) {
-        boolean needsInterest = policy == PushPolicy.RECENT;
         offers.add(
             new PushFilter.Offer(
-                fill, needsInterest, needsInterest && bursts.recordWrite(key, nowNanos)));
+                fill, policy == PushPolicy.RECENT, bursts.recordWrite(key, nowNanos)));
       }
     }
     return offers;

@@ -11,11 +11,14 @@ final class PushFilter {
   /** A read keeps a key's pushes going for one to two such periods. */
   static final long INTEREST_PERIOD_NANOS = TimeUnit.MINUTES.toNanos(5);
 
+  /** An unspent budget accumulates for this long. */
+  private static final double BUDGET_SECONDS = 0.25;
+
   private static final int INTEREST_BITS = 22;
   private static final int HASH_MULTIPLIER = 0x9E3779B9;
 
   /** A sealed value that its route allows to be pushed. */
-  record Offer(Fill fill, boolean needsInterest, boolean isNewBurst) {}
+  record Offer(Fill fill, boolean needsInterest, WriteBursts.Activity activity) {}
 
   private BitSet interest = new BitSet();
   private BitSet previousInterest = new BitSet();
@@ -32,7 +35,10 @@ final class PushFilter {
     interest.set(getBitIndex(keyHashCode));
   }
 
-  /** Lists the offers that the region is interested in, and after them those of new bursts. */
+  /**
+   * Lists the offers that the region is interested in, and those of new bursts. Keys that change
+   * often come first, so that the other keys of a storm do not spend their budget.
+   */
   List<Fill> selectByInterest(List<Offer> offers, long nowNanos) {
     if (nowNanos - periodStartNanos > INTEREST_PERIOD_NANOS) {
       periodStartNanos = nowNanos;
@@ -40,24 +46,27 @@ final class PushFilter {
       interest = new BitSet();
     }
     List<Fill> fills = new ArrayList<>();
-    List<Fill> burstFills = new ArrayList<>();
+    List<Fill> occasionalFills = new ArrayList<>();
     for (Offer offer : offers) {
       int bitIndex = getBitIndex(offer.fill.key().hashCode());
-      if (!offer.needsInterest || interest.get(bitIndex) || previousInterest.get(bitIndex)) {
-        fills.add(offer.fill);
-      } else if (offer.isNewBurst) {
-        burstFills.add(offer.fill);
+      if (!offer.needsInterest
+          || offer.activity == WriteBursts.Activity.NEW_BURST
+          || interest.get(bitIndex)
+          || previousInterest.get(bitIndex)) {
+        (offer.activity == WriteBursts.Activity.OCCASIONAL ? occasionalFills : fills)
+            .add(offer.fill);
       }
     }
-    fills.addAll(burstFills);
+    fills.addAll(occasionalFills);
     return fills;
   }
 
-  /** Lists the fills that fit {@code maxBytes} and the budget, which accumulates for up to 1 s. */
+  /** Lists the fills that fit {@code maxBytes} and the budget. */
   List<Fill> selectByBudget(List<Fill> fills, int bytesPerSecond, long maxBytes, long nowNanos) {
     budgetBytes =
         Math.min(
-            bytesPerSecond, budgetBytes + (double) (nowNanos - refillNanos) / 1e9 * bytesPerSecond);
+            BUDGET_SECONDS * bytesPerSecond,
+            budgetBytes + (double) (nowNanos - refillNanos) / 1e9 * bytesPerSecond);
     refillNanos = nowNanos;
     double reservedBytes = Math.max(0, budgetBytes - (double) maxBytes);
     List<Fill> selected = new ArrayList<>();

@@ -12,6 +12,13 @@ import java.util.concurrent.TimeUnit;
 final class WriteBursts {
   private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** How a key has been changing. */
+  enum Activity {
+    OCCASIONAL,
+    NEW_BURST,
+    EARLIER_BURST
+  }
+
   // Sets of key hashes. A burst is two writes in one period.
   private final BitSet written = new BitSet();
   private final BitSet bursting = new BitSet();
@@ -23,14 +30,19 @@ final class WriteBursts {
   private long periodStartNanos = Stamps.NONE;
   private long offerStartNanos = Stamps.NONE;
 
-  /** Records a tick's write of {@code key}, and returns whether its burst has just begun. */
-  boolean recordWrite(String key, long nowNanos) {
+  /** Records one tick's write of {@code key}. */
+  Activity recordWrite(String key, long nowNanos) {
     if (nowNanos - periodStartNanos >= PERIOD_NANOS) {
       startPeriod(nowNanos);
     }
     int bitIndex = PushFilter.getBitIndex(key.hashCode());
     (written.get(bitIndex) ? bursting : written).set(bitIndex);
-    return (bursting.get(bitIndex) || previouslyBursting.get(bitIndex)) && !offered.get(bitIndex);
+    if (offered.get(bitIndex)) {
+      return Activity.EARLIER_BURST;
+    }
+    return bursting.get(bitIndex) || previouslyBursting.get(bitIndex)
+        ? Activity.NEW_BURST
+        : Activity.OCCASIONAL;
   }
 
   private void startPeriod(long nowNanos) {
