@@ -4,9 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Base64;
+import java.util.Map;
 import org.awaitility.core.ConditionFactory;
 import org.openqa.selenium.By;
 import org.openqa.selenium.chrome.ChromeDriver;
@@ -45,7 +51,33 @@ public final class Browser implements AutoCloseable {
                 .usingDriverExecutable(findProgram("chromedriver"))
                 .build(),
             options);
+    emulateScreen(1280, 900);
+    open(url);
+  }
+
+  public void open(URI url) {
     driver.get(url.toString());
+  }
+
+  public void emulateScreen(int width, int height) {
+    driver.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", width, "height", height, "deviceScaleFactor", 1, "mobile", width < height));
+  }
+
+  /** Writes the whole page to {@code target/screenshots/NAME.png}. */
+  public void saveScreenshot(String name) {
+    Object image =
+        driver
+            .executeCdpCommand("Page.captureScreenshot", Map.of("captureBeyondViewport", true))
+            .get("data");
+    try {
+      Files.write(
+          Files.createDirectories(Path.of("target", "screenshots")).resolve(name + ".png"),
+          Base64.getDecoder().decode((String) image));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Returns the value of a JavaScript expression, after waiting if it is a promise. */
@@ -55,16 +87,19 @@ public final class Browser implements AutoCloseable {
 
   void submitText(String selector, String text) {
     RENDERING.until(() -> driver.findElement(By.cssSelector(selector)).isDisplayed());
+    driver.findElement(By.cssSelector(selector)).clear();
     driver.findElement(By.cssSelector(selector)).sendKeys(text + "\n");
   }
 
   public void awaitText(String selector, String expected) {
-    RENDERING.untilAsserted(
-        () ->
-            assertThat(driver.findElement(By.cssSelector(selector)).getText()).contains(expected));
+    RENDERING.untilAsserted(() -> assertThat(readText(selector)).contains(expected));
   }
 
-  void awaitElementCount(String selector, int expected) {
+  public void awaitPattern(String selector, String expected) {
+    RENDERING.untilAsserted(() -> assertThat(readText(selector)).containsPattern(expected));
+  }
+
+  public void awaitElementCount(String selector, int expected) {
     RENDERING.untilAsserted(
         () -> assertThat(driver.findElements(By.cssSelector(selector))).hasSize(expected));
   }
@@ -74,7 +109,17 @@ public final class Browser implements AutoCloseable {
     driver.quit();
   }
 
-  private static File findProgram(String name) {
+  /** Reads in one step, because a page may replace the element at any time. */
+  private String readText(String selector) {
+    return ((String)
+            driver.executeScript(
+                "const element = document.querySelector(arguments[0]); return element?.checkVisibility() ? element.innerText : ''",
+                selector))
+        .replaceAll("\\t+", " ");
+  }
+
+  /** Returns the program's file on PATH, or skips the test. */
+  public static File findProgram(String name) {
     return Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
         .map(directory -> new File(directory, name))
         .filter(File::canExecute)

@@ -140,12 +140,15 @@ class CommandsIT {
   @Test
   void livePageShowsTheClusterAfterLogin() throws IOException {
     try (Browser browser = new Browser(cluster.getNode("edge-0-1").adminUrl())) {
-      browser.submitText(
-          "#token", CredentialFiles.readFirstToken(Path.of(cluster.getManifest().tokenFile())));
+      browser.submitText("#token", "pässword");
+      browser.submitText("#token", "wrong");
+      browser.awaitText("#health", "the token is not in access.admin_token_file");
+      String token = CredentialFiles.readFirstToken(Path.of(cluster.getManifest().tokenFile()));
+      browser.submitText("#token", "“" + token + "” ");
       browser.awaitText("#summary", "Regions: 2 · Edges: 4 · Shards: 2");
-      browser.awaitText("#edges", "edge-1-1 region-1 ready 2 2/2");
+      browser.awaitText("#edges", "edge-1-1 region-1 ready 2/2");
       browser.awaitText("#origins", "origin-1 region-0 ready leader");
-      browser.awaitElementCount("#plot path[d*=L]", 2);
+      browser.awaitElementCount("#regions svg:has(rect.healthy)", 2);
 
       browser.submitText("#key", "/never-read");
       browser.awaitText("#explanation", "miss: ");

@@ -9,12 +9,20 @@ import dev.candor.core.wire.WireWriter;
 
 /** Lets any node collect the status of others without access to their admin ports. */
 public sealed interface StatusMessage extends Message {
-  /** Asks for the receiver's status. */
-  record Request(long requestId) implements StatusMessage {
+  /** The first byte of a message. */
+  enum Type {
+    REQUEST,
+    RESPONSE,
+    DEPARTURE
+  }
+
+  /** Asks for the receiver's status, and optionally for a sample of its region's members. */
+  record Request(long requestId, boolean includesMembers) implements StatusMessage {
     @Override
     public void encode(WireWriter writer) {
-      writer.writeBoolean(false);
+      writer.writeEnum(Type.REQUEST);
       writer.writeVarLong(requestId);
+      writer.writeBoolean(includesMembers);
     }
   }
 
@@ -24,16 +32,26 @@ public sealed interface StatusMessage extends Message {
   record Response(long requestId, byte[] json) implements StatusMessage {
     @Override
     public void encode(WireWriter writer) {
-      writer.writeBoolean(true);
+      writer.writeEnum(Type.RESPONSE);
       writer.writeVarLong(requestId);
       writer.writeBytes(json);
     }
   }
 
+  /** Tells an origin that the sender stops on purpose, so that its silence is no incident. */
+  record Departure() implements StatusMessage {
+    @Override
+    public void encode(WireWriter writer) {
+      writer.writeEnum(Type.DEPARTURE);
+    }
+  }
+
   static StatusMessage decode(WireReader reader) {
-    return reader.readBoolean()
-        ? new Response(reader.readVarLong(), reader.readBytes())
-        : new Request(reader.readVarLong());
+    return switch (reader.readEnum(Type.values())) {
+      case REQUEST -> new Request(reader.readVarLong(), reader.readBoolean());
+      case RESPONSE -> new Response(reader.readVarLong(), reader.readBytes());
+      case DEPARTURE -> new Departure();
+    };
   }
 
   @Override

@@ -15,7 +15,9 @@ class StatusMessageTest {
       @ForAll @LongRange(min = 0, max = 1L << 61) long requestId, @ForAll byte[] json) {
     for (Message message :
         List.of(
-            new StatusMessage.Request(requestId), new StatusMessage.Response(requestId, json))) {
+            new StatusMessage.Request(requestId, true),
+            new StatusMessage.Departure(),
+            new StatusMessage.Response(requestId, json))) {
       assertThat(WireCopies.copyMessage(message)).usingRecursiveComparison().isEqualTo(message);
     }
   }

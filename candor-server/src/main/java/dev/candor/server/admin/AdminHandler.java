@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The admin port. Documents are rendered on a worker thread, so that a scrape delays no read. */
 final class AdminHandler implements HttpHandler {
@@ -53,11 +54,7 @@ final class AdminHandler implements HttpHandler {
   private void handleGet(HttpExchange exchange) {
     switch (exchange.getPath()) {
       case "/healthz" -> exchange.respond(node.isHealthy() ? createOk() : createStallResponse());
-      case "/readyz" ->
-          exchange.respond(
-              limitWait(
-                  node.requestReadiness().thenApplyAsync(this::renderReadiness, NodeRuntime.WORKER),
-                  READINESS_TIMEOUT_SECONDS));
+      case "/readyz" -> respondWithReadiness(exchange);
       case "/metrics" ->
           exchange.respond(CompletableFuture.supplyAsync(this::renderMetrics, NodeRuntime.WORKER));
       case "/status" -> respondWithJson(exchange, node::requestReport);
@@ -80,14 +77,42 @@ final class AdminHandler implements HttpHandler {
             REPORT_TIMEOUT_SECONDS));
   }
 
-  private FullHttpResponse renderReadiness(boolean ready) {
+  private void respondWithReadiness(HttpExchange exchange) {
+    Integer shard = parseShardParameter(exchange);
+    exchange.respond(
+        limitWait(
+            (shard == null ? node.requestReadiness() : node.requestReadiness(shard))
+                .thenApplyAsync(ready -> renderReadiness(ready, shard), NodeRuntime.WORKER),
+            READINESS_TIMEOUT_SECONDS));
+  }
+
+  private @Nullable Integer parseShardParameter(HttpExchange exchange) {
+    List<String> values = exchange.getParameters().get("shard");
+    if (values == null) {
+      return null;
+    }
+    String value = String.join(",", values);
+    if (!value.matches("[0-9]{1,4}") || Integer.parseInt(value) >= node.getShardCount()) {
+      throw Problem.createBadRequest(
+              "malformed_query",
+              "shard must be one number from 0 to %d, but is '%s'"
+                  .formatted(node.getShardCount() - 1, value))
+          .toException();
+    }
+    return Integer.valueOf(value);
+  }
+
+  private FullHttpResponse renderReadiness(boolean ready, @Nullable Integer shard) {
     if (ready) {
       return createOk();
     }
     return (node.isDraining()
             ? Problem.createRefusal("draining", "the node is shutting down")
             : Problem.createRefusal(
-                "not_ready", "the node is starting, catching up or cut off; see /status"))
+                "not_ready",
+                shard == null
+                    ? "the node is starting, catching up or cut off; see /status"
+                    : "the node does not serve shard " + shard + "; see /status"))
         .toResponse();
   }
 

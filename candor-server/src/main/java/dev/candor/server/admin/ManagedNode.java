@@ -1,10 +1,13 @@
 package dev.candor.server.admin;
 
+import dev.candor.core.membership.Membership;
 import dev.candor.core.node.StateMachine;
 import dev.candor.server.http.HttpHandler;
 import dev.candor.server.http.Problem;
+import dev.candor.server.status.MeshStatus;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Optional;
 
 /** What an origin or an edge adds to the parts that {@link NodeRuntime} gives every node. */
 public interface ManagedNode extends AutoCloseable {
@@ -22,6 +25,11 @@ public interface ManagedNode extends AutoCloseable {
   /** Returns further handlers of the admin port, by path. They run only with the admin token. */
   default Map<String, HttpHandler> getAdminHandlers() {
     return Map.of();
+  }
+
+  /** Returns an edge's membership, which only the mesh thread may use. */
+  default Optional<Membership> findMembership() {
+    return Optional.empty();
   }
 
   /** Returns whether clients should be sent here. Runs on the mesh thread. */

@@ -7,6 +7,8 @@ import dev.candor.server.config.Units;
 import dev.candor.server.http.HttpHandler;
 import dev.candor.server.http.HttpOptions;
 import dev.candor.server.http.HttpServer;
+import dev.candor.server.status.ClusterReport;
+import dev.candor.server.status.NodeReport;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -44,14 +46,7 @@ public final class NodeRuntime implements AutoCloseable {
     this.context = context;
     this.node = resources.push(node);
     resources.push(context.transport());
-    statusExchange =
-        new StatusExchange(
-            node.getStateMachine(),
-            context.transport(),
-            context.config().toTopology(),
-            this::createReport,
-            context.transport(),
-            WORKER);
+    statusExchange = new StatusExchange(context, node, this::createReport);
     watchdog =
         new Watchdog(
             context.transport(),
@@ -111,6 +106,20 @@ public final class NodeRuntime implements AutoCloseable {
     return draining;
   }
 
+  int getShardCount() {
+    return context.config().shards().size();
+  }
+
+  /** Returns whether this edge holds the lease of {@code shard}, or this origin is its leader. */
+  CompletableFuture<Boolean> requestReadiness(int shard) {
+    return requestReport()
+        .thenApply(
+            report ->
+                report.ready()
+                    && report.shards().stream()
+                        .anyMatch(status -> status.shard() == shard && status.serving()));
+  }
+
   CompletableFuture<Boolean> requestReadiness() {
     return context.transport().submit(nowNanos -> !draining && node.isReady(nowNanos));
   }
@@ -147,6 +156,7 @@ public final class NodeRuntime implements AutoCloseable {
     }
     Objects.requireNonNull(clientPort).drain(REQUEST_DRAIN_TIMEOUT);
     if (context.self().role() == Role.EDGE) {
+      context.transport().execute(statusExchange::announceDeparture);
       node.leave();
     }
   }

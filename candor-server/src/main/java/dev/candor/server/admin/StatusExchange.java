@@ -1,14 +1,25 @@
 package dev.candor.server.admin;
 
-import dev.candor.core.node.Network;
+import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
+import dev.candor.core.node.Role;
 import dev.candor.core.node.StateMachine;
 import dev.candor.core.node.Topology;
 import dev.candor.core.status.StatusMessage;
 import dev.candor.core.wire.Message;
+import dev.candor.server.status.ClusterReport;
+import dev.candor.server.status.CrashLog;
+import dev.candor.server.status.NodeReport;
+import dev.candor.server.status.NodeSummary;
+import dev.candor.server.status.RegionDirectory;
+import dev.candor.server.status.ReportBuilder;
+import dev.candor.server.status.StatusRound;
+import dev.candor.server.transport.MeshTransport;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -17,75 +28,107 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Handles status messages, and passes every other message to the node's own state machine. JSON is
- * encoded and decoded on {@code worker}, so that a status query never delays a delta.
+ * encoded and decoded on a worker thread, so that a status query never delays a delta.
  */
 final class StatusExchange implements StateMachine {
   private static final Logger LOGGER = LoggerFactory.getLogger(StatusExchange.class);
   private static final int MAX_QUEUED_CONVERSIONS = 4_096;
 
+  /** An edge that has run for less is not expected to have its leases. */
+  private static final long STARTUP_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final StateMachine delegate;
-  private final Network network;
+  private final MeshTransport transport;
   private final Topology topology;
   private final LongFunction<NodeReport> ownReport;
-  private final Executor meshExecutor;
-  private final Executor worker;
+  private final long startNanos;
+  private final @Nullable CrashLog crashLog;
+  private final RegionDirectory regionDirectory = new RegionDirectory();
+
+  /** At an edge, the origins whose {@link RegionDirectory} may list it. */
+  private final Set<Address> contactedOrigins = new HashSet<>();
+
   private int queuedConversionCount;
-  private long requestId;
   private @Nullable StatusRound round;
 
-  StatusExchange(
-      StateMachine delegate,
-      Network network,
-      Topology topology,
-      LongFunction<NodeReport> ownReport,
-      Executor meshExecutor,
-      Executor worker) {
-    this.delegate = delegate;
-    this.network = network;
-    this.topology = topology;
+  StatusExchange(NodeContext context, ManagedNode node, LongFunction<NodeReport> ownReport) {
+    delegate = node.getStateMachine();
+    transport = context.transport();
+    topology = context.config().toTopology();
     this.ownReport = ownReport;
-    this.meshExecutor = meshExecutor;
-    this.worker = worker;
+    startNanos = context.clock().readNanos();
+    crashLog = node.findMembership().map(CrashLog::new).orElse(null);
   }
 
   /** Starts a round, or joins the one in progress. */
   CompletableFuture<ClusterReport> collectReports(long nowNanos) {
-    if (round == null) {
-      round = new StatusRound(++requestId, network, topology, ownReport.apply(nowNanos), nowNanos);
+    if (round == null || round.getResult().isDone()) {
+      round =
+          new StatusRound(
+              round,
+              transport,
+              topology,
+              createSummary(true, nowNanos),
+              nowNanos,
+              System.currentTimeMillis());
     }
-    return round.getResult();
+    return round
+        .getResult()
+        .thenApplyAsync(result -> ReportBuilder.buildReport(topology, result), NodeRuntime.WORKER);
+  }
+
+  /** Tells the origins that this edge stops on purpose. */
+  void announceDeparture() {
+    contactedOrigins.forEach(origin -> transport.send(origin, new StatusMessage.Departure()));
   }
 
   @Override
   public void onMessage(Peer sender, Message message, long nowNanos) {
+    if (crashLog == null && sender.role() == Role.EDGE) {
+      regionDirectory.recordMessage(sender, nowNanos);
+    } else if (crashLog != null && sender.role() == Role.ORIGIN) {
+      contactedOrigins.add(sender.address());
+    }
     switch (message) {
       case StatusMessage.Request request -> {
-        NodeReport report = ownReport.apply(nowNanos);
+        NodeSummary summary = createSummary(request.includesMembers(), nowNanos);
         convertOnWorker(
-            () -> Json.MAPPER.writeValueAsBytes(report),
+            () -> Json.MAPPER.writeValueAsBytes(summary),
             json ->
-                network.send(
+                transport.send(
                     sender.address(), new StatusMessage.Response(request.requestId(), json)));
       }
       case StatusMessage.Response response ->
           convertOnWorker(
-              () -> Json.MAPPER.readValue(response.json(), NodeReport.class),
-              report -> {
-                if (round != null && response.requestId() == requestId) {
-                  round.addReport(report, nowNanos);
+              () -> Json.MAPPER.readValue(response.json(), NodeSummary.class),
+              summary -> {
+                if (round != null) {
+                  round.addAnswer(response.requestId(), summary, nowNanos);
                 }
               });
+      case StatusMessage.Departure _ -> regionDirectory.recordDeparture(sender);
       default -> delegate.onMessage(sender, message, nowNanos);
     }
   }
 
   @Override
   public long poll(long nowNanos) {
-    long deadlineNanos = round == null ? Long.MAX_VALUE : round.poll(nowNanos);
-    if (deadlineNanos == Long.MAX_VALUE) {
-      round = null;
+    if (crashLog != null) {
+      crashLog.poll(nowNanos);
     }
-    return Math.min(deadlineNanos, delegate.poll(nowNanos));
+    return Math.min(round == null ? Long.MAX_VALUE : round.poll(nowNanos), delegate.poll(nowNanos));
+  }
+
+  private NodeSummary createSummary(boolean includesMembers, long nowNanos) {
+    NodeReport report = ownReport.apply(nowNanos);
+    boolean isStarting = nowNanos - startNanos < STARTUP_NANOS;
+    return crashLog == null
+        ? NodeSummary.create(report, isStarting, regionDirectory.listContacts(nowNanos), 0)
+        : NodeSummary.create(
+            report,
+            isStarting,
+            crashLog.listContacts(includesMembers, nowNanos),
+            crashLog.getOmittedCount());
   }
 
   private <T> void convertOnWorker(Callable<T> conversion, Consumer<T> continuation) {
@@ -93,15 +136,15 @@ final class StatusExchange implements StateMachine {
       return;
     }
     queuedConversionCount++;
-    worker.execute(
+    NodeRuntime.WORKER.execute(
         () -> {
           try {
             T result = conversion.call();
-            meshExecutor.execute(() -> continuation.accept(result));
+            transport.execute(() -> continuation.accept(result));
           } catch (Exception e) {
             LOGGER.warn("Cannot convert a status report", e);
           }
-          meshExecutor.execute(() -> queuedConversionCount--);
+          transport.execute(() -> queuedConversionCount--);
         });
   }
 }

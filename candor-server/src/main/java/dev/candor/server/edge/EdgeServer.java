@@ -5,10 +5,10 @@ import dev.candor.core.causal.ShardStream;
 import dev.candor.core.edge.EdgeNode;
 import dev.candor.core.edge.EdgeSettings;
 import dev.candor.core.edge.EdgeStream;
+import dev.candor.core.membership.Membership;
 import dev.candor.core.node.StateMachine;
 import dev.candor.core.node.Topology;
 import dev.candor.server.admin.ManagedNode;
-import dev.candor.server.admin.MeshStatus;
 import dev.candor.server.admin.NodeContext;
 import dev.candor.server.config.NodeConfig;
 import dev.candor.server.edge.http.CorsHandler;
@@ -17,11 +17,13 @@ import dev.candor.server.edge.http.WatchHandler;
 import dev.candor.server.edge.http.WatchSource;
 import dev.candor.server.http.HttpHandler;
 import dev.candor.server.page.PageHandler;
+import dev.candor.server.status.MeshStatus;
 import dev.candor.server.transport.MeshTransport;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -93,6 +95,11 @@ public final class EdgeServer implements ManagedNode {
   @Override
   public HttpHandler getHttpHandler() {
     return handler;
+  }
+
+  @Override
+  public Optional<Membership> findMembership() {
+    return Optional.of(node.getMembership());
   }
 
   @Override

@@ -1,23 +1,39 @@
 // @ts-check
-// Polls /cluster and renders it. Text from nodes is only ever assigned to textContent.
+// Polls /cluster and renders it. Text from nodes only ever becomes text nodes.
 
 /**
- * @typedef {{name: string, state: string, member_count: number, lapsed_shards: number[], lease_age_millis: ?number, lag_millis: number}} Edge
- * @typedef {{name: string, member_count: number, edges: Edge[]}} Region
+ * @typedef {"healthy" | "degraded" | "failing"} Health
+ * @typedef {{name: string, state: string, lapsed_shards: number[], lease_age_millis: ?number, lag_millis: number}} Edge
+ * @typedef {{name: string, health: Health, state: string, member_count: number, silent_count: number, is_sample: boolean, lease_age_millis: ?number, edges: Edge[]}} Region
+ * @typedef {{shard: number, health: Health, state: string, leader: ?string, replica_count: number, answered_count: number, lapsed_edge_count: number}} Shard
  * @typedef {{name: string, region: string, state: string, shard: number, leader: boolean, problem: string}} Origin
- * @typedef {{reporter: string, shard_count: number, regions: Region[], origins: Origin[], unreachable: {address: string, description: string}[]}} ClusterReport
+ * @typedef {{address: string, description: string, region: ?string, shard: ?number, since_millis: ?number}} Unreachable
+ * @typedef {{health: Health, text: string, since_millis: ?number}} Finding
+ * @typedef {{reporter: string, shard_count: number, health: Health, summary: string, findings: Finding[], regions: Region[], shards: Shard[], origins: Origin[], unreachable: Unreachable[]}} ClusterReport
+ * @typedef {{health: Health, cells: (string | number | Node)[]}} Row
+ * @typedef {{startMs: number, endMs: number, bars: Map<string, {style: string, height: number}>}} Sample
  */
 
 const POLL_INTERVAL_MS = 1000;
-const REQUEST_TIMEOUT_MS = 12000;
+const REPORT_TIMEOUT_MS = 12000;
+/** A report waits for silent nodes, so a separate request shows sooner that this node is silent. */
+const HEARTBEAT_TIMEOUT_MS = 2000;
 const HISTORY_MS = 120000;
 const LEASE_MS = 900;
-const PLOT = { left: 64, right: 1190, top: 10, bottom: 205, maxMs: 2000 };
+const COLLAPSED_ROW_COUNT = 8;
 
-/** @type {{time: number, leaseAges: Map<string, number>}[]} */
+/** @type {?ClusterReport} */
+let report = null;
+/** @type {Sample[]} */
 let samples = [];
-/** @type {Map<string, string>} */
-const regionColors = new Map();
+/** @type {Set<string>} */
+const expandedLists = new Set();
+let reportError = "";
+let lastAnswerMs = Date.now();
+let isNodeSilent = false;
+
+/** An error that the node answered with, as opposed to its silence. */
+class ResponseError extends Error {}
 
 /** @param {string} id */
 function getElement(id) {
@@ -29,171 +45,257 @@ async function fetchJson(path) {
   const token = sessionStorage.getItem("token");
   const response = await fetch(path, {
     headers: token ? { Authorization: `Bearer ${token}` } : {},
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+    signal: AbortSignal.timeout(REPORT_TIMEOUT_MS),
   });
   getElement("login").hidden = response.status !== 401;
   const body = await response.json();
-  if (!response.ok) throw new Error(body.detail);
+  if (response.status === 401 && !token) throw new ResponseError("enter the admin token");
+  if (!response.ok) throw new ResponseError(body.detail);
   return body;
 }
 
+/** @param {number} unixMs */
+function formatTime(unixMs) {
+  const time = new Date(unixMs);
+  const date = time.toDateString() === new Date().toDateString() ? "" : `${time.toLocaleDateString()} `;
+  return date + time.toLocaleTimeString("en-GB");
+}
+
+/** @param {Unreachable} node */
+function formatSilence(node) {
+  return node.since_millis === null ? "no answer" : `no answer since ${formatTime(node.since_millis)}`;
+}
+
 /**
- * @param {string} id
- * @param {{degraded: boolean, cells: (string | number)[]}[]} rows
+ * @param {?number} ageMs
+ * @param {Edge[]} edges
  */
-function renderTable(id, rows) {
-  getElement(id).replaceChildren(
-    ...rows.map(({ degraded, cells }) => {
-      const row = document.createElement("tr");
-      row.classList.toggle("degraded", degraded);
-      for (const cell of cells) row.insertCell().textContent = String(cell);
-      return row;
-    }),
-  );
+function formatLeaseAge(ageMs, edges) {
+  if (edges.some((edge) => edge.lapsed_shards.length > 0)) return "no lease";
+  return ageMs === null ? "?" : `${Math.round(ageMs)} ms`;
 }
 
-/** @param {ClusterReport} report */
-function renderReport(report) {
-  const edgeCount = report.regions.reduce((sum, region) => sum + region.member_count, 0);
-  getElement("summary").textContent =
-    `Regions: ${report.regions.length} · Edges: ${edgeCount} · Shards: ${report.shard_count} · Seen from ${report.reporter}`;
-  renderTable(
-    "edges",
-    report.regions.flatMap((region) =>
-      region.edges.map((edge) => ({
-        degraded: edge.state !== "ready" || edge.lapsed_shards.length > 0,
-        cells: [
-          edge.name,
-          region.name,
-          edge.state,
-          edge.member_count,
-          `${report.shard_count - edge.lapsed_shards.length}/${report.shard_count}`,
-          edge.lease_age_millis === null ? "none" : `${Math.round(edge.lease_age_millis)} ms`,
-          `${edge.lag_millis} ms`,
-        ],
-      })),
-    ),
-  );
-  renderTable(
-    "origins",
-    report.origins.map((origin) => ({
-      degraded: origin.state !== "ready",
-      cells: [origin.shard, origin.name, origin.region, origin.state, origin.leader ? "leader" : "follower"],
-    })),
-  );
-  renderTable(
-    "unreachable",
-    report.unreachable.map((node) => ({ degraded: true, cells: [node.description, node.address] })),
-  );
-  getElement("problems").textContent = report.origins
-    .flatMap((origin) => (origin.problem ? [`${origin.name}: ${origin.problem}`] : []))
-    .join("\n");
-  getElement("unreachable-section").hidden = report.unreachable.length === 0;
-  getElement("explain-section").hidden = report.origins.some((origin) => origin.name === report.reporter);
-  getElement("dashboard").hidden = false;
+/**
+ * Renders the first items, or all of them once the list's button was pressed.
+ * @template T
+ * @param {string} id
+ * @param {T[]} items
+ * @param {(item: T) => Node} createNode
+ */
+function renderList(id, items, createNode) {
+  const isExpanded = expandedLists.has(id);
+  getElement(id).replaceChildren(...items.slice(0, isExpanded ? undefined : COLLAPSED_ROW_COUNT).map(createNode));
+  const button = getElement(`${id}-more`);
+  button.hidden = items.length <= COLLAPSED_ROW_COUNT;
+  button.textContent = isExpanded ? "Show fewer" : `Show all ${items.length}`;
 }
 
-/** @param {Region[]} regions */
-function recordSample(regions) {
-  const time = performance.now();
-  const leaseAges = new Map();
-  for (const region of regions) {
-    leaseAges.set(region.name, Math.max(...region.edges.map((edge) => edge.lease_age_millis ?? Infinity)));
-    if (!regionColors.has(region.name)) {
-      const label = getElement("legend").appendChild(document.createElement("span"));
-      label.textContent = `● ${region.name}`;
-      // Steps of the golden angle keep any number of hues apart.
-      label.style.color = `oklch(60% 0.16 ${250 + regionColors.size * 137.5})`;
-      regionColors.set(region.name, label.style.color);
-    }
-  }
-  samples = [...samples.filter((sample) => time - sample.time < HISTORY_MS), { time, leaseAges }];
+/**
+ * @template T
+ * @param {string} id
+ * @param {T[]} items
+ * @param {(item: T) => Row} describeRow
+ */
+function renderTable(id, items, describeRow) {
+  const headings = getElement(id).closest("table")?.querySelectorAll("th");
+  renderList(id, items, (item) => {
+    const { health, cells } = describeRow(item);
+    const row = document.createElement("tr");
+    row.className = health;
+    cells.forEach((content, column) => {
+      const cell = row.insertCell();
+      cell.className = headings?.[column].className ?? "";
+      cell.append(content instanceof Node ? content : String(content));
+    });
+    return row;
+  });
 }
 
 /**
  * @param {string} name
  * @param {Record<string, string | number>} attributes
  */
-function appendShape(name, attributes, text = "") {
+function createShape(name, attributes) {
   const shape = document.createElementNS("http://www.w3.org/2000/svg", name);
   for (const [key, value] of Object.entries(attributes)) shape.setAttribute(key, String(value));
-  shape.textContent = text;
-  getElement("plot").append(shape);
-}
-
-/** @param {number} elapsedMs */
-function computeX(elapsedMs) {
-  return PLOT.right - ((PLOT.right - PLOT.left) * elapsedMs) / HISTORY_MS;
-}
-
-/** @param {number} leaseAgeMs */
-function computeY(leaseAgeMs) {
-  const ratio = Math.log(Math.max(1, leaseAgeMs)) / Math.log(PLOT.maxMs);
-  return PLOT.bottom - (PLOT.bottom - PLOT.top) * Math.min(1, ratio);
-}
-
-function renderPlot() {
-  getElement("plot").replaceChildren();
-  for (const ageMs of [1, 10, 100, LEASE_MS]) {
-    const y = computeY(ageMs);
-    appendShape("line", { x1: PLOT.left, x2: PLOT.right, y1: y, y2: y, class: ageMs === LEASE_MS ? "limit" : "" });
-    appendShape("text", { x: PLOT.left - 8, y: y + 4 }, `${ageMs} ms`);
-  }
-  appendShape("text", { x: PLOT.left + 90, y: computeY(LEASE_MS) - 6 }, "lease lapses");
-  for (let elapsedMs = 0; elapsedMs <= HISTORY_MS; elapsedMs += HISTORY_MS / 4) {
-    appendShape("text", { x: computeX(elapsedMs) + 10, y: PLOT.bottom + 18 }, elapsedMs ? `−${elapsedMs / 1000} s` : "now");
-  }
-  const now = performance.now();
-  for (const [region, color] of regionColors) {
-    const segments = samples.map(({ time, leaseAges }, index) => {
-      const ageMs = leaseAges.get(region);
-      const command = samples[index - 1]?.leaseAges.has(region) ? "L" : "M";
-      return ageMs === undefined ? "" : `${command}${computeX(now - time)},${computeY(ageMs)}h0`;
-    });
-    appendShape("path", { d: segments.join(""), stroke: color });
-    renderGaps(region, color, now);
-  }
+  return shape;
 }
 
 /**
- * Shades the intervals in which a region that had answered before did not.
- * @param {string} region
- * @param {string} color
- * @param {number} now
+ * Returns one bar for each report. Times for which this page has no report stay empty.
+ * @param {string} regionName
  */
-function renderGaps(region, color, now) {
-  samples.forEach(({ time, leaseAges }, index) => {
-    if (!leaseAges.has(region) || (samples[index + 1]?.leaseAges.has(region) ?? true)) return;
-    const endTime = samples.slice(index + 1).find((sample) => sample.leaseAges.has(region))?.time ?? now;
-    const left = computeX(now - time);
-    const right = computeX(now - endTime);
-    appendShape("rect", { x: left, y: PLOT.top, width: right - left, height: PLOT.bottom - PLOT.top, fill: color });
-    appendShape("text", { x: right - 8, y: PLOT.bottom - 8 }, `${region} unreachable`);
-  });
+function createHistory(regionName) {
+  const plot = createShape("svg", { viewBox: `0 0 ${HISTORY_MS} 1`, preserveAspectRatio: "none" });
+  const firstMs = Date.now() - HISTORY_MS;
+  for (const { startMs, endMs, bars } of samples) {
+    const bar = bars.get(regionName);
+    if (!bar) continue;
+    const { style, height } = bar;
+    plot.append(createShape("rect", { class: style, x: startMs - firstMs, width: endMs - startMs, y: 1 - height, height }));
+  }
+  return plot;
 }
 
-async function refreshPage() {
-  let error = "";
-  try {
-    /** @type {ClusterReport} */
-    const report = await fetchJson("cluster");
-    renderReport(report);
-    recordSample(report.regions);
-  } catch (failure) {
-    error = `Cannot read the status: ${/** @type {Error} */ (failure).message}`;
-    recordSample([]);
+/**
+ * @param {Region[]} regions
+ * @param {number} requestMs
+ */
+function recordSample(regions, requestMs) {
+  const endMs = Date.now();
+  const previousMs = samples.at(-1)?.endMs ?? 0;
+  const startMs = requestMs - previousMs < 2 * POLL_INTERVAL_MS ? previousMs : endMs - POLL_INTERVAL_MS;
+  const bars = new Map();
+  for (const { name, health, edges, lease_age_millis: ageMs } of regions) {
+    // The square root keeps usual lease ages of a few milliseconds visible.
+    const height = health === "failing" ? 1 : Math.max(0.15, Math.min(1, Math.sqrt((ageMs ?? 0) / LEASE_MS)));
+    bars.set(name, { style: edges.length === 0 ? "silent" : health, height });
   }
-  renderPlot();
-  getElement("error").textContent = error;
-  getElement("error").hidden = !error;
-  getElement("dashboard").classList.toggle("outdated", Boolean(error));
-  setTimeout(refreshPage, POLL_INTERVAL_MS);
+  samples = [...samples.filter((sample) => endMs - sample.endMs < HISTORY_MS), { startMs, endMs, bars }];
+}
+
+/**
+ * Rounds the lease age coarsely, so that sorted rows do not change places with each report.
+ * @param {Edge} edge
+ */
+function getAgeBand(edge) {
+  return Math.floor((edge.lease_age_millis ?? 0) / 100);
+}
+
+/** @param {Region} region */
+function formatEdgeCount(region) {
+  if (region.edges.length === 0) return "?";
+  const answered = region.is_sample
+    ? `${region.member_count.toLocaleString("en")} (${region.edges.length} sampled)`
+    : `${region.edges.length} up`;
+  return region.silent_count > 0 ? `${answered}, ${region.silent_count} silent` : answered;
+}
+
+/** @param {ClusterReport} report */
+function renderTables({ reporter, shard_count: shardCount, regions, shards, origins, unreachable }) {
+  const memberCount = regions.reduce((sum, region) => sum + region.member_count, 0).toLocaleString("en");
+  getElement("summary").textContent =
+    `Regions: ${regions.length} · Edges: ${memberCount} · Shards: ${shardCount} · Seen from ${reporter} at ${formatTime(lastAnswerMs)}`;
+  renderTable("regions", regions, (region) => ({
+    health: region.health,
+    cells: [
+      region.name,
+      region.state,
+      formatEdgeCount(region),
+      formatLeaseAge(region.lease_age_millis, region.edges),
+      createHistory(region.name),
+    ],
+  }));
+  renderTable("unreachable", unreachable, (node) => ({
+    health: "failing",
+    cells: [node.description, formatSilence(node), node.region ?? "", node.address],
+  }));
+  renderTable("shards", shards, (shard) => ({
+    health: shard.health,
+    cells: [shard.shard, shard.state, shard.leader ?? "none", `${shard.answered_count}/${shard.replica_count}`, shard.lapsed_edge_count],
+  }));
+  const edges = regions
+    .flatMap((region) => region.edges.map((edge) => ({ ...edge, region: region.name })))
+    .sort((left, right) =>
+      right.lapsed_shards.length - left.lapsed_shards.length || getAgeBand(right) - getAgeBand(left));
+  renderTable("edges", edges, (edge) => ({
+    health: edge.lapsed_shards.length > 0 ? "failing" : edge.state === "ready" ? "healthy" : "degraded",
+    cells: [
+      edge.name,
+      edge.region,
+      edge.state === "ready" && edge.lapsed_shards.length > 0 ? "partly refusing" : edge.state,
+      `${shardCount - edge.lapsed_shards.length}/${shardCount}`,
+      formatLeaseAge(edge.lease_age_millis, [edge]),
+      `${edge.lag_millis} ms`,
+    ],
+  }));
+  getElement("sample").textContent = regions.some((region) => region.is_sample)
+    ? `worst first, from a sample of ${edges.length.toLocaleString("en")} of ${memberCount}`
+    : "worst first";
+  /** @type {Row[]} */
+  const replicaRows = shards.flatMap(({ shard }) => [
+    ...unreachable
+      .filter((node) => node.shard === shard)
+      .map((node) => /** @type {Row} */ ({ health: "failing", cells: [shard, node.since_millis === null ? node.address : node.description, "", formatSilence(node), "?"] })),
+    ...origins
+      .filter((origin) => origin.shard === shard)
+      .map((origin) => /** @type {Row} */ ({
+        health: origin.state === "ready" && !origin.problem ? "healthy" : "degraded",
+        cells: [shard, origin.name, origin.region, origin.state, origin.leader ? "leader" : "follower"],
+      })),
+  ]);
+  renderTable("origins", replicaRows, (row) => row);
+  getElement("unreachable-section").hidden = unreachable.length === 0;
+  getElement("explain-section").hidden = origins.some((origin) => origin.name === reporter);
+}
+
+/** @param {Finding} finding */
+function createFindingItem(finding) {
+  const item = document.createElement("li");
+  item.className = finding.health;
+  item.textContent = finding.text + (finding.since_millis === null ? "" : ` (since ${formatTime(finding.since_millis)})`);
+  return item;
+}
+
+/** Shows no table without a current report, because an old one would say "ready". */
+function renderPage() {
+  const error = isNodeSilent
+    ? `${report?.reporter ?? location.host}: no answer since ${formatTime(lastAnswerMs)}. The state of the cluster is unknown; open the admin page of another node.`
+    : reportError;
+  const current = error ? null : report;
+  getElement("verdict").className = current?.health ?? (error && getElement("login").hidden ? "failing" : "");
+  getElement("health").textContent = current?.summary ?? (error || "Connecting…");
+  document.title = `${current?.summary ?? "Unknown"} · Candor`;
+  renderList("findings", current?.findings ?? [], createFindingItem);
+  getElement("dashboard").hidden = getElement("summary").hidden = !current;
+  if (current) renderTables(current);
+}
+
+async function pollReport() {
+  const requestMs = Date.now();
+  try {
+    const answer = /** @type {ClusterReport} */ (await fetchJson("cluster"));
+    report = answer;
+    reportError = "";
+    lastAnswerMs = Date.now();
+    recordSample(answer.regions, requestMs);
+  } catch (failure) {
+    isNodeSilent ||= !(failure instanceof ResponseError);
+    reportError = `Cannot read the status: ${/** @type {Error} */ (failure).message}`;
+  }
+  renderPage();
+  setTimeout(pollReport, POLL_INTERVAL_MS);
+}
+
+async function pollHeartbeat() {
+  const wasSilent = isNodeSilent;
+  isNodeSilent = await fetch("healthz", { signal: AbortSignal.timeout(HEARTBEAT_TIMEOUT_MS) }).then(
+    (response) => !response.ok,
+    () => true,
+  );
+  if (isNodeSilent) reportError = "Connecting…";
+  else lastAnswerMs = Date.now();
+  if (isNodeSilent !== wasSilent) renderPage();
+  setTimeout(pollHeartbeat, POLL_INTERVAL_MS);
+}
+
+for (const button of document.querySelectorAll("button.more")) {
+  const id = button.id.replace(/-more$/, "");
+  button.addEventListener("click", () => {
+    if (!expandedLists.delete(id)) expandedLists.add(id);
+    renderPage();
+  });
 }
 
 getElement("login").addEventListener("submit", (event) => {
   event.preventDefault();
-  sessionStorage.setItem("token", getElement("token").value.trim());
+  // Chat programs and documents add quotes and invisible characters to pasted text.
+  const token = getElement("token").value.replace(/^[\s"'`‘’“”„\p{Cf}]+|[\s"'`‘’“”„\p{Cf}]+$/gu, "");
+  const isValid = /^[!-~]+$/.test(token);
+  getElement("token").setCustomValidity(isValid ? "" : "A token has only ASCII characters, and no spaces.");
+  if (getElement("token").reportValidity()) sessionStorage.setItem("token", token);
 });
+getElement("token").addEventListener("input", () => getElement("token").setCustomValidity(""));
 
 getElement("explain").addEventListener("submit", async (event) => {
   event.preventDefault();
@@ -205,4 +307,4 @@ getElement("explain").addEventListener("submit", async (event) => {
   );
 });
 
-await refreshPage();
+await Promise.all([pollReport(), pollHeartbeat()]);

@@ -1,4 +1,4 @@
-package dev.candor.server.admin;
+package dev.candor.server.status;
 
 import dev.candor.core.node.Peer;
 import java.util.List;

@@ -1,4 +1,4 @@
-package dev.candor.server.admin;
+package dev.candor.server.status;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.candor.core.node.Address;
@@ -23,22 +23,22 @@ public record NodeReport(
     boolean ready,
     boolean draining,
     int memberCount,
-    List<Contact> peers,
+    List<KnownPeer> peers,
     List<MeshStatus.Shard> shards,
     Map<String, Object> details) {
   /** Another node. */
-  public record Contact(String name, String region, Address address) {}
+  public record KnownPeer(String name, String region, Address address) {}
 
-  static NodeReport create(Peer self, boolean ready, boolean draining, MeshStatus status) {
+  public static NodeReport create(Peer self, boolean ready, boolean draining, MeshStatus status) {
     Map<String, Integer> countsByRegion = new HashMap<>();
-    List<Contact> peers =
+    List<KnownPeer> peers =
         Stream.concat(status.members().stream(), status.remotePeers().stream())
             .distinct()
             .filter(
                 peer ->
                     countsByRegion.merge(peer.region(), 1, Integer::sum)
                         <= StatusRound.MAX_EDGES_PER_REGION)
-            .map(peer -> new Contact(peer.name(), peer.region(), peer.address()))
+            .map(peer -> new KnownPeer(peer.name(), peer.region(), peer.address()))
             .toList();
     return new NodeReport(
         self.name(),

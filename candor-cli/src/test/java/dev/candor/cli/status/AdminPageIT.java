@@ -1,0 +1,157 @@
+package dev.candor.cli.status;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.candor.cli.Browser;
+import dev.candor.cli.Candor;
+import dev.candor.cli.LocalCluster;
+import dev.candor.cli.SeparateEdge;
+import dev.candor.cli.cluster.ClusterControl;
+import dev.candor.server.admin.Json;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Provokes each incident in a real cluster, and reads the admin page and {@code candor status}. */
+class AdminPageIT {
+  private static final String SINCE = "since \\d\\d:\\d\\d:\\d\\d";
+
+  @TempDir static Path directory;
+  private static LocalCluster cluster;
+  private static ClusterControl control;
+  private static Browser browser;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    browser = new Browser(URI.create("about:blank"));
+    cluster =
+        LocalCluster.start(
+            directory,
+            "--regions=3",
+            "--edges-per-region=4",
+            "--edges-per-process=4",
+            "--shards=2");
+    control = cluster.getControl();
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    if (cluster != null) {
+      browser.close();
+      cluster.close();
+    }
+  }
+
+  @BeforeEach
+  void waitUntilHealthy() {
+    openPage("origin-0");
+    browser.awaitText("#health", "Healthy");
+  }
+
+  @Test
+  void namesARegionThatWasCutOffBeforeThePageOpened() {
+    control.partitionRegion("region-2");
+    openPage("edge-1-3");
+    browser.awaitText("#health", "Failing: no answer from region-2");
+    browser.awaitPattern("#findings", "region-2 is cut off or down: no edge answers \\(" + SINCE);
+    browser.awaitText("#summary", "Regions: 3");
+    browser.awaitText("#regions tr:first-child", "region-2 no answer");
+    browser.saveScreenshot("cut-off");
+    assertThat(runStatus("edge-0-3")).startsWith("Failing: no answer from region-2");
+
+    openPage("edge-2-0");
+    browser.awaitText("#health", "Failing: region-2 is cut off");
+    browser.saveScreenshot("cut-off-inside");
+    control.healLinks();
+    browser.awaitText("#health", "Healthy");
+  }
+
+  @Test
+  void keepsDeadEdgesAndFindsARegionWhoseSeedsAreDown() {
+    List<String> names = List.of("edge-1-3", "edge-2-0", "edge-2-1", "edge-2-2");
+    names.forEach(control::killHostedNode);
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .until(() -> countMembers("edge-1-0") == 3 && countMembers("edge-2-3") == 1);
+
+    openPage("edge-0-2");
+    browser.awaitText("#health", "Degraded");
+    browser.awaitPattern("#unreachable", "edge-1-3 no answer " + SINCE);
+    browser.awaitText("#regions", "region-2 edges down 1 up, 3 silent");
+    browser.saveScreenshot("dead-edges");
+    assertThat(runStatus("edge-0-1")).contains("region-1: no answer from 1 edge: edge-1-3 (since ");
+    names.forEach(control::startNode);
+    browser.awaitText("#health", "Healthy");
+  }
+
+  @Test
+  void findsARegionWithoutSeedsAndForgetsItAfterItsShutdown() throws Exception {
+    try (SeparateEdge edge = SeparateEdge.start(cluster, "region: unlisted")) {
+      browser.awaitText("#regions", "unlisted healthy 1 up");
+      browser.awaitText("#health", "Healthy");
+      assertThat(edge.stop()).isZero();
+    }
+    browser.awaitText("#summary", "Regions: 3");
+    browser.awaitText("#health", "Healthy");
+  }
+
+  @Test
+  void showsADeadOriginAndTheEdgesWithoutItsLease() {
+    control.killNode("origin-1");
+    browser.awaitText("#health", "Failing: no leader of shard 1");
+    browser.awaitPattern("#origins tr:first-child", "1 origin-1 no answer " + SINCE);
+    browser.awaitText("#shards tr:first-child", "1 no answer none 0/1 12");
+    browser.awaitText("#edges tr:first-child", "partly refusing 1/2 no lease");
+    browser.saveScreenshot("dead-origin");
+    assertThat(runStatus("edge-0-0")).containsPattern("edge-0-0 +ready +4 +1/2 +no lease");
+    assertThat(Stream.of("", "?shard=0", "?shard=1", "?shard=2", "?shard=x"))
+        .map(query -> cluster.getAdmin(cluster.getNode("edge-1-0"), "/readyz" + query).statusCode())
+        .containsExactly(200, 200, 503, 400, 400);
+    control.startNode("origin-1");
+    browser.awaitText("#health", "Healthy");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void saysThatItsOwnNodeDoesNotAnswer(boolean isKilled) {
+    if (isKilled) {
+      control.killNode("origin-0");
+    } else {
+      control.pauseNode("origin-0");
+    }
+    browser.awaitPattern("#health", "origin-0: no answer " + SINCE);
+    assertThat((String) browser.evaluateExpression("document.body.innerText"))
+        .doesNotContain("ready", "healthy");
+    if (isKilled) {
+      control.startNode("origin-0");
+    } else {
+      control.resumeNode("origin-0");
+    }
+    browser.awaitText("#health", "Healthy");
+    browser.awaitElementCount("#regions rect.silent", 0);
+  }
+
+  private static int countMembers(String edge) throws IOException {
+    String status = cluster.getAdmin(cluster.getNode(edge), "/status").body();
+    return Json.MAPPER.readTree(status).get("member_count").asInt();
+  }
+
+  private static void openPage(String node) {
+    browser.open(cluster.getNode(node).adminUrl());
+  }
+
+  private static String runStatus(String node) {
+    return Candor.run("status", "--data-dir", directory, "--node", node).stdout();
+  }
+}
