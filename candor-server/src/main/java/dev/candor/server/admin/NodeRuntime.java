@@ -146,12 +146,17 @@ public final class NodeRuntime implements AutoCloseable {
         "{} drains; its client port closes in {}",
         context.self().name(),
         Units.formatDuration(delay));
+    if (context.self().role() == Role.ORIGIN) {
+      // Writers follow the redirects to the successor before this port closes.
+      node.leave();
+    }
     try {
       Thread.sleep(delay);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
     if (context.self().role() == Role.ORIGIN) {
+      // It may have won an election in the meantime.
       node.leave();
     }
     Objects.requireNonNull(clientPort).drain(REQUEST_DRAIN_TIMEOUT);

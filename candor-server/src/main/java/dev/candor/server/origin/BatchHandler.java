@@ -132,7 +132,7 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
           Supplier<CompletableFuture<ShardOutcome>> forwarding =
               () -> forwarder.forward(shard, path, fields, () -> formatter.apply(changes));
           CompletableFuture<ShardOutcome> part =
-              fields.isForwarded() || localShard.isLeaderOf(shard)
+              shard == localShard.getShard()
                   ? writeLocally(fields.createRequest(changes))
                       .thenCompose(
                           outcome ->
@@ -148,7 +148,17 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
 
   private CompletableFuture<ShardOutcome> writeLocally(WriteRequest request) {
     CompletableFuture<ShardOutcome> outcome = new CompletableFuture<>();
-    localShard.write(request, Runnable::run, outcome::complete);
+    Runnable write =
+        () -> {
+          if (localShard.isLeaderOf(localShard.getShard())) {
+            localShard.write(request, Runnable::run, outcome::complete);
+          } else {
+            outcome.complete(new ShardOutcome.Failed(localShard.getProblems().describeNoLeader()));
+          }
+        };
+    localShard
+        .getHandoverGate()
+        .runWhenOpen(request.delivery().arrivalNanos(), parserThreads, write);
     return outcome;
   }
 

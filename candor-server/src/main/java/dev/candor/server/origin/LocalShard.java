@@ -22,7 +22,6 @@ import dev.candor.server.postgres.ShardLeader;
 import dev.candor.server.store.CommitLog;
 import dev.candor.server.store.ShardStore;
 import dev.candor.server.store.StorageThreads;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -53,6 +52,7 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
   private final OriginMetrics metrics;
   private final @Nullable PostgresSource source;
   private final ShardProblems problems;
+  private final HandoverGate handoverGate;
   private @Nullable CommitLog currentLog;
   private volatile OriginStatus status;
 
@@ -66,9 +66,7 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
   private final Queue<Runnable> waitingReads = new ArrayDeque<>();
   private long readPermitCount =
       Math.max(2, Runtime.getRuntime().maxMemory() / (32L * Value.MAX_BODY_BYTES));
-  private int pendingWriteCount;
   private @Nullable Predicate<String> writableKeys;
-  private @Nullable CompletableFuture<Boolean> drained;
 
   LocalShard(
       NodeContext context,
@@ -84,6 +82,7 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
     this.metrics = metrics;
     this.source = source;
     problems = new ShardProblems(context.config(), source);
+    handoverGate = new HandoverGate(store, this::isLeaderAwaited, context.clock()::readNanos);
     status = node.getStatus();
   }
 
@@ -101,7 +100,7 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
     }
     Consumer<WriteResult> recordingCallback =
         result -> {
-          pendingWriteCount--;
+          handoverGate.onWriteEnded();
           metrics.recordWrite(request, result);
           ShardOutcome outcome =
               result instanceof WriteResult.Written(Version version)
@@ -112,21 +111,18 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
               .computeIfAbsent(executor, _ -> new ArrayList<>())
               .add(() -> callback.accept(outcome));
         };
+    handoverGate.onWriteStarted();
     submittedWrites.add(
         nowNanos -> {
           if (writableKeys != null
               && !request.changes().stream().map(Change::key).allMatch(writableKeys)) {
             Problem problem =
                 Problem.createRefusal("placement_changing", KeyOwnership.REFUSAL_REASON);
+            handoverGate.onWriteEnded();
             executor.execute(() -> callback.accept(new ShardOutcome.Failed(problem)));
             return;
           }
-          pendingWriteCount++;
-          if (drained == null) {
-            node.write(request, recordingCallback, nowNanos);
-          } else {
-            recordingCallback.accept(new WriteResult.Refused(WriteResult.Cause.NOT_SERVING));
-          }
+          node.write(request, recordingCallback, nowNanos);
         });
   }
 
@@ -148,11 +144,8 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
     writableKeys = keys;
   }
 
-  /** Refuses new writes, and waits up to {@code timeout} for the pending ones. */
-  void drainWrites(Duration timeout) {
-    CompletableFuture<Boolean> future = new CompletableFuture<>();
-    context.transport().execute(() -> drained = future);
-    future.completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS).join();
+  HandoverGate getHandoverGate() {
+    return handoverGate;
   }
 
   /**
@@ -274,11 +267,17 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
     status = current;
     chain = node.getDeltaSource().getChain();
     nextTick = node.getNextTick(nowNanos);
-
-    if (drained != null && pendingWriteCount == 0) {
-      drained.complete(true);
-    }
     return deadlineNanos;
+  }
+
+  /** Returns whether an election is running, or this replica has won it and does not yet serve. */
+  private boolean isLeaderAwaited() {
+    OriginStatus current = status;
+    boolean isStarting =
+        isLeaderOf(getShard())
+            && current.state() != OriginStatus.State.SERVING
+            && current.rollback() == null;
+    return (isStarting || store.getLeaderIndex() == ShardStore.NO_LEADER) && store.hasQuorum();
   }
 
   /** Wakes each executor once per commit, so that its responses share system calls. */

@@ -85,24 +85,49 @@ final class OriginHandler implements HttpHandler {
       exchange.respond(Responses.createMethodNotAllowed(exchange, "GET, HEAD, PUT, DELETE"));
       return;
     }
-    int shard = topology.getShard(path);
-    if (!localShard.isLeaderOf(shard)) {
-      redirect(exchange, context, localShard, shard, path);
-    } else if (isRead) {
+    runOnLeader(exchange, path, () -> serveKey(exchange, path, isRead));
+  }
+
+  private void serveKey(HttpExchange exchange, String key, boolean isRead) {
+    if (isRead) {
       List<Version> after = Requests.parseAfter(exchange.getHeaders(), topology.shardCount());
-      read(exchange, path, after, context.clock().readNanos());
-    } else if (method.equals(HttpMethod.DELETE)) {
-      write(exchange, Change.createDelete(path));
+      read(exchange, key, after, context.clock().readNanos());
+    } else if (exchange.getMethod().equals(HttpMethod.DELETE)) {
+      write(exchange, Change.createDelete(key));
     } else {
       String contentType = parseContentType(exchange.getHeaders());
+      // The leader may change while the body arrives.
       exchange.readBody(
-          Value.MAX_BODY_BYTES, body -> write(exchange, new Change(path, contentType, body)));
+          Value.MAX_BODY_BYTES,
+          body ->
+              runOnLeader(
+                  exchange, key, () -> write(exchange, new Change(key, contentType, body))));
     }
   }
 
   @Override
   public LongSupplier getArrivalClock() {
     return context.clock()::readNanos;
+  }
+
+  /** Runs {@code action} if this replica leads the shard of {@code key}; otherwise redirects. */
+  private void runOnLeader(HttpExchange exchange, String key, Runnable action) {
+    int shard = topology.getShard(key);
+    if (shard != localShard.getShard()) {
+      redirect(exchange, context, localShard, shard, key);
+      return;
+    }
+    Runnable dispatch =
+        () -> {
+          if (localShard.isLeaderOf(shard)) {
+            action.run();
+          } else {
+            redirect(exchange, context, localShard, shard, key);
+          }
+        };
+    localShard
+        .getHandoverGate()
+        .runWhenOpen(exchange.getArrivalNanos(), exchange::execute, dispatch);
   }
 
   private HttpHandler getEndpoint(String path) {

@@ -31,7 +31,6 @@ import dev.candor.server.store.StoreIdentity;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -41,9 +40,6 @@ import org.jspecify.annotations.Nullable;
 
 /** An origin process's own parts: the store, the {@link OriginNode} and the HTTP handlers. */
 public final class OriginServer implements ManagedNode {
-
-  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(2);
-
   private final ResourceStack resources;
   private final OriginNode node;
   private final ShardStore store;
@@ -110,6 +106,7 @@ public final class OriginServer implements ManagedNode {
     }
     placementGate = new PlacementGate(context, threads, store, localShard, node.getReader());
     admissionGate = new AdmissionGate(context, identity, placementGate);
+    store.setHandoverAction(localShard.getHandoverGate()::handOverLeadership);
     store.start(admissionGate);
   }
 
@@ -196,8 +193,10 @@ public final class OriginServer implements ManagedNode {
 
   @Override
   public void leave() {
-    localShard.drainWrites(DRAIN_TIMEOUT);
-    store.transferLeadership();
+    store.announceLeaving();
+    if (history != null && localShard.isLeaderOf(localShard.getShard())) {
+      localShard.getHandoverGate().handOverLeadership();
+    }
   }
 
   @Override

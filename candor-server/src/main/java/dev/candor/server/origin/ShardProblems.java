@@ -32,9 +32,13 @@ final class ShardProblems {
     }
     return status.state() == OriginStatus.State.STARTING
         ? Problem.createRefusal("starting", "shard " + shard + " is starting")
-        : Problem.createRefusal(
-            "no_leader",
-            "shard " + shard + " has no leader that can prove its quorum and finish its commits");
+        : describeNoLeader();
+  }
+
+  Problem describeNoLeader() {
+    return Problem.createRefusal(
+        "no_leader",
+        "shard " + shard + " has no leader that can prove its quorum and finish its commits");
   }
 
   /** Explains a result other than {@link WriteResult.Written}. */

@@ -18,6 +18,7 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppenderBase;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
+import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.util.LifeCycle;
 import org.slf4j.Logger;
@@ -136,7 +137,8 @@ final class FollowerAppender extends LogAppenderBase {
   }
 
   private void sendSnapshot(SnapshotInfo snapshot) throws IOException {
-    stateMachine.postponeSnapshots();
+    long snapshotBytes = snapshot.getFiles().stream().mapToLong(FileInfo::getFileSize).sum();
+    stateMachine.postponeSnapshots(snapshotBytes);
     // The follower needs a call within each election timeout, so it receives chunks meanwhile.
     CompletableFuture<Void> verification = stateMachine.verifySnapshot(snapshot);
     for (InstallSnapshotRequestProto request :
@@ -158,7 +160,7 @@ final class FollowerAppender extends LogAppenderBase {
       } else if (!reply.getServerReply().getSuccess()) {
         throw new IOException("the snapshot was rejected with " + reply.getResult());
       }
-      stateMachine.postponeSnapshots();
+      stateMachine.postponeSnapshots(snapshotBytes);
     }
     getFollower().setSnapshotIndex(snapshot.getIndex());
   }

@@ -50,7 +50,7 @@ final class QuorumProber implements AutoCloseable {
   private final List<Thread> threads = new ArrayList<>();
   private final Map<Integer, Confirmation> confirmations = new HashMap<>();
   private final Set<Integer> unreachableIndexes = ConcurrentHashMap.newKeySet();
-  private final Map<Integer, Long> currentSinceNanos = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> eligibleSinceNanos = new ConcurrentHashMap<>();
   private volatile Confirmation quorumConfirmation = new Confirmation(0, Stamps.NONE);
   private volatile boolean isClosed;
 
@@ -88,9 +88,14 @@ final class QuorumProber implements AutoCloseable {
     return confirmation.term == term ? confirmation.sendNanos : Stamps.NONE;
   }
 
-  /** Returns since when a peer has reported a current disk without a break, or the maximum. */
-  long getCurrentSinceNanos(int peerIndex) {
-    return currentSinceNanos.getOrDefault(peerIndex, Long.MAX_VALUE);
+  /** Returns since when a peer has been current and not leaving, or {@link Long#MAX_VALUE}. */
+  long getEligibleSinceNanos(int peerIndex) {
+    return eligibleSinceNanos.getOrDefault(peerIndex, Long.MAX_VALUE);
+  }
+
+  /** Returns whether a majority answered one of the last few rounds, of any term. */
+  boolean hasQuorum() {
+    return quorumConfirmation.sendNanos > clock.readNanos() - 3 * FOLLOWER_INTERVAL.toNanos();
   }
 
   List<Integer> getUnreachableIndexes() {
@@ -126,11 +131,14 @@ final class QuorumProber implements AutoCloseable {
       addConfirmation(peerIndex, new Confirmation(term, sendNanos));
     }
     LogBounds disk = parts.stateMachine.getBounds();
-    if (report != null && report.state() == RecoveryGate.State.CURRENT) {
-      currentSinceNanos.putIfAbsent(peerIndex, sendNanos);
+    boolean isCurrent = report != null && report.state() == RecoveryGate.State.CURRENT;
+    if (report != null && isCurrent) {
       parts.lag.addReport(peerIndex, sendNanos, report.bounds().max(disk));
+    }
+    if (report != null && isCurrent && !report.isLeaving()) {
+      eligibleSinceNanos.putIfAbsent(peerIndex, sendNanos);
     } else {
-      currentSinceNanos.remove(peerIndex);
+      eligibleSinceNanos.remove(peerIndex);
     }
     parts.gate.update(peerIndex, report, disk);
   }

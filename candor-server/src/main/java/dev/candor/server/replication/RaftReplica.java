@@ -11,7 +11,6 @@ import dev.candor.server.store.ShardStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
@@ -51,6 +50,7 @@ final class RaftReplica implements AutoCloseable {
   private final ReplicaLinks links;
   private final RaftTransport transport;
   private final QuorumProber prober;
+  private final LeaderPreference preference;
   private final RaftServer server;
   private final RaftServer.Division division;
   private final ClientId clientId = ClientId.randomId();
@@ -70,6 +70,13 @@ final class RaftReplica implements AutoCloseable {
     prober =
         new QuorumProber(
             group, new QuorumProber.Parts(links, gate, stateMachine, transport, lag), clock);
+    preference =
+        new LeaderPreference(
+            group.config().shards(),
+            group.getShard(),
+            group.getOwnIndex(),
+            clock.readNanos(),
+            prober::getEligibleSinceNanos);
     server =
         RaftServer.newBuilder()
             .setServerId(ReplicaGroup.toPeerId(group.getOwnIndex()))
@@ -194,6 +201,19 @@ final class RaftReplica implements AutoCloseable {
     };
   }
 
+  boolean hasQuorum() {
+    return isCaughtUp && prober.hasQuorum();
+  }
+
+  void announceLeaving() {
+    gate.announceLeaving();
+  }
+
+  /** Returns whether this leader should now hand over to the preferred replica. */
+  boolean tryStartHandover() {
+    return preference.tryStartHandover(transport.listCurrentFollowers(), clock.readNanos());
+  }
+
   /**
    * Transfers the leadership until another replica has it, or the others are no majority. If the
    * successor is slow, this replica can win the election that it started.
@@ -226,22 +246,17 @@ final class RaftReplica implements AutoCloseable {
     return reachableCount > group.getReplicaCount() / 2;
   }
 
-  /**
-   * Asks a current follower to start an election, and waits for its result. It prefers the one that
-   * has run longest, because a JVM that has just restarted can need more than a lease to take over.
-   */
+  /** Asks a current follower to start an election, and waits for its result. */
   private void transferLeadership() {
     if (!division.getInfo().isLeader()) {
       return;
     }
     RaftPeerId successor =
         transport.listCurrentFollowers().stream()
-            .min(
-                Comparator.comparingLong(
-                    follower ->
-                        prober.getCurrentSinceNanos(ReplicaGroup.toIndex(follower.getId()))))
-            .orElseGet(transport::findBestFollower)
-            .getId();
+            .min(preference.orderSuccessors(clock.readNanos()))
+            .map(ReplicaGroup::toPeerId)
+            .orElseGet(() -> transport.findBestFollower().getId());
+    LOGGER.info("Handing the leadership to replica {}", successor);
     try {
       server.transferLeadership(
           new TransferLeadershipRequest(

@@ -141,8 +141,10 @@ public final class RaftTransport implements RaftServerRpc, ServerFactory {
             .thenComparing(FollowerInfo::getLastRpcResponseTime));
   }
 
-  /** Lists the followers that are about as current and responsive as the best one. */
-  List<FollowerInfo> listCurrentFollowers() {
+  /**
+   * Lists the indexes of the followers that are about as current and responsive as the best one.
+   */
+  List<Integer> listCurrentFollowers() {
     FollowerInfo best = findBestFollower();
     long minIndex = best.getMatchIndex() - MAX_LAG_ENTRIES;
     Timestamp minResponseTime = best.getLastRpcResponseTime().addTimeMs(-MAX_LAG_MILLIS);
@@ -151,6 +153,7 @@ public final class RaftTransport implements RaftServerRpc, ServerFactory {
             follower ->
                 follower.getMatchIndex() >= minIndex
                     && follower.getLastRpcResponseTime().compareTo(minResponseTime) >= 0)
+        .map(follower -> ReplicaGroup.toIndex(follower.getId()))
         .toList();
   }
 

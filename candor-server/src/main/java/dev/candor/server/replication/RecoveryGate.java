@@ -37,6 +37,7 @@ final class RecoveryGate {
   private final Map<Integer, ReplicaReport> reports = new HashMap<>();
   private @Nullable LogBounds bounds;
   private boolean isCurrent;
+  private boolean isLeaving;
   private long votedTerm;
   private int votedIndex;
 
@@ -58,8 +59,12 @@ final class RecoveryGate {
         memory.setPeerId(probe.senderIndex(), probe.memoryId());
       }
       LogBounds reported = new LogBounds(Math.max(stored.term(), getTerm()), stored.lastEntry());
-      return new ReplicaReport(state, reported, memory.getPeerId(probe.senderIndex()));
+      return new ReplicaReport(state, reported, memory.getPeerId(probe.senderIndex()), isLeaving);
     }
+  }
+
+  synchronized void announceLeaving() {
+    isLeaving = true;
   }
 
   /** Takes a peer's report, or null if it did not answer, with the state of this replica's disk. */

@@ -130,8 +130,6 @@ public record ReplicaGroup(
     // A replica that is down must not make the others' logs grow.
     RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
     RaftServerConfigKeys.Log.setPurgeGap(properties, 1);
-    RaftServerConfigKeys.Log.setPurgePreservationLogNum(
-        properties, config.replication().snapshotEntries() / 4);
     return properties;
   }
 }

@@ -8,15 +8,18 @@ import org.apache.ratis.server.protocol.TermIndex;
  * A replica's answer to a probe.
  *
  * @param registeredMemoryId the {@link HostMemory} that the probe's sender last registered, or 0
+ * @param isLeaving whether the replica is about to stop
  */
-record ReplicaReport(RecoveryGate.State state, LogBounds bounds, long registeredMemoryId) {
+record ReplicaReport(
+    RecoveryGate.State state, LogBounds bounds, long registeredMemoryId, boolean isLeaving) {
   static ReplicaReport decode(byte[] encoded) {
     WireReader reader = new WireReader(encoded);
     return new ReplicaReport(
         reader.readEnum(RecoveryGate.State.values()),
         new LogBounds(
             reader.readVarLong(), TermIndex.valueOf(reader.readVarLong(), reader.readVarLong())),
-        reader.readLong());
+        reader.readLong(),
+        reader.readBoolean());
   }
 
   byte[] encode() {
@@ -26,6 +29,7 @@ record ReplicaReport(RecoveryGate.State state, LogBounds bounds, long registered
     writer.writeVarLong(bounds.lastEntry().getTerm());
     writer.writeVarLong(bounds.lastEntry().getIndex());
     writer.writeLong(registeredMemoryId);
+    writer.writeBoolean(isLeaving);
     return writer.toByteArray();
   }
 }

@@ -38,6 +38,7 @@ public final class ReplicatedStore implements ShardStore {
   private final ExecutorService supervisor = StorageThreads.createPool("replica-supervisor", 1);
   private volatile @Nullable RaftReplica replica;
   private volatile @Nullable String failure;
+  private volatile Runnable handoverAction = this::transferLeadership;
   private @Nullable DamagedStoreException damage;
 
   public ReplicatedStore(ReplicaGroup group, DataDirectory directory, LeaseClock clock) {
@@ -89,6 +90,25 @@ public final class ReplicatedStore implements ShardStore {
   @Override
   public void createCheckpoint(Path target) throws IOException {
     Objects.requireNonNull(replica, "the replica is restarting").createCheckpoint(target);
+  }
+
+  @Override
+  public boolean hasQuorum() {
+    RaftReplica current = replica;
+    return current != null && current.hasQuorum();
+  }
+
+  @Override
+  public void setHandoverAction(Runnable action) {
+    handoverAction = action;
+  }
+
+  @Override
+  public void announceLeaving() {
+    RaftReplica current = replica;
+    if (current != null) {
+      current.announceLeaving();
+    }
   }
 
   @Override
@@ -163,6 +183,9 @@ public final class ReplicatedStore implements ShardStore {
             LOGGER.info("Elected leader of shard {} for term {}", group.getShard(), term);
             listener.onLeadershipStarted(current.createLog(term), current.createAuthority(term));
           }
+        }
+        if (term > 0 && current.tryStartHandover()) {
+          Thread.ofPlatform().name("replica-handover").daemon().start(handoverAction);
         }
         var _ = changes.tryAcquire(POLL_MILLIS, TimeUnit.MILLISECONDS);
       }

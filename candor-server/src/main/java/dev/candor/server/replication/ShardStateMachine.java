@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -52,6 +53,9 @@ final class ShardStateMachine extends BaseStateMachine {
   /** Bounds the replay at a restart to about 2 s, and fits in one RocksDB write buffer. */
   private static final long SNAPSHOT_BYTES = 48 << 20;
 
+  /** Intervals are random, so that neither a shard's replicas nor a host's snapshot together. */
+  private static final double MIN_INTERVAL_FRACTION = 0.75;
+
   private static final long POSTPONEMENT_NANOS = TimeUnit.SECONDS.toNanos(20);
 
   private final NodeConfig config;
@@ -64,9 +68,11 @@ final class ShardStateMachine extends BaseStateMachine {
   private volatile @Nullable RocksStore store;
   private volatile @Nullable IOException failure;
   private volatile long earliestSnapshotNanos = System.nanoTime();
-  private long reportedSnapshotIndex;
+  private long snapshotIndex;
   private long entriesSinceSnapshot;
   private long bytesSinceSnapshot;
+  private double intervalFraction = ThreadLocalRandom.current().nextDouble(0.25, 1);
+  private volatile long postponedSnapshotBytes;
 
   /** Creates a state machine that runs {@code changeListener} when its role or health changes. */
   ShardStateMachine(NodeConfig config, DataDirectory directory, Runnable changeListener) {
@@ -100,8 +106,8 @@ final class ShardStateMachine extends BaseStateMachine {
     store = openStore();
     pendingFragments.clear();
     setLastAppliedTermIndex(Objects.requireNonNull(getLatestSnapshot()).getTermIndex());
-    reportedSnapshotIndex = getLastAppliedTermIndex().getIndex();
-    LOGGER.info("Loaded the snapshot at log index {}", reportedSnapshotIndex);
+    snapshotIndex = getLastAppliedTermIndex().getIndex();
+    LOGGER.info("Loaded the snapshot at log index {}", snapshotIndex);
   }
 
   /** Ratis requires this state before {@link #reinitialize}, which needs no pause here. */
@@ -123,25 +129,26 @@ final class ShardStateMachine extends BaseStateMachine {
     return CompletableFuture.completedFuture(Message.EMPTY);
   }
 
-  /** Starts a snapshot if one is due, and returns the index of one that has finished, once. */
+  /**
+   * Starts a snapshot if one is due. After each one that has finished, returns once the index of
+   * the one before it, up to which Ratis deletes the log. A follower that lags by less than an
+   * interval therefore needs no snapshot. Ratis's own setting for this counts entries, not bytes.
+   */
   @Override
   public long takeSnapshot() {
-    boolean isDue =
-        entriesSinceSnapshot >= config.replication().snapshotEntries()
-            || bytesSinceSnapshot >= SNAPSHOT_BYTES;
-    if (isDue
-        && System.nanoTime() - earliestSnapshotNanos >= 0
-        && isTakingSnapshot.compareAndSet(false, true)) {
+    if (isSnapshotDue() && isTakingSnapshot.compareAndSet(false, true)) {
       entriesSinceSnapshot = 0;
       bytesSinceSnapshot = 0;
+      intervalFraction = ThreadLocalRandom.current().nextDouble(MIN_INTERVAL_FRACTION, 1);
       snapshotThread.execute(this::runSnapshot);
     }
     long index = Objects.requireNonNull(getLatestSnapshot()).getIndex();
-    if (index <= reportedSnapshotIndex || index > getLastAppliedTermIndex().getIndex()) {
+    if (index <= snapshotIndex || index > getLastAppliedTermIndex().getIndex()) {
       return RaftLog.INVALID_LOG_INDEX;
     }
-    reportedSnapshotIndex = index;
-    return index;
+    long previousIndex = snapshotIndex;
+    snapshotIndex = index;
+    return previousIndex;
   }
 
   @Override
@@ -171,8 +178,12 @@ final class ShardStateMachine extends BaseStateMachine {
     closeStore();
   }
 
-  /** Keeps the current snapshot, and the log after it, for a replica that is receiving them. */
-  void postponeSnapshots() {
+  /**
+   * Keeps the current snapshot, and the log after it, for a replica that is receiving them. This
+   * ends when the log has grown by {@code snapshotBytes}: such a replica would never catch up.
+   */
+  void postponeSnapshots(long snapshotBytes) {
+    postponedSnapshotBytes = snapshotBytes;
     earliestSnapshotNanos = System.nanoTime() + POSTPONEMENT_NANOS;
   }
 
@@ -222,6 +233,14 @@ final class ShardStateMachine extends BaseStateMachine {
     return new LogBounds(
         division.getInfo().getCurrentTerm(),
         logEntry == null || logEntry.compareTo(snapshotEntry) < 0 ? snapshotEntry : logEntry);
+  }
+
+  private boolean isSnapshotDue() {
+    if (System.nanoTime() - earliestSnapshotNanos < 0) {
+      return bytesSinceSnapshot >= SNAPSHOT_BYTES + postponedSnapshotBytes;
+    }
+    return entriesSinceSnapshot >= intervalFraction * config.replication().snapshotEntries()
+        || bytesSinceSnapshot >= intervalFraction * SNAPSHOT_BYTES;
   }
 
   private void applyFragment(CommitFragment fragment, TermIndex position) {

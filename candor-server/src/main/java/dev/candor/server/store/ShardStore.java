@@ -39,6 +39,22 @@ public interface ShardStore extends AutoCloseable {
    */
   void createCheckpoint(Path target) throws IOException;
 
+  /**
+   * Returns whether a majority has just answered, so that a missing leader is about to be found.
+   */
+  default boolean hasQuorum() {
+    return false;
+  }
+
+  /**
+   * Sets the action that must call {@link #transferLeadership} when another replica should lead. It
+   * runs on a thread of its own.
+   */
+  default void setHandoverAction(Runnable action) {}
+
+  /** Asks the other replicas never to hand the leadership to this one, which will stop. */
+  default void announceLeaving() {}
+
   /** Hands the leadership to another replica, if there is one. */
   default void transferLeadership() {}
 

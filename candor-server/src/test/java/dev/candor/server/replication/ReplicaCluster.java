@@ -37,6 +37,7 @@ abstract class ReplicaCluster {
   final LeaseClock clock = new LeaseClock(System::nanoTime, System::currentTimeMillis);
   final List<Replica> replicas = new ArrayList<>();
   final List<String> endpoints = new ArrayList<>();
+  int snapshotEntries = 16;
   @TempDir Path root;
   private Path memoryRoot;
 
@@ -53,8 +54,8 @@ abstract class ReplicaCluster {
     void start() throws IOException {
       NodeConfig config =
           ConfigLoader.parse(
-              "{role: origin, origin: {replica: %d}, replication: {snapshot_entries: 16, memory_dir: '%s'}, shards: [%s]}"
-                  .formatted(index, memoryPath, endpoints));
+              "{role: origin, origin: {replica: %d}, replication: {snapshot_entries: %d, memory_dir: '%s'}, shards: [%s]}"
+                  .formatted(index, snapshotEntries, memoryPath, endpoints));
       directory = DataDirectory.lock(path);
       store =
           new ReplicatedStore(

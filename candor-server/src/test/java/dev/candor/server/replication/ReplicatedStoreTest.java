@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.candor.core.origin.StampAuthority;
 import dev.candor.server.store.CommitLog;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -18,6 +19,52 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ReplicatedStoreTest extends ReplicaCluster {
+  @Test
+  void leadershipReturnsToThePreferredHost() throws Exception {
+    endpoints.set(0, endpoints.getFirst().replace("127.0.0.1", "localhost"));
+    for (Replica replica : replicas) {
+      replica.stop();
+    }
+    replicas.get(1).start();
+    replicas.get(2).start();
+    write(1, 10);
+
+    replicas.getFirst().start();
+
+    await().atMost(TIMEOUT).until(() -> replicas.getFirst().log != null);
+  }
+
+  @Test
+  void logIsBoundedInBytes() throws Exception {
+    snapshotEntries = 4_096;
+    for (Replica replica : replicas) {
+      replica.stop();
+      replica.start();
+    }
+    for (int count = 0; count < 200; count++) {
+      write(count % 4, 1 << 20);
+    }
+
+    for (Replica replica : replicas) {
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(
+              () -> {
+                write(0, 1);
+                assertThat(countLogBytes(replica)).isBetween(1L << 20, 112L << 20);
+              });
+    }
+  }
+
+  private static long countLogBytes(Replica replica) throws IOException {
+    try (Stream<Path> groups = Files.list(replica.path.resolve("raft"))) {
+      Path group = groups.filter(Files::isDirectory).findAny().orElseThrow();
+      try (Stream<Path> segments = Files.list(group.resolve("current"))) {
+        return segments.mapToLong(segment -> segment.toFile().length()).sum();
+      }
+    }
+  }
+
   @Test
   void leaderHandsOverToTheFollowerThatWasNotRestarted() throws Exception {
     Replica leader = write(1, 10);

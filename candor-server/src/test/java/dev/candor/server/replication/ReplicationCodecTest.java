@@ -36,7 +36,11 @@ class ReplicationCodecTest {
       @ForAll @LongRange(max = 1L << 60) long index,
       @ForAll long memoryId) {
     var report =
-        new ReplicaReport(state, new LogBounds(term + 1, TermIndex.valueOf(term, index)), memoryId);
+        new ReplicaReport(
+            state,
+            new LogBounds(term + 1, TermIndex.valueOf(term, index)),
+            memoryId,
+            index % 2 == 0);
     var probe = new ReplicaProbe((int) (index % 5), memoryId, term % 2 == 0);
 
     assertThat(ReplicaProbe.decode(probe.encode())).isEqualTo(probe);
