@@ -2,10 +2,13 @@ package dev.candor.cli.store;
 
 import static dev.candor.cli.store.Deployment.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.candor.cli.Candor;
 import dev.candor.server.store.BackupArchive;
 import dev.candor.server.store.DataDirectory;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
@@ -80,6 +83,58 @@ class ForeignDataTest {
   }
 
   @Test
+  void copyThatRanAtOtherAddressesIsAStrangerToItsSource() throws Exception {
+    String production = "shards: [" + nodes.formatAddresses(0, 1, 2) + "]";
+    String staging = "shards: [" + nodes.formatAddresses(3, 4, 5) + "]";
+    startReplicas("production", production);
+    writeValue(0, KEY, "production");
+    waitUntilAsserted(() -> assertThat(readClusterId("production-0")).isNotEmpty());
+    nodes.rebootHosts();
+    for (int replica = 0; replica < 3; replica++) {
+      String source = root.resolve("production-" + replica).toString();
+      Candor.run(new ProcessBuilder("cp", "-R", source, root + "/staging-" + replica));
+      nodes.startOrigin(3 + replica, "staging-" + replica, staging);
+    }
+    waitUntilServed(3, KEY, "production");
+    writeValue(3, KEY, "staging");
+    waitUntilAsserted(
+        () -> assertThat(readClusterId("staging-0")).isNotEqualTo(readClusterId("production-0")));
+    nodes.stopNode(3);
+
+    startReplicas("production", production);
+    nodes.stopNode(0);
+    nodes.startOrigin(0, "staging-0", production);
+    assertReplicaIsRefused(0);
+    waitUntilServed(1, KEY, "production");
+
+    nodes.stopNode(0);
+    nodes.startOrigin(3, "staging-0", staging);
+    waitUntilAsserted(() -> assertThat(nodes.getAdmin(3, "/readyz").statusCode()).isEqualTo(200));
+  }
+
+  @Test
+  void singleCopyWithoutItsDatabaseServesNothingAlthoughNoEdgeRuns() throws Exception {
+    String settings =
+        "shards: [%s, %s]\nroutes: [{path: /**, access: public, placement: {shard: 1}}]"
+            .formatted(nodes.formatAddresses(0), nodes.formatAddresses(1));
+    nodes.startOrigin(0, "shard-0", settings);
+    nodes.startOrigin(1, "shard-1", settings);
+    writeValue(1, KEY, "saved");
+    waitUntilAsserted(() -> assertThat(readClusterId("shard-1")).isNotEmpty());
+    // Origins report their positions once a second.
+    Thread.sleep(2_500);
+    nodes.stopNode(1);
+
+    nodes.startOrigin(1, "empty", settings);
+    waitUntilAsserted(() -> assertThat(nodes.get(1, KEY).body()).contains("accept-loss"));
+    nodes.stopNode(1);
+
+    Files.move(root.resolve("shard-1/store"), root.resolve("removed"));
+    assertThatThrownBy(() -> nodes.startOrigin(1, "shard-1", settings))
+        .hasMessageContaining("its database is missing");
+  }
+
+  @Test
   void foreignEdgeOnASeedsAddressIsRefused() throws Exception {
     String seeds = "\nseeds: " + nodes.formatAddresses(2);
     String production = "shards: [" + nodes.formatAddresses(0) + "]" + seeds;
@@ -125,6 +180,13 @@ class ForeignDataTest {
     assertWritesAreRefused(0, "belongs to cluster");
     assertThat(nodes.get(0, KEY).statusCode()).isEqualTo(503);
     assertThat(nodes.getAdmin(1, "/readyz").statusCode()).isEqualTo(200);
+  }
+
+  private List<String> readClusterId(String directoryName) throws IOException {
+    return Files.readAllLines(root.resolve(directoryName).resolve(DataDirectory.IDENTITY_FILE))
+        .stream()
+        .filter(line -> line.startsWith("cluster_id"))
+        .toList();
   }
 
   private void assertWritesAreRefused(int nodeIndex, String reason) {

@@ -1,5 +1,6 @@
 package dev.candor.core.origin;
 
+import dev.candor.core.causal.Position;
 import dev.candor.core.node.Topology;
 import dev.candor.core.wire.Lane;
 import dev.candor.core.wire.Message;
@@ -8,7 +9,9 @@ import dev.candor.core.wire.TrafficKind;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
 
-/** The exchanges between shards: to confirm a dependency, and a change of the placement rules. */
+/**
+ * The exchanges between shards: to confirm dependencies and placement rules, and report positions.
+ */
 public sealed interface OriginMessage extends Message {
   /** Asks for the receiver's sealed tick. A replica that does not serve stays silent. */
   record TickQuery(long queryNanos) implements OriginMessage {
@@ -51,18 +54,31 @@ public sealed interface OriginMessage extends Message {
     }
   }
 
-  static OriginMessage decode(WireReader reader) {
-    int type = reader.readVarInt(2);
-    if (type == 2) {
-      return new PlacementCheck(reader.readLong(), reader.readLong(), reader.readBoolean());
+  /**
+   * The position of the sender's shard, which is unknown while it starts, or the furthest one that
+   * the sender has seen of the receiver's.
+   */
+  record PositionReport(int shard, Position position) implements OriginMessage {
+    @Override
+    public void encode(WireWriter writer) {
+      writer.writeVarLong(3);
+      writer.writeVarLong(shard);
+      position.encode(writer);
     }
-    return type == 1
-        ? new TickReport(
-            reader.readSignedVarLong(),
-            Topology.decodeShard(reader),
-            reader.readVarLong(),
-            reader.readSignedVarLong())
-        : new TickQuery(reader.readSignedVarLong());
+  }
+
+  static OriginMessage decode(WireReader reader) {
+    return switch (reader.readVarInt(3)) {
+      case 0 -> new TickQuery(reader.readSignedVarLong());
+      case 1 ->
+          new TickReport(
+              reader.readSignedVarLong(),
+              Topology.decodeShard(reader),
+              reader.readVarLong(),
+              reader.readSignedVarLong());
+      case 2 -> new PlacementCheck(reader.readLong(), reader.readLong(), reader.readBoolean());
+      default -> new PositionReport(Topology.decodeShard(reader), Position.decode(reader));
+    };
   }
 
   @Override

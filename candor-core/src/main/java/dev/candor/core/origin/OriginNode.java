@@ -181,7 +181,9 @@ public final class OriginNode implements StateMachine {
     long deadlineNanos = Long.MAX_VALUE;
     if (leadership != null) {
       deadlineNanos =
-          nowNanos < witnessDeadlineNanos ? witnessDeadlineNanos : leadership.poll(nowNanos);
+          nowNanos < witnessDeadlineNanos
+              ? Math.min(witnessDeadlineNanos, leaders.announceStart(nowNanos))
+              : leadership.poll(nowNanos);
     }
     deadlineNanos = Math.min(deadlineNanos, publisher.poll(nowNanos));
     return Math.min(deadlineNanos, fillService.poll(nowNanos));
@@ -222,9 +224,16 @@ public final class OriginNode implements StateMachine {
     } else if (message instanceof OriginMessage.TickReport report
         && report.shard() < context.topology().shardCount()) {
       context.clock().advanceTo(report.sealedTick(), nowNanos);
-      leaders.onReport(sender, report);
       if (sequencer != null) {
         sequencer.getDependencies().onReport(report, nowNanos);
+      }
+    } else if (message instanceof OriginMessage.PositionReport report
+        && report.shard() < context.topology().shardCount()) {
+      context.clock().advanceTo(report.position().tick(), nowNanos);
+      if (report.shard() == settings.shard()) {
+        sealedShard.onWitness(sender, report.position(), 0, nowNanos);
+      } else {
+        leaders.onReport(sender, report);
       }
     }
   }

@@ -112,6 +112,11 @@ public final class StoreKeys {
     return createKey('m', 4);
   }
 
+  /** Maps to the wall-clock second at which this copy's last full compaction began. */
+  public static byte[] forCompactionTime() {
+    return createKey('m', 17);
+  }
+
   /** Maps to the {@link StoredPlacement}. */
   static byte[] forPlacement() {
     return createKey('m', 16);

@@ -18,7 +18,7 @@ public sealed interface WriteResult {
     IDEMPOTENCY_KEY_REUSED("a recent write with other content had this Idempotency-Key"),
     TOO_MANY_IDEMPOTENCY_KEYS(
         "the idempotency keys of the last 2 minutes fill 1/8 of the origin's heap"),
-    STORE_FAILED("nothing was written, because the disk is full or refuses writes"),
+    STORE_FAILED("nothing was written, because the disk is full, or the store is damaged"),
     OVERLOADED("the write queue is full, or the store is too slow to drain it");
 
     private final String description;

@@ -62,6 +62,11 @@ final class Flights {
 
   void onQuery(Address sender, RegionMessage.Query message, long nowNanos) {
     FillQuery query = message.query();
+    if (context.environment().topology().getShard(query.key()) != slot.shard) {
+      // The asker has other placement rules, and would take an entry for one of its own shard.
+      context.send(sender, new RegionMessage.Refusal(slot.shard, query.key()));
+      return;
+    }
     var asker = new Flight.Asker(sender, query.heldVersions());
     Entry entry = context.store().find(query.key(), query.tick(), query.isExact());
     if (entry == null && slot.isOwner()) {

@@ -3,6 +3,8 @@ package dev.candor.core.origin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.core.WireCopies;
+import dev.candor.core.causal.Lineage;
+import dev.candor.core.causal.Position;
 import dev.candor.core.node.Topology;
 import dev.candor.core.wire.Message;
 import java.util.List;
@@ -21,6 +23,7 @@ class OriginMessageTest {
     for (Message message :
         List.of(
             new OriginMessage.TickQuery(queryNanos),
+            new OriginMessage.PositionReport(shard, new Position(new Lineage(1, 2, 3), tick)),
             new OriginMessage.TickReport(queryNanos, shard, tick, offsetNanos))) {
       assertThat(WireCopies.copyMessage(message)).isEqualTo(message);
     }

@@ -153,9 +153,20 @@ class OriginNodeTest {
   }
 
   @Test
+  void emptyDiskNeverServesWhileAnotherShardIsReachable() {
+    start(0, new MemoryStore());
+    for (int millis = 0; millis < 200; millis++) {
+      advanceMillis(1);
+      assertThat(nodes[0].getReader().getSeal()).isNull();
+    }
+    assertThat(nodes[0].getStatus().state()).isEqualTo(State.ROLLED_BACK);
+  }
+
+  @Test
   void emptyDiskStopsServingAtALateWitness() {
     write(0);
     Position witness = nodes[0].getStatus().position();
+    isPartitioned = true;
     start(0, new MemoryStore());
     advanceMillis(200);
     write(0);

@@ -18,6 +18,7 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.cookie.Cookie;
 import io.netty.handler.codec.http.cookie.ServerCookieDecoder;
+import io.netty.util.AsciiString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +26,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -42,8 +44,10 @@ public final class AccessControl implements AutoCloseable {
   public static final AccessControl OPEN = create(ConfigLoader.parse("{}"));
 
   private static final String BEARER_PREFIX = "Bearer ";
-  private static final List<String> PROXY_FIELD_NAMES =
-      List.of("forwarded", "x-forwarded-for", "x-real-ip", "via");
+  private static final List<AsciiString> PROXY_FIELD_NAMES =
+      Stream.of("forwarded", "x-forwarded-for", "x-real-ip", "via")
+          .map(AsciiString::cached)
+          .toList();
   private static final Pattern LOOPBACK_ORIGIN =
       Pattern.compile("https?://(?:localhost|127(?:\\.[0-9]+){3}|\\[::1])(?::[0-9]+)?");
 
@@ -51,6 +55,7 @@ public final class AccessControl implements AutoCloseable {
 
   private final Route[] routes;
   private final @Nullable String cookieName;
+  private final boolean hasPrivateRoutes;
   private final boolean clientPortIsLoopback;
   private final boolean adminPortIsLoopback;
   private final @Nullable FileReloader<TokenSet> writeTokens;
@@ -79,6 +84,7 @@ public final class AccessControl implements AutoCloseable {
             .filter(route -> route.access() == RouteConfig.Access.JWT)
             .map(RouteConfig::claim)
             .collect(Collectors.toSet());
+    hasPrivateRoutes = !claimNames.isEmpty();
     JwtConfig jwt = access.jwt();
     cookieName = jwt == null ? null : jwt.cookie();
     ConfigException.require(
@@ -113,10 +119,16 @@ public final class AccessControl implements AutoCloseable {
 
   /** Authorizes a read. Returns the reader's principal on a JWT route, and null on a public one. */
   public @Nullable String checkRead(String key, HttpHeaders headers) {
+    if (isOpenOnlyLocally(key) && isRelayed(headers::get)) {
+      throw createNoRoute(key);
+    }
     return checkRead(key, getAuthorization(headers));
   }
 
   public @Nullable String checkRead(String key, DirectRequest request) {
+    if (isOpenOnlyLocally(key) && isRelayed(request::getField)) {
+      throw createNoRoute(key);
+    }
     return checkRead(key, getAuthorization(request));
   }
 
@@ -137,7 +149,10 @@ public final class AccessControl implements AutoCloseable {
     String principal = authorizeReader(route, path, authorization);
     if (PathReadings.isAmbiguous(path)) {
       for (String reading : PathReadings.listReadings(path, isProxied)) {
-        Route match = isProxied ? requireRoute(reading) : matchRoute(reading);
+        Route match = matchRoute(reading);
+        if (match == null && isProxied && (hasPrivateRoutes || !clientPortIsLoopback)) {
+          throw createNoRoute(reading);
+        }
         principal = joinPrincipals(principal, authorizeReader(match, reading, authorization));
         if (isProxied) {
           principal =
@@ -202,9 +217,18 @@ public final class AccessControl implements AutoCloseable {
   private @Nullable Route requireRoute(String key) {
     Route route = matchRoute(key);
     if (route == null && !clientPortIsLoopback) {
-      throw createForbidden("no_route", "no entry of routes matches " + key);
+      throw createNoRoute(key);
     }
     return route;
+  }
+
+  /** On a node with private data, a key without a route may be private too. */
+  private boolean isOpenOnlyLocally(String key) {
+    return clientPortIsLoopback && hasPrivateRoutes && matchRoute(key) == null;
+  }
+
+  private static ProblemException createNoRoute(String key) {
+    return createForbidden("no_route", "no entry of routes matches " + key);
   }
 
   /**
@@ -288,13 +312,11 @@ public final class AccessControl implements AutoCloseable {
   }
 
   /** A local proxy or browser connects from loopback on behalf of anyone. */
-  private static boolean isRelayed(HttpHeaders headers) {
-    for (String name : PROXY_FIELD_NAMES) {
-      if (headers.contains(name)) {
-        return true;
-      }
+  private static boolean isRelayed(Function<AsciiString, @Nullable String> fields) {
+    if (PROXY_FIELD_NAMES.stream().anyMatch(name -> fields.apply(name) != null)) {
+      return true;
     }
-    String origin = headers.get(HttpHeaderNames.ORIGIN);
+    String origin = fields.apply(HttpHeaderNames.ORIGIN);
     return origin != null && !LOOPBACK_ORIGIN.matcher(origin).matches();
   }
 
@@ -309,7 +331,7 @@ public final class AccessControl implements AutoCloseable {
             "no_tokens_configured",
             "this port listens beyond loopback and " + setting + " is unset");
       }
-      if (isRelayed(headers)) {
+      if (isRelayed(headers::get)) {
         throw createForbidden(
             "no_tokens_configured",
             "the request comes through a proxy or from another site's page, and "

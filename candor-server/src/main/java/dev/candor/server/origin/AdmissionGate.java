@@ -13,19 +13,25 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Passes a leadership on only while the cluster admits this origin; see {@link ClusterAdmission}.
  */
 final class AdmissionGate implements ShardStore.Listener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(AdmissionGate.class);
+
   private final Executor meshThread;
   private final ClusterAdmission admission;
+  private final StoreIdentity identity;
   private final ShardStore.Listener next;
   private @Nullable Runnable leadershipStart;
   private boolean isStarted;
 
   AdmissionGate(NodeContext context, StoreIdentity identity, ShardStore.Listener next) {
     this.next = next;
+    this.identity = identity;
     meshThread = context.transport();
     admission = context.transport().getAdmission();
     admission.attachStore(
@@ -72,6 +78,11 @@ final class AdmissionGate implements ShardStore.Listener {
   private void updateLeadership() {
     Runnable start = admission.isAdmitted() ? leadershipStart : null;
     if (start != null && !isStarted) {
+      try {
+        identity.saveOrigins();
+      } catch (IOException e) {
+        LOGGER.warn("The origins' addresses were not stored: {}", e.getMessage());
+      }
       start.run();
     } else if (start == null && isStarted) {
       next.onLeadershipEnded();

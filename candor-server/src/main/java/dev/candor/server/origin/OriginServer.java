@@ -35,7 +35,6 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** An origin process's own parts: the store, the {@link OriginNode} and the HTTP handlers. */
@@ -56,6 +55,7 @@ public final class OriginServer implements ManagedNode {
     NodeConfig config = context.config();
     DataDirectory directory = resources.push(DataDirectory.lock(config.origin().dataDir()));
     identity = StoreIdentity.open(directory, config.origin().shard(), config.shards().size());
+    identity.bindOrigins(config.toTopology().origins(), config.origin().shard());
     OriginMetrics metrics = new OriginMetrics(context.metrics(), config.region());
     node =
         new OriginNode(
@@ -225,16 +225,12 @@ public final class OriginServer implements ManagedNode {
     OriginConfig origin = context.config().origin();
     if (context.config().shards().get(origin.shard()).size() > 1) {
       Thread.ofPlatform().name("leader-warm-up").daemon().start(new LeaderWarmUp()::runWorkload);
-      SSLContext tls =
-          context.credentials() == null ? null : context.credentials().getClientContext();
-      ReplicaGroup group = ReplicaGroup.create(context.config(), identity, tls, context.shaper());
+      ReplicaGroup group =
+          ReplicaGroup.create(context.config(), identity, context.credentials(), context.shaper());
       history = group.history();
       return new ReplicatedStore(group, directory, context.clock());
     }
-    if (identity.getId(StoreIdentity.Field.HISTORY_ID) == 0) {
-      identity.startHistory();
-    }
-    return SingleCopyStore.open(directory, origin.blockCache().bytes());
+    return SingleCopyStore.open(directory, identity, origin.blockCache().bytes());
   }
 
   private FillObserver createFillObserver(@Nullable Path file, OriginMetrics metrics)

@@ -3,6 +3,7 @@ package dev.candor.server.replication;
 import dev.candor.core.node.Address;
 import dev.candor.server.config.NodeConfig;
 import dev.candor.server.config.ReplicaConfig;
+import dev.candor.server.security.Credentials;
 import dev.candor.server.store.StoreIdentity;
 import dev.candor.server.transport.LinkShaper;
 import java.nio.file.Path;
@@ -10,7 +11,6 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import javax.net.ssl.SSLContext;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.protocol.RaftGroup;
@@ -26,18 +26,18 @@ import org.jspecify.annotations.Nullable;
  * The settings of one shard's replicas, as one of them sees them. Replicas are identified by their
  * index, so a replacement may have another address.
  *
- * @param tls null for plaintext links
+ * @param credentials null for plaintext links
  * @param shaper null unless faults are injected
  */
 public record ReplicaGroup(
     NodeConfig config,
     ShardHistory history,
-    @Nullable SSLContext tls,
+    @Nullable Credentials credentials,
     @Nullable LinkShaper shaper) {
   public static ReplicaGroup create(
       NodeConfig config,
       StoreIdentity identity,
-      @Nullable SSLContext tls,
+      @Nullable Credentials credentials,
       @Nullable LinkShaper shaper) {
     ShardHistory history =
         new ShardHistory(
@@ -45,7 +45,7 @@ public record ReplicaGroup(
             HostMemory.openInTmpfs(getMemoryFile(config)),
             config.origin().replica(),
             config.shards().get(config.origin().shard()).size());
-    return new ReplicaGroup(config, history, tls, shaper);
+    return new ReplicaGroup(config, history, credentials, shaper);
   }
 
   static RaftPeerId toPeerId(int replicaIndex) {

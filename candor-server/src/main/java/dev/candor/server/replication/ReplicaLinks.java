@@ -1,6 +1,7 @@
 package dev.candor.server.replication;
 
 import dev.candor.core.node.Address;
+import dev.candor.server.security.Credentials;
 import dev.candor.server.transport.LinkRule;
 import dev.candor.server.transport.LinkShaper;
 import java.io.BufferedInputStream;
@@ -27,10 +28,13 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLServerSocket;
+import javax.net.ssl.SSLSocket;
 import org.apache.ratis.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -81,7 +85,12 @@ final class ReplicaLinks implements AutoCloseable {
     }
   }
 
-  private record Connection(Socket socket, DataInputStream input, DataOutputStream output) {
+  /** A socket, and the generation of the credentials under which its peer was last verified. */
+  private record Connection(
+      Socket socket,
+      DataInputStream input,
+      DataOutputStream output,
+      AtomicLong verifiedGeneration) {
     static Connection create(Socket socket) throws IOException {
       socket.setTcpNoDelay(true);
       // Closing a TLS socket would otherwise wait for a blocked writer.
@@ -89,13 +98,15 @@ final class ReplicaLinks implements AutoCloseable {
       return new Connection(
           socket,
           new DataInputStream(new BufferedInputStream(socket.getInputStream())),
-          new DataOutputStream(new BufferedOutputStream(socket.getOutputStream(), 1 << 16)));
+          new DataOutputStream(new BufferedOutputStream(socket.getOutputStream(), 1 << 16)),
+          new AtomicLong());
     }
   }
 
   private record IdleConnection(Connection connection, long idleNanos) {}
 
   private final ReplicaGroup group;
+  private final @Nullable SSLContext tls;
   private final ServerSocket listener;
   private final List<Queue<IdleConnection>> idleConnections = new ArrayList<>();
 
@@ -113,7 +124,7 @@ final class ReplicaLinks implements AutoCloseable {
     for (int index = 0; index < group.getReplicaCount(); index++) {
       idleConnections.add(new ConcurrentLinkedQueue<>());
     }
-    SSLContext tls = group.tls();
+    tls = group.credentials() == null ? null : group.credentials().getClientContext();
     listener = tls == null ? new ServerSocket() : tls.getServerSocketFactory().createServerSocket();
     if (listener instanceof SSLServerSocket secureListener) {
       secureListener.setNeedClientAuth(true);
@@ -146,6 +157,7 @@ final class ReplicaLinks implements AutoCloseable {
       applyLinkRule(peerIndex, request);
       connection = acquireConnection(peerIndex, timeout);
       connection.socket.setSoTimeout((int) timeout.toMillis());
+      verifyPeer(connection);
       request.write(connection.output);
       reply = Frame.read(connection.input);
     } catch (IOException e) {
@@ -187,7 +199,6 @@ final class ReplicaLinks implements AutoCloseable {
       }
       closeSocket(idle.connection.socket);
     }
-    SSLContext tls = group.tls();
     Socket socket = tls == null ? new Socket() : tls.getSocketFactory().createSocket();
     try {
       registerSocket(socket, peerIndex);
@@ -208,6 +219,17 @@ final class ReplicaLinks implements AutoCloseable {
       failedDialCounts.incrementAndGet(peerIndex);
       closeSocket(socket);
       throw e;
+    }
+  }
+
+  /** Neither an open connection nor a resumed session may outlive its certificate authority. */
+  private void verifyPeer(Connection connection) throws IOException {
+    Credentials credentials = group.credentials();
+    if (credentials != null) {
+      long generation = credentials.getGeneration();
+      if (connection.verifiedGeneration.getAndSet(generation) != generation) {
+        credentials.verifyOrigin(((SSLSocket) connection.socket).getSession());
+      }
     }
   }
 
@@ -280,7 +302,9 @@ final class ReplicaLinks implements AutoCloseable {
       }
       socket.setSoTimeout(IDLE_TIMEOUT_MILLIS);
       while (true) {
-        Frame reply = createReply(Frame.read(connection.input), handler);
+        Frame request = Frame.read(connection.input);
+        verifyPeer(connection);
+        Frame reply = createReply(request, handler);
         applyLinkRule(peerIndex, reply);
         reply.write(connection.output);
       }

@@ -77,6 +77,7 @@ public final class ShardHistory {
       selectHistory();
     }
     if (claim.historyId() != 0 && claim.historyId() == getClaim().historyId()) {
+      identity.saveOrigins();
       memory.setHistoryId(claim.historyId());
     }
     if (!claim.equals(previous)) {

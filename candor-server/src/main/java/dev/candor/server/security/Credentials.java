@@ -9,13 +9,16 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSession;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
@@ -93,6 +96,18 @@ public final class Credentials implements AutoCloseable {
       return context;
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("this JDK does not support " + PROTOCOL, e);
+    }
+  }
+
+  /** Throws unless the current authorities accept the peer of {@code session} as an origin. */
+  public void verifyOrigin(SSLSession session) throws IOException {
+    Certificate[] presented = session.getPeerCertificates();
+    X509Certificate[] chain = Arrays.copyOf(presented, presented.length, X509Certificate[].class);
+    try {
+      new OriginTrustManager(() -> contexts.getValue().trustManager)
+          .checkClientTrusted(chain, chain[0].getPublicKey().getAlgorithm());
+    } catch (CertificateException e) {
+      throw new IOException("the peer's certificate is no longer trusted: " + e.getMessage(), e);
     }
   }
 

@@ -202,6 +202,7 @@ public final class RocksStore implements AutoCloseable {
   void compactFully() {
     run(
         () -> {
+          releaseClosedSnapshots();
           database.compactRange(database.getDefaultColumnFamily(), null, null, compaction);
           return true;
         });

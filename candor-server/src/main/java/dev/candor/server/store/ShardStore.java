@@ -31,7 +31,9 @@ public interface ShardStore extends AutoCloseable {
   @Nullable String getFailure();
 
   /** Returns figures for the status page. */
-  Map<String, Object> getDetails();
+  default Map<String, Object> getDetails() {
+    return Map.of();
+  }
 
   /**
    * Verifies the store, and copies it into the new directory {@code target}. The copy is

@@ -9,7 +9,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +23,24 @@ public final class SingleCopyStore implements ShardStore, CommitLog {
 
   SingleCopyStore(RocksStore store) {
     this.store = store;
+  }
+
+  /** Opens the store of {@code identity}, or creates it with a new history. */
+  public static SingleCopyStore open(
+      DataDirectory directory, StoreIdentity identity, long blockCacheBytes) throws IOException {
+    boolean isNew = identity.getId(StoreIdentity.Field.HISTORY_ID) == 0;
+    if (!isNew
+        && !Files.exists(directory.resolve(DataDirectory.RAFT_DIRECTORY))
+        && !Files.exists(directory.resolve(DataDirectory.STORE_DIRECTORY).resolve("CURRENT"))) {
+      throw new DamagedStoreException(
+          directory.getRoot(),
+          "its database is missing. Restore a backup, or start on an empty data directory");
+    }
+    SingleCopyStore store = open(directory, blockCacheBytes);
+    if (isNew) {
+      identity.startHistory();
+    }
+    return store;
   }
 
   public static SingleCopyStore open(DataDirectory directory, long blockCacheBytes)
@@ -77,15 +94,8 @@ public final class SingleCopyStore implements ShardStore, CommitLog {
 
   @Override
   public @Nullable String getFailure() {
-    return failure;
-  }
-
-  @Override
-  public Map<String, Object> getDetails() {
     DamagedStoreException damage = store.getDamage();
-    return damage == null
-        ? Map.of()
-        : Map.of("problem", damage.getMessage() + "; restore a backup");
+    return damage == null ? failure : damage.getMessage() + "; restore a backup";
   }
 
   @Override

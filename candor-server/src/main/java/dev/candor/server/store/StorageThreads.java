@@ -4,6 +4,7 @@ import dev.candor.core.origin.Mutations;
 import dev.candor.core.origin.Storage;
 import dev.candor.core.origin.StoreSnapshot;
 import dev.candor.core.origin.StoreView;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -83,7 +84,12 @@ public final class StorageThreads implements AutoCloseable {
               try {
                 long startNanos = System.nanoTime();
                 Mutations mutations = buildMutations(log, builder);
-                if (onRejected == null ? log.append(mutations) : log.tryAppend(mutations)) {
+                if (mutations == null) {
+                  // A new epoch would meet the same damage, so other commits stay pending.
+                  if (onRejected != null) {
+                    meshThread.execute(onRejected);
+                  }
+                } else if (onRejected == null ? log.append(mutations) : log.tryAppend(mutations)) {
                   StoreSnapshot snapshot = log.openSnapshot();
                   meshThread.execute(() -> onDurable.accept(snapshot));
                   durationListener.accept(System.nanoTime() - startNanos);
@@ -117,9 +123,17 @@ public final class StorageThreads implements AutoCloseable {
     scanThread.shutdownNow();
   }
 
-  private static Mutations buildMutations(CommitLog log, Function<StoreView, Mutations> builder) {
+  /** Returns null if the builder read a damaged block. */
+  private static @Nullable Mutations buildMutations(
+      CommitLog log, Function<StoreView, Mutations> builder) {
     try (StoreSnapshot view = log.openSnapshot()) {
       return builder.apply(view);
+    } catch (UncheckedIOException e) {
+      if (!(e.getCause() instanceof DamagedStoreException)) {
+        throw e;
+      }
+      LOGGER.error("Refusing writes, because {}", e.getMessage());
+      return null;
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.candor.server.store;
 
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.candor.core.node.Address;
 import dev.candor.core.origin.StoreKeys;
 import java.io.IOException;
 import java.io.StringReader;
@@ -7,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -23,6 +26,7 @@ import java.util.stream.Collectors;
  */
 public final class StoreIdentity {
   private static final String FORMAT_VERSION = "format_version";
+  private static final String ORIGINS = "origins";
   private static final String UPGRADABLE_FORMAT_VERSION = "2";
 
   /** A property that holds hexadecimal IDs, and is absent until they are known. */
@@ -42,6 +46,7 @@ public final class StoreIdentity {
 
   private final DataDirectory directory;
   private volatile Map<String, String> properties;
+  private boolean hasUnsavedOrigins;
 
   private StoreIdentity(DataDirectory directory, Path file) throws IOException {
     this.directory = directory;
@@ -101,6 +106,50 @@ public final class StoreIdentity {
     return identity;
   }
 
+  /**
+   * Ties the IDs to the configured addresses, so that a copy of a directory that runs elsewhere is
+   * a stranger to its source. If every address of the shard has changed, it derives another history
+   * ID, and if every address of the cluster has, another cluster ID. Directories that moved
+   * together derive the same ones. Nothing is stored before {@link #saveOrigins}, so a start with
+   * the wrong settings does no harm.
+   */
+  public synchronized void bindOrigins(List<List<Address>> origins, int shard) {
+    List<String> current =
+        origins.stream()
+            .map(
+                replicas ->
+                    replicas.stream().map(Address::toString).collect(Collectors.joining(",")))
+            .toList();
+    Map<String, String> updated = new TreeMap<>(properties);
+    String joined = String.join(";", current);
+    String previous = updated.put(ORIGINS, joined);
+    if (previous != null) {
+      String[] previousShards = previous.split(";", -1);
+      String previousReplicas = shard < previousShards.length ? previousShards[shard] : "";
+      deriveIdIfMoved(updated, Field.HISTORY_ID, previousReplicas, current.get(shard));
+      deriveIdIfMoved(updated, Field.CLUSTER_ID, previous, joined);
+    }
+    hasUnsavedOrigins = !joined.equals(previous);
+    properties = updated;
+  }
+
+  /** Stores the result of {@link #bindOrigins}, once this directory has been admitted. */
+  public synchronized void saveOrigins() throws IOException {
+    if (hasUnsavedOrigins) {
+      saveProperties(Map.of());
+    }
+  }
+
+  private void deriveIdIfMoved(
+      Map<String, String> updated, Field field, String previousAddresses, String addresses) {
+    if (getId(field) != 0
+        && Collections.disjoint(
+            List.of(previousAddresses.split("[,;]", -1)), List.of(addresses.split("[,;]", -1)))) {
+      long derivedId = Hashing.komihash5_0(getId(field)).hashCharsToLong(addresses) >>> 1 | 1;
+      updated.put(field.getName(), formatIds(List.of(derivedId)));
+    }
+  }
+
   /** Gives {@code directory} the identity in a backup's {@code file}, with a new history ID. */
   static void restore(Path file, DataDirectory directory) throws IOException {
     new StoreIdentity(directory, file).startHistory();
@@ -153,5 +202,6 @@ public final class StoreIdentity {
     updated.forEach((name, value) -> text.append(name).append('=').append(value).append('\n'));
     directory.writeFile(DataDirectory.IDENTITY_FILE, text.toString());
     properties = updated;
+    hasUnsavedOrigins = false;
   }
 }

@@ -1,6 +1,11 @@
 package dev.candor.server.store;
 
+import dev.candor.core.origin.Mutations;
+import dev.candor.core.origin.StoreKeys;
+import dev.candor.core.origin.StoreSnapshot;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
@@ -10,11 +15,17 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Verifies a store once it is open, and rewrites it each day. Damage is thus found while other
- * copies are intact, and a deleted value leaves the disk even if nothing else is written.
+ * copies are intact, and a deleted value leaves the disk even if nothing else is written. The time
+ * of the last rewrite is in the store, so restarts do not postpone the next.
  */
 final class StoreMaintenance implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreMaintenance.class);
-  private static final long INTERVAL_SECONDS = TimeUnit.DAYS.toSeconds(1);
+  private static final long CHECK_INTERVAL_MINUTES = 5;
+
+  /** The stores of one host and the replicas of one shard must not all compact at once. */
+  private final long intervalSeconds =
+      ThreadLocalRandom.current()
+          .nextLong(TimeUnit.HOURS.toSeconds(18), TimeUnit.HOURS.toSeconds(22));
 
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
@@ -22,12 +33,32 @@ final class StoreMaintenance implements AutoCloseable {
 
   void start(RocksStore store) {
     thread.execute(() -> runTask(store::verifyChecksums));
-    // The stores of one host and the replicas of one shard must not all compact at once.
-    long delaySeconds =
-        ThreadLocalRandom.current().nextLong(INTERVAL_SECONDS / 24, INTERVAL_SECONDS);
     var _ =
-        thread.scheduleAtFixedRate(
-            () -> runTask(store::compactFully), delaySeconds, INTERVAL_SECONDS, TimeUnit.SECONDS);
+        thread.scheduleWithFixedDelay(
+            () -> runTask(() -> compactIfDue(store, Instant.now().getEpochSecond())),
+            CHECK_INTERVAL_MINUTES,
+            CHECK_INTERVAL_MINUTES,
+            TimeUnit.MINUTES);
+  }
+
+  void compactIfDue(RocksStore store, long nowSeconds) {
+    byte[] stored;
+    boolean hasWriteAheadLog;
+    try (StoreSnapshot view = store.openSnapshot()) {
+      stored = view.get(StoreKeys.forCompactionTime());
+      hasWriteAheadLog = view.get(StoreKeys.forAppliedEntry()) == null;
+    }
+    if (stored != null) {
+      long ageSeconds = nowSeconds - ByteBuffer.wrap(stored).getLong();
+      if (ageSeconds >= 0 && ageSeconds < intervalSeconds) {
+        return;
+      }
+      store.compactFully();
+    }
+    Mutations mutations = new Mutations();
+    mutations.put(
+        StoreKeys.forCompactionTime(), ByteBuffer.allocate(Long.BYTES).putLong(nowSeconds).array());
+    store.write(mutations.getCount(), hasWriteAheadLog, mutations.getEncoded());
   }
 
   @Override

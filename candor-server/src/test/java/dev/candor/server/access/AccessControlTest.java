@@ -194,6 +194,27 @@ class AccessControlTest {
   }
 
   @Test
+  void loopbackPortWithPrivateRoutesServesUnroutedKeysOnlyToLocalSenders() {
+    try (AccessControl local =
+        createAccess(
+            """
+            access: {jwt: {jwks_file: DIR/jwks.json, issuer: login, audience: candor}}
+            routes:
+              - {path: "/accounts/{id}/**", access: jwt}
+              - {path: "/pages/**", access: public, upstream: "http://localhost:1"}
+            """)) {
+      assertThat(getVerdict(headers -> local.checkRead("/orders/7", headers), null))
+          .isEqualTo("allowed");
+      assertThat(getVerdict(headers -> local.checkRead("/pages/7", headers.set("Via", "a")), null))
+          .isEqualTo("allowed");
+      assertThat(getVerdict(headers -> local.checkRead("/orders/7", headers.set("Via", "a")), null))
+          .isEqualTo("403 no_route");
+      assertThat(getVerdict(headers -> local.checkRead("/pages/..%2Forders", headers), null))
+          .isEqualTo("403 no_route");
+    }
+  }
+
+  @Test
   void namesMissingOrWeakCredentialsAtStart() throws IOException {
     assertThatThrownBy(() -> createAccess("{role: origin, listen: {host: 0.0.0.0}}"))
         .hasMessageContaining("access.write_token_file");

@@ -2,9 +2,11 @@ package dev.candor.server.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.awaitility.Awaitility.await;
 
 import dev.candor.core.node.Role;
 import dev.candor.server.config.ConfigLoader;
+import dev.candor.server.security.Credentials;
 import dev.candor.server.security.TestAuthority;
 import dev.candor.server.store.DataDirectory;
 import dev.candor.server.store.StoreIdentity;
@@ -17,7 +19,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
-import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Which callers a replication port with mutual TLS admits. */
 class ReplicaLinksTest {
   private static final byte[] PAYLOAD = {1, 2, 3};
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   private final AtomicInteger handledCallCount = new AtomicInteger();
   @TempDir Path directory;
@@ -36,10 +38,10 @@ class ReplicaLinksTest {
   @BeforeEach
   void startReceiver() throws IOException {
     authority = new TestAuthority(directory);
-    SSLContext tls = authority.issueCredentials("receiver", Role.ORIGIN).getClientContext();
+    Credentials credentials = authority.issueCredentials("receiver", Role.ORIGIN);
     try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       port = socket.getLocalPort();
-      receiver = createLinks(0, 0, tls);
+      receiver = createLinks(0, 0, credentials);
     }
     receiver.listen(
         (_, payload) -> {
@@ -56,7 +58,7 @@ class ReplicaLinksTest {
 
   @Test
   void admitsOnlyOriginsOfItsShard() throws IOException {
-    SSLContext origin = authority.issueCredentials("caller", Role.ORIGIN).getClientContext();
+    Credentials origin = authority.issueCredentials("caller", Role.ORIGIN);
 
     assertRejected(1, origin);
     assertThat(sendCall(0, origin)).isEqualTo(PAYLOAD);
@@ -65,7 +67,7 @@ class ReplicaLinksTest {
   @Test
   void rejectsPlaintextAndEdgeCertificates() throws IOException {
     assertRejected(0, null);
-    assertRejected(0, authority.issueCredentials("edge", Role.EDGE).getClientContext());
+    assertRejected(0, authority.issueCredentials("edge", Role.EDGE));
   }
 
   @Test
@@ -78,22 +80,47 @@ class ReplicaLinksTest {
               Files.readString(authority.getFile("ca.crt"))
                   + Files.readString(other.getFile("ca.crt")));
 
-      assertRejected(0, other.loadCredentials("caller", bundle).getClientContext());
+      assertRejected(0, other.loadCredentials("caller", bundle));
     }
   }
 
-  private void assertRejected(int shard, SSLContext tls) {
-    assertThatIOException().isThrownBy(() -> sendCall(shard, tls));
+  @Test
+  void openConnectionEndsWhenItsAuthorityIsRemoved() throws IOException {
+    try (TestAuthority retired = new TestAuthority(directory.resolve("retired"))) {
+      Path caFile = authority.getFile("ca.crt");
+      String currentAuthority = Files.readString(caFile);
+      String bundle = currentAuthority + Files.readString(retired.getFile("ca.crt"));
+      Files.writeString(caFile, bundle);
+      retired.issueFiles("caller", Role.ORIGIN, TestAuthority.HOST);
+      Credentials credentials =
+          retired.loadCredentials("caller", Files.writeString(directory.resolve("both"), bundle));
+      var request = new ReplicaLinks.Frame(0, PAYLOAD);
+      try (ReplicaLinks caller = createLinks(0, 1, credentials)) {
+        await().ignoreExceptions().until(() -> caller.call(0, request, TIMEOUT).length > 0);
+
+        Files.writeString(caFile, currentAuthority);
+
+        await()
+            .untilAsserted(
+                () -> assertThatIOException().isThrownBy(() -> caller.call(0, request, TIMEOUT)));
+        assertThatIOException().isThrownBy(() -> caller.call(0, request, TIMEOUT));
+      }
+    }
+  }
+
+  private void assertRejected(int shard, Credentials credentials) {
+    assertThatIOException().isThrownBy(() -> sendCall(shard, credentials));
     assertThat(handledCallCount).hasValue(0);
   }
 
-  private byte[] sendCall(int shard, SSLContext tls) throws IOException {
-    try (ReplicaLinks caller = createLinks(shard, 1, tls)) {
-      return caller.call(0, new ReplicaLinks.Frame(0, PAYLOAD), Duration.ofSeconds(30));
+  private byte[] sendCall(int shard, Credentials credentials) throws IOException {
+    try (ReplicaLinks caller = createLinks(shard, 1, credentials)) {
+      return caller.call(0, new ReplicaLinks.Frame(0, PAYLOAD), TIMEOUT);
     }
   }
 
-  private ReplicaLinks createLinks(int shard, int replicaIndex, SSLContext tls) throws IOException {
+  private ReplicaLinks createLinks(int shard, int replicaIndex, Credentials credentials)
+      throws IOException {
     String settings =
         """
         role: origin
@@ -110,7 +137,7 @@ class ReplicaLinksTest {
           ReplicaGroup.create(
               ConfigLoader.parse(settings + "replication: {memory_dir: '" + directory + "'}"),
               identity,
-              tls,
+              credentials,
               null));
     }
   }

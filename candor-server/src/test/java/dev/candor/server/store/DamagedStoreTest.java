@@ -112,6 +112,22 @@ class DamagedStoreTest {
     assertThat(FileDamage.findFiles(directory.getRoot(), ".*", formatValue(0))).isEmpty();
   }
 
+  @Test
+  void restartsDoNotPostponeTheRemovalOfADeletedValue() throws IOException {
+    for (int hour = 0; hour <= 22; hour++) {
+      try (RocksStore store = openStore();
+          StoreMaintenance maintenance = new StoreMaintenance()) {
+        maintenance.compactIfDue(store, hour * 3_600L);
+        if (hour == 0) {
+          Mutations mutations = new Mutations();
+          mutations.delete(new byte[] {0});
+          store.write(1, true, mutations.getEncoded());
+        }
+      }
+    }
+    assertThat(FileDamage.findFiles(directory.getRoot(), ".*", formatValue(0))).isEmpty();
+  }
+
   private String createBackup(RocksStore store) throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     BackupArchive.write(new SingleCopyStore(store), directory, output);

@@ -27,6 +27,11 @@ public final class FileDamage {
     return matches;
   }
 
+  /** Runs the daily compaction of {@code store}. */
+  public static void compactStore(RocksStore store) {
+    store.compactFully();
+  }
+
   public static int findOffset(Path file, String text) throws IOException {
     return Files.readString(file, StandardCharsets.ISO_8859_1).indexOf(text);
   }

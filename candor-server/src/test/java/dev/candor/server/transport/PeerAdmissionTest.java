@@ -79,6 +79,30 @@ class PeerAdmissionTest {
   }
 
   @Test
+  void twoRunningEdgesWithOneAddressAreReported() throws IOException {
+    TestNode origin = mesh.startOrigin(null);
+    TestNode first = mesh.startEdge(null);
+    Peer duplicate = mesh.createPeer(Role.EDGE, first.self.address());
+    TestNode second =
+        mesh.startNode(
+            new MeshSettings(
+                duplicate,
+                TestMesh.toSocketAddress(TestMesh.findFreeAddress()),
+                new Topology(List.of(List.of(mesh.originAddress)), List.of(), _ -> 0),
+                TestMesh.PLACEMENT_HASH,
+                null,
+                null));
+
+    waitUntil(
+        () -> {
+          for (TestNode edge : List.of(first, second)) {
+            edge.sendMessages(mesh.originAddress, new TestMessage(Lane.LIVE, 1, 0));
+          }
+          return origin.getErrorCount("duplicate_address") > 0;
+        });
+  }
+
+  @Test
   void plaintextPeerIsRefusedBySecuredNode() throws IOException {
     TestNode origin = mesh.startOrigin(authority.issueCredentials("origin", Role.ORIGIN));
 

@@ -57,7 +57,7 @@ public final class WatchHandler implements HttpHandler {
     List<String> keys = EdgeHandler.parseKeys(exchange);
     String authorization = access.getAuthorization(headers);
     List<String> privateKeys =
-        keys.stream().filter(key -> access.checkRead(key, authorization) != null).toList();
+        keys.stream().filter(key -> access.checkRead(key, headers) != null).toList();
     headers.getAll("last-event-id").stream()
         .filter(id -> !id.isEmpty())
         .forEach(id -> headers.add(CandorHeaders.AFTER, id));
