@@ -81,3 +81,8 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} refuses the keys of a PostgreSQL table."
+      - alert: CandorCommitOrderLost
+        expr: sum(rate(candor_edge_unordered_snapshots_total[1m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The PostgreSQL clocks disagree, so snapshots follow only declared dependencies."

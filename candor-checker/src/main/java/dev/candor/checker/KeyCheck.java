@@ -10,12 +10,14 @@ final class KeyCheck {
   private final History history;
   private final Findings findings;
   private final DependencyGraph graph;
+  private final CommitOrderCheck commitOrder;
   private final long[] replacementVersions;
 
   KeyCheck(History history, Findings findings, DependencyGraph graph) {
     this.history = history;
     this.findings = findings;
     this.graph = graph;
+    commitOrder = new CommitOrderCheck(history);
     replacementVersions = new long[history.inputKeys.size()];
   }
 
@@ -34,6 +36,7 @@ final class KeyCheck {
     IntStream.range(0, keyCount)
         .parallel()
         .forEach(keyId -> checkKey(keyId, writes[keyId], inputs[keyId]));
+    commitOrder.checkReads(findings);
     return replacementVersions;
   }
 
@@ -46,6 +49,7 @@ final class KeyCheck {
     var timeline = new KeyTimeline(history, findings, graph, keyId, writes, servedInputs);
     List<Change> changes = timeline.resolveChanges();
     timeline.checkWriteOrder();
+    commitOrder.addKey(changes, servedInputs);
 
     // Suffix minima: element i describes changes i and above, which a read below change i misses.
     int changeCount = changes.size();

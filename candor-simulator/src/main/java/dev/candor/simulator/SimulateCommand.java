@@ -59,6 +59,9 @@ public final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--pages", description = "Also read and purge rendered pages.")
   boolean hasPages;
 
+  @Option(names = "--sql", description = "Write to simulated databases, and check commit order.")
+  boolean hasDatabases;
+
   @Option(
       names = "--seeds",
       paramLabel = "N",
@@ -90,8 +93,19 @@ public final class SimulateCommand implements Callable<Integer> {
         "--duration in ms", duration == null ? null : duration.toMillis(), 1, 3_600_000);
     CommonOptions.requireRange("--seeds", seedCount, 1, 1_000_000);
     CommonOptions.requireRange("--threads", threadCount, 1, 1_024);
+    if (hasDatabases && profile == Profile.ROLLBACK) {
+      throw new IllegalArgumentException("--faults rollback cannot be used with --sql");
+    }
     Scenario scenario =
-        new Scenario(common.seed, edgeCount, regionCount, shardCount, duration, profile, hasPages);
+        new Scenario(
+            common.seed,
+            edgeCount,
+            regionCount,
+            shardCount,
+            duration,
+            profile,
+            hasPages,
+            hasDatabases);
     boolean hasPassed = seedCount == 1 ? runSeed(scenario) : runSweep(scenario);
     return hasPassed ? 0 : 1;
   }

@@ -44,7 +44,7 @@ class FaultAuditIT {
                 FULL_DISK,
                 OLD_DISK,
                 REMOVE_LEADER_AND_EDGE)),
-        EnumSet.allOf(Promise.class));
+        EnumSet.complementOf(EnumSet.of(Promise.COMMIT_ORDER)));
   }
 
   /** The long form: every scenario in each round, in an order that the seed determines. */
@@ -64,7 +64,9 @@ class FaultAuditIT {
         directory,
         "--origin-regions 2 --round-trip 80ms " + System.getProperty("audit.cluster", ""),
         phases,
-        selection.equals(".*") ? EnumSet.allOf(Promise.class) : Set.of(Promise.CONVERGENCE),
+        selection.equals(".*")
+            ? EnumSet.complementOf(EnumSet.of(Promise.COMMIT_ORDER))
+            : Set.of(Promise.CONVERGENCE),
         selection.equals(".*") && !AuditWorkload.HAS_DISTINCT_IDS
             ? EnumSet.allOf(Guarantees.Guarantee.class)
             : Set.of(Guarantees.Guarantee.CONDITIONAL_WRITE));

@@ -9,17 +9,23 @@ import dev.candor.checker.Node;
 import dev.candor.checker.Promise;
 import dev.candor.cli.Candor;
 import dev.candor.cli.cluster.ClusterManifest;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Kills origins and databases under a {@link SqlWorkload}, and runs {@code candor check}. */
+/**
+ * Kills origins and databases, and fails one over, under a {@link SqlWorkload}, and runs {@code
+ * candor check}.
+ */
 class PostgresAuditIT {
   private static final int SHARD_COUNT = Integer.getInteger("postgres.shards", 2);
   private static final int FAULT_COUNT = Integer.getInteger("postgres.faults", 3);
@@ -27,10 +33,13 @@ class PostgresAuditIT {
 
   private final RunClock clock = RunClock.createSystemClock();
   private final SplittableRandom random = new SplittableRandom(SEED);
-  private final List<TestDatabase> databases = new ArrayList<>();
+  private final List<TestDatabase> databases = new CopyOnWriteArrayList<>();
+
+  private PostgresServer standby;
 
   @AfterEach
   void stopServers() {
+    Optional.ofNullable(standby).ifPresent(PostgresServer::close);
     databases.forEach(database -> database.server().close());
   }
 
@@ -44,6 +53,11 @@ class PostgresAuditIT {
     Path config =
         PostgresCluster.writeConfig(
             directory, databases, "postgres", PostgresCluster.ITEM_SETTINGS);
+    databases.getFirst().execute("ALTER SYSTEM SET synchronous_standby_names = standby");
+    standby = databases.getFirst().server().createStandby();
+    Files.writeString(
+        config,
+        Files.readString(config).replace("/shard0", ",127.0.0.1:" + standby.getPort() + "/shard0"));
     Path historyFile = directory.resolve("audit.history");
     try (var cluster =
             PostgresCluster.start(
@@ -58,8 +72,10 @@ class PostgresAuditIT {
       workload.startLoops(directory, random.split());
       for (int index = 0; index < FAULT_COUNT; index++) {
         Thread.sleep(random.nextLong(1_000, 3_000));
-        history.accept(injectCrash(cluster, index % 3 != 1, index % 3 != 0));
+        history.accept(injectCrash(cluster, index % 3 != 1, index % 3 != 0, false));
       }
+      Thread.sleep(random.nextLong(1_000, 3_000));
+      history.accept(injectCrash(cluster, false, true, true));
       Thread.sleep(Duration.ofNanos(Promise.CONVERGENCE_NANOS).plusSeconds(1));
       workload.sweepKeys();
       System.out.printf(
@@ -74,9 +90,10 @@ class PostgresAuditIT {
     assertThat(result.exitCode()).as("seed %d, files in %s: %s", SEED, directory, result).isZero();
   }
 
-  private Fault injectCrash(PostgresCluster cluster, boolean killsOrigin, boolean killsDatabase)
-      throws InterruptedException {
-    int shard = random.nextInt(SHARD_COUNT);
+  private Fault injectCrash(
+      PostgresCluster cluster, boolean killsOrigin, boolean killsDatabase, boolean isFailover)
+      throws InterruptedException, SQLException {
+    int shard = isFailover ? 0 : random.nextInt(SHARD_COUNT);
     String leader = cluster.awaitLeader(shard).name();
     long requestedNanos = clock.getNanos();
     if (killsOrigin) {
@@ -88,6 +105,11 @@ class PostgresAuditIT {
     long startNanos = clock.getNanos();
     Thread.sleep(random.nextLong(300, 2_500));
     long endNanos = clock.getNanos();
+    if (isFailover) {
+      databases.set(0, new TestDatabase(standby, "shard0")).server().close();
+      databases.getFirst().execute("ALTER SYSTEM RESET synchronous_standby_names");
+      databases.getFirst().execute("SELECT pg_reload_conf(), pg_promote()");
+    }
     databases.get(shard).server().startServer();
     cluster.nodes().getControl().startNode(leader);
     // Without its database, no replica of the shard may vouch for anything.

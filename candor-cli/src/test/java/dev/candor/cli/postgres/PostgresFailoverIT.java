@@ -29,6 +29,9 @@ class PostgresFailoverIT {
       cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "old"));
       promoteAndUpdate(standby);
       cluster.assertRefusedAfterLease(KEY);
+      await()
+          .atMost(PostgresCluster.TIMEOUT)
+          .until(() -> cluster.readKey(KEY).body().contains("postgres_unavailable"));
     }
   }
 

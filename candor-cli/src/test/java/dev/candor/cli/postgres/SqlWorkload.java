@@ -39,8 +39,9 @@ import java.util.stream.IntStream;
 
 /**
  * Writes with SQL, reads at edges, and records both as a history. JDBC writers commit chains of
- * transactions in which each depends on the previous one, on another shard. pgbench, if enabled,
- * updates rows of its own on every shard.
+ * transactions in which each depends on the previous one, on another shard; half of the chains
+ * declare that, and half make no Candor call. pgbench, if enabled, updates rows of its own on every
+ * shard.
  */
 final class SqlWorkload implements AutoCloseable {
   /** Rows per shard of the JDBC writers, followed by as many of pgbench. */
@@ -100,6 +101,17 @@ final class SqlWorkload implements AutoCloseable {
     for (ClusterManifest.Node edge : nodes.getEdges()) {
       startLoop(seeds, _ -> lastChain.forEach(key -> readKeys(edge, List.of(key))));
       startLoop(seeds, _ -> readKeys(edge, lastChain));
+      startLoop(
+          seeds,
+          random ->
+              readKeys(
+                  edge,
+                  random
+                      .ints(0, 2 * ROW_COUNT * databases.size())
+                      .distinct()
+                      .limit(20)
+                      .mapToObj(id -> "/items/" + id)
+                      .toList()));
     }
   }
 
@@ -152,7 +164,7 @@ final class SqlWorkload implements AutoCloseable {
   }
 
   private void writeChain(RandomGenerator random) {
-    Session session = writeClient.openSession();
+    Session session = random.nextBoolean() ? writeClient.openSession() : null;
     String causeKey = null;
     int shard = random.nextInt(databases.size());
     for (int length = 0; length < 4; length++) {
@@ -174,7 +186,7 @@ final class SqlWorkload implements AutoCloseable {
   private void commitRows(
       Session session, Connection connection, int[] ids, boolean isDelete, String causeKey)
       throws SQLException {
-    List<Version> after = session.getVersions().versions();
+    List<Version> after = session == null ? List.of() : session.getVersions().versions();
     Map<String, byte[]> bodies = new TreeMap<>();
     connection.setAutoCommit(false);
     for (int id : ids) {
@@ -186,7 +198,9 @@ final class SqlWorkload implements AutoCloseable {
         bodies.put("/items/" + id, encodeItem(id, value));
       }
     }
-    session.declareDependencies(connection);
+    if (session != null) {
+      session.declareDependencies(connection);
+    }
     Write.Outcome outcome = Write.Outcome.INDETERMINATE;
     Version upperBound = null;
     long invokedNanos = clock.getNanos();
@@ -199,7 +213,7 @@ final class SqlWorkload implements AutoCloseable {
         lastChain = List.of("/items/" + ids[0], causeKey);
         dependentCount.incrementAndGet();
       }
-      upperBound = session.recordCommits(connection);
+      upperBound = session == null ? null : session.recordCommits(connection);
     } finally {
       Version version = upperBound;
       List<Item> items =
@@ -239,13 +253,14 @@ final class SqlWorkload implements AutoCloseable {
     try (var logs = Files.newDirectoryStream(directory, "pgbench_log.*")) {
       for (Path log : logs) {
         for (String line : Files.readAllLines(log)) {
-          // client, transaction, duration in microseconds, script, end in seconds and microseconds
+          // client, transaction, duration in microseconds, script, end in seconds and microseconds,
+          // and the part of the duration before the transaction was sent
           long[] fields = Arrays.stream(line.split(" ", -1)).mapToLong(Long::parseLong).toArray();
           int client = (int) fields[0];
           long endNanos = fields[4] * 1_000_000_000 + fields[5] * 1_000;
           history.accept(
               new Write(
-                  endNanos - fields[2] * 1_000,
+                  endNanos - (fields[2] - fields[6]) * 1_000,
                   endNanos,
                   Write.Outcome.COMMITTED,
                   createPgbenchItems(shard, run, client, ++counts[client]),

@@ -175,7 +175,8 @@ final class ShardReceiver {
                   previousTick,
                   KeySet.EMPTY,
                   Dependencies.NONE,
-                  delta.stampNanos()),
+                  delta.stampNanos(),
+                  delta.commitTimes()),
               stripe,
               nowNanos);
         } else {

@@ -114,6 +114,9 @@ public final class CausalState {
     long tick = Math.max(previousTick, delta.toTick());
     stream.recentDeltas.addInOrder(
         tick, hasNewTicks ? delta.keyIds() : KeySet.EMPTY, stampNanos, nowNanos);
+    if (delta.commitTimes() != null) {
+      stream.addCommitTimes(delta, delta.commitTimes(), nowNanos);
+    }
     stream.advancedNanos = nowNanos;
     stream.publishReceived(tick, stampNanos);
     if (hasNewTicks && applied.add(delta, previousTick, floor) > MAX_UNAPPLIED_COUNT) {

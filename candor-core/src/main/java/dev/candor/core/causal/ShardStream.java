@@ -1,5 +1,7 @@
 package dev.candor.core.causal;
 
+import dev.candor.core.delta.CommitTimes;
+import dev.candor.core.delta.Delta;
 import dev.candor.core.lease.Stamps;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongFieldUpdater;
@@ -22,6 +24,10 @@ public final class ShardStream {
       AtomicLongFieldUpdater.newUpdater(ShardStream.class, "stampNanos");
 
   final RecentDeltas recentDeltas;
+
+  /** Null until a delta names commit times. */
+  volatile @Nullable CommitTimeline timeline;
+
   volatile long receivedTick;
   volatile long appliedTick;
   volatile long stampNanos = Stamps.NONE;
@@ -75,6 +81,19 @@ public final class ShardStream {
   /** Records the end of a pause of this edge, which says nothing about the shard's reachability. */
   public void recordResumption(long nowNanos) {
     resumedNanos = nowNanos;
+  }
+
+  /**
+   * Returns whether the shard follows a database, so that a snapshot needs a {@link CommitCut}.
+   * Thread-safe.
+   */
+  public boolean hasDatabase() {
+    return timeline != null;
+  }
+
+  /** Returns whether deltas still arrive from an origin that follows a database. */
+  public boolean hasLiveDatabaseOrigin(long nowNanos) {
+    return hasDatabase() && getSilenceNanos(nowNanos) < UNREACHABLE_AGE_NANOS / 4;
   }
 
   /** Returns the highest tick of any delta, including those beyond a gap. */
@@ -149,6 +168,15 @@ public final class ShardStream {
     }
     currentIncarnation = chain.incarnation();
     currentEpoch = chain.getCurrentEpoch();
+  }
+
+  void addCommitTimes(Delta delta, CommitTimes times, long nowNanos) {
+    CommitTimeline current = timeline;
+    if (current == null || receivedTick == 0) {
+      current = new CommitTimeline(delta, times);
+      timeline = current;
+    }
+    current.addDelta(delta, times, receivedTick, nowNanos);
   }
 
   void publishReceived(long tick, long newStampNanos) {

@@ -2,6 +2,7 @@ package dev.candor.core.delta;
 
 import dev.candor.core.causal.Lineage;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What changed on one shard in the ticks {@code (fromTick, toTick]}.
@@ -9,6 +10,7 @@ import java.util.List;
  * @param lineage the lineage at {@code toTick}
  * @param dependencies no entry is above {@code toTick}
  * @param stampNanos the freshness stamp of {@code toTick}, on the holder's clock
+ * @param commitTimes null unless the shard's leader follows a database
  */
 public record Delta(
     int shard,
@@ -17,7 +19,18 @@ public record Delta(
     long toTick,
     KeySet keyIds,
     Dependencies dependencies,
-    long stampNanos) {
+    long stampNanos,
+    @Nullable CommitTimes commitTimes) {
+  public Delta(
+      int shard,
+      Lineage lineage,
+      long fromTick,
+      long toTick,
+      KeySet keyIds,
+      Dependencies dependencies,
+      long stampNanos) {
+    this(shard, lineage, fromTick, toTick, keyIds, dependencies, stampNanos, null);
+  }
 
   /**
    * Returns one delta with the effect of all {@code deltas}.
@@ -46,20 +59,32 @@ public record Delta(
         last.toTick,
         KeySet.union(deltas.stream().map(Delta::keyIds).toList()),
         Dependencies.merge(deltas.stream().map(Delta::dependencies).toList()),
-        stampNanos);
+        stampNanos,
+        CommitTimes.merge(deltas));
   }
 
   public Delta withStamp(long newStampNanos) {
-    return new Delta(shard, lineage, fromTick, toTick, keyIds, dependencies, newStampNanos);
+    return new Delta(
+        shard, lineage, fromTick, toTick, keyIds, dependencies, newStampNanos, commitTimes);
+  }
+
+  public Delta withCommitTimes(@Nullable CommitTimes newTimes) {
+    return new Delta(shard, lineage, fromTick, toTick, keyIds, dependencies, stampNanos, newTimes);
   }
 
   /** Returns an upper estimate of the encoded size. */
   public int estimateWireBytes() {
-    return 32 + keyIds.getEncodedBytes() + 3 * dependencies.size();
+    return 32
+        + keyIds.getEncodedBytes()
+        + 3 * dependencies.size()
+        + (commitTimes == null ? 0 : 24 + 8 * commitTimes.spans().size());
   }
 
   /** Returns an estimate of the retained heap, with compressed references. */
   public int estimateHeapBytes() {
-    return 176 + keyIds.estimateHeapBytes() + Integer.BYTES * dependencies.size();
+    return 176
+        + keyIds.estimateHeapBytes()
+        + Integer.BYTES * dependencies.size()
+        + (commitTimes == null ? 0 : 56 + 52 * commitTimes.spans().size());
   }
 }

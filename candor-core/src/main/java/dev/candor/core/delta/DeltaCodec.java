@@ -21,6 +21,9 @@ public final class DeltaCodec {
   private static final long MAX_TICK = 1L << 60;
   private static final long MAX_STAMP = -(Stamps.NONE >> STAMP_SHIFT);
 
+  /** Added to the header of a delta that ends with its {@link CommitTimes}. */
+  private static final int TIMES_FLAG = 2 * Topology.MAX_SHARD_COUNT;
+
   private DeltaCodec() {}
 
   public static void encode(List<Delta> deltas, WireWriter writer) {
@@ -28,14 +31,15 @@ public final class DeltaCodec {
     Delta previous = null;
     for (Delta delta : deltas) {
       Lineage lineage = delta.lineage();
+      long header = 2L * delta.shard() + (delta.commitTimes() == null ? 0 : TIMES_FLAG);
       if (previous != null
           && previous.lineage().incarnation() == lineage.incarnation()
           && previous.lineage().epoch() == lineage.epoch()
           && previous.lineage().writeCount() <= lineage.writeCount()) {
-        writer.writeVarLong(2L * delta.shard() + 1);
+        writer.writeVarLong(header + 1);
         writer.writeVarLong(lineage.writeCount() - previous.lineage().writeCount());
       } else {
-        writer.writeVarLong(2L * delta.shard());
+        writer.writeVarLong(header);
         lineage.encode(writer);
       }
       writer.writeSignedVarLong(delta.toTick() - (previous == null ? 0 : previous.toTick()));
@@ -43,6 +47,9 @@ public final class DeltaCodec {
       writer.writeSignedVarLong(quantizeStamp(delta) - quantizeStamp(previous));
       delta.keyIds().encode(writer);
       delta.dependencies().encode(writer, delta.toTick());
+      if (delta.commitTimes() != null) {
+        delta.commitTimes().encode(writer, delta.toTick());
+      }
       previous = delta;
     }
   }
@@ -52,7 +59,7 @@ public final class DeltaCodec {
     List<Delta> deltas = new ArrayList<>(Math.min(deltaCount, 64));
     Delta previous = null;
     while (deltas.size() < deltaCount) {
-      int header = reader.readVarInt(2 * Topology.MAX_SHARD_COUNT - 1);
+      int header = reader.readVarInt(2 * TIMES_FLAG - 1);
       Lineage lineage;
       if (header % 2 == 0) {
         lineage = Lineage.decode(reader);
@@ -72,13 +79,14 @@ public final class DeltaCodec {
       }
       previous =
           new Delta(
-              header / 2,
+              header % TIMES_FLAG / 2,
               lineage,
               fromTick,
               toTick,
               KeySet.decode(reader),
               Dependencies.decode(reader, toTick),
-              stamp << STAMP_SHIFT);
+              stamp << STAMP_SHIFT,
+              header < TIMES_FLAG ? null : CommitTimes.decode(reader, toTick));
       deltas.add(previous);
     }
     return deltas;

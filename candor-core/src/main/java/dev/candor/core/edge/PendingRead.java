@@ -4,6 +4,7 @@ import dev.candor.client.Version;
 import dev.candor.core.cache.Entry;
 import dev.candor.core.cache.EntryStore;
 import dev.candor.core.causal.CausalState;
+import dev.candor.core.causal.CommitCut;
 import dev.candor.core.causal.ShardStream;
 import dev.candor.core.fill.Value;
 import dev.candor.core.node.Topology;
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>Once the streams cover {@code Candor-After}, each key gets its required tick. A snapshot
- *       raises those ticks to the applied vector, which is causally closed.
+ *       raises those ticks to the applied vector, which is causally closed, and if its shards
+ *       follow databases, further to a {@link CommitCut}.
  *   <li>Each key needs a version that was current at its tick, or, in a plain read, after it.
  *   <li>The answer leaves when each version is applied, and the stamp of the last tick at which it
  *       was current is fresh. If that stamp is too old, the read starts again.
@@ -39,6 +41,7 @@ final class PendingRead {
   private static final long MAX_SNAPSHOT_BYTES =
       (long) ReadRequest.MAX_KEY_COUNT * Value.MAX_BODY_BYTES;
 
+  private static final int[] NO_SHARDS = {};
   private static final long NOT_WAITING = Long.MAX_VALUE;
 
   /** What every read of an edge shares. {@code fetchListener} learns when a read's fills end. */
@@ -81,6 +84,9 @@ final class PendingRead {
   private Phase phase = Phase.CHOOSE_TICKS;
   private ReadResult.Source source = ReadResult.Source.HIT;
   private ReadResult.Cause cause = ReadResult.Cause.TIMEOUT;
+  private int[] databaseShards = NO_SHARDS;
+  private @Nullable CommitCut cut;
+  private boolean isUnordered;
   private int blockingShard;
   private int fetchCount;
   private long reservedBytes;
@@ -140,6 +146,9 @@ final class PendingRead {
     }
     cause = ReadResult.Cause.SHARD_UNREACHABLE;
     if (isBlocked(input -> input.stream.isUnreachable(nowNanos))) {
+      if (state.getStream(blockingShard).hasLiveDatabaseOrigin(nowNanos)) {
+        cause = ReadResult.Cause.POSTGRES_UNAVAILABLE;
+      }
       return createRefusal();
     }
     if (isBlocked(input -> !input.stream.isLeaseLive(nowNanos))) {
@@ -195,6 +204,16 @@ final class PendingRead {
         }
       }
     }
+    cut = null;
+    isUnordered = false;
+    if (isSnapshot() && inputs.getFirst().stream.hasDatabase()) {
+      databaseShards =
+          inputs.stream()
+              .mapToInt(input -> input.shard)
+              .distinct()
+              .filter(shard -> state.getStream(shard).hasDatabase())
+              .toArray();
+    }
     phase = isSnapshot() ? Phase.CLOSE_SNAPSHOT : Phase.COLLECT;
     return true;
   }
@@ -211,7 +230,10 @@ final class PendingRead {
             && stream.getLeaseAgeNanos(nowNanos) < nowNanos - arrivalNanos);
   }
 
-  /** Plain hits at one instant already are a snapshot. */
+  /**
+   * Plain hits at one instant already are a snapshot, unless another shard may have an earlier
+   * commit.
+   */
   private boolean collectHits(long nowNanos) {
     for (Input input : inputs) {
       input.entry = context.hitPath.findHit(input.key, List.of(), nowNanos);
@@ -219,15 +241,28 @@ final class PendingRead {
         return false;
       }
     }
-    return true;
+    return databaseShards.length < 2
+        || CommitCut.areClosed(
+            state,
+            databaseShards,
+            inputs.stream().map(input -> getEntry(input).getVersion()).toList());
   }
 
   private boolean closeSnapshot(long nowNanos) {
     if (!awaitApplied(input -> input.requiredTick, nowNanos)) {
       return false;
     }
+    if (databaseShards.length > 1) {
+      cut = cut != null ? cut : new CommitCut(state, databaseShards);
+      CommitCut.Status status = cut.advanceSearch(nowNanos);
+      if (status == CommitCut.Status.WAITING) {
+        return false;
+      }
+      isUnordered = status == CommitCut.Status.UNORDERED;
+    }
     for (Input input : inputs) {
-      input.requiredTick = state.getAppliedTick(input.shard);
+      input.requiredTick =
+          cut == null || isUnordered ? state.getAppliedTick(input.shard) : cut.getTick(input.shard);
       input.entry = null;
     }
     phase = Phase.COLLECT;
@@ -335,7 +370,7 @@ final class PendingRead {
     }
     List<Value> values = new ArrayList<>(inputs.size());
     inputs.forEach(input -> values.add(getEntry(input).getValue()));
-    return new ReadResult.Served(values, source);
+    return new ReadResult.Served(values, source, isUnordered);
   }
 
   private static Entry getEntry(Input input) {

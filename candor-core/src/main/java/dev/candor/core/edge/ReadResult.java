@@ -18,6 +18,8 @@ public sealed interface ReadResult {
   /** Why a read was refused. */
   enum Cause {
     SHARD_UNREACHABLE("the edge has no path to the shard and cannot prove that a value is fresh"),
+    POSTGRES_UNAVAILABLE(
+        "its origin is reachable, but cannot prove that it has every commit of its PostgreSQL database; 'candor status' names the database's problem"),
     TIMEOUT("no provably fresh and causally ordered value arrived before the read's deadline"),
     UNKNOWN_VERSION("Candor-After names a tick that no origin is known to have reached"),
     LOST_VERSION(
@@ -37,8 +39,15 @@ public sealed interface ReadResult {
     }
   }
 
-  /** One value for each requested key, in request order. */
-  record Served(List<Value> values, Source source) implements ReadResult {}
+  /**
+   * One value for each requested key, in request order. {@code isUnordered} marks a snapshot that
+   * ignores commit times, because the clocks of its databases disagree.
+   */
+  record Served(List<Value> values, Source source, boolean isUnordered) implements ReadResult {
+    public Served(List<Value> values, Source source) {
+      this(values, source, false);
+    }
+  }
 
   /** A refusal, with a shard that the read was waiting for. */
   record Refused(Cause cause, int shard, String description) implements ReadResult {

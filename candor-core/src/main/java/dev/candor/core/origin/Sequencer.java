@@ -4,6 +4,7 @@ import dev.candor.client.Version;
 import dev.candor.core.causal.EpochChain;
 import dev.candor.core.causal.Lineage;
 import dev.candor.core.causal.Position;
+import dev.candor.core.delta.CommitTimes;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.delta.Dependencies;
 import dev.candor.core.delta.KeySet;
@@ -41,6 +42,7 @@ final class Sequencer {
   private final StampAuthority authority;
   private final EpochChain chain;
   private final DependencyChecker dependencies;
+  private final CommitInstants instants;
   private final WriteQueue queue;
   private final SnapshotHistory history;
 
@@ -69,7 +71,8 @@ final class Sequencer {
     lineage = start.firstDelta().lineage();
     sealedTick = start.firstDelta().fromTick();
     dependencies = new DependencyChecker(context.topology(), context.network(), context.clock());
-    queue = new WriteQueue(context.clock(), dependencies);
+    instants = new CommitInstants(authority);
+    queue = new WriteQueue(instants, context.clock(), dependencies);
     indexes = context.indexesFactory().get();
     changeIndex = new ChangeIndex(start.firstDelta().toTick());
     history = new SnapshotHistory(storage);
@@ -143,6 +146,13 @@ final class Sequencer {
       if (emptyTick > sealedTick || isRenewalDue || nowNanos >= renewalDeadlineNanos) {
         seal(emptyTick, KeySet.EMPTY, Dependencies.NONE, nowNanos);
       }
+    } else if (runningCommit == null
+        && !isClosed
+        && instants.hasRemainder()
+        && sealedTick + 1 < Math.min(context.clock().getNextTick(nowNanos), metadata.ceilingTick)
+        && queue.hasWritesFor(sealedTick + 1)) {
+      // The writes after a boundary must not wait for another interval.
+      startCommit(sealedTick + 1, nowNanos);
     }
     return Math.min(context.clock().getNextTickNanos(nowNanos), renewalDeadlineNanos);
   }
@@ -168,11 +178,14 @@ final class Sequencer {
     int shardCount = context.topology().shardCount();
     GapDeltaFactory factory =
         new GapDeltaFactory(context.shard(), shardCount, getSeal(nowNanos), metadata.lastWriteTick);
+    CommitTimes times = instants.describeHistory(sealedTick);
     history.<Delta>read(
         Storage.ReadKind.SCAN,
         entries ->
-            factory.createDelta(
-                fromTick, changeIndex.findChangedIds(entries.getLast().snapshot, fromTick)),
+            factory
+                .createDelta(
+                    fromTick, changeIndex.findChangedIds(entries.getLast().snapshot, fromTick))
+                .withCommitTimes(times),
         delta -> callback.accept(isClosed ? null : delta),
         nowNanos);
   }
@@ -323,7 +336,15 @@ final class Sequencer {
   private void seal(long tick, KeySet keyIds, Dependencies tickDependencies, long nowNanos) {
     long stampNanos = getStampNanos(nowNanos);
     Delta delta =
-        new Delta(context.shard(), lineage, sealedTick, tick, keyIds, tickDependencies, stampNanos);
+        new Delta(
+            context.shard(),
+            lineage,
+            sealedTick,
+            tick,
+            keyIds,
+            tickDependencies,
+            stampNanos,
+            instants.sealTicks(sealedTick, tick));
     sealedTick = tick;
     renewalDeadlineNanos = Long.MAX_VALUE;
     context.sealListener().accept(delta, nowNanos);

@@ -18,4 +18,21 @@ public interface StampAuthority {
   default long getLeadershipStampNanos(long nowNanos) {
     return getStampNanos(nowNanos);
   }
+
+  /** Returns whether the shard follows a database, whose writes have instants. */
+  default boolean hasDatabase() {
+    return false;
+  }
+
+  /** Returns an instant before which every commit of an external source is sealed, or 0. */
+  default long getFenceInstant() {
+    return 0;
+  }
+
+  /**
+   * Returns whether the source's clock is close enough to order its commits among other shards'.
+   */
+  default boolean isClockTrusted() {
+    return true;
+  }
 }

@@ -18,6 +18,7 @@ final class WriteQueue {
 
   private static final long MAX_SINGLE_BYTES = 1 << 20;
 
+  private final CommitInstants instants;
   private final TickClock clock;
 
   private final DependencyChecker dependencies;
@@ -25,7 +26,8 @@ final class WriteQueue {
   private final Queue<PendingWrite> batches = new ArrayDeque<>();
   private long queuedBytes;
 
-  WriteQueue(TickClock clock, DependencyChecker dependencies) {
+  WriteQueue(CommitInstants instants, TickClock clock, DependencyChecker dependencies) {
+    this.instants = instants;
     this.clock = clock;
 
     this.dependencies = dependencies;
@@ -33,6 +35,7 @@ final class WriteQueue {
 
   void add(PendingWrite write, long nowNanos) {
     WriteRequest request = write.getRequest();
+    instants.recordQueued(request);
     boolean isSourced = request.sourcePosition() != null;
     boolean isFull = queuedBytes > 0 && queuedBytes + write.getByteCount() > MAX_QUEUED_BYTES;
     queuedBytes += write.getByteCount();
@@ -71,6 +74,7 @@ final class WriteQueue {
     List<PendingWrite> writes = new ArrayList<>();
     takeWrites(singles, tick, MAX_SINGLE_BYTES, writes, nowNanos);
     takeWrites(batches, tick, MAX_BATCH_BYTES, writes, nowNanos);
+    instants.startCommit(tick, writes);
     return writes;
   }
 
@@ -97,7 +101,10 @@ final class WriteQueue {
       List<PendingWrite> writes,
       long nowNanos) {
     long takenBytes = 0;
-    while (takenBytes < maxBytes && isHeadReady(queue, tick)) {
+    long lastInstant = instants.selectLastInstant(queue);
+    while (takenBytes < maxBytes
+        && isHeadReady(queue, tick)
+        && queue.element().getRequest().instant() <= lastInstant) {
       PendingWrite write = queue.remove();
       if (write.isExpired(nowNanos)) {
         refuse(write, WriteResult.Cause.WRITE_EXPIRED);

@@ -11,13 +11,24 @@ import org.jspecify.annotations.Nullable;
  * @param after the declared dependencies; every shard is below the shard count
  * @param sourcePosition if not null, stored with the changes: their position in an external log. An
  *     empty one keeps the stored position, and only orders the request
+ * @param instant when the source committed the changes, as in {@code CommitTimes}; or 0
  */
 public record WriteRequest(
     List<Change> changes,
     List<Version> after,
     Precondition precondition,
     byte @Nullable [] sourcePosition,
-    Delivery delivery) {
+    Delivery delivery,
+    long instant) {
+  public WriteRequest(
+      List<Change> changes,
+      List<Version> after,
+      Precondition precondition,
+      byte @Nullable [] sourcePosition,
+      Delivery delivery) {
+    this(changes, after, precondition, sourcePosition, delivery, 0);
+  }
+
   public WriteRequest(
       List<Change> changes,
       List<Version> after,
@@ -28,5 +39,10 @@ public record WriteRequest(
 
   public WriteRequest(List<Change> changes, List<Version> after) {
     this(changes, after, Precondition.NONE, null);
+  }
+
+  public static WriteRequest createSourced(
+      List<Change> changes, List<Version> after, byte[] position, long instant) {
+    return new WriteRequest(changes, after, Precondition.NONE, position, Delivery.LOCAL, instant);
   }
 }

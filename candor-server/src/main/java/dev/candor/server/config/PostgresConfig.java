@@ -21,7 +21,7 @@ public record PostgresConfig(
     List<Table> tables,
     @Default("main") String name,
     List<String> ignoredStandbys,
-    @Default("50ms") Duration fenceInterval,
+    @Default("25ms") Duration fenceInterval,
     @Nullable ByteSize transactionBuffer) {
 
   /**

@@ -88,6 +88,20 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
 
   /** Submits a write. The callback runs at once or on {@code executor}, and must not throw. */
   void write(WriteRequest request, Executor executor, Consumer<ShardOutcome> callback) {
+    if (source != null && needsFence(request.after())) {
+      source.runAfterFence(() -> submitWrite(request, executor, callback), executor);
+    } else {
+      submitWrite(request, executor, callback);
+    }
+  }
+
+  /** A write takes the commit time of the last fence, which must not precede its dependencies'. */
+  private boolean needsFence(List<Version> after) {
+    return source != null && after.stream().anyMatch(version -> version.shard() != getShard());
+  }
+
+  private void submitWrite(
+      WriteRequest request, Executor executor, Consumer<ShardOutcome> callback) {
     String failure = store.getFailure();
     if (failure != null) {
       String detail = "nothing was written, because " + failure;
@@ -201,7 +215,7 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
         return false;
       }
     }
-    return true;
+    return !needsFence(after);
   }
 
   /** Returns whether {@code version} names a write to this shard that its store lacks. */

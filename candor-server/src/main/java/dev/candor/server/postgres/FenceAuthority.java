@@ -5,6 +5,7 @@ import dev.candor.core.lease.Stamps;
 import dev.candor.core.origin.StampAuthority;
 import dev.candor.server.http.Problem;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -29,8 +30,10 @@ final class FenceAuthority implements StampAuthority {
   private final StampAuthority leadership;
   private final LongSupplier clock;
   private final Queue<VersionRequest> requests = new ArrayDeque<>();
+  private final DatabaseClock databaseClock = new DatabaseClock(InstantSource.system());
   private final Semaphore fenceDemand = new Semaphore(0);
   private volatile long fenceNanos = Stamps.NONE;
+  private volatile long fenceInstant;
   private volatile boolean isRevoked;
 
   FenceAuthority(StampAuthority leadership, LongSupplier clock) {
@@ -48,6 +51,25 @@ final class FenceAuthority implements StampAuthority {
     return leadership.getStampNanos(nowNanos);
   }
 
+  @Override
+  public boolean hasDatabase() {
+    return true;
+  }
+
+  @Override
+  public long getFenceInstant() {
+    return fenceInstant;
+  }
+
+  @Override
+  public boolean isClockTrusted() {
+    return databaseClock.isTrusted();
+  }
+
+  DatabaseClock getDatabaseClock() {
+    return databaseClock;
+  }
+
   /** Records that the leadership has ended. */
   void revokeAuthority() {
     isRevoked = true;
@@ -58,7 +80,8 @@ final class FenceAuthority implements StampAuthority {
   }
 
   /** Records that every transaction before the fence is sealed at or below {@code version}. */
-  synchronized void completeFence(long startNanos, Version version) {
+  synchronized void completeFence(long startNanos, long instant, Version version) {
+    fenceInstant = instant;
     fenceNanos = startNanos;
     while (!requests.isEmpty() && requests.element().arrivalNanos < startNanos) {
       requests.remove().result.complete(version);
@@ -83,9 +106,10 @@ final class FenceAuthority implements StampAuthority {
       requests.remove();
     }
     if (requests.size() >= MAX_REQUEST_COUNT) {
-      throw Problem.createRefusal(
-              "overloaded", MAX_REQUEST_COUNT + " requests already wait for a fence")
-          .toException();
+      return CompletableFuture.failedFuture(
+          Problem.createRefusal(
+                  "overloaded", MAX_REQUEST_COUNT + " requests already wait for a fence")
+              .toException());
     }
     CompletableFuture<Version> result = new CompletableFuture<>();
     requests.add(new VersionRequest(clock.getAsLong(), result));

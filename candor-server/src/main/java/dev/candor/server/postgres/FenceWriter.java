@@ -2,6 +2,7 @@ package dev.candor.server.postgres;
 
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Commits the fences of one session: logical messages that carry their start time. Each commit
@@ -36,16 +37,28 @@ record FenceWriter(
   void writeFences() throws SQLException, InterruptedException {
     String query =
         formatComment(slotName)
-            + "SELECT pg_logical_emit_message(true, ?::text, ?::text) IS NOT NULL FROM pg_replication_slots WHERE active_pid = ?";
+            + "SELECT (extract(epoch FROM clock_timestamp()) * 1000000)::int8, pg_logical_emit_message(true, ?::text, ?::text) FROM pg_replication_slots WHERE active_pid = ?";
+    DatabaseClock clock = context.authority().getDatabaseClock();
+    long intervalMicros = TimeUnit.MICROSECONDS.convert(context.config().fenceInterval());
     while (true) {
       long startNanos = context.clock().getAsLong();
       context.primaries().requireLatest(timeline);
       standbys.pollStandbys(connection);
-      if (!connection.queryBoolean(query, prefix, Long.toString(startNanos), senderPid)) {
-        throw new SourceException("the server ended the replication connection");
-      }
+      long sentMicros = clock.readLocalMicros();
+      long databaseMicros =
+          connection
+              .queryRows(query, row -> row.getLong(1), prefix, Long.toString(startNanos), senderPid)
+              .stream()
+              .findFirst()
+              .orElseThrow(
+                  () -> new SourceException("the server ended the replication connection"));
+      clock.recordSample(sentMicros, databaseMicros);
       Thread.sleep(MIN_INTERVAL);
-      context.authority().awaitDemand(context.config().fenceInterval().minus(MIN_INTERVAL));
+      // A fence just after a boundary closes the previous instant of an idle shard.
+      Duration delay =
+          Duration.ofNanos(1_000 * (intervalMicros - databaseMicros % intervalMicros))
+              .plusMillis(1);
+      context.authority().awaitDemand(delay.minusNanos(context.clock().getAsLong() - startNanos));
     }
   }
 

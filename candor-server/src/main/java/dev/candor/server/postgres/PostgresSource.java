@@ -7,12 +7,15 @@ import dev.candor.core.origin.StampAuthority;
 import dev.candor.server.config.NodeConfig;
 import dev.candor.server.config.PostgresConfig;
 import dev.candor.server.http.Problem;
+import dev.candor.server.http.ProblemException;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -60,6 +63,17 @@ public final class PostgresSource implements AutoCloseable {
                         : (nowNanos - stampNanos) / 1e9);
               }
             })
+        .register(metrics);
+    GaugeWithCallback.builder()
+        .name("candor_postgres_clock_offset_seconds")
+        .help("At the leader, how far the database's clock is provably ahead of this host's")
+        .callback(
+            callback ->
+                Optional.ofNullable(findActiveLoop())
+                    .ifPresent(
+                        loop ->
+                            callback.call(
+                                loop.getAuthority().getDatabaseClock().getOffsetMicros() / 1e6)))
         .register(metrics);
     Thread.ofPlatform().name("postgres-check").daemon().start(this::logFindings);
   }
@@ -119,9 +133,22 @@ public final class PostgresSource implements AutoCloseable {
     return loop.getAuthority()
         .requestVersion()
         .exceptionally(
-            _ -> {
-              throw describeUnavailability().toException();
+            failure -> {
+              throw failure instanceof ProblemException refusal
+                  ? refusal
+                  : describeUnavailability().toException();
             });
+  }
+
+  /** Runs {@code action} once a new fence is sealed, or once that has failed. */
+  public void runAfterFence(Runnable action, Executor executor) {
+    SessionLoop loop = findActiveLoop();
+    if (loop == null) {
+      action.run();
+    } else {
+      var _ =
+          loop.getAuthority().requestVersion().whenCompleteAsync((_, _) -> action.run(), executor);
+    }
   }
 
   /** Returns whether this replica can prove that it leads, but has no fresh fence. */

@@ -74,11 +74,21 @@ final class ShardWriter {
   void writeChanges(
       List<Change> changes, List<Version> confirmedDependencies, @Nullable Checkpoint checkpoint)
       throws InterruptedException {
+    writeTransaction(changes, confirmedDependencies, checkpoint, 0);
+  }
+
+  /** Like {@link #writeChanges}, for a write that makes a commit of {@code instant} visible. */
+  void writeTransaction(
+      List<Change> changes,
+      List<Version> confirmedDependencies,
+      @Nullable Checkpoint checkpoint,
+      long instant)
+      throws InterruptedException {
     removeCompleted();
     byte[] position = checkpoint == null ? new byte[0] : checkpoint.encode();
     CompletableFuture<Version> result =
         submitRequest(
-            new WriteRequest(changes, confirmedDependencies, Precondition.NONE, position));
+            WriteRequest.createSourced(changes, confirmedDependencies, position, instant));
     tail = tail.thenCompose(_ -> result);
     long byteCount = (long) WRITE_OVERHEAD_BYTES + position.length;
     for (Change change : changes) {

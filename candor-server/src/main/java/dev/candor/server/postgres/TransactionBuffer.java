@@ -25,6 +25,7 @@ final class TransactionBuffer implements ChangeSink {
   private final MisplacedRows misplacedRows;
   private final Checkpoint previous;
   private final WalMessage.Begin begin;
+  private final long instant;
   private final Map<String, Change> changes = new LinkedHashMap<>();
 
   /** Withholdings and releases, which are stored with the last part. */
@@ -48,7 +49,12 @@ final class TransactionBuffer implements ChangeSink {
     this.misplacedRows = misplacedRows;
     this.previous = previous;
     this.begin = begin;
+    instant = context.authority().getDatabaseClock().assignInstant(begin.commitMicros());
     maxByteCount = context.config().getTransactionBufferBytes();
+  }
+
+  long getInstant() {
+    return instant;
   }
 
   int getXid() {
@@ -194,7 +200,7 @@ final class TransactionBuffer implements ChangeSink {
       throws InterruptedException {
     List<Change> part = new ArrayList<>(changes.values());
     part.addAll(withholdings);
-    writer.writeChanges(part, dependencies.versions(), position);
+    writer.writeTransaction(part, dependencies.versions(), position, instant);
     changes.clear();
     byteCount = 0;
   }

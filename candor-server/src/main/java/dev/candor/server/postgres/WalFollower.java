@@ -111,7 +111,9 @@ final class WalFollower implements AutoCloseable {
       if (pendingFenceNanos != Stamps.NONE
           && (hasRowChanges || !fences.standbys().isStandbyMissing())) {
         long provenNanos = pendingFenceNanos;
-        writer.runWhenSealed(version -> context.authority().completeFence(provenNanos, version));
+        long instant = transaction.getInstant();
+        writer.runWhenSealed(
+            version -> context.authority().completeFence(provenNanos, instant, version));
         pendingFenceNanos = Stamps.NONE;
       }
       hasRowChanges = false;

@@ -34,6 +34,10 @@ public final class SimulatedDisk {
     this.commitNanos = commitNanos;
   }
 
+  byte @Nullable [] readValue(byte[] key) {
+    return store.openSnapshot().get(key);
+  }
+
   public MemoryStore createBackup() {
     return store.createCopy();
   }

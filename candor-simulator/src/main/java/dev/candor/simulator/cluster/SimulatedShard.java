@@ -56,6 +56,7 @@ public final class SimulatedShard {
   private final List<Term> terms = new ArrayList<>();
 
   private @Nullable Term latestTerm;
+  private @Nullable SimulatedDatabase database;
   private long lastQuorumNanos;
 
   SimulatedShard(Cluster cluster, int shard) {
@@ -83,6 +84,15 @@ public final class SimulatedShard {
 
   public SimulatedDisk getDisk() {
     return disk;
+  }
+
+  /** Makes the replicas that start from now on follow a database. */
+  public void createDatabase(long decodingNanos) {
+    database = new SimulatedDatabase(cluster.getScheduler(), disk, decodingNanos);
+  }
+
+  public @Nullable SimulatedDatabase getDatabase() {
+    return database;
   }
 
   /** Returns the node that runs on {@code host}. */
@@ -149,7 +159,14 @@ public final class SimulatedShard {
     Storage storage = disk.openStorage(host, () -> term.equals(latestTerm) && hasQuorum(host));
     StampAuthority authority =
         hosts.size() == 1 ? StampAuthority.SINGLE_COPY : _ -> term.quorumStampNanos;
-    host.executeTask(_ -> term.node.startLeading(storage, authority));
+    host.executeTask(
+        _ ->
+            term.node.startLeading(
+                storage,
+                database == null
+                    ? authority
+                    : database.startFollowing(
+                        host, term.node, authority, () -> terms.contains(term))));
   }
 
   private void runQuorumRound() {

@@ -14,6 +14,7 @@ import dev.candor.core.origin.WriteRequest;
 import dev.candor.core.origin.WriteResult;
 import dev.candor.simulator.cluster.Cluster;
 import dev.candor.simulator.cluster.Invariant;
+import dev.candor.simulator.cluster.SimulatedDatabase;
 import dev.candor.simulator.cluster.SimulatedEdge;
 import dev.candor.simulator.cluster.SimulatedShard;
 import dev.candor.simulator.engine.Host;
@@ -53,6 +54,20 @@ final class RecordingClient {
 
   void writeKeys(List<Change> changes, List<Version> after, Consumer<Version> onAcknowledged) {
     long invokedNanos = scheduler.getNowNanos();
+    SimulatedDatabase database = cluster.getShardOf(changes.getFirst().key()).getDatabase();
+    if (database != null) {
+      List<Item> items =
+          changes.stream().map(change -> Item.of(change.key(), null, change.body())).toList();
+      history.accept(new Write(invokedNanos, invokedNanos, Write.Outcome.COMMITTED, items, after));
+      database.commitChanges(
+          changes,
+          after,
+          version -> {
+            changes.forEach(change -> fills.recordWrite(change.key(), version));
+            scheduler.scheduleAfter(1, () -> onAcknowledged.accept(version));
+          });
+      return;
+    }
     WriteRequest request = new WriteRequest(changes, after);
     Runnable timeout = () -> recordWrite(request, invokedNanos, new WriteResult.Indeterminate());
     timeouts.put(timeout, invokedNanos);

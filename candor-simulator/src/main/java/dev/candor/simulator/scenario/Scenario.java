@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param edgeCount the edges of all regions together
  * @param duration the period in which faults occur
  * @param hasPages whether clients also read and purge rendered pages
+ * @param hasDatabases whether the writers commit to databases that the origins follow
  */
 public record Scenario(
     long seed,
@@ -25,10 +26,12 @@ public record Scenario(
     @Nullable Integer shardCount,
     @Nullable Duration duration,
     @Nullable Profile profile,
-    boolean hasPages) {
+    boolean hasPages,
+    boolean hasDatabases) {
 
   public Scenario withSeed(long newSeed) {
-    return new Scenario(newSeed, edgeCount, regionCount, shardCount, duration, profile, hasPages);
+    return new Scenario(
+        newSeed, edgeCount, regionCount, shardCount, duration, profile, hasPages, hasDatabases);
   }
 
   /** Returns the command that repeats this run. */
@@ -40,7 +43,8 @@ public record Scenario(
         + (shardCount == null ? "" : " --shards " + shardCount)
         + (duration == null ? "" : " --duration " + duration.toMillis() + "ms")
         + (profile == null ? "" : " --faults " + profile.name().toLowerCase(Locale.ROOT))
-        + (hasPages ? " --pages" : "");
+        + (hasPages ? " --pages" : "")
+        + (hasDatabases ? " --sql" : "");
   }
 
   ClusterSpec drawClusterSpec(Choices choices, Profile drawnProfile) {

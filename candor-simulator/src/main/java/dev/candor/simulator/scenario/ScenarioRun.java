@@ -42,7 +42,9 @@ public final class ScenarioRun {
   private ScenarioRun(Scenario scenario, Consumer<Event> observer) {
     this.scenario = scenario;
     choices = new Choices(new SplittableRandom(scenario.seed()));
-    profile = Objects.requireNonNullElse(scenario.profile(), Profile.drawProfile(choices));
+    Profile drawn = Objects.requireNonNullElse(scenario.profile(), Profile.drawProfile(choices));
+    // The model of a database has no snapshot with which to refill a lost store.
+    profile = scenario.hasDatabases() && drawn == Profile.ROLLBACK ? Profile.FAILOVER : drawn;
     cluster = new Cluster(scenario.drawClusterSpec(choices, profile), choices.random().split());
     scheduler = cluster.getScheduler();
     history = observer.andThen(checker);
@@ -92,11 +94,17 @@ public final class ScenarioRun {
     cluster.setPushPolicy(
         choices.drawElement(
             List.of(PushPolicy.RECENT, PushPolicy.RECENT, PushPolicy.ALWAYS, PushPolicy.NEVER)));
+    if (scenario.hasDatabases()) {
+      cluster.getShards().forEach(shard -> shard.createDatabase(choices.drawNanos(1, 40)));
+    }
     cluster.startOrigins();
     cluster.startEdges();
     scheduler.runFor(SECOND);
     Workload workload = new Workload(cluster, client, choices.splitChoices());
     workload.startClients();
+    if (scenario.hasDatabases()) {
+      workload.startPlainWriters();
+    }
     if (scenario.hasPages()) {
       workload.startPageClients(profile == Profile.NONE);
     }

@@ -66,6 +66,13 @@ final class Workload {
     startArrivals(choices.drawElement(List.of(150, 400)), this::readRandomKeys);
   }
 
+  /** Adds writers that declare nothing, and so need not wait for a version. */
+  void startPlainWriters() {
+    startArrivals(
+        choices.drawElement(List.of(20, 200)),
+        () -> client.writeKeys(List.of(createChange(drawKey(), List.of())), List.of(), _ -> {}));
+  }
+
   /** Adds readers and purgers of pages that are rendered from the same keys. */
   void startPageClients(boolean isFaultFree) {
     PageWorkload pages = new PageWorkload(cluster, choices, this::drawKey, isFaultFree);

@@ -8,7 +8,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class PageScenarioTest {
   private static ScenarioReport runScenario(long seed) {
-    return ScenarioRun.runScenario(new Scenario(seed, null, null, null, null, null, true));
+    return ScenarioRun.runScenario(new Scenario(seed, null, null, null, null, null, true, false));
   }
 
   /** The seeds were chosen to fail for the mutations in journal/page-protocol.md. */

@@ -9,7 +9,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ScenarioRunTest {
   private static ScenarioReport runScenario(Profile profile, long seed) {
-    return ScenarioRun.runScenario(new Scenario(seed, null, null, null, null, profile, false));
+    return ScenarioRun.runScenario(
+        new Scenario(seed, null, null, null, null, profile, false, false));
   }
 
   /** Every profile. Each seed above 100 once found a bug. */
@@ -50,7 +51,8 @@ class ScenarioRunTest {
   @Test
   void replayCommandNamesEveryGivenParameter() {
     assertThat(
-            new Scenario(7, 12, 3, null, Duration.ofSeconds(5), Profile.LAG, false).formatCommand())
+            new Scenario(7, 12, 3, null, Duration.ofSeconds(5), Profile.LAG, false, false)
+                .formatCommand())
         .isEqualTo(
             "candor simulate --seed 7 --edges 12 --regions 3 --duration 5000ms --faults lag");
   }

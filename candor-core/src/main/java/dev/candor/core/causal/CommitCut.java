@@ -1,0 +1,192 @@
+package dev.candor.core.causal;
+
+import dev.candor.client.Version;
+import dev.candor.core.delta.Dependencies;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/**
+ * Finds the ticks at which one snapshot reads shards that follow databases: the lowest ones, from
+ * the applied vector, that show the same instants on all its shards and are causally closed.
+ *
+ * <p>The search only raises the ticks and the instant, until neither condition raises them further.
+ * It waits whenever a shard has not closed the instant yet, so it can wait for the farthest one.
+ */
+public final class CommitCut {
+  /**
+   * Only clocks that disagree let a dependency have a later instant than its dependent. Each round
+   * of the search could then cause another, so it follows such dependencies only for this long.
+   */
+  private static final long MAX_PURSUIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** A dependency on a shard that has been silent this long is not waited for. */
+  private static final long MAX_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** The state of a search. */
+  public enum Status {
+    WAITING,
+    FOUND,
+    /** The clocks disagree, so only declared dependencies can order the snapshot. */
+    UNORDERED
+  }
+
+  private final CausalState state;
+  private final int[] shards;
+  private final long[] appliedTicks;
+  private final long[] ticks;
+  private long instant;
+
+  /** The last instant that all shards had closed, and when; each later one is a further round. */
+  private long alignedInstant;
+
+  private long alignedNanos;
+  private int roundCount;
+  private long pursuitStartNanos = Long.MAX_VALUE;
+
+  /** Each of {@code shards} must {@linkplain ShardStream#hasDatabase have a database}. */
+  public CommitCut(CausalState state, int[] shards) {
+    this.state = state;
+    this.shards = shards;
+    appliedTicks =
+        IntStream.range(0, state.getShardCount()).mapToLong(state::getAppliedTick).toArray();
+    ticks = appliedTicks.clone();
+  }
+
+  /**
+   * Returns whether all {@code shards} have closed the instants of the current {@code versions}.
+   */
+  public static boolean areClosed(CausalState state, int[] shards, List<Version> versions) {
+    long latest = 0;
+    for (Version version : versions) {
+      CommitTimeline timeline = state.getStream(version.shard()).timeline;
+      latest = timeline == null ? latest : Math.max(latest, timeline.findInstant(version.tick()));
+    }
+    for (int shard : shards) {
+      CommitTimeline timeline = getTimeline(state, shard);
+      if (!timeline.isClockTrusted() || !timeline.isClosed(latest)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Continues the search with what the streams have received. */
+  public Status advanceSearch(long nowNanos) {
+    while (true) {
+      Status status = alignInstants(nowNanos);
+      if (status != Status.FOUND) {
+        return status;
+      }
+      if (instant != alignedInstant && alignedInstant != 0) {
+        pursuitStartNanos = Math.min(pursuitStartNanos, alignedNanos);
+        roundCount++;
+      }
+      alignedInstant = instant;
+      alignedNanos = nowNanos;
+      if (roundCount > 1 && nowNanos - pursuitStartNanos > MAX_PURSUIT_NANOS) {
+        return Status.UNORDERED;
+      }
+      status = closeDependencies(nowNanos);
+      if (status != Status.FOUND || !raiseInstant()) {
+        return status;
+      }
+    }
+  }
+
+  /** Returns the tick of {@code shard} in a cut that was found. */
+  public long getTick(int shard) {
+    return ticks[shard];
+  }
+
+  private Status alignInstants(long nowNanos) {
+    raiseInstant();
+    do {
+      Status status = Status.FOUND;
+      for (int shard : shards) {
+        CommitTimeline timeline = getTimeline(state, shard);
+        if (!timeline.isClockTrusted() || timeline.isClockBehind(instant, nowNanos)) {
+          return Status.UNORDERED;
+        } else if (!timeline.isClosed(instant)
+            || state.getStream(shard).getReceivedTick() < ticks[shard]) {
+          status = Status.WAITING;
+        } else {
+          raiseTick(shard, timeline.findTick(instant, ticks[shard]));
+        }
+      }
+      if (status != Status.FOUND) {
+        return status;
+      }
+    } while (raiseInstant());
+    return Status.FOUND;
+  }
+
+  private Status closeDependencies(long nowNanos) {
+    for (boolean isRaised = true; isRaised; ) {
+      isRaised = false;
+      for (int shard = 0; shard < ticks.length; shard++) {
+        ShardStream stream = state.getStream(shard);
+        if (ticks[shard] == appliedTicks[shard]) {
+          continue;
+        } else if (ticks[shard] > stream.getReceivedTick()
+            && stream.isLeaseLive(nowNanos)
+            && stream.getSilenceNanos(nowNanos) < MAX_SILENCE_NANOS) {
+          return Status.WAITING;
+        }
+        isRaised |= raiseToDependencies(shard);
+      }
+    }
+    return Arrays.stream(shards)
+            .allMatch(shard -> ticks[shard] <= state.getStream(shard).getReceivedTick())
+        ? Status.FOUND
+        : Status.WAITING;
+  }
+
+  private boolean raiseToDependencies(int shard) {
+    boolean isRaised = false;
+    CommitTimeline timeline = state.getStream(shard).timeline;
+    if (timeline == null
+        || ticks[shard] > state.getStream(shard).getReceivedTick()
+        || appliedTicks[shard] < timeline.getForgottenTick()) {
+      // Its dependencies are unknown, but by Lamport's rule none has a higher tick.
+      for (int other = 0; other < ticks.length; other++) {
+        isRaised |= raiseTick(other, ticks[shard]);
+      }
+      return isRaised;
+    }
+    for (CommitTimeline.Step step : timeline.listSteps()) {
+      if (step.toTick() <= appliedTicks[shard]) {
+        break;
+      }
+      Dependencies dependencies = step.dependencies();
+      for (int index = 0; step.fromTick() < ticks[shard] && index < dependencies.size(); index++) {
+        isRaised |=
+            raiseTick(
+                dependencies.getShard(index), Math.min(ticks[shard], dependencies.getTick(index)));
+      }
+    }
+    return isRaised;
+  }
+
+  private boolean raiseInstant() {
+    long previousInstant = instant;
+    for (int shard : shards) {
+      instant = Math.max(instant, getTimeline(state, shard).findInstant(ticks[shard]));
+    }
+    return instant > previousInstant;
+  }
+
+  private boolean raiseTick(int shard, long tick) {
+    if (shard >= ticks.length || tick <= ticks[shard]) {
+      return false;
+    }
+    ticks[shard] = tick;
+    return true;
+  }
+
+  private static CommitTimeline getTimeline(CausalState state, int shard) {
+    return Objects.requireNonNull(state.getStream(shard).timeline);
+  }
+}

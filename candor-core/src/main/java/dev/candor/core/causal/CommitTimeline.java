@@ -1,0 +1,113 @@
+package dev.candor.core.causal;
+
+import dev.candor.core.delta.CommitTimes;
+import dev.candor.core.delta.Delta;
+import dev.candor.core.delta.Dependencies;
+import dev.candor.core.lease.Stamps;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.TimeUnit;
+
+/** The recent {@link CommitTimes} and dependencies of one shard that follows a database. */
+final class CommitTimeline {
+  /** Longer than any read waits. */
+  private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** A snapshot waits out a smaller offset between two databases' clocks. */
+  private static final long MAX_SKEW_MICROS = 100_000;
+
+  /** The ticks {@code (fromTick, toTick]} depend on {@code dependencies}. */
+  record Step(long fromTick, long toTick, Dependencies dependencies, long receivedNanos) {}
+
+  /** The first one starts at tick 0. */
+  private final Deque<CommitTimes.Span> spans = new ArrayDeque<>();
+
+  private final Deque<Step> steps = new ArrayDeque<>();
+  private long forgottenTick;
+  private long openInstant;
+  private boolean isClockTrusted;
+  private long stampNanos = Stamps.NONE;
+  private long stampedInstant;
+
+  /** Starts with the delta at which the stream is joined. */
+  CommitTimeline(Delta delta, CommitTimes times) {
+    spans.addAll(times.withoutHistory(delta.toTick()).spans());
+    forgottenTick = delta.toTick();
+  }
+
+  /** Adds the part of {@code delta} above {@code receivedTick}. */
+  void addDelta(Delta delta, CommitTimes times, long receivedTick, long nowNanos) {
+    if (delta.toTick() < receivedTick) {
+      return;
+    }
+    openInstant = times.openInstant();
+    isClockTrusted = times.isClockTrusted();
+    if (delta.stampNanos() > stampNanos && openInstant != 0) {
+      stampNanos = delta.stampNanos();
+      stampedInstant = openInstant;
+    }
+    for (CommitTimes.Span span : times.spans()) {
+      if (span.toTick() > Math.max(receivedTick, spans.getLast().toTick())) {
+        spans.add(spans.getLast().sharesInstant(span) ? spans.removeLast().join(span) : span);
+      }
+    }
+    if (delta.toTick() > Math.max(receivedTick, forgottenTick)) {
+      steps.add(new Step(receivedTick, delta.toTick(), delta.dependencies(), nowNanos));
+    }
+    while (!steps.isEmpty() && nowNanos - steps.getFirst().receivedNanos > RETENTION_NANOS) {
+      forgottenTick = steps.removeFirst().toTick;
+    }
+    CommitTimes.Span oldest = spans.removeFirst();
+    while (!spans.isEmpty() && spans.getFirst().toTick() <= forgottenTick) {
+      oldest = oldest.join(spans.removeFirst());
+    }
+    spans.addFirst(oldest);
+  }
+
+  boolean isClockTrusted() {
+    return isClockTrusted;
+  }
+
+  /** Returns whether the database's clock is provably far from reaching {@code pastInstant}. */
+  boolean isClockBehind(long pastInstant, long nowNanos) {
+    return pastInstant - stampedInstant
+        > ((nowNanos - stampNanos) / 1_000 + MAX_SKEW_MICROS) / CommitTimes.INSTANT_MICROS;
+  }
+
+  /** Returns whether every commit through {@code instant} has been received. */
+  boolean isClosed(long instant) {
+    return instant < openInstant;
+  }
+
+  /** Returns an instant that no commit through {@code tick} exceeds. */
+  long findInstant(long tick) {
+    for (CommitTimes.Span span : spans.reversed()) {
+      if (span.fromTick() < tick) {
+        return span.lastInstant();
+      }
+    }
+    return 0;
+  }
+
+  /**
+   * Returns the lowest tick from {@code minTick} that has the received commits of {@code instant}.
+   */
+  long findTick(long instant, long minTick) {
+    for (CommitTimes.Span span : spans.reversed()) {
+      if (span.toTick() <= minTick || span.firstInstant() <= instant) {
+        return Math.max(minTick, span.toTick());
+      }
+    }
+    return minTick;
+  }
+
+  /** Returns the tick through which no step is retained. */
+  long getForgottenTick() {
+    return forgottenTick;
+  }
+
+  /** Returns the steps, newest first. */
+  Iterable<Step> listSteps() {
+    return steps.reversed();
+  }
+}

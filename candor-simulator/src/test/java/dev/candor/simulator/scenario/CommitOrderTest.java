@@ -1,0 +1,150 @@
+package dev.candor.simulator.scenario;
+
+import static dev.candor.simulator.engine.Scheduler.MILLISECOND;
+import static dev.candor.simulator.engine.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.candor.checker.CheckReport;
+import dev.candor.checker.HistoryChecker;
+import dev.candor.checker.Promise;
+import dev.candor.client.Version;
+import dev.candor.core.edge.EdgeSettings;
+import dev.candor.core.edge.ReadRequest;
+import dev.candor.core.edge.ReadResult;
+import dev.candor.core.origin.Change;
+import dev.candor.simulator.cluster.Cluster;
+import dev.candor.simulator.cluster.ClusterSpec;
+import dev.candor.simulator.cluster.SimulatedEdge;
+import dev.candor.simulator.engine.CpuCosts;
+import dev.candor.simulator.engine.Geography;
+import dev.candor.simulator.engine.Scheduler;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Snapshots of shards whose writers commit to databases, each with its own decoding delay. */
+class CommitOrderTest {
+  private static final int SNAPSHOT_COUNT = 500;
+
+  private final HistoryChecker checker = new HistoryChecker();
+  private int unorderedCount;
+
+  @ParameterizedTest
+  @CsvSource({"1, NONE, false", "2, MIXED, true", "3, LAG, false", "4, FAILOVER, false"})
+  void everyPromiseHoldsUnderFaults(long seed, Profile profile, boolean hasPages) {
+    ScenarioReport report =
+        ScenarioRun.runScenario(new Scenario(seed, null, null, 3, null, profile, hasPages, true));
+    assertThat(report.passed()).as(report.formatText()).isTrue();
+    assertThat(report.history().getCheckedCount(Promise.COMMIT_ORDER)).isPositive();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1, 0", "2, 12, 0", "3, 60, 0", "4, 3, 30"})
+  void snapshotsFollowCommitTime(long seed, long commitMillis, int dependentPercent) {
+    CheckReport report = runWorkload(seed, commitMillis, dependentPercent, 0);
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.getCheckedCount(Promise.COMMIT_ORDER)).isGreaterThan(SNAPSHOT_COUNT / 2);
+    assertThat(unorderedCount).isZero();
+  }
+
+  /** The inversions also show that the checker detects them. */
+  @ParameterizedTest
+  @CsvSource({
+    "5, 3600000, true",
+    "6, -3600000, true",
+    "7, 600, true",
+    "8, -200, false",
+    "9, 60, false"
+  })
+  void steppedClockRefusesNothingAndKeepsDeclaredDependencies(
+      long seed, long stepMillis, boolean isDetectable) {
+    CheckReport report = runWorkload(seed, 1, 30, stepMillis);
+    assertThat(report.violations())
+        .isNotEmpty()
+        .allMatch(violation -> violation.promise() == Promise.COMMIT_ORDER);
+    assertThat(unorderedCount).isGreaterThanOrEqualTo(isDetectable ? 100 : 0);
+  }
+
+  /** Commits each millisecond to one of 12 keys, and requires every snapshot to be served. */
+  private CheckReport runWorkload(
+      long seed, long commitMillis, int dependentPercent, long stepMillis) {
+    SplittableRandom random = new SplittableRandom(seed);
+    Cluster cluster =
+        new Cluster(
+            new ClusterSpec(
+                List.of(2, 2, 2),
+                new ClusterSpec.Origins(4, 1, 3, 10, commitMillis * MILLISECOND),
+                new Geography(1, 1_000_000_000, 0.01),
+                EdgeSettings.DEFAULT,
+                1_000,
+                CpuCosts.NONE),
+            random.split());
+    cluster
+        .getShards()
+        .forEach(shard -> shard.createDatabase((1 + 3L * shard.getIndex()) * MILLISECOND));
+    cluster.startOrigins();
+    cluster.startEdges();
+    Scheduler scheduler = cluster.getScheduler();
+    scheduler.runFor(10 * SECOND);
+    RecordingClient client = new RecordingClient(cluster, checker);
+    client.requireAvailability();
+    List<String> keys = IntStream.range(0, 12).mapToObj(index -> "/rows/" + index).toList();
+    List<Version> sealedVersions = new ArrayList<>();
+    List<Long> latencies = new ArrayList<>();
+    for (int millis = 0; latencies.size() < SNAPSHOT_COUNT; millis++) {
+      if (millis == 2_500) {
+        cluster.getShards().getFirst().getDatabase().stepClock(stepMillis * MILLISECOND);
+      }
+      byte[] body = Integer.toString(millis).getBytes(StandardCharsets.UTF_8);
+      List<Version> after =
+          !sealedVersions.isEmpty() && random.nextInt(100) < dependentPercent
+              ? List.of(sealedVersions.getLast())
+              : List.of();
+      client.writeKeys(
+          List.of(new Change(keys.get(random.nextInt(keys.size())), "", body)),
+          after,
+          sealedVersions::add);
+      if (millis >= 500 && millis < 2_000 + 3 * SNAPSHOT_COUNT && millis % 3 == 0) {
+        long startNanos = scheduler.getNowNanos();
+        boolean isWarm = millis >= 2_000;
+        SimulatedEdge edge = cluster.getEdges().get(random.nextInt(cluster.getEdges().size()));
+        List<String> inputs =
+            random
+                .ints(0, keys.size())
+                .distinct()
+                .limit(random.nextInt(2, 7))
+                .mapToObj(keys::get)
+                .toList();
+        client.readThrough(
+            (request, callback) ->
+                edge.readKeys(
+                    request,
+                    callback.andThen(
+                        result ->
+                            unorderedCount += ((ReadResult.Served) result).isUnordered() ? 1 : 0)),
+            edge,
+            new ReadRequest(inputs, List.of()),
+            _ -> {
+              if (isWarm) {
+                latencies.add((scheduler.getNowNanos() - startNanos) / MILLISECOND);
+              }
+            });
+      }
+      scheduler.runFor(MILLISECOND);
+    }
+    latencies.sort(null);
+    System.out.printf(
+        "%d ms commits, %d%% dependent, step of %d ms: simulated snapshot p50 %d ms, p99 %d ms; %d marked%n",
+        commitMillis,
+        dependentPercent,
+        stepMillis,
+        latencies.get(SNAPSHOT_COUNT / 2),
+        latencies.get(SNAPSHOT_COUNT * 99 / 100),
+        unorderedCount);
+    return checker.check();
+  }
+}
