@@ -156,7 +156,7 @@ public final class EdgeNode implements StateMachine {
 
   @Override
   public void onMessage(Peer sender, Message message, long nowNanos) {
-    if (EdgeStream.isStreamMessage(message)) {
+    if (!isStreamDetached && EdgeStream.isStreamMessage(message)) {
       stream.onMessage(sender, message, nowNanos);
     }
     applyDeltas(nowNanos);

@@ -7,8 +7,10 @@ import dev.candor.core.wire.TrafficKind;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.DatagramPacket;
 import java.net.InetSocketAddress;
@@ -16,16 +18,16 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.WeakHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * A node's UDP socket. It packs each batch's messages for one session into as few packets as
- * possible, and answers a packet of an unknown session with a reset, which makes the sender redial.
+ * One thread's use of the node's UDP port. It packs each batch's messages for one session into as
+ * few packets as possible, and answers a packet of an unknown session with a reset, which makes the
+ * sender redial.
  */
 final class DatagramEndpoint extends SimpleChannelInboundHandler<DatagramPacket> {
   private static final int IP_AND_UDP_HEADER_BYTES = 28;
@@ -36,64 +38,82 @@ final class DatagramEndpoint extends SimpleChannelInboundHandler<DatagramPacket>
 
   private static final int PONG = 1;
 
-  private final Map<DatagramSession, PathProbe> probes = new WeakHashMap<>();
+  /** Beyond this, packets for the other thread are dropped, as by a full socket. */
+  private static final int MAX_FORWARDED_COUNT = 4_096;
+
+  private final EventLoop loop;
+  private final AtomicInteger forwardedCount = new AtomicInteger();
+
+  /** The endpoint that receives each flow. */
+  private volatile List<DatagramEndpoint> receivers = List.of(this, this);
+
   private final SessionTable sessions;
   private final MachineDriver driver;
   private final MeshMetrics metrics;
-  private final List<DatagramSession> pendingSessions = new ArrayList<>();
+  private final List<DatagramFlow> pendingFlows = new ArrayList<>();
   private final ArrayDeque<WireWriter> freePayloads = new ArrayDeque<>();
   private final byte[] packetBuffer = new byte[PacketCodec.MAX_PACKET_BYTES];
   private final byte[] payloadBuffer = new byte[PacketCodec.MAX_PACKET_BYTES];
   private final List<Message> decodedMessages = new ArrayList<>();
-  private @Nullable Channel channel;
+  private volatile @Nullable Channel channel;
   private boolean hasUnflushedPackets;
 
-  DatagramEndpoint(SessionTable sessions, MachineDriver driver, MeshMetrics metrics) {
+  DatagramEndpoint(
+      EventLoop loop, SessionTable sessions, MachineDriver driver, MeshMetrics metrics) {
     super(DatagramPacket.class);
+    this.loop = loop;
     this.sessions = sessions;
     this.driver = driver;
     this.metrics = metrics;
   }
 
-  void sendMessage(DatagramSession session, WireWriter message, TrafficKind kind) {
-    WireWriter payload = session.pendingPayload;
+  /** Leaves the worker flow to {@code worker}, which sends on this socket until it has its own. */
+  void shareWith(DatagramEndpoint worker) {
+    worker.channel = channel;
+    worker.receivers = List.of(this, worker);
+    receivers = worker.receivers;
+  }
+
+  void setChannel(Channel socket) {
+    channel = socket;
+  }
+
+  void sendMessage(DatagramFlow flow, WireWriter message, TrafficKind kind) {
+    WireWriter payload = flow.pendingPayload;
     if (payload == null) {
       payload = freePayloads.isEmpty() ? new WireWriter() : freePayloads.pop();
-      session.pendingPayload = payload;
-      pendingSessions.add(session);
+      flow.pendingPayload = payload;
+      pendingFlows.add(flow);
+      driver.requestFlush();
     } else if (payload.size() + Short.BYTES + message.size() > PacketCodec.MAX_PAYLOAD_BYTES) {
-      sendPacket(session, payload);
+      sendPacket(flow, payload);
     }
     int startOffset = payload.size();
     if (startOffset == 0) {
-      session.pendingKind = kind;
+      flow.pendingKind = kind;
     }
     payload.writeVarLong(message.size());
     payload.writeRawBytes(message.getBuffer(), 0, message.size());
     metrics.addSentBytes(kind, payload.size() - startOffset);
   }
 
-  PathProbe getProbe(DatagramSession session) {
-    return probes.computeIfAbsent(session, _ -> new PathProbe());
-  }
-
   /** Precedes each send, and returns whether the session's packets seem not to arrive. */
-  boolean checkBlocked(DatagramSession session) {
-    PathProbe probe = getProbe(session);
+  boolean checkBlocked(DatagramFlow flow) {
+    PathProbe probe = flow.session.probe;
     if (probe.recordSend(System.nanoTime())) {
-      sendProbePacket(session, PING);
+      sendProbePacket(flow, PING);
     }
     return probe.isBlocked();
   }
 
   void flush() {
-    for (DatagramSession session : pendingSessions) {
-      WireWriter payload = Objects.requireNonNull(session.pendingPayload);
-      session.pendingPayload = null;
-      sendPacket(session, payload);
+    for (DatagramFlow flow : pendingFlows) {
+      WireWriter payload = Objects.requireNonNull(flow.pendingPayload);
+      flow.pendingPayload = null;
+      sendPacket(flow, payload);
       freePayloads.push(payload);
     }
-    pendingSessions.clear();
+    pendingFlows.clear();
     if (hasUnflushedPackets) {
       hasUnflushedPackets = false;
       getChannel().flush();
@@ -102,12 +122,17 @@ final class DatagramEndpoint extends SimpleChannelInboundHandler<DatagramPacket>
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
-    channel = context.channel();
-    context.pipeline().addFirst(new ReadCoalescer());
+    if (channel == null) {
+      channel = context.channel();
+    }
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
+    dispatchPacket(packet);
+  }
+
+  private void dispatchPacket(DatagramPacket packet) {
     ByteBuf content = packet.content();
     int packetLength = content.readableBytes();
     if (packetLength < RESET_BYTES || packetLength > packetBuffer.length) {
@@ -115,10 +140,13 @@ final class DatagramEndpoint extends SimpleChannelInboundHandler<DatagramPacket>
       return;
     }
     int sessionId = content.getIntLE(content.readerIndex());
+    int flowIndex = sessionId & DatagramFlow.INDEX_MASK;
     DatagramSession session = sessions.find(sessionId);
-    if (session != null) {
+    if (!equals(receivers.get(flowIndex))) {
+      receivers.get(flowIndex).forwardPacket(packet);
+    } else if (session != null) {
       content.readBytes(packetBuffer, 0, packetLength);
-      receivePacket(session, packetLength);
+      receivePacket(session.getFlow(flowIndex), packetLength);
     } else if (sessionId == SessionTable.RESET_ID) {
       sessions.onReset(content.getIntLE(content.readerIndex() + Integer.BYTES));
     } else {
@@ -137,14 +165,30 @@ final class DatagramEndpoint extends SimpleChannelInboundHandler<DatagramPacket>
     LoggerFactory.getLogger(DatagramEndpoint.class).debug("UDP socket error", cause);
   }
 
-  private void receivePacket(DatagramSession session, int packetLength) {
-    int payloadLength = session.openPacket(packetBuffer, packetLength, payloadBuffer);
+  /** Takes a packet that arrived on the other thread's socket. Thread-safe. */
+  private void forwardPacket(DatagramPacket packet) {
+    if (forwardedCount.get() >= MAX_FORWARDED_COUNT || loop.isShuttingDown()) {
+      metrics.countError(MeshError.LIMIT_EXCEEDED);
+      return;
+    }
+    forwardedCount.incrementAndGet();
+    DatagramPacket copy = packet.replace(Unpooled.copiedBuffer(packet.content()));
+    loop.execute(
+        () -> {
+          forwardedCount.decrementAndGet();
+          dispatchPacket(copy);
+        });
+  }
+
+  private void receivePacket(DatagramFlow flow, int packetLength) {
+    DatagramSession session = flow.session;
+    int payloadLength = flow.openPacket(packetBuffer, packetLength, payloadBuffer);
     if (payloadLength == 1 && payloadBuffer[0] == PING) {
-      sendProbePacket(session, PONG);
+      sendProbePacket(flow, PONG);
     } else if (payloadLength == 1 && payloadBuffer[0] == PONG) {
-      getProbe(session).recordAnswer();
+      session.probe.recordAnswer();
     } else if (payloadLength > 0 && tryDecodeMessages(payloadLength)) {
-      getProbe(session).recordAnswer();
+      session.probe.recordAnswer();
       metrics.addReceivedBytes(
           decodedMessages.getFirst().trafficKind(),
           packetLength - payloadLength + IP_AND_UDP_HEADER_BYTES);
@@ -179,19 +223,20 @@ final class DatagramEndpoint extends SimpleChannelInboundHandler<DatagramPacket>
     }
   }
 
-  private void sendProbePacket(DatagramSession session, int type) {
-    if (session.destination != null) {
+  private void sendProbePacket(DatagramFlow flow, int type) {
+    if (flow.session.destination != null) {
       WireWriter payload = new WireWriter();
       payload.writeByte(type);
-      sendPacket(session, payload);
+      sendPacket(flow, payload);
       driver.requestFlush();
     }
   }
 
-  private void sendPacket(DatagramSession session, WireWriter payload) {
-    int packetLength = session.sealPacket(payload, packetBuffer);
+  private void sendPacket(DatagramFlow flow, WireWriter payload) {
+    DatagramSession session = flow.session;
+    int packetLength = flow.sealPacket(payload, packetBuffer);
     int wireLength = packetLength + IP_AND_UDP_HEADER_BYTES;
-    metrics.addSentBytes(session.pendingKind, wireLength - payload.size());
+    metrics.addSentBytes(flow.pendingKind, wireLength - payload.size());
     payload.clear();
     InetSocketAddress destination = Objects.requireNonNull(session.destination);
     ShapedPath path = session.link.path;
@@ -205,7 +250,7 @@ final class DatagramEndpoint extends SimpleChannelInboundHandler<DatagramPacket>
             writePacket(delayedPacket, packetLength, destination);
             driver.requestFlush();
           };
-      var _ = getChannel().eventLoop().schedule(delivery, delayNanos, TimeUnit.NANOSECONDS);
+      var _ = loop.schedule(delivery, delayNanos, TimeUnit.NANOSECONDS);
     }
   }
 

@@ -1,12 +1,15 @@
 package dev.candor.server.transport;
 
 import dev.candor.core.node.Peer;
-import dev.candor.core.wire.TrafficKind;
-import dev.candor.core.wire.WireWriter;
 import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The right of two node runs to exchange datagrams. It outlives the connection that created it. */
+/**
+ * The right of two node runs to exchange datagrams. It outlives the connection that created it. The
+ * threads of both flows may use it, apart from {@link #lifetime} and {@link #onTick}.
+ */
 final class DatagramSession {
   /** Longer than any expected partition, so that a heal needs no handshake. */
   private static final int IDLE_TIMEOUT_TICKS = Ticks.fromSeconds(2 * 3_600);
@@ -21,20 +24,19 @@ final class DatagramSession {
   final KeyLifetime lifetime = new KeyLifetime();
 
   /** Null until the peer's host is resolved and the peer is known to have the session. */
-  @Nullable InetSocketAddress destination;
-
-  /** The messages of this batch that are not yet in a packet. */
-  @Nullable WireWriter pendingPayload;
-
-  /** The kind of the first pending message, to which the packet's headers are attributed. */
-  TrafficKind pendingKind = TrafficKind.CONTROL;
+  volatile @Nullable InetSocketAddress destination;
 
   /** Counts ticks, from 1, since the first packet that was sent after the last one received. */
   int silentTicks;
 
-  private final PacketCodec codec;
+  volatile boolean isRenewalDue;
+  final PathProbe probe = new PathProbe();
+
+  private final List<DatagramFlow> flows;
+  private volatile boolean hasSent;
+  private volatile boolean hasReceived;
+  private volatile boolean isKeyExhausted;
   private int idleTicks;
-  private int sentPacketCount;
 
   DatagramSession(
       SessionOffer local, SessionOffer remote, Peer peer, Link link, boolean isSecured) {
@@ -42,31 +44,42 @@ final class DatagramSession {
     this.remoteId = remote.sessionId();
     this.peer = peer;
     this.link = link;
-    codec = PacketCodec.create(local, remote, isSecured);
+    flows =
+        Stream.of(DatagramFlow.STREAM, DatagramFlow.WORKER)
+            .map(
+                index ->
+                    new DatagramFlow(
+                        this,
+                        PacketCodec.create(local.forFlow(index), remote.forFlow(index), isSecured)))
+            .toList();
   }
 
-  int sealPacket(WireWriter payload, byte[] packet) {
-    idleTicks = 0;
-    silentTicks = Math.max(silentTicks, 1);
-    if (++sentPacketCount == RENEWAL_PACKET_COUNT) {
-      lifetime.shorten();
-    }
-    return codec.seal(payload.getBuffer(), payload.size(), packet);
+  DatagramFlow getFlow(int index) {
+    return flows.get(index);
   }
 
-  int openPacket(byte[] packet, int packetLength, byte[] payload) {
-    int payloadLength = codec.open(packet, packetLength, payload);
-    if (payloadLength >= 0) {
-      silentTicks = 0;
-      idleTicks = 0;
+  void recordSend(int flowPacketCount) {
+    hasSent = true;
+    if (flowPacketCount == RENEWAL_PACKET_COUNT) {
+      isKeyExhausted = true;
     }
-    return payloadLength;
+  }
+
+  void recordReceipt() {
+    hasReceived = true;
   }
 
   void onTick() {
-    idleTicks++;
-    silentTicks += Integer.signum(silentTicks);
+    idleTicks = hasSent || hasReceived ? 0 : idleTicks + 1;
+    silentTicks = hasReceived ? 0 : silentTicks + (hasSent || silentTicks > 0 ? 1 : 0);
+    hasSent = false;
+    hasReceived = false;
+    if (isKeyExhausted) {
+      isKeyExhausted = false;
+      lifetime.shorten();
+    }
     lifetime.onTick();
+    isRenewalDue = lifetime.isRenewalDue();
   }
 
   boolean isExpired() {

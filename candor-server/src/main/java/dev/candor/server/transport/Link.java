@@ -33,7 +33,7 @@ final class Link {
   private final MeshContext mesh;
   private final List<Connection> connections = new ArrayList<>(2);
   private final List<DatagramSession> sessions = new ArrayList<>(2);
-  private @Nullable DatagramSession sendSession;
+
   private long nextDialNanos = System.nanoTime();
   private int refusalTicksLeft;
   private @Nullable Hello lastHello;
@@ -69,10 +69,6 @@ final class Link {
     connections.remove(connection);
   }
 
-  @Nullable DatagramSession getSendSession() {
-    return sendSession;
-  }
-
   /** Starts receiving on {@code session}. */
   void addSession(DatagramSession session) throws IOException {
     if (!mesh.sessions().tryAdd(session)) {
@@ -88,13 +84,7 @@ final class Link {
   void selectSession(DatagramSession session, InetSocketAddress destination) {
     if (sessions.contains(session)) {
       session.destination = destination;
-      sendSession = session;
-    }
-  }
-
-  void deselectSession(DatagramSession session) {
-    if (session.equals(sendSession)) {
-      sendSession = null;
+      mesh.sessions().select(session);
     }
   }
 
@@ -164,6 +154,7 @@ final class Link {
 
   void onTick(boolean hasNewCredentials) {
     refusalTicksLeft = Math.max(0, refusalTicksLeft - 1);
+    DatagramSession sendSession = mesh.sessions().findSendSession(address);
     if (sendSession != null && sendSession.silentTicks > SILENCE_TICKS) {
       checkDestination(sendSession);
     }
@@ -197,7 +188,7 @@ final class Link {
                     "the host no longer resolves to "
                         + destination.getHostAddress()
                         + "; redialing");
-            deselectSession(session);
+            mesh.sessions().deselect(session);
           }
         },
         reason -> mesh.errorLog().reportError(MeshError.UNKNOWN_HOST, address, reason));
@@ -206,6 +197,6 @@ final class Link {
   private void removeSession(int index) {
     DatagramSession session = sessions.remove(index);
     mesh.sessions().remove(session);
-    deselectSession(session);
+    mesh.sessions().deselect(session);
   }
 }

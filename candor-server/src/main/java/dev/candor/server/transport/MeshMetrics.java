@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** The transport's counters. Only the mesh thread writes them; any thread may read them. */
+/** The transport's counters. Thread-safe. */
 final class MeshMetrics {
   private final Counters<TrafficKind> sentBytes = new Counters<>(TrafficKind.class);
   private final Counters<TrafficKind> receivedBytes = new Counters<>(TrafficKind.class);
@@ -32,8 +32,7 @@ final class MeshMetrics {
     }
 
     void add(E label, long amount) {
-      AtomicLong value = Objects.requireNonNull(values.get(label));
-      value.setOpaque(value.getPlain() + amount);
+      Objects.requireNonNull(values.get(label)).addAndGet(amount);
     }
 
     void forEach(BiConsumer<String, Long> consumer) {

@@ -58,11 +58,11 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
     this.clock = clock;
     mesh = MeshContext.create(settings, loop, new MachineDriver(loop, clock, this::flush));
     links = new LinkTable(mesh);
-    datagrams = new DatagramEndpoint(mesh.sessions(), mesh.driver(), mesh.metrics());
+    datagrams = new DatagramEndpoint(loop, mesh.sessions(), mesh.driver(), mesh.metrics());
   }
 
   /**
-   * Leaves only the sockets and {@code stream} on the event loop. A new thread becomes the mesh
+   * Leaves only the connections and {@code stream} on the event loop. A new thread becomes the mesh
    * thread, which runs the state machine and all tasks. Must precede {@link #start}.
    */
   public void splitThreads(EdgeStream stream) {
@@ -79,7 +79,13 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
     Credentials credentials = settings.credentials();
     mesh.verifier()
         .verifyPeer(settings.self(), credentials == null ? null : credentials.getIdentity());
-    awaitBind("UDP", Sockets.bindDatagramSocket(loop, settings.bindAddress(), datagrams));
+    ChannelFuture socket =
+        Sockets.bindDatagramSocket(loop, settings.bindAddress(), false, datagrams);
+    awaitBind("UDP", socket);
+    socket.channel().pipeline().addFirst(new ReadCoalescer());
+    if (worker != null) {
+      worker.openSocket(socket.channel(), datagrams);
+    }
     ChannelFuture listener =
         Sockets.bindListener(loop, settings.bindAddress(), links::acceptConnection);
     awaitBind("TCP", listener);
@@ -130,13 +136,16 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
         message.lane() == Lane.DATAGRAM && writer.size() > Lane.MAX_DATAGRAM_BYTES
             ? Lane.LIVE
             : message.lane();
-    DatagramSession session = lane == Lane.DATAGRAM ? link.getSendSession() : null;
-    if (session != null && datagrams.checkBlocked(session)) {
+    DatagramSession session =
+        lane == Lane.DATAGRAM ? mesh.sessions().findSendSession(destination) : null;
+    int flowIndex =
+        worker != null || EdgeStream.isStreamMessage(message)
+            ? DatagramFlow.STREAM
+            : DatagramFlow.WORKER;
+    if (session != null && datagrams.checkBlocked(session.getFlow(flowIndex))) {
       // Across a partition no connection is established, so its heal waits for no handshake.
       Connection fallback = links.ensureConnection(link, Lane.LIVE);
-      if (datagrams
-          .getProbe(session)
-          .recordFallback(fallback.getPeer() != null, System.nanoTime())) {
+      if (session.probe.recordFallback(fallback.getPeer() != null, System.nanoTime())) {
         mesh.errorLog()
             .reportError(
                 MeshError.DROPPED_DATAGRAM,
@@ -149,9 +158,8 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
       }
     }
     if (session != null) {
-      datagrams.sendMessage(session, writer, message.trafficKind());
-      mesh.driver().requestFlush();
-      if (session.lifetime.isRenewalDue()) {
+      datagrams.sendMessage(session.getFlow(flowIndex), writer, message.trafficKind());
+      if (session.isRenewalDue) {
         links.ensureConnection(link, lane);
       }
       return;

@@ -17,7 +17,7 @@ final class PathProbe {
   private long reportNanos;
 
   /** Records a send, and returns whether a ping is due. */
-  boolean recordSend(long nowNanos) {
+  synchronized boolean recordSend(long nowNanos) {
     boolean isDue = isAwaitingAnswer && nowNanos - nextPingNanos >= 0;
     if (isDue || !isAwaitingAnswer) {
       nextPingNanos = nowNanos + PING_INTERVAL_NANOS;
@@ -28,18 +28,18 @@ final class PathProbe {
   }
 
   /** Records a pong or a message. A ping does not count: its sender receives nothing. */
-  void recordAnswer() {
+  synchronized void recordAnswer() {
     isAwaitingAnswer = false;
     isUsingTcp = false;
     unansweredCount = 0;
   }
 
-  boolean isBlocked() {
+  synchronized boolean isBlocked() {
     return unansweredCount > MAX_UNANSWERED_COUNT;
   }
 
   /** Returns true once when TCP has worked for long enough to rule out other causes. */
-  boolean recordFallback(boolean isConnected, long nowNanos) {
+  synchronized boolean recordFallback(boolean isConnected, long nowNanos) {
     if (!isUsingTcp || !isConnected) {
       reportNanos = nowNanos + REPORT_DELAY_NANOS;
     }

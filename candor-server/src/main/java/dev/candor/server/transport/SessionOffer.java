@@ -16,6 +16,10 @@ record SessionOffer(int sessionId, byte[] key) {
     return new SessionOffer(reader.readInt(), reader.readRawBytes(KEY_BYTES));
   }
 
+  SessionOffer forFlow(int index) {
+    return new SessionOffer((sessionId & ~DatagramFlow.INDEX_MASK) | index, key);
+  }
+
   void encode(WireWriter writer) {
     writer.writeInt(sessionId);
     writer.writeRawBytes(key, 0, KEY_BYTES);

@@ -1,7 +1,9 @@
 package dev.candor.server.transport;
 
+import dev.candor.core.node.Address;
 import java.security.SecureRandom;
-import org.agrona.collections.Int2ObjectHashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** A node's datagram sessions, by the ID that arriving packets carry. */
@@ -11,12 +13,13 @@ final class SessionTable {
 
   private static final SecureRandom RANDOM = new SecureRandom();
 
-  private final Int2ObjectHashMap<DatagramSession> sessions = new Int2ObjectHashMap<>();
+  private final Map<Integer, DatagramSession> sessions = new ConcurrentHashMap<>();
+  private final Map<Address, DatagramSession> sendSessions = new ConcurrentHashMap<>();
 
   SessionOffer createOffer() {
     int sessionId;
     do {
-      sessionId = RANDOM.nextInt();
+      sessionId = RANDOM.nextInt() & ~DatagramFlow.INDEX_MASK;
     } while (sessionId == RESET_ID || sessions.containsKey(sessionId));
     byte[] key = new byte[SessionOffer.KEY_BYTES];
     RANDOM.nextBytes(key);
@@ -32,15 +35,29 @@ final class SessionTable {
     sessions.remove(session.localId);
   }
 
-  @Nullable DatagramSession find(int localId) {
-    return sessions.get(localId);
+  /** Thread-safe. */
+  @Nullable DatagramSession find(int packetId) {
+    return sessions.get(packetId & ~DatagramFlow.INDEX_MASK);
+  }
+
+  /** Thread-safe. */
+  @Nullable DatagramSession findSendSession(Address address) {
+    return sendSessions.get(address);
+  }
+
+  void select(DatagramSession session) {
+    sendSessions.put(session.link.address, session);
+  }
+
+  void deselect(DatagramSession session) {
+    sendSessions.remove(session.link.address, session);
   }
 
   /** Stops sending on the session that a peer has reported as unknown. */
   void onReset(int remoteId) {
     for (DatagramSession session : sessions.values()) {
-      if (session.remoteId == remoteId) {
-        session.link.deselectSession(session);
+      if (session.remoteId == (remoteId & ~DatagramFlow.INDEX_MASK)) {
+        deselect(session);
       }
     }
   }

@@ -35,7 +35,7 @@ final class ShapedPath {
   }
 
   /** Returns the delay until a datagram arrives, or {@link #DROPPED}. */
-  long transmitDatagram(int byteCount) {
+  synchronized long transmitDatagram(int byteCount) {
     LinkRule current = rule.get();
     if (current.isCut() || getQueueNanos(current) > DATAGRAM_QUEUE_NANOS) {
       return DROPPED;
@@ -54,7 +54,7 @@ final class ShapedPath {
   }
 
   /** Returns how long a stream that has just transmitted must leave the path to other lanes. */
-  long getStreamPauseNanos() {
+  synchronized long getStreamPauseNanos() {
     return Math.max(0, getQueueNanos(rule.get()) - STREAM_QUEUE_NANOS);
   }
 
@@ -68,7 +68,7 @@ final class ShapedPath {
   }
 
   /** Returns the delay until a chunk of a stream arrives. Each loss adds a round trip. */
-  long transmitStream(int byteCount) {
+  synchronized long transmitStream(int byteCount) {
     LinkRule current = rule.get();
     long delayNanos = transmitBytes(current, byteCount);
     double lossRatio =

@@ -14,6 +14,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.unix.UnixChannelOption;
 import java.net.InetSocketAddress;
 import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
@@ -53,7 +54,7 @@ final class Sockets {
   }
 
   static ChannelFuture bindDatagramSocket(
-      EventLoop loop, InetSocketAddress address, ChannelHandler handler) {
+      EventLoop loop, InetSocketAddress address, boolean sharesPort, ChannelHandler handler) {
     Bootstrap bootstrap =
         new Bootstrap()
             .group(loop)
@@ -69,12 +70,13 @@ final class Sockets {
       bootstrap.option(
           EpollChannelOption.MAX_DATAGRAM_PAYLOAD_SIZE, DatagramBufferAllocator.SLOT_BYTES);
       bootstrap.option(ChannelOption.RECVBUF_ALLOCATOR, new DatagramBufferAllocator());
+      bootstrap.option(UnixChannelOption.SO_REUSEPORT, sharesPort);
     }
     return bootstrap
         .bind(address)
         .addListener(
             (ChannelFuture bind) -> {
-              if (bind.isSuccess() && !address.getAddress().isLoopbackAddress()) {
+              if (bind.isSuccess() && !sharesPort && !address.getAddress().isLoopbackAddress()) {
                 checkReceiveBuffer(bind.channel().config().getOption(ChannelOption.SO_RCVBUF));
               }
             });

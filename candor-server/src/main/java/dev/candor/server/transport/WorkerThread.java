@@ -1,5 +1,6 @@
 package dev.candor.server.transport;
 
+import dev.candor.core.MessageCodec;
 import dev.candor.core.edge.EdgeStream;
 import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.lease.Stamps;
@@ -9,6 +10,8 @@ import dev.candor.core.node.Peer;
 import dev.candor.core.node.StateMachine;
 import dev.candor.core.wire.Lane;
 import dev.candor.core.wire.Message;
+import dev.candor.core.wire.WireWriter;
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.util.ArrayList;
@@ -23,7 +26,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Runs most of a node on a second thread, so that it cannot delay the stream, which stays with the
- * sockets. Each side wakes the other once per batch.
+ * connections. It sends and receives its own datagrams. For all other messages, each side wakes the
+ * other once per batch.
  */
 final class WorkerThread {
   /** Beyond this, messages are dropped, as by a full socket or a broken connection. */
@@ -60,12 +64,15 @@ final class WorkerThread {
   private final Executor socketThread;
   private final LeaseClock clock;
   private final MeshMetrics metrics;
+  private final SessionTable sessions;
   private final AtomicInteger queuedCount = new AtomicInteger();
 
   // Confined to the worker.
   private final Map<Address, LinkView> linkViews = new HashMap<>();
   private List<Runnable> socketTasks = new ArrayList<>();
   private long nextExpiryNanos;
+  private final DatagramEndpoint datagrams;
+  private WireWriter writer = new WireWriter();
 
   // Confined to the socket thread.
   private List<Received> received = new ArrayList<>();
@@ -77,7 +84,20 @@ final class WorkerThread {
     this.metrics = mesh.metrics();
     this.clock = clock;
     loop = group.next();
-    driver = new MachineDriver(loop, clock, this::flushSocketTasks);
+    driver = new MachineDriver(loop, clock, this::flush);
+    sessions = mesh.sessions();
+    datagrams = new DatagramEndpoint(loop, sessions, driver, metrics);
+  }
+
+  /**
+   * Takes over the worker flow from {@code streamEndpoint}, whose socket is {@code streamSocket}.
+   */
+  void openSocket(Channel streamSocket, DatagramEndpoint streamEndpoint) {
+    streamEndpoint.shareWith(datagrams);
+    Channel socket = FlowSteering.bindWorkerSocket(streamSocket, loop, datagrams);
+    if (socket != null) {
+      datagrams.setChannel(socket);
+    }
   }
 
   /** Returns the state machine of the socket thread. Its first poll starts {@code machine}. */
@@ -115,7 +135,9 @@ final class WorkerThread {
 
   void sendMessage(Address destination, Message message) {
     if (message.lane() == Lane.DATAGRAM) {
-      addSocketTask(() -> sockets.send(destination, message));
+      if (!trySendDatagram(destination, message)) {
+        addSocketTask(() -> sockets.send(destination, message));
+      }
       return;
     }
     LinkView view = getLinkView(destination);
@@ -152,6 +174,26 @@ final class WorkerThread {
     EventLoops.shutDown(group);
   }
 
+  /** Returns false if the socket thread must dial, renew the session or fall back to TCP. */
+  private boolean trySendDatagram(Address destination, Message message) {
+    DatagramSession session = sessions.findSendSession(destination);
+    if (session == null || session.isRenewalDue || EdgeStream.isStreamMessage(message)) {
+      return false;
+    }
+    DatagramFlow flow = session.getFlow(DatagramFlow.WORKER);
+    writer.clear();
+    MessageCodec.encode(message, writer);
+    if (writer.size() > Lane.MAX_DATAGRAM_BYTES) {
+      writer = new WireWriter();
+      return false;
+    }
+    if (datagrams.checkBlocked(flow)) {
+      return false;
+    }
+    datagrams.sendMessage(flow, writer, message.trafficKind());
+    return true;
+  }
+
   private void refreshLinkView(Address address, LinkView view) {
     Set<Lane> fullLanes = EnumSet.allOf(Lane.class);
     fullLanes.removeIf(lane -> sockets.isWritable(address, lane));
@@ -175,7 +217,8 @@ final class WorkerThread {
     driver.requestFlush();
   }
 
-  private void flushSocketTasks() {
+  private void flush() {
+    datagrams.flush();
     if (socketTasks.isEmpty()) {
       return;
     }

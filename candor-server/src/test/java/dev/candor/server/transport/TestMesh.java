@@ -21,7 +21,7 @@ final class TestMesh implements AutoCloseable {
 
   final Address originAddress = findFreeAddress();
 
-  private final EventLoopGroup loops = EventLoops.createGroup("test-mesh", 1);
+  final EventLoopGroup loops = EventLoops.createGroup("test-mesh", 1);
   private final List<TestNode> nodes = new ArrayList<>();
   private int peerCount;
 
@@ -46,7 +46,11 @@ final class TestMesh implements AutoCloseable {
   }
 
   TestNode startNode(MeshSettings settings) throws IOException {
-    nodes.add(new TestNode(settings, loops.next()));
+    return startNode(settings, false);
+  }
+
+  TestNode startNode(MeshSettings settings, boolean isSplit) throws IOException {
+    nodes.add(new TestNode(settings, loops.next(), isSplit));
     return nodes.getLast();
   }
 

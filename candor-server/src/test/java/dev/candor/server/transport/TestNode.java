@@ -2,12 +2,18 @@ package dev.candor.server.transport;
 
 import static org.awaitility.Awaitility.await;
 
+import dev.candor.core.edge.EdgeNode;
+import dev.candor.core.edge.EdgeSettings;
+import dev.candor.core.edge.EdgeStream;
 import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.node.Address;
+import dev.candor.core.node.Network;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.StateMachine;
 import dev.candor.core.wire.Lane;
 import dev.candor.core.wire.Message;
+import dev.candor.server.config.ConfigLoader;
+import dev.candor.server.edge.CaffeineEntryCache;
 import io.netty.channel.EventLoop;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
@@ -19,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
@@ -33,14 +40,39 @@ final class TestNode implements StateMachine {
   private final LinkShaper shaper;
   private final PrometheusRegistry registry = new PrometheusRegistry();
 
-  TestNode(MeshSettings settings, EventLoop loop) throws IOException {
+  TestNode(MeshSettings settings, EventLoop loop, boolean isSplit) throws IOException {
     self = settings.self();
     shaper = settings.shaper();
     transport =
         new MeshTransport(
             settings, loop, new LeaseClock(System::nanoTime, System::currentTimeMillis));
     transport.registerMetrics(registry);
+    if (isSplit) {
+      transport.splitThreads(createIdleStream(settings));
+    }
     transport.start(this);
+  }
+
+  private static EdgeStream createIdleStream(MeshSettings settings) {
+    Network silence =
+        new Network() {
+          @Override
+          public void send(Address destination, Message message) {}
+
+          @Override
+          public boolean isWritable(Address destination, Lane lane) {
+            return true;
+          }
+        };
+    return new EdgeNode(
+            settings.self(),
+            settings.topology(),
+            silence,
+            new CaffeineEntryCache(1 << 20),
+            new SplittableRandom(1),
+            new EdgeSettings(ConfigLoader.parse("{}").mesh().toBroadcastSettings()),
+            0)
+        .detachStream();
   }
 
   static void waitUntil(BooleanSupplier condition) {
