@@ -90,7 +90,9 @@ public final class HotKeyBenchmark {
     this.cluster = cluster;
     this.load = load;
     this.edges =
-        edges.stream().map(edge -> loop.createEndpoint(edge.url(), MAX_CONNECTION_COUNT)).toList();
+        edges.stream()
+            .<Endpoint>map(edge -> loop.createEndpoint(edge.url(), MAX_CONNECTION_COUNT))
+            .toList();
     shards = loop.createShardEndpoints(cluster, 16);
     startNanos = loop.getNanos() + load.warmUp.toNanos();
     endNanos = startNanos + load.duration.toNanos();

@@ -63,19 +63,15 @@ public final class ClientLoop implements Scheduler, Executor, AutoCloseable {
   }
 
   /** Creates a pool of at most {@code maxConnections} connections, opened on demand. */
-  public Endpoint createEndpoint(URI url, int maxConnections) {
-    return createPool(url, maxConnections);
-  }
-
-  private ConnectionPool createPool(URI url, int maxConnections) {
+  public ConnectionPool createEndpoint(URI url, int maxConnections) {
     ConnectionPool pool = new ConnectionPool(this, url, maxConnections, credentials.token());
     pools.add(pool);
     return pool;
   }
 
   /** Creates a pool whose requests wait in the client while all its connections are busy. */
-  public Endpoint createUnpipelinedEndpoint(URI url, int maxConnections) {
-    ConnectionPool pool = createPool(url, maxConnections);
+  public ConnectionPool createUnpipelinedEndpoint(URI url, int maxConnections) {
+    ConnectionPool pool = createEndpoint(url, maxConnections);
     pool.disablePipelining();
     return pool;
   }
@@ -90,7 +86,7 @@ public final class ClientLoop implements Scheduler, Executor, AutoCloseable {
   /** Creates an endpoint that follows the leader among {@code replicaUrls}. */
   public Endpoint createShardEndpoint(List<URI> replicaUrls, int maxConnections) {
     List<Endpoint> replicas =
-        replicaUrls.stream().map(url -> createEndpoint(url, maxConnections)).toList();
+        replicaUrls.stream().<Endpoint>map(url -> createEndpoint(url, maxConnections)).toList();
     return replicas.size() == 1 ? replicas.getFirst() : new ShardEndpoint(replicas, this);
   }
 

@@ -28,6 +28,7 @@ public final class ConnectionPool implements Endpoint {
   private final ArrayDeque<Connection> idle = new ArrayDeque<>();
   private final ArrayDeque<Exchange> queued = new ArrayDeque<>();
   private int connectingCount;
+  private int minConnections;
   private int nextIndex;
   private boolean isPipelined = true;
 
@@ -54,9 +55,20 @@ public final class ConnectionPool implements Endpoint {
     }
     queued.add(exchange);
     dispatchQueued();
-    // Spare connections keep handshakes out of the latency of the next burst.
+    openSpareConnection();
+  }
+
+  /** Keeps {@code count} connections open from the first request on, opening one at a time. */
+  public ConnectionPool withMinConnections(int count) {
+    minConnections = count;
+    return this;
+  }
+
+  /** Spare connections keep handshakes out of the latency of the next burst. */
+  private void openSpareConnection() {
     if (connectingCount == 0
-        && idle.size() < connections.size() / CONNECTIONS_PER_SPARE
+        && (connections.size() < minConnections
+            || idle.size() < connections.size() / CONNECTIONS_PER_SPARE)
         && connections.size() < maxConnections) {
       openConnection();
     }
@@ -97,6 +109,9 @@ public final class ConnectionPool implements Endpoint {
     channel.pipeline().addLast(new HttpResponseDecoder(config), connection);
     connections.add(connection);
     onIdle(connection);
+    if (connections.size() < minConnections) {
+      openSpareConnection();
+    }
   }
 
   private void onConnectFailed(Throwable cause) {

@@ -21,6 +21,8 @@ import java.util.concurrent.TimeUnit;
 
 /** Writes the probes of one worker's shards, and polls all probes at that worker's edges. */
 public final class ProbeDriver {
+  /** A worker's polls in flight when all probes of a storm wait for their values. */
+  private static final int MIN_POLL_CONNECTIONS = 128;
 
   private static final Duration LEADER_SEARCH_INTERVAL = Duration.ofMillis(50);
 
@@ -110,7 +112,10 @@ public final class ProbeDriver {
                     new EdgePoller(
                         plan.assignment().workerIndex(),
                         thread.loop(),
-                        thread.loop().createUnpipelinedEndpoint(edge.node().url(), connectionCount),
+                        thread
+                            .loop()
+                            .createUnpipelinedEndpoint(edge.node().url(), connectionCount)
+                            .withMinConnections(MIN_POLL_CONNECTIONS / plan.edges().size()),
                         edge.connectivity(),
                         pollIntervalNanos,
                         sample -> {

@@ -18,6 +18,9 @@ import java.util.stream.IntStream;
 
 /** Sends scheduled reads to one edge, and records their results. */
 final class EdgeReader {
+  /** A miss to the farthest shard holds its connection for about this long. */
+  private static final double MISS_SECONDS = 0.3;
+
   private final RunPlan plan;
   private final ClientThread thread;
   private final Summary summary;
@@ -38,7 +41,12 @@ final class EdgeReader {
     this.thread = thread;
     this.edge = edge;
     summary = thread.summary();
-    endpoint = thread.loop().createEndpoint(edge.node().url(), connectionCount);
+    double readsPerSecond = plan.workload().readsPerSecond() / plan.cluster().edges().size();
+    endpoint =
+        thread
+            .loop()
+            .createEndpoint(edge.node().url(), connectionCount)
+            .withMinConnections((int) (readsPerSecond * MISS_SECONDS));
     keySpace = plan.getKeySpace();
     orders = plan.getOrders();
     orderServedNanos = new long[orders.getReadableCount()];

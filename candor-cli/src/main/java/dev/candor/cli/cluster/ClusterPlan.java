@@ -186,7 +186,10 @@ final class ClusterPlan {
         budget.createJavaOptions(
             heap != null ? heap : budget.computeHeap(maxDefaultBytes),
             (double) hostedNodeCount / nodes.size());
-    return Stream.concat(defaults.stream(), overrides.stream()).toList();
+    // The initial heap is resident, and here many nodes share one machine.
+    return Stream.of(defaults, List.of("-XX:InitialRAMPercentage=0.1"), overrides)
+        .flatMap(List::stream)
+        .toList();
   }
 
   private ProcessSpec createSpec(

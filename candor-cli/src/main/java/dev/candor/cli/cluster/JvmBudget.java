@@ -36,7 +36,6 @@ public record JvmBudget(int processorCount, long memoryBytes, int processCount) 
     long heapBytes = (heap != null ? heap : computeHeap(MAX_HEAP_BYTES)).bytes();
     List<String> options = new ArrayList<>();
     options.add("-Xmx" + (heapBytes >> 20) + "m");
-    options.add("-XX:InitialRAMPercentage=0.1");
     options.add(
         "-XX:ActiveProcessorCount="
             + Math.max(2, Math.min(processorCount, (int) (2 * processorCount * nodeFraction))));

@@ -151,6 +151,7 @@ final class NodeOptions {
   /** Runs the nodes until SIGINT or SIGTERM, and then drains them. */
   void runNodes(List<NodeConfig> configs, ManagedNode.Factory factory)
       throws IOException, InterruptedException {
+    HeapSizer.startSizing();
     ConfigException.require(
         linkTableFile == null || (supervised && configs.getFirst().isLoopbackOnly()),
         "--link-table",

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A limit on the memory that all connections of a port hold for one purpose. Thread-safe. */
 final class ByteBudget {
-  /** G1 gives an array of this size whole regions, which can double its cost. */
+  /** A collector may give an array of this size whole regions, which can double its cost. */
   private static final int HUMONGOUS_BYTES = 500 << 10;
 
   private final long maxBytes;
