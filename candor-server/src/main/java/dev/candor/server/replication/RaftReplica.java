@@ -9,6 +9,7 @@ import dev.candor.server.store.DamagedStoreException;
 import dev.candor.server.store.DataDirectory;
 import dev.candor.server.store.ShardStore;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -26,7 +27,9 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.util.AwaitToRun;
 import org.apache.ratis.util.JavaUtils;
 import org.apache.ratis.util.Timestamp;
 import org.slf4j.Logger;
@@ -276,8 +279,23 @@ final class RaftReplica implements AutoCloseable {
   public void close() throws IOException {
     prober.close();
     links.close();
+    stopCacheEviction(division.getRaftLog());
     server.close();
     stateMachine.close();
+  }
+
+  /**
+   * Ratis joins this thread under the log's lock, for which the thread may be waiting (RATIS-2719).
+   * Only its private field can stop it earlier.
+   */
+  private static void stopCacheEviction(RaftLog log) {
+    try {
+      Field field = log.getClass().getDeclaredField("cacheEviction");
+      field.setAccessible(true);
+      ((AwaitToRun) field.get(log)).close();
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this version of Ratis has no field cacheEviction", e);
+    }
   }
 
   private boolean replicate(CommitFragment fragment) throws InterruptedException {

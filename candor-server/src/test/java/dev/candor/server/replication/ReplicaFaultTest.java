@@ -4,15 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.candor.core.origin.Mutations;
 import dev.candor.server.store.FileDamage;
+import dev.candor.server.store.RocksStore;
 import dev.candor.server.store.StoreFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.Test;
 
 /** Replicas with damaged files, and replicas that lag. */
@@ -52,6 +56,47 @@ class ReplicaFaultTest extends ReplicaCluster {
     assertThat(StoreFiles.readKey(root.resolve("rebuilt"), createKey(1)))
         .asString(StandardCharsets.UTF_8)
         .isEqualTo(MARKER);
+  }
+
+  @Test
+  void replacementReceivesNoDamagedSnapshot() throws Exception {
+    writeMarker();
+    Replica leader = truncateLogs();
+    flipMarker(leader.path.resolve("raft"), ".*sst");
+    Replica replaced = replicas.get((leader.index + 1) % 3);
+    replaced.stop();
+    replaced.path = root.resolve("replacement");
+    replaced.start();
+
+    await().atMost(TIMEOUT).until(() -> leader.store.getFailure() != null);
+    assertThat(replaced.path.resolve("damaged")).doesNotExist();
+    await().atMost(TIMEOUT).until(replaced.store::isCurrent);
+    replaced.store.createCheckpoint(root.resolve("checkpoint"));
+    assertThat(StoreFiles.readKey(root.resolve("checkpoint"), createKey(1)))
+        .asString(StandardCharsets.UTF_8)
+        .isEqualTo(MARKER);
+  }
+
+  @Test
+  void deletedValueLeavesTheLogAndTheSnapshotAfterACompactionAndALogSegment() throws Exception {
+    Replica leader = writeMarker();
+    leader.store.createCheckpoint(root.resolve("checkpoint"));
+    Mutations delete = new Mutations();
+    delete.delete(createKey(1));
+    assertThat(leader.log.append(delete)).isTrue();
+    waitUntilApplied();
+
+    for (Replica replica : replicas) {
+      FileDamage.compactStore(
+          FieldSupport.extraction()
+              .fieldValue("replica.stateMachine.store", RocksStore.class, replica.store));
+    }
+    truncateLogs();
+
+    for (Replica replica : replicas) {
+      replica.stop();
+      assertThat(FileDamage.findFiles(replica.path, ".*", MARKER)).isEmpty();
+    }
   }
 
   @Test
@@ -102,6 +147,20 @@ class ReplicaFaultTest extends ReplicaCluster {
     write(3, 10);
     lagging.store.createCheckpoint(checkpoint);
     assertThat(StoreFiles.readKey(checkpoint, createKey(3))).hasSize(10);
+  }
+
+  /** Fills a segment, writes until no log has its first one, and returns the leader. */
+  private Replica truncateLogs() {
+    for (int count = 0; count < 9; count++) {
+      write(2, 2_000_000);
+    }
+    await()
+        .atMost(TIMEOUT)
+        .pollInterval(Duration.ofMillis(1))
+        .ignoreExceptions()
+        .until(
+            () -> write(3, 10) != null && FileDamage.findFiles(root, "log_.*", MARKER).isEmpty());
+    return write(3, 10);
   }
 
   private Replica writeMarker() {

@@ -1,0 +1,189 @@
+package dev.candor.server.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.candor.core.node.Address;
+import dev.candor.server.store.CommitLog;
+import dev.candor.server.transport.LinkRule;
+import java.lang.reflect.Field;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLogBase;
+import org.apache.ratis.util.CodeInjectionForTesting;
+import org.assertj.core.util.introspection.FieldSupport;
+import org.junit.jupiter.api.Test;
+
+/** The faults of journal/ratis-faults.md, provoked in real Ratis servers. */
+class RatisGuardTest extends ReplicaCluster {
+  /** A log's lock that stalls the next append before it, and so after Ratis's check of the term. */
+  private static final class StallingLock extends ReentrantReadWriteLock implements AutoCloseable {
+    final CompletableFuture<Boolean> stalled = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> released = new CompletableFuture<>();
+
+    @Override
+    public ReentrantReadWriteLock.WriteLock writeLock() {
+      boolean isAppend =
+          StackWalker.getInstance()
+              .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("appendImpl")));
+      if (isAppend && stalled.complete(true)) {
+        released.join();
+      }
+      return super.writeLock();
+    }
+
+    @Override
+    public void close() {
+      released.complete(true);
+    }
+  }
+
+  /** RATIS-2644. */
+  @Test
+  void voteDuringAStalledAppendLosesNoAcknowledgedWrite() throws Exception {
+    Replica leader = writeEverywhere();
+    Replica cutOff = getFollower(leader, 2);
+    CommitLog log = leader.log;
+    FutureTask<Boolean> append;
+    try (StallingLock lock = installStallingLock(getFollower(leader, 1))) {
+      cutLink(leader, cutOff);
+      cutLink(cutOff, leader);
+      append = startTask(() -> log.append(createPut(2, new byte[10])));
+      lock.stalled.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+      // The follower that is cut off starts several elections in this time.
+      Thread.sleep(1_000);
+    }
+    boolean isAcknowledged = append.get();
+    leader.stop();
+
+    assertThat(read(2) != null || !isAcknowledged).as("an acknowledged write exists").isTrue();
+  }
+
+  /** RATIS-2646. */
+  @Test
+  void deposedLeaderDoesNotWaitForItsCallToAStalledFollower() throws Exception {
+    Replica leader = writeEverywhere();
+    Replica successor = getFollower(leader, 2);
+    try (StallingLock lock = installStallingLock(getFollower(leader, 1))) {
+      for (int key = 2; key < 10; key++) {
+        write(key, 10);
+      }
+      lock.stalled.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+
+      var _ =
+          startTask(
+              () -> {
+                leader.store.transferLeadership();
+                return true;
+              });
+
+      // The stalled call would time out after 60 s.
+      await().atMost(TIMEOUT.dividedBy(2)).until(() -> successor.log != null);
+      assertThat(write(10, 10)).isNotNull();
+    }
+  }
+
+  /** RATIS-2834. */
+  @Test
+  void leaderCommitsAfterATransferThatFailedAtOnce() throws Exception {
+    Replica leader = writeEverywhere();
+    String injectionPoint = "RaftServerImpl.startLeaderElection";
+    CompletableFuture<Boolean> refused = new CompletableFuture<>();
+    CodeInjectionForTesting.put(
+        injectionPoint,
+        (_, _, _) -> {
+          refused.complete(true);
+          throw new IllegalStateException("the test refuses the election");
+        });
+    try {
+      leader.store.transferLeadership();
+    } finally {
+      CodeInjectionForTesting.remove(injectionPoint);
+    }
+
+    assertThat(refused).isCompleted();
+    assertThat(write(2, 10)).isNotNull();
+  }
+
+  /** RATIS-2843. */
+  @Test
+  void wipedFollowerCountsTowardsTheMajorityOfTheSameTerm() throws Exception {
+    Replica leader = writeEverywhere();
+    Replica wiped = getFollower(leader, 1);
+    wiped.stop();
+    wiped.path = root.resolve("empty");
+    wiped.start();
+    await().atMost(TIMEOUT).until(wiped.store::isCurrent);
+    getFollower(leader, 2).stop();
+
+    assertThat(write(2, 10)).isNotNull();
+  }
+
+  /** RATIS-2719. */
+  @Test
+  void closingEndsTheCacheEvictionBeforeItTakesTheLogsLock() throws Exception {
+    Replica follower = getFollower(writeEverywhere(), 1);
+    RaftLogBase log = getRaftLog(follower);
+    Thread eviction = (Thread) readField(log, "cacheEviction.daemon", AtomicReference.class).get();
+    FutureTask<Boolean> stop;
+    isolate(follower);
+
+    try (var _ = log.readLock()) {
+      stop =
+          startTask(
+              () -> {
+                follower.stop();
+                return true;
+              });
+      assertThat(eviction.join(TIMEOUT)).isTrue();
+    }
+    assertThat(stop.get()).isTrue();
+  }
+
+  private Replica writeEverywhere() {
+    Replica leader = write(1, 10);
+    waitUntilApplied();
+    return leader;
+  }
+
+  private Replica getFollower(Replica leader, int offset) {
+    return replicas.get((leader.index + offset) % replicas.size());
+  }
+
+  private static void cutLink(Replica sender, Replica receiver) {
+    sender.shaper.setRules(
+        Map.of(
+            new Address("127.0.0.1", receiver.index + 1), new LinkRule(true, Duration.ZERO, 0, 0)));
+  }
+
+  private static StallingLock installStallingLock(Replica replica)
+      throws ReflectiveOperationException {
+    StallingLock lock = new StallingLock();
+    Field field = RaftLogBase.class.getDeclaredField("lock");
+    field.setAccessible(true);
+    field.set(getRaftLog(replica), lock);
+    return lock;
+  }
+
+  private static RaftLogBase getRaftLog(Replica replica) {
+    return (RaftLogBase)
+        readField(replica.store, "replica.division", RaftServer.Division.class).getRaftLog();
+  }
+
+  private static <T> T readField(Object target, String path, Class<T> type) {
+    return FieldSupport.extraction().fieldValue(path, type, target);
+  }
+
+  private static FutureTask<Boolean> startTask(Callable<Boolean> callable) {
+    FutureTask<Boolean> task = new FutureTask<>(callable);
+    Thread.ofPlatform().daemon().start(task);
+    return task;
+  }
+}
