@@ -52,6 +52,7 @@ tests:
       - {series: 'candor_mesh_errors_total{reason="refused_peer"}', values: 0+1x80}
       - {series: 'candor_certificate_expiry_timestamp_seconds', values: 86400x80}
       - {series: 'candor_edge_unordered_snapshots_total', values: 0+1x80}
+      - {series: 'candor_postgres_standby_missing', values: 1x80}
       - {series: 'candor_postgres_fence_age_seconds', values: 2x80}
       - {series: 'candor_postgres_withheld_tables', values: 1x80}
     promql_expr_test:
@@ -67,3 +68,4 @@ tests:
           - {labels: '{alertname="CandorPostgresBehind"}', value: 1}
           - {labels: '{alertname="CandorTableWithheld"}', value: 1}
           - {labels: '{alertname="CandorCommitOrderLost"}', value: 1}
+          - {labels: '{alertname="CandorStandbyMissing"}', value: 1}

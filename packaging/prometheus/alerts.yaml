@@ -81,6 +81,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} refuses the keys of a PostgreSQL table."
+      - alert: CandorStandbyMissing
+        expr: candor_postgres_standby_missing > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "An unlisted PostgreSQL standby of {{ $labels.instance }} has stopped replicating, so its shard is refused while idle."
       - alert: CandorCommitOrderLost
         expr: sum(rate(candor_edge_unordered_snapshots_total[1m])) > 0
         labels: {severity: critical}

@@ -1,6 +1,7 @@
 package dev.candor.cli.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.candor.cli.Candor;
@@ -10,12 +11,17 @@ import dev.candor.server.security.CertificateAuthority;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -67,6 +73,58 @@ class PostgresCheckIT {
       try (PostgresCluster cluster = PostgresCluster.start(config, 1, 1)) {
         database.execute("UPDATE items SET value = 'second'");
         cluster.assertFresh("/items/1", PostgresCluster.formatItem(1, "second"));
+      }
+    }
+  }
+
+  @Test
+  void tablePartitionedByTimeIsMappedWithoutItsTimestamp() throws Exception {
+    try (PostgresServer server = new PostgresServer()) {
+      TestDatabase database = server.createDatabase("shard0");
+      database.execute(
+          """
+          CREATE TABLE items (id int, at date, value text) PARTITION BY RANGE (at);
+          CREATE TABLE items_2027 PARTITION OF items FOR VALUES FROM ('2027-01-01') TO ('2028-01-01');
+          INSERT INTO items VALUES (1, '2027-01-09', 'first')
+          """);
+      Path config =
+          PostgresCluster.writeConfig(
+              directory, List.of(database), "postgres", PostgresCluster.ITEM_SETTINGS);
+      for (String fix : runFailingCheck(config).findValuesAsText("fix")) {
+        for (String statement : fix.split(";", -1)) {
+          database.execute(statement);
+        }
+      }
+      try (PostgresCluster cluster = PostgresCluster.start(config, 1, 1)) {
+        database.execute("UPDATE items SET value = 'second'");
+        cluster.assertFresh("/items/1", "{\"id\":1,\"at\":\"2027-01-09\",\"value\":\"second\"}");
+      }
+    }
+  }
+
+  /** Needs the program that the property {@code postgres.pgbouncer} names. */
+  @Test
+  @EnabledIfSystemProperty(named = "postgres.pgbouncer", matches = ".+")
+  void poolerIsRefusedAndKeepsNoSessionSetting() throws Exception {
+    try (PostgresServer server = new PostgresServer("synchronous_commit = remote_write")) {
+      TestDatabase database = server.createDatabase("shard0");
+      database.execute(PostgresCluster.ITEM_SCHEMA);
+      String poolerPort = ":" + server.startPooler(System.getProperty("postgres.pgbouncer")) + "/";
+      String url = database.formatUrl("postgres").replace(":" + server.getPort() + "/", poolerPort);
+      await().ignoreExceptions().untilAsserted(() -> DriverManager.getConnection(url).close());
+      Path config =
+          Files.writeString(
+              directory.resolve("pooler.yaml"),
+              "postgres:\n  shards: ['" + url + "']\n" + PostgresCluster.ITEM_SETTINGS);
+      assertThat(runFailingCheck(config).toString()).contains("connection pooler");
+      try (Connection pooled = DriverManager.getConnection(url);
+          Statement statement = pooled.createStatement()) {
+        ResultSet rows =
+            statement.executeQuery(
+                "SELECT current_setting('synchronous_commit'), current_setting('row_security')");
+        rows.next();
+        assertThat(List.of(rows.getString(1), rows.getString(2)))
+            .containsExactly("remote_write", "on");
       }
     }
   }

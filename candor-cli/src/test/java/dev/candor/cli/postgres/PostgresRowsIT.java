@@ -36,6 +36,7 @@ class PostgresRowsIT {
           + """
       CREATE TABLE prices (symbol text PRIMARY KEY, price numeric);
       CREATE TABLE books (id text PRIMARY KEY, meta json, orders text, revision int);
+      CREATE TABLE regional (id int PRIMARY KEY);
       CREATE SCHEMA "Odd; schema";
       CREATE TABLE "Odd; schema"."a""b?" ("Name" text UNIQUE, "x"", y" int, secret text);
       ALTER TABLE "Odd; schema"."a""b?" REPLICA IDENTITY FULL;
@@ -65,6 +66,7 @@ class PostgresRowsIT {
           - table: public.prices
             key: /prices/{symbol}
           - {table: items, key: "/items/{id}"}
+          - {table: regional, key: "/regional/{id}", shards: [0]}
           - {table: books, key: "/local/books/{id}"}
           - {table: '"Odd; schema"."a""b?"', key: "/local/odd/{Name}", columns: [Name, 'x", y']}
           - {table: typed, key: "/local/typed/{id}"}
@@ -72,6 +74,7 @@ class PostgresRowsIT {
           - {table: parts, key: "/local/parts/{id}"}
       routes:
         - {path: "/items/{id}", access: public, placement: {modulo: id}}
+        - {path: "/regional/{id}", access: public, placement: {modulo: id}}
         - {path: "/local/**", access: public, placement: {shard: 0}}
       """;
 
@@ -197,6 +200,55 @@ class PostgresRowsIT {
     database.execute("DELETE FROM prices");
     cluster.assertFresh(ownKey, null);
     cluster.awaitBody(foreignKey, null);
+  }
+
+  @Test
+  void tableLivesOnlyOnItsListedShards() throws Exception {
+    database.execute("INSERT INTO regional VALUES (2), (3)");
+    cluster.assertFresh("/regional/2", "{\"id\":2}");
+    cluster.assertFresh("/regional/1", null);
+    awaitMisplaced("/regional/3");
+  }
+
+  @Test
+  void keyEscapesTheSlashButNotTheColon() throws Exception {
+    database.execute("INSERT INTO books (id) VALUES ('BTC/USDT:USDT')");
+    cluster.assertFresh(
+        "/local/books/BTC%2FUSDT:USDT",
+        "{\"id\":\"BTC/USDT:USDT\",\"meta\":null,\"orders\":null,\"revision\":null}");
+  }
+
+  /** The edge hears the price's shard 400 ms late, and nothing is declared. */
+  @Test
+  void snapshotShowsNoCommitWithoutAnEarlierOne() throws Exception {
+    database.execute("INSERT INTO items VALUES (6, 'old')");
+    cluster.awaitBody("/items/6", PostgresCluster.formatItem(6, "old"));
+    try {
+      cluster
+          .nodes()
+          .getControl()
+          .shapeLink("origin-0", "edge-0-0", new LinkRule(false, Duration.ofMillis(400), 0, 0));
+      database.execute("UPDATE items SET value = 'price' WHERE id = 6");
+      otherDatabase.execute("INSERT INTO items VALUES (7, 'balance')");
+      cluster.awaitBody("/items/7", PostgresCluster.formatItem(7, "balance"));
+      assertThat(client.openSession().getSnapshot(List.of("/items/6", "/items/7")).entries())
+          .extracting(entry -> entry.getText())
+          .containsExactly(
+              PostgresCluster.formatItem(6, "price"), PostgresCluster.formatItem(7, "balance"));
+    } finally {
+      cluster.nodes().getControl().healLinks();
+    }
+  }
+
+  @Test
+  void httpWriteFollowsACommitOfAnotherShard() throws Exception {
+    database.execute("INSERT INTO items VALUES (8, 'cause')");
+    String key = cluster.nodes().findKey("/notes/", 1);
+    openSessionAfterCommits().put(key, "effect");
+    cluster.awaitBody(key, "effect");
+    assertThat(client.openSession().getSnapshot(List.of("/items/8", key)).entries())
+        .extracting(entry -> entry.getText())
+        .containsExactly(PostgresCluster.formatItem(8, "cause"), "effect");
   }
 
   @Test

@@ -35,6 +35,7 @@ final class PostgresServer implements AutoCloseable {
   private final Path directory;
   private final int port;
   private Process process;
+  private Process pooler;
 
   /** Initializes and starts a server. Each setting is a line of postgresql.conf. */
   PostgresServer(String... settings) throws IOException {
@@ -97,6 +98,37 @@ final class PostgresServer implements AutoCloseable {
                     + " user=postgres application_name=standby'"));
     startServer();
     return standby;
+  }
+
+  /** Starts PgBouncer with one server connection in transaction mode, and returns its port. */
+  int startPooler(String program) throws IOException {
+    int poolerPort;
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      poolerPort = socket.getLocalPort();
+    }
+    Path config =
+        Files.writeString(
+            directory.resolve("pgbouncer.ini"),
+            """
+            [databases]
+            * = host=127.0.0.1 port=%d user=postgres
+            [pgbouncer]
+            listen_addr = 127.0.0.1
+            listen_port = %d
+            unix_socket_dir =
+            auth_type = any
+            pool_mode = transaction
+            default_pool_size = 1
+            ignore_startup_parameters = extra_float_digits
+            %s
+            """
+                .formatted(port, poolerPort, IS_ROOT ? "user = nobody" : ""));
+    pooler =
+        new ProcessBuilder(program, config.toString())
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve("pgbouncer.log").toFile())
+            .start();
+    return poolerPort;
   }
 
   int getPort() {
@@ -167,6 +199,9 @@ final class PostgresServer implements AutoCloseable {
   @Override
   public void close() {
     OPEN_SERVERS.remove(this);
+    if (pooler != null) {
+      pooler.destroyForcibly().onExit().join();
+    }
     if (process.isAlive()) {
       // Unlike SIGKILL, an immediate shutdown releases the shared memory.
       sendSignal("CONT");

@@ -190,6 +190,15 @@ class PostgresTablesIT {
   }
 
   @Test
+  void partitionWithoutIdentityStopsOnlyItsTableUntilThePrintedFix() throws Exception {
+    executeAsAdmin(
+        "CREATE TABLE trades_9 PARTITION OF trades FOR VALUES IN (9); ALTER TABLE trades_9 REPLICA IDENTITY NOTHING; INSERT INTO trades VALUES (9, 9, 'new')");
+    awaitRefusal("/trades/9", "trades_9 has no replica identity");
+    applyPrintedFix("replica_identity");
+    assertRow("trades", 9);
+  }
+
+  @Test
   void missingTableStopsOnlyItselfUntilThePrintedFixPublishesIt() throws Exception {
     awaitRefusal("/added/1", "does not exist");
     executeAsAdmin(
