@@ -3,25 +3,39 @@ package dev.candor.cli;
 import dev.candor.cli.cluster.ControlServer;
 import dev.candor.cli.cluster.Supervisor;
 import dev.candor.cli.node.ScratchCluster;
-import dev.candor.core.node.Role;
+import dev.candor.cli.node.WarmUp;
 import dev.candor.server.config.Ports;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /**
- * The training run for the JVM's ahead-of-time cache (JEP 483 and 514), which {@code bin/candor}
- * records. It starts a {@link ScratchCluster} and runs the everyday commands against them, once in
- * plaintext and once with TLS.
+ * The training runs for the JVM's ahead-of-time caches (JEP 483 and 514), which {@code bin/candor}
+ * records: one of the everyday commands, and one of nodes under load.
  */
 @Command(
     name = "aot-cache",
     description =
         "Create the JVM cache that speeds up every start. Run it after installing or changing the JDK.")
 final class AotCacheCommand implements Callable<Integer> {
+  private static final Duration LOAD_DURATION = Duration.ofSeconds(3);
+
+  @Option(names = "--nodes", hidden = true)
+  boolean trainsNodes;
+
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
+    if (trainsNodes) {
+      runCommand("edge", "--help");
+      runCommand("origin", "--help");
+      try (var cluster = new ScratchCluster(true, 3)) {
+        System.out.println("Served " + WarmUp.sendLoad(cluster, LOAD_DURATION) + " requests");
+      }
+      return 0;
+    }
     runCommand("--help");
     runCommands(false);
     runCommands(true);
@@ -29,13 +43,13 @@ final class AotCacheCommand implements Callable<Integer> {
   }
 
   private static void runCommands(boolean secure) throws IOException {
-    try (var cluster = new ScratchCluster(secure);
+    try (var cluster = new ScratchCluster(secure, 1);
         var _ = ControlServer.start(cluster.getDirectory(), new Supervisor(List.of()))) {
       runCommand(
           "cluster", "link", "a", "b", "--delay=1ms", "--data-dir=" + cluster.getDirectory());
-      String origin = "--url=" + cluster.getUrl(Role.ORIGIN, Ports.HTTP_OFFSET);
-      String edge = "--url=" + cluster.getUrl(Role.EDGE, Ports.HTTP_OFFSET);
-      String admin = "--url=" + cluster.getUrl(Role.EDGE, Ports.ADMIN_OFFSET);
+      String origin = "--url=" + cluster.listReplicaUrls(0).getFirst();
+      String edge = "--url=" + cluster.listEdgeUrls(Ports.HTTP_OFFSET).getFirst();
+      String admin = "--url=" + cluster.listEdgeUrls(Ports.ADMIN_OFFSET).getFirst();
       String caFile = "--ca-file=" + cluster.getCredentials().getCaFile();
       String tokenFile = "--token-file=" + cluster.getCredentials().getTokenFile();
       runCommand("put", "/a", "1", "--json", origin, caFile, tokenFile);

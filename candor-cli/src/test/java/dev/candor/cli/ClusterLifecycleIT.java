@@ -63,8 +63,12 @@ class ClusterLifecycleIT {
           .until(
               () -> cluster.getAdmin(cluster.getNode("edge-0-0"), "/readyz").statusCode() == 200);
 
-      assertThat(cluster.readLog("edge-0-0")).contains("scratch-2").doesNotContain("ended early");
-      assertThat(cluster.get(cluster.getNode("edge-0-0"), "/0/0").statusCode()).isEqualTo(404);
+      assertThat(cluster.readLog("edge-0-0"))
+          .contains("scratch-2")
+          .containsPattern("The warm-up served [1-9]")
+          .doesNotContain("ended early");
+      assertThat(cluster.get(cluster.getNode("edge-0-0"), "/warm-up/0").statusCode())
+          .isEqualTo(404);
     }
   }
 

@@ -163,7 +163,10 @@ final class NodeOptions {
     }
     NodeConfig first = configs.getFirst();
     if (first.getWarmUp().isPositive() && (!isFirstStart || first.admin().warmUp() != null)) {
-      WarmUp.run(first.getWarmUp(), first.security().isEnabled());
+      WarmUp.run(
+          first.getWarmUp(),
+          first.security().isEnabled(),
+          first.role() == Role.ORIGIN ? first.toTopology().origins().getFirst().size() : 1);
     }
     NodeHost nodes = NodeHost.start(configs, factory, channel::createShaper);
     Foreground foreground = new Foreground(nodes::drain);

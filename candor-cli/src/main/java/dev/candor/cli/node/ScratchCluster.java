@@ -7,6 +7,7 @@ import dev.candor.server.admin.NodeHost;
 import dev.candor.server.admin.ResourceStack;
 import dev.candor.server.config.ConfigLoader;
 import dev.candor.server.config.NodeConfig;
+import dev.candor.server.config.Ports;
 import dev.candor.server.edge.EdgeServer;
 import dev.candor.server.origin.OriginServer;
 import java.io.IOException;
@@ -14,28 +15,36 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.agrona.IoUtil;
 
-/** A temporary origin and two edges in this process, on loopback, with credentials of their own. */
+/** Temporary origins and edges in this process, on loopback, with credentials of their own. */
 public final class ScratchCluster implements AutoCloseable {
-  private static final List<Role> ROLES = List.of(Role.ORIGIN, Role.EDGE, Role.EDGE);
+  static final int SHARD_COUNT = 2;
+
+  /** Two gateways and a leaf. They are the first nodes. */
+  private static final int EDGE_COUNT = 3;
+
   private static final String SOURCE = "the scratch cluster";
 
   private final ResourceStack resources = new ResourceStack();
   private final boolean secure;
+  private final int replicaCount;
   private final Path directory;
   private final ClusterCredentials credentials;
   private final PortReservation ports;
 
-  public ScratchCluster(boolean secure) throws IOException {
+  public ScratchCluster(boolean secure, int replicaCount) throws IOException {
+    this.replicaCount = replicaCount;
+    int nodeCount = EDGE_COUNT + SHARD_COUNT * replicaCount;
     this.secure = secure;
     directory = Files.createTempDirectory("candor-scratch");
     credentials = new ClusterCredentials(directory);
     try {
       resources.push(() -> IoUtil.delete(directory.toFile(), false));
       credentials.createFiles(List.of("127.0.0.1"));
-      ports = resources.push(PortReservation.reserve(ROLES.size()));
-      for (int index = 0; index < ROLES.size(); index++) {
+      ports = resources.push(PortReservation.reserve(nodeCount));
+      for (int index = nodeCount - 1; index >= 0; index--) {
         startNode(index);
       }
     } catch (IOException | RuntimeException e) {
@@ -52,12 +61,15 @@ public final class ScratchCluster implements AutoCloseable {
     return credentials;
   }
 
-  /** Returns the URL of a port of the first node that has {@code role}. */
-  public URI getUrl(Role role, int portOffset) {
-    return URI.create(
-        (secure ? "https" : "http")
-            + "://127.0.0.1:"
-            + (ports.getMeshPort(ROLES.indexOf(role)) + portOffset));
+  /** Lists the URLs of the edges' ports at {@code portOffset}. */
+  public List<URI> listEdgeUrls(int portOffset) {
+    return IntStream.range(0, EDGE_COUNT).mapToObj(index -> createUrl(index, portOffset)).toList();
+  }
+
+  public List<URI> listReplicaUrls(int shard) {
+    return streamReplicaIndexes(shard)
+        .mapToObj(index -> createUrl(index, Ports.HTTP_OFFSET))
+        .toList();
   }
 
   @Override
@@ -65,24 +77,52 @@ public final class ScratchCluster implements AutoCloseable {
     resources.close();
   }
 
+  private IntStream streamReplicaIndexes(int shard) {
+    return IntStream.range(0, replicaCount)
+        .map(replica -> EDGE_COUNT + shard * replicaCount + replica);
+  }
+
+  private URI createUrl(int index, int portOffset) {
+    return URI.create(
+        (secure ? "https" : "http") + "://127.0.0.1:" + (ports.getMeshPort(index) + portOffset));
+  }
+
+  private String formatAddress(int index) {
+    return "'127.0.0.1:" + ports.getMeshPort(index) + "'";
+  }
+
   private void startNode(int index) throws IOException {
-    Role role = ROLES.get(index);
+    Role role = index < EDGE_COUNT ? Role.EDGE : Role.ORIGIN;
+    int originIndex = Math.max(0, index - EDGE_COUNT);
+    // Short ticks run the code of commits and deltas often enough to have it compiled.
     String settings =
         """
         role: %s
         name: scratch-%d
-        shards: ['127.0.0.1:%d']
-        seeds: ['127.0.0.1:%d']
+        shards: %s
+        seeds: [%s]
         listen: {mesh_port: %d}
         http: {threads: 1}
-        origin: {witness_wait: 0s}
+        origin: {witness_wait: 0s, tick_interval: 2ms, shard: %d, replica: %d}
+        replication: {memory_dir: '%s'}
+        mesh: {broadcast: {bundle_ms: 2}}
         """
             .formatted(
-                role, index, ports.getMeshPort(0), ports.getMeshPort(1), ports.getMeshPort(index));
+                role,
+                index,
+                IntStream.range(0, SHARD_COUNT)
+                    .mapToObj(
+                        shard -> streamReplicaIndexes(shard).mapToObj(this::formatAddress).toList())
+                    .toList(),
+                formatAddress(EDGE_COUNT - 1),
+                ports.getMeshPort(index),
+                originIndex / replicaCount,
+                originIndex % replicaCount,
+                directory);
     ConfigLoader loader =
         new ConfigLoader()
             .addYaml(settings, SOURCE)
-            .set("origin.data_dir", directory.resolve("store").toString(), SOURCE);
+            .set("origin.data_dir", directory.resolve("store-" + index).toString(), SOURCE);
     NodeConfig config = (secure ? loader.addFile(credentials.getConfigFile(role)) : loader).load();
     resources.push(
         NodeHost.start(
