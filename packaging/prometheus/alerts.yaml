@@ -42,6 +42,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The disk of {{ $labels.instance }} takes no writes."
+      - alert: CandorReplicaIsolated
+        expr: candor_node_ready == 0 and on (instance) candor_origin_state{state="rolled_back"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} neither leads its shard nor follows a leader."
       - alert: CandorCommitsSlow
         expr: histogram_quantile(0.99, rate(candor_origin_commit_seconds_bucket[5m])) > 0.1
         for: 5m
@@ -65,10 +71,10 @@ groups:
         annotations:
           summary: "Mesh handshakes of {{ $labels.instance }} keep failing."
       - alert: CandorCertificateExpiring
-        expr: candor_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        expr: candor_certificate_file_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: warning}
         annotations:
-          summary: "The certificate of {{ $labels.instance }} expires within 14 days."
+          summary: "A certificate in {{ $labels.setting }} of {{ $labels.instance }} expires within 14 days."
       - alert: CandorPostgresBehind
         expr: candor_postgres_fence_age_seconds > 0.9
         for: 15s

@@ -162,6 +162,7 @@ final class NodeOptions {
       channel.startReading();
     }
     NodeConfig first = configs.getFirst();
+    ReloadSignal reloadSignal = new ReloadSignal(() -> createLoader(first.role()).load());
     if (first.getWarmUp().isPositive() && (!isFirstStart || first.admin().warmUp() != null)) {
       WarmUp.run(
           first.getWarmUp(),
@@ -170,6 +171,7 @@ final class NodeOptions {
     }
     NodeHost nodes = NodeHost.start(configs, factory, channel::createShaper);
     Foreground foreground = new Foreground(nodes::drain);
+    reloadSignal.setNodes(nodes);
     channel.startAnswering(nodes);
     foreground.awaitSignal();
   }

@@ -9,7 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** An application server on loopback whose paths each test defines. */
-final class ScriptedApplication implements AutoCloseable {
+public final class ScriptedApplication implements AutoCloseable {
   /** Answers the {@code requestNumber}th request of a path, counted from 1. */
   interface Script {
     void respond(HttpExchange exchange, int requestNumber) throws Exception;
@@ -17,13 +17,13 @@ final class ScriptedApplication implements AutoCloseable {
 
   private final HttpServer server;
 
-  ScriptedApplication() throws IOException {
+  public ScriptedApplication() throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1_024);
     server.setExecutor(Thread::startVirtualThread);
     server.start();
   }
 
-  String getUrl() {
+  public String getUrl() {
     return "http://127.0.0.1:" + server.getAddress().getPort();
   }
 
@@ -47,7 +47,7 @@ final class ScriptedApplication implements AutoCloseable {
   /**
    * Adds a path whose body is the request's number. {@code headers} alternates names and values.
    */
-  AtomicInteger addCounter(String path, String... headers) {
+  public AtomicInteger addCounter(String path, String... headers) {
     return addPath(
         path, (exchange, number) -> send(exchange, 200, Integer.toString(number), headers));
   }

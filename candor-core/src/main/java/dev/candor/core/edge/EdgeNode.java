@@ -81,7 +81,7 @@ public final class EdgeNode implements StateMachine {
     return hitPath;
   }
 
-  /** Makes this edge serve rendered pages. Call it once, before the first message. */
+  /** Makes this edge serve rendered pages. Call it once. */
   public EdgePages enablePages(PageCache cache) {
     pages = new EdgePages(environment, state, fills, hitPath, cache);
     return pages;

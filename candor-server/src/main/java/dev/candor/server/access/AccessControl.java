@@ -26,6 +26,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -53,53 +54,34 @@ public final class AccessControl implements AutoCloseable {
 
   private record Route(RouteConfig config, int index, int ownerSegment) {}
 
-  private final Route[] routes;
+  private final @Nullable JwtConfig jwt;
+  private final InstantSource clock;
   private final @Nullable String cookieName;
-  private final boolean hasPrivateRoutes;
+
   private final boolean clientPortIsLoopback;
   private final boolean adminPortIsLoopback;
   private final @Nullable FileReloader<TokenSet> writeTokens;
   private final @Nullable FileReloader<TokenSet> adminTokens;
-  private final @Nullable FileReloader<JwtVerifier> verifier;
+  private volatile Route[] routes;
+  private volatile boolean hasPrivateRoutes;
+  private volatile @Nullable FileReloader<JwtVerifier> verifier;
 
   AccessControl(NodeConfig config, InstantSource clock) {
     AccessConfig access = config.access();
-    routes =
-        IntStream.range(0, config.routes().size())
-            .mapToObj(
-                index ->
-                    new Route(
-                        config.routes().get(index),
-                        index,
-                        config.routes().get(index).findOwnerSegment()))
-            .toArray(Route[]::new);
+    routes = compileRoutes(config.routes());
+    hasPrivateRoutes = !listClaims(config.routes()).isEmpty();
     clientPortIsLoopback = Ports.isLoopback(config.getHttpBindAddress());
     adminPortIsLoopback = Ports.isLoopback(config.getAdminBindAddress());
     ConfigException.require(
         access.writeTokenFile() != null || clientPortIsLoopback || config.role() != Role.ORIGIN,
         "access.write_token_file",
         "is required for an origin that listens beyond loopback; create the file with `openssl rand -hex 32`");
-    Set<String> claimNames =
-        config.routes().stream()
-            .filter(route -> route.access() == RouteConfig.Access.JWT)
-            .map(RouteConfig::claim)
-            .collect(Collectors.toSet());
-    hasPrivateRoutes = !claimNames.isEmpty();
-    JwtConfig jwt = access.jwt();
+    jwt = access.jwt();
+    this.clock = clock;
     cookieName = jwt == null ? null : jwt.cookie();
-    ConfigException.require(
-        jwt != null || claimNames.isEmpty(),
-        "access.jwt",
-        "needs jwks_file, issuer and audience, because a route has access: jwt");
     writeTokens = loadTokens("access.write_token_file", access.writeTokenFile());
     adminTokens = loadTokens("access.admin_token_file", access.adminTokenFile());
-    verifier =
-        jwt == null
-            ? null
-            : loadFile(
-                "access.jwt.jwks_file",
-                jwt.jwksFile(),
-                () -> new JwtVerifier(jwt, claimNames, clock));
+    verifier = loadVerifier(config.routes());
   }
 
   /**
@@ -109,6 +91,61 @@ public final class AccessControl implements AutoCloseable {
    */
   public static AccessControl create(NodeConfig config) {
     return new AccessControl(config, InstantSource.system());
+  }
+
+  /**
+   * Replaces the routes. No thread may be checking a read meanwhile, because a request consults
+   * them more than once.
+   *
+   * @param commit runs its argument under that condition, or throws
+   * @throws ConfigException if the routes need credentials that are missing
+   */
+  public void replaceRoutes(List<RouteConfig> configs, Consumer<Runnable> commit) {
+    Route[] newRoutes = compileRoutes(configs);
+    FileReloader<JwtVerifier> oldVerifier = verifier;
+    FileReloader<JwtVerifier> newVerifier = loadVerifier(configs);
+    try {
+      commit.accept(
+          () -> {
+            routes = newRoutes;
+            hasPrivateRoutes = !listClaims(configs).isEmpty();
+            verifier = newVerifier;
+          });
+    } finally {
+      Stream.of(oldVerifier, newVerifier)
+          .filter(unused -> unused != null && !unused.equals(verifier))
+          .forEach(FileReloader::close);
+    }
+  }
+
+  /** Returns the subject of a JWT that this node has verified, for a log. */
+  public @Nullable String findSubject(@Nullable String authorization) {
+    FileReloader<JwtVerifier> current = verifier;
+    return current == null || authorization == null
+        ? null
+        : current.getValue().findSubject(authorization);
+  }
+
+  /** Authorizes a read of all {@code keys}, and returns a check that it is still authorized. */
+  public Runnable authorizeWatch(List<String> keys, HttpHeaders headers) {
+    Runnable check =
+        new Runnable() {
+          private Route @Nullable [] checkedRoutes;
+          private List<String> privateKeys = List.of();
+
+          @Override
+          @SuppressWarnings("ReferenceEquality")
+          public void run() {
+            if (checkedRoutes != routes) {
+              privateKeys = keys.stream().filter(key -> checkRead(key, headers) != null).toList();
+              checkedRoutes = routes;
+            } else if (!privateKeys.isEmpty()) {
+              checkRead(privateKeys.getFirst(), headers);
+            }
+          }
+        };
+    check.run();
+    return check;
   }
 
   /** Returns the first route that matches {@code key}, or null if none does. */
@@ -205,6 +242,32 @@ public final class AccessControl implements AutoCloseable {
         .forEach(FileReloader::close);
   }
 
+  private static Route[] compileRoutes(List<RouteConfig> configs) {
+    return IntStream.range(0, configs.size())
+        .mapToObj(
+            index -> new Route(configs.get(index), index, configs.get(index).findOwnerSegment()))
+        .toArray(Route[]::new);
+  }
+
+  private static Set<String> listClaims(List<RouteConfig> configs) {
+    return configs.stream()
+        .filter(route -> route.access() == RouteConfig.Access.JWT)
+        .map(RouteConfig::claim)
+        .collect(Collectors.toSet());
+  }
+
+  private @Nullable FileReloader<JwtVerifier> loadVerifier(List<RouteConfig> configs) {
+    Set<String> claimNames = listClaims(configs);
+    ConfigException.require(
+        jwt != null || claimNames.isEmpty(),
+        "access.jwt",
+        "needs jwks_file, issuer and audience, because a route has access: jwt");
+    return jwt == null
+        ? null
+        : loadFile(
+            "access.jwt.jwks_file", jwt.jwksFile(), () -> new JwtVerifier(jwt, claimNames, clock));
+  }
+
   private @Nullable Route matchRoute(String key) {
     for (Route route : routes) {
       if (route.config().path().matches(key)) {
@@ -282,8 +345,8 @@ public final class AccessControl implements AutoCloseable {
     }
     JwtVerifier currentVerifier = Objects.requireNonNull(verifier).getValue();
     String fieldValue = Objects.requireNonNullElse(authorization, "");
-    JwtVerifier.VerifiedJwt jwt = currentVerifier.findVerified(fieldValue);
-    if (jwt == null) {
+    JwtVerifier.VerifiedJwt verified = currentVerifier.findVerified(fieldValue);
+    if (verified == null) {
       String token = parseBearerToken(fieldValue, "a JWT");
       // A rendered page belongs to a principal, and a write token names none.
       if (route.config().upstream() == null
@@ -291,10 +354,10 @@ public final class AccessControl implements AutoCloseable {
           && writeTokens.getValue().contains(token)) {
         return "";
       }
-      jwt = currentVerifier.verify(token, fieldValue);
+      verified = currentVerifier.verify(token, fieldValue);
     }
     String claim = route.config().claim();
-    String principal = jwt.segments().get(claim);
+    String principal = verified.segments().get(claim);
     if (principal == null) {
       throw createForbidden("claim_mismatch", "the JWT has no string or integer claim " + claim);
     }

@@ -49,7 +49,7 @@ final class JwtVerifier {
    *
    * @param segments the claims that routes use, each encoded as a path segment
    */
-  record VerifiedJwt(Map<String, String> segments, long expiryMillis) {}
+  record VerifiedJwt(@Nullable String subject, Map<String, String> segments, long expiryMillis) {}
 
   private final DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
   private final Set<String> claimNames;
@@ -111,6 +111,14 @@ final class JwtVerifier {
     return checkExpiry(verified);
   }
 
+  /**
+   * Returns the {@code sub} of a token that {@link #verify} has accepted, even if it has expired.
+   */
+  @Nullable String findSubject(String authorization) {
+    VerifiedJwt verified = verifiedTokens.getIfPresent(authorization);
+    return verified == null ? null : verified.subject();
+  }
+
   private VerifiedJwt checkExpiry(VerifiedJwt verified) {
     if (clock.millis() >= verified.expiryMillis()) {
       throw createRejection("Expired JWT");
@@ -143,7 +151,9 @@ final class JwtVerifier {
     }
     Date expiry = claims.getExpirationTime();
     return new VerifiedJwt(
-        Map.copyOf(segments), expiry == null ? 0 : expiry.toInstant().toEpochMilli());
+        claims.getSubject(),
+        Map.copyOf(segments),
+        expiry == null ? 0 : expiry.toInstant().toEpochMilli());
   }
 
   /** UTF-8 encodes a lone surrogate as {@code ?}, and decodes every invalid byte as U+FFFD. */

@@ -6,6 +6,7 @@ import dev.candor.server.http.HttpHandler;
 import dev.candor.server.http.Problem;
 import dev.candor.server.http.Requests;
 import dev.candor.server.http.Responses;
+import dev.candor.server.metrics.Meters;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -30,11 +31,14 @@ final class AdminHandler implements HttpHandler {
   private final NodeRuntime node;
   private final AccessControl access;
   private final PrometheusRegistry metrics;
+  private volatile boolean isReady;
 
   AdminHandler(NodeRuntime node, AccessControl access, PrometheusRegistry metrics) {
     this.node = node;
     this.access = access;
     this.metrics = metrics;
+    Meters.registerGauge(
+        metrics, "candor_node_ready", "1 while /readyz passes", () -> isReady ? 1 : 0);
   }
 
   @Override
@@ -56,7 +60,10 @@ final class AdminHandler implements HttpHandler {
       case "/healthz" -> exchange.respond(node.isHealthy() ? createOk() : createStallResponse());
       case "/readyz" -> respondWithReadiness(exchange);
       case "/metrics" ->
-          exchange.respond(CompletableFuture.supplyAsync(this::renderMetrics, NodeRuntime.WORKER));
+          exchange.respond(
+              node.requestReadiness()
+                  .completeOnTimeout(false, READINESS_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                  .thenApplyAsync(this::renderMetrics, NodeRuntime.WORKER));
       case "/status" -> respondWithJson(exchange, node::requestReport);
       case "/cluster" -> respondWithJson(exchange, node::requestClusterReport);
       case "/explain" ->
@@ -116,7 +123,8 @@ final class AdminHandler implements HttpHandler {
         .toResponse();
   }
 
-  private FullHttpResponse renderMetrics() {
+  private FullHttpResponse renderMetrics(boolean ready) {
+    isReady = ready;
     ByteArrayOutputStream text = new ByteArrayOutputStream();
     try {
       PrometheusTextFormatWriter.create().write(text, metrics.scrape());

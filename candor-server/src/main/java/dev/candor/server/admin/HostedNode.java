@@ -1,5 +1,6 @@
 package dev.candor.server.admin;
 
+import dev.candor.server.log.JsonLinesFile;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -13,9 +14,15 @@ public final class HostedNode implements AutoCloseable {
   private final Supplier<NodeContext> contexts;
   private final ManagedNode.Factory factory;
   private final NodeSecurity security;
+  private final @Nullable JsonLinesFile accessLogFile;
   private volatile @Nullable NodeRuntime runtime;
 
-  HostedNode(Supplier<NodeContext> contexts, ManagedNode.Factory factory, NodeSecurity security) {
+  HostedNode(
+      Supplier<NodeContext> contexts,
+      ManagedNode.Factory factory,
+      NodeSecurity security,
+      @Nullable JsonLinesFile accessLogFile) {
+    this.accessLogFile = accessLogFile;
     this.contexts = contexts;
     this.factory = factory;
     this.security = security;
@@ -34,7 +41,7 @@ public final class HostedNode implements AutoCloseable {
     NodeContext context = contexts.get();
     NodeRuntime started = new NodeRuntime(context, factory.start(context));
     try {
-      started.openPorts(security);
+      started.openPorts(security, accessLogFile);
     } catch (IOException | RuntimeException e) {
       started.close();
       throw e;

@@ -2,10 +2,12 @@ package dev.candor.server.admin;
 
 import dev.candor.core.membership.Membership;
 import dev.candor.core.node.StateMachine;
+import dev.candor.server.config.RouteConfig;
 import dev.candor.server.http.HttpHandler;
 import dev.candor.server.http.Problem;
 import dev.candor.server.status.MeshStatus;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -26,6 +28,12 @@ public interface ManagedNode extends AutoCloseable {
   default Map<String, HttpHandler> getAdminHandlers() {
     return Map.of();
   }
+
+  /** Returns an action that puts {@code routes} in force, and neither fails nor blocks. */
+  Runnable prepareRoutes(List<RouteConfig> routes);
+
+  /** Reopens the node's own log files, after their rotation. */
+  default void reopenLogs() {}
 
   /** Returns an edge's membership, which only the mesh thread may use. */
   default Optional<Membership> findMembership() {

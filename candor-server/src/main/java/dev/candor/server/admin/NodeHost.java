@@ -2,7 +2,11 @@ package dev.candor.server.admin;
 
 import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.node.Peer;
+import dev.candor.server.config.ConfigException;
 import dev.candor.server.config.NodeConfig;
+import dev.candor.server.config.RouteConfig;
+import dev.candor.server.log.AccessLog;
+import dev.candor.server.log.JsonLinesFile;
 import dev.candor.server.transport.EventLoops;
 import dev.candor.server.transport.LinkShaper;
 import dev.candor.server.transport.MeshSettings;
@@ -13,6 +17,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,10 +39,29 @@ public final class NodeHost implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeHost.class);
   private static final int RESOLUTION_TIMEOUT_SECONDS = 60;
 
-  private final ResourceStack resources = new ResourceStack();
+  private final ResourceStack resources;
   private final Map<String, HostedNode> nodesByName = new LinkedHashMap<>();
 
-  private NodeHost() {}
+  private final NodeSecurity security;
+  private final EventLoopGroup httpLoops;
+  private final @Nullable JsonLinesFile accessLogFile;
+  private final NodeConfig firstConfig;
+  private volatile List<RouteConfig> routes;
+
+  private NodeHost(NodeConfig first, ResourceStack resources) throws IOException {
+    this.resources = resources;
+    firstConfig = first;
+    routes = first.routes();
+    waitUntilResolved(first);
+    security = resources.push(new NodeSecurity(first));
+    Path accessLog = first.http().accessLog();
+    accessLogFile = accessLog == null ? null : resources.push(AccessLog.openFile(accessLog));
+    int threadCount =
+        first.http().threads() > 0
+            ? first.http().threads()
+            : Runtime.getRuntime().availableProcessors();
+    httpLoops = registerLoops(EventLoops.createGroup("http", threadCount));
+  }
 
   public static NodeHost start(List<NodeConfig> configs, ManagedNode.Factory factory)
       throws IOException {
@@ -54,12 +78,13 @@ public final class NodeHost implements AutoCloseable {
       ManagedNode.Factory factory,
       Function<NodeConfig, @Nullable LinkShaper> shapers)
       throws IOException {
-    NodeHost host = new NodeHost();
+    ResourceStack resources = new ResourceStack();
     try {
+      NodeHost host = new NodeHost(configs.getFirst(), resources);
       host.startNodes(configs, factory, shapers);
       return host;
     } catch (IOException | RuntimeException e) {
-      host.close();
+      resources.close();
       throw e;
     }
   }
@@ -75,6 +100,44 @@ public final class NodeHost implements AutoCloseable {
       throw new IllegalArgumentException("this process hosts no node named '" + name + "'");
     }
     return node;
+  }
+
+  /**
+   * Puts the routes of {@code config} in force at every node, at one moment. Other settings keep
+   * their values.
+   *
+   * @throws ConfigException if the routes cannot be used, in which case nothing changes
+   */
+  public synchronized void reloadRoutes(NodeConfig config) {
+    NodeConfig updated = firstConfig.withRoutes(config.routes());
+    ConfigException.require(
+        updated.computePlacementFingerprint() == firstConfig.computePlacementFingerprint()
+            && updated.computePurgePlacementFingerprint()
+                == firstConfig.computePurgePlacementFingerprint(),
+        "routes",
+        "placement can change only with a restart, and so can the paths up to the last route with a placement; add new routes after that one");
+    List<Runnable> commits =
+        getNodes().stream().map(node -> node.prepareRoutes(updated.routes())).toList();
+    security
+        .getAccess()
+        .replaceRoutes(
+            updated.routes(),
+            commitAccess ->
+                LoopBarrier.runExclusively(
+                    httpLoops,
+                    () -> {
+                      commitAccess.run();
+                      commits.forEach(Runnable::run);
+                    }));
+    routes = updated.routes();
+    LOGGER.info("Reloaded {} routes; a change of any other setting needs a restart", routes.size());
+  }
+
+  public void reopenLogs() {
+    if (accessLogFile != null) {
+      accessLogFile.reopen();
+    }
+    getNodes().forEach(NodeRuntime::reopenLogs);
   }
 
   /** Drains all nodes concurrently, and closes them. */
@@ -97,17 +160,9 @@ public final class NodeHost implements AutoCloseable {
       ManagedNode.Factory factory,
       Function<NodeConfig, @Nullable LinkShaper> shapers)
       throws IOException {
-    NodeConfig first = configs.getFirst();
-    waitUntilResolved(first);
-    NodeSecurity security = resources.push(new NodeSecurity(first));
-    int processorCount = Runtime.getRuntime().availableProcessors();
     // On a busy host, a shared mesh thread would starve its gateway (journal/heal.md).
     EventLoopGroup meshLoops = registerLoops(EventLoops.createGroup("mesh", configs.size()));
 
-    EventLoopGroup httpLoops =
-        registerLoops(
-            EventLoops.createGroup(
-                "http", first.http().threads() > 0 ? first.http().threads() : processorCount));
     SecureRandom random = new SecureRandom();
     for (NodeConfig config : configs) {
       EventLoop meshLoop = meshLoops.next();
@@ -125,7 +180,7 @@ public final class NodeHost implements AutoCloseable {
                     security.getCredentials(),
                     shaper);
             return new NodeContext(
-                config,
+                config.withRoutes(routes),
                 self,
                 clock,
                 new MeshTransport(settings, meshLoop, clock),
@@ -135,7 +190,7 @@ public final class NodeHost implements AutoCloseable {
                 httpLoops,
                 shaper);
           };
-      HostedNode node = resources.push(new HostedNode(contexts, factory, security));
+      HostedNode node = resources.push(new HostedNode(contexts, factory, security, accessLogFile));
       nodesByName.put(config.toPeer(0).name(), node);
       node.start();
     }

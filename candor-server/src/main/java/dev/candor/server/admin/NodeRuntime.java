@@ -3,15 +3,22 @@ package dev.candor.server.admin;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Role;
 import dev.candor.server.config.NodeConfig;
+import dev.candor.server.config.RouteConfig;
 import dev.candor.server.config.Units;
 import dev.candor.server.http.HttpHandler;
 import dev.candor.server.http.HttpOptions;
 import dev.candor.server.http.HttpServer;
+import dev.candor.server.log.AccessLog;
+import dev.candor.server.log.JsonLinesFile;
+import dev.candor.server.log.LatencyHistogram;
+import dev.candor.server.log.RequestObserver;
 import dev.candor.server.status.ClusterReport;
 import dev.candor.server.status.NodeReport;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +46,7 @@ public final class NodeRuntime implements AutoCloseable {
   private final ManagedNode node;
   private final StatusExchange statusExchange;
   private final Watchdog watchdog;
+  private final @Nullable LatencyHistogram latencies;
   private @Nullable HttpServer clientPort;
   private volatile boolean draining;
 
@@ -47,6 +55,10 @@ public final class NodeRuntime implements AutoCloseable {
     this.node = resources.push(node);
     resources.push(context.transport());
     statusExchange = new StatusExchange(context, node, this::createReport);
+    latencies =
+        context.self().role() == Role.EDGE
+            ? new LatencyHistogram(context.metrics(), context.config().routes())
+            : null;
     watchdog =
         new Watchdog(
             context.transport(),
@@ -65,10 +77,20 @@ public final class NodeRuntime implements AutoCloseable {
     resources.close();
   }
 
-  void openPorts(NodeSecurity security) throws IOException {
+  void openPorts(NodeSecurity security, @Nullable JsonLinesFile accessLogFile) throws IOException {
     NodeConfig config = context.config();
     context.transport().registerMetrics(context.metrics());
     ProcessMetrics.register(context.metrics(), watchdog);
+    CertificateMetrics.register(context.metrics(), security.getExpiries());
+    AccessLog accessLog = null;
+    if (accessLogFile != null) {
+      accessLog = new AccessLog(accessLogFile, context.self().name(), context.access());
+      CounterWithCallback.builder()
+          .name("candor_access_log_dropped_lines_total")
+          .help("Lines that the access log had no room for")
+          .callback(callback -> callback.call((double) accessLogFile.getDroppedCount()))
+          .register(context.metrics());
+    }
     context.transport().getAdmission().enableProbes(config.computePlacementFingerprint());
     context.transport().start(statusExchange);
     resources.push(watchdog.start());
@@ -78,7 +100,7 @@ public final class NodeRuntime implements AutoCloseable {
                 context.httpLoops(),
                 config.getHttpBindAddress(),
                 security.getClientOptions(),
-                node.getHttpHandler()));
+                new RequestObserver(node.getHttpHandler(), latencies, accessLog)));
     resources.push(
         HttpServer.start(
             context.httpLoops(),
@@ -92,6 +114,20 @@ public final class NodeRuntime implements AutoCloseable {
         formatUrl(config.getHttpBindAddress(), security.getClientOptions()),
         formatUrl(config.getAdminBindAddress(), security.getAdminOptions()),
         context.self().address());
+  }
+
+  Runnable prepareRoutes(List<RouteConfig> routes) {
+    Runnable commit = node.prepareRoutes(routes);
+    return () -> {
+      commit.run();
+      if (latencies != null) {
+        latencies.setRoutes(routes);
+      }
+    };
+  }
+
+  void reopenLogs() {
+    node.reopenLogs();
   }
 
   Map<String, HttpHandler> getAdminHandlers() {

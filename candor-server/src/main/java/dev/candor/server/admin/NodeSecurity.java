@@ -11,6 +11,10 @@ import dev.candor.server.security.HttpsCertificate;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The certificates and tokens of a process, loaded and checked before any port opens. */
@@ -18,6 +22,7 @@ public final class NodeSecurity implements AutoCloseable {
   private final ResourceStack resources = new ResourceStack();
   private final AccessControl access;
   private final @Nullable Credentials credentials;
+  private final Map<String, Supplier<Instant>> expiries = new LinkedHashMap<>();
   private final HttpOptions clientOptions;
   private final HttpOptions adminOptions;
 
@@ -34,12 +39,17 @@ public final class NodeSecurity implements AutoCloseable {
       credentials = security.loadCredentials(config.isLoopbackOnly());
       if (credentials != null) {
         resources.push(credentials);
+        expiries.put("security.certificate_file", credentials::getExpiry);
+        expiries.put("security.ca_file", credentials::getIssuerExpiry);
       }
       access = resources.push(AccessControl.create(config));
       HttpsCertificate nodeCertificate =
           loadCertificate(security.certificateFile(), security.keyFile());
       HttpsCertificate clientCertificate =
           loadCertificate(config.http().certificateFile(), config.http().keyFile());
+      if (clientCertificate != null) {
+        expiries.put("http.certificate_file", clientCertificate::getExpiry);
+      }
       adminOptions = addTls(HttpOptions.createDefault(), nodeCertificate);
       clientOptions =
           addTls(
@@ -59,6 +69,11 @@ public final class NodeSecurity implements AutoCloseable {
 
   @Nullable Credentials getCredentials() {
     return credentials;
+  }
+
+  /** Returns when each certificate file stops working, by its setting. */
+  Map<String, Supplier<Instant>> getExpiries() {
+    return expiries;
   }
 
   HttpOptions getClientOptions() {

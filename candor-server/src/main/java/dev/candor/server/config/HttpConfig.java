@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     proxy that terminates TLS, and leaves the mesh and the admin port encrypted
  * @param certificateFile a PEM chain that the client port presents in place of the node's own
  * @param keyFile the private key of {@code certificateFile}
+ * @param accessLog a file of JSON Lines, or {@code -} for standard output
  */
 public record HttpConfig(
     @Default("0") int threads,
@@ -25,7 +26,8 @@ public record HttpConfig(
     @Default("120s") Duration idleTimeout,
     @Default("true") boolean tls,
     @Nullable Path certificateFile,
-    @Nullable Path keyFile) {
+    @Nullable Path keyFile,
+    @Nullable Path accessLog) {
   public HttpConfig {
     ConfigException.requireRange(threads, 0, 1_024, "threads");
     ConfigException.requireRange(maxConnections, 0, 1 << 24, "max_connections");

@@ -6,6 +6,7 @@ import dev.candor.core.node.Role;
 import dev.candor.core.node.Topology;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -63,6 +64,27 @@ public record NodeConfig(
   /** Returns {@code name}, or by default the advertised address. */
   public String getNodeName() {
     return name != null ? name : getAdvertisedAddress().toString();
+  }
+
+  public NodeConfig withRoutes(List<RouteConfig> newRoutes) {
+    return new NodeConfig(
+        role,
+        name,
+        region,
+        listen,
+        shards,
+        seeds,
+        newRoutes,
+        mesh,
+        http,
+        origin,
+        edge,
+        pages,
+        replication,
+        security,
+        access,
+        admin,
+        postgres);
   }
 
   public Peer toPeer(long bootId) {
@@ -158,6 +180,23 @@ public record NodeConfig(
         Objects.requireNonNullElse(listen.adminPort(), getMeshPort() + Ports.ADMIN_OFFSET));
   }
 
+  /** Returns the flags with which a command on this node's host reaches its admin port. */
+  public String formatAdminFlags() {
+    InetSocketAddress bound = getAdminBindAddress();
+    boolean isOnOtherInterface =
+        listen.adminHost() != null
+            && !bound.isUnresolved()
+            && !bound.getAddress().isAnyLocalAddress();
+    Address address =
+        new Address(
+            isOnOtherInterface ? bound.getHostString() : getAdvertisedAddress().host(),
+            bound.getPort());
+    return "--url "
+        + quoteForShell((security.isEnabled() ? "https://" : "http://") + address)
+        + formatFileFlag("--ca-file", security.caFile())
+        + formatFileFlag("--token-file", access.adminTokenFile());
+  }
+
   /** Returns whether only this host can connect to the node's ports. */
   public boolean isLoopbackOnly() {
     return Stream.of(getMeshBindAddress(), getAdminBindAddress()).allMatch(Ports::isLoopback);
@@ -167,6 +206,14 @@ public record NodeConfig(
     return Objects.requireNonNullElse(
         listen.meshPort(),
         role == Role.ORIGIN ? getOwnReplica().meshPort() : Ports.DEFAULT_EDGE_MESH_PORT);
+  }
+
+  private static String formatFileFlag(String flag, @Nullable Path file) {
+    return file == null ? "" : " " + flag + " " + quoteForShell(file.toAbsolutePath().toString());
+  }
+
+  private static String quoteForShell(String word) {
+    return word.matches("[\\w./:-]+") ? word : "'" + word.replace("'", "'\\''") + "'";
   }
 
   private static void validateShards(List<List<ReplicaConfig>> shards) {

@@ -43,7 +43,7 @@ public record SecurityConfig(
     ConfigException.require(
         isLoopbackOnly || allowPlaintext,
         "security",
-        "a node that listens beyond loopback needs ca_file, certificate_file and key_file. Create them with 'candor certs', or set security.allow_plaintext on an isolated test network");
+        "a node that listens beyond loopback needs ca_file, certificate_file and key_file. Create them as 'candor certs --help' shows, or set security.allow_plaintext on an isolated test network");
     return null;
   }
 }

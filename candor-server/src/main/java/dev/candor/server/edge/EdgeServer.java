@@ -11,11 +11,13 @@ import dev.candor.core.node.Topology;
 import dev.candor.server.admin.ManagedNode;
 import dev.candor.server.admin.NodeContext;
 import dev.candor.server.config.NodeConfig;
+import dev.candor.server.config.RouteConfig;
 import dev.candor.server.edge.http.CorsHandler;
 import dev.candor.server.edge.http.EdgeHandler;
 import dev.candor.server.edge.http.WatchHandler;
 import dev.candor.server.edge.http.WatchSource;
 import dev.candor.server.http.HttpHandler;
+import dev.candor.server.http.ReplaceableHandler;
 import dev.candor.server.page.PageHandler;
 import dev.candor.server.status.MeshStatus;
 import dev.candor.server.transport.MeshTransport;
@@ -28,11 +30,14 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /** Connects an {@link EdgeNode} to its cache, its transport and its HTTP handler. */
 public final class EdgeServer implements ManagedNode {
   private static final long HANDOVER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long HANDOVER_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private static final long RELOAD_TIMEOUT_SECONDS = 5;
 
   /** Covers the fills in flight, which the next owners ask this edge for. */
   private static final long LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -41,9 +46,15 @@ public final class EdgeServer implements ManagedNode {
   private final CaffeineEntryCache cache;
   private final EdgeNode node;
   private final EdgeStream edgeStream;
-  private final HttpHandler handler;
+  private final NodeContext context;
+  private final EdgeHandler keyHandler;
+  private final ReplaceableHandler contentHandler;
+  private final WatchHandler watchHandler;
+  private final ReplaceableHandler handler;
+  private @Nullable PageHandler pageHandler;
 
   private EdgeServer(NodeContext context) {
+    this.context = context;
     NodeConfig config = context.config();
     Topology topology = config.toTopology();
     transport = context.transport();
@@ -60,17 +71,15 @@ public final class EdgeServer implements ManagedNode {
     edgeStream = node.detachStream();
     transport.splitThreads(edgeStream);
     EdgeReader reader = new MeshReader(node, topology, context.clock(), transport);
-    var keyHandler =
+    keyHandler =
         new EdgeHandler(reader, topology.shardCount(), context.access(), context.metrics());
     var watchSource =
         new WatchSource(
             reader, node.getHitPath(), node.getCausalState(), topology, context.clock());
-    handler =
-        CorsHandler.create(
-            config.routes(),
-            context.access(),
-            new WatchHandler(
-                watchSource, context.access(), PageHandler.create(context, node, keyHandler)));
+    contentHandler = new ReplaceableHandler(keyHandler);
+    watchHandler = new WatchHandler(watchSource, context.access(), contentHandler);
+    handler = new ReplaceableHandler(watchHandler);
+    prepareHandlers(config.routes()).run();
     EdgeMetrics.register(context.metrics(), node, cache, context.clock());
   }
 
@@ -95,6 +104,14 @@ public final class EdgeServer implements ManagedNode {
   @Override
   public HttpHandler getHttpHandler() {
     return handler;
+  }
+
+  @Override
+  public Runnable prepareRoutes(List<RouteConfig> routes) {
+    return transport
+        .submit(_ -> prepareHandlers(routes))
+        .orTimeout(RELOAD_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .join();
   }
 
   @Override
@@ -157,4 +174,18 @@ public final class EdgeServer implements ManagedNode {
 
   @Override
   public void close() {}
+
+  /** An edge without upstreams or CORS has no handlers for them in the way of its hits. */
+  private Runnable prepareHandlers(List<RouteConfig> routes) {
+    if (pageHandler == null && routes.stream().anyMatch(route -> route.upstream() != null)) {
+      pageHandler = new PageHandler(context, node, keyHandler);
+    }
+    PageHandler pages = pageHandler;
+    Runnable setUpstreams = pages == null ? () -> {} : pages.prepareUpstreams(routes);
+    return () -> {
+      setUpstreams.run();
+      contentHandler.setHandler(pages == null ? keyHandler : pages);
+      handler.setHandler(CorsHandler.create(routes, context.access(), watchHandler));
+    };
+  }
 }

@@ -4,6 +4,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.util.AsciiString;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.net.InetSocketAddress;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -54,6 +55,7 @@ public final class DirectRequest {
   private int targetStart;
   private int pathEnd;
   private int targetEnd;
+  private @Nullable InetSocketAddress remoteAddress;
 
   DirectRequest(byte[] input) {
     this.input = input;
@@ -67,6 +69,14 @@ public final class DirectRequest {
   /** Returns the path and query as received. */
   public String getTarget() {
     return decodeRange(targetStart, targetEnd);
+  }
+
+  public @Nullable InetSocketAddress getRemoteAddress() {
+    return remoteAddress;
+  }
+
+  void setRemoteAddress(InetSocketAddress remoteAddress) {
+    this.remoteAddress = remoteAddress;
   }
 
   public boolean hasField(AsciiString name) {

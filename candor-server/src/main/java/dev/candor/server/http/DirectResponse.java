@@ -88,6 +88,14 @@ public final class DirectResponse {
     encoded = encodeHead(0);
   }
 
+  public boolean isFinished() {
+    return encoded != null;
+  }
+
+  public String getHeadText() {
+    return new String(head, 0, headLength, StandardCharsets.ISO_8859_1);
+  }
+
   void release() {
     sharedBuffer.release();
   }

@@ -279,6 +279,11 @@ public final class HttpExchange {
     writer.setHeadDecorator(decorator);
   }
 
+  /** Sets a function that sees the head of the final response just before it is sent. */
+  public void setHeadListener(Consumer<HttpResponse> listener) {
+    writer.setHeadListener(listener);
+  }
+
   /** Keeps the kernel from queueing megabytes of an event stream for a slow client. */
   public void limitUnsentBytes() {
     Channel channel = connection.getChannel();

@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.util.AsciiString;
 import io.netty.util.concurrent.FastThreadLocal;
+import java.net.InetSocketAddress;
 import java.util.List;
 
 /**
@@ -86,6 +87,7 @@ final class RequestDecoder extends HttpRequestDecoder {
     int length = Math.min(input.readableBytes(), MAX_DIRECT_INPUT_BYTES);
     input.getBytes(input.readerIndex(), buffers.input, 0, length);
     buffers.input[length] = 0;
+    buffers.request.setRemoteAddress((InetSocketAddress) context.channel().remoteAddress());
     int offset = 0;
     do {
       int end = buffers.request.parse(offset);

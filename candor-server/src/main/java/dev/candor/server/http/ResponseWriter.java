@@ -39,6 +39,7 @@ final class ResponseWriter {
   private final boolean isHttp11;
   private final List<HeldWrite> heldWrites = new ArrayList<>();
   private @Nullable Consumer<HttpHeaders> headDecorator;
+  private @Nullable Consumer<HttpResponse> headListener;
   private boolean awaitsContinue;
   private boolean reusable;
   private boolean active;
@@ -59,6 +60,10 @@ final class ResponseWriter {
 
   void setHeadDecorator(Consumer<HttpHeaders> decorator) {
     headDecorator = decorator;
+  }
+
+  void setHeadListener(Consumer<HttpResponse> listener) {
+    headListener = listener;
   }
 
   boolean isActive() {
@@ -207,6 +212,9 @@ final class ResponseWriter {
       addConnectionFields(head);
       if (headDecorator != null) {
         headDecorator.accept(head.headers());
+      }
+      if (headListener != null) {
+        headListener.accept(head);
       }
     }
     connection.write(message, promise);

@@ -17,6 +17,7 @@ import dev.candor.server.config.OriginConfig;
 import dev.candor.server.config.RouteConfig;
 import dev.candor.server.http.HttpHandler;
 import dev.candor.server.http.Problem;
+import dev.candor.server.log.JsonLinesFile;
 import dev.candor.server.metrics.Meters;
 import dev.candor.server.postgres.PostgresSource;
 import dev.candor.server.replication.ReplicaGroup;
@@ -35,6 +36,7 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** An origin process's own parts: the store, the {@link OriginNode} and the HTTP handlers. */
@@ -50,8 +52,12 @@ public final class OriginServer implements ManagedNode {
   private final PlacementGate placementGate;
   private @Nullable ShardHistory history;
 
+  private final Executor meshExecutor;
+  private @Nullable JsonLinesFile fillLogFile;
+
   private OriginServer(NodeContext context, ResourceStack resources) throws IOException {
     this.resources = resources;
+    meshExecutor = context.transport();
     NodeConfig config = context.config();
     DataDirectory directory = resources.push(DataDirectory.lock(config.origin().dataDir()));
     identity = StoreIdentity.open(directory, config.origin().shard(), config.shards().size());
@@ -123,6 +129,19 @@ public final class OriginServer implements ManagedNode {
   @Override
   public StateMachine getStateMachine() {
     return placementGate;
+  }
+
+  @Override
+  public Runnable prepareRoutes(List<RouteConfig> routes) {
+    return () ->
+        meshExecutor.execute(() -> node.setPushPolicies(RouteConfig.createPushPolicies(routes)));
+  }
+
+  @Override
+  public void reopenLogs() {
+    if (fillLogFile != null) {
+      fillLogFile.reopen();
+    }
   }
 
   @Override
@@ -238,9 +257,10 @@ public final class OriginServer implements ManagedNode {
     if (file == null) {
       return metrics;
     }
-    FillLog log = resources.push(new FillLog(file));
+    fillLogFile = resources.push(FillLog.openFile(file));
+    FillLog log = new FillLog(fillLogFile);
     metrics.registerGauge(
-        "fill_log_dropped_lines", "Fills missing from the log", log::getDroppedCount);
+        "fill_log_dropped_lines", "Fills missing from the log", fillLogFile::getDroppedCount);
     return metrics.andThen(log);
   }
 }

@@ -1,6 +1,5 @@
 package dev.candor.server.origin;
 
-import dev.candor.core.node.Address;
 import dev.candor.core.origin.OriginStatus;
 import dev.candor.core.origin.WriteResult;
 import dev.candor.server.config.NodeConfig;
@@ -76,17 +75,16 @@ final class ShardProblems {
   String describeRollback(OriginStatus.Rollback rollback) {
     long seenCount = rollback.witness().lineage().writeCount();
     long missingCount = seenCount - rollback.storedWriteCount();
-    Address admin =
-        new Address(config.getAdvertisedAddress().host(), config.getAdminBindAddress().getPort());
+
     return ("the store of shard %d is older than the mesh: %s has seen %d writes, up to tick %d,"
             + " and the store lacks %s. Restart the origin on the current data directory, or accept"
-            + " the loss with: candor store accept-loss --url %s")
+            + " the loss with: candor store accept-loss %s")
         .formatted(
             shard,
             rollback.peerName(),
             seenCount,
             rollback.witness().tick(),
             missingCount > 0 ? "at least " + missingCount + " of them" : "the epoch of that tick",
-            (config.security().isEnabled() ? "https://" : "http://") + admin);
+            config.formatAdminFlags());
   }
 }

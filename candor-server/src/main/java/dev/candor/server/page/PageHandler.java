@@ -58,10 +58,12 @@ public final class PageHandler implements HttpHandler {
   private final AccessControl access;
   private final int shardCount;
   private final String ownPortSuffix;
-  private final Map<URI, UpstreamServer> upstreams = new HashMap<>();
-  private final Semaphore missPermits = new Semaphore(MAX_MISS_COUNT);
 
-  private PageHandler(NodeContext context, EdgeNode node, EdgeHandler keyHandler) {
+  private final Semaphore missPermits = new Semaphore(MAX_MISS_COUNT);
+  private volatile Map<URI, UpstreamServer> upstreams = Map.of();
+
+  /** Must run before the mesh thread starts, or on it. */
+  public PageHandler(NodeContext context, EdgeNode node, EdgeHandler keyHandler) {
     NodeConfig config = context.config();
     CaffeinePageCache cache = new CaffeinePageCache(config.pages().cacheSize().bytes());
     var bufferedBytes =
@@ -79,18 +81,23 @@ public final class PageHandler implements HttpHandler {
     access = context.access();
     shardCount = config.shards().size();
     ownPortSuffix = ":" + config.getHttpBindAddress().getPort();
-    for (RouteConfig route : config.routes()) {
-      if (route.upstream() != null) {
-        upstreams.computeIfAbsent(route.upstream(), url -> new UpstreamServer(url, config.pages()));
-      }
-    }
   }
 
-  /** Returns {@code keyHandler} itself if no route has an upstream. */
-  public static HttpHandler create(NodeContext context, EdgeNode node, EdgeHandler keyHandler) {
-    return context.config().routes().stream().allMatch(route -> route.upstream() == null)
-        ? keyHandler
-        : new PageHandler(context, node, keyHandler);
+  /**
+   * Returns an action that switches to the upstreams of {@code routes}, keeping those that remain.
+   */
+  public Runnable prepareUpstreams(List<RouteConfig> routes) {
+    Map<URI, UpstreamServer> servers = new HashMap<>();
+    for (RouteConfig route : routes) {
+      if (route.upstream() != null) {
+        servers.computeIfAbsent(
+            route.upstream(),
+            url ->
+                Objects.requireNonNullElseGet(
+                    upstreams.get(url), () -> new UpstreamServer(url, services.getConfig())));
+      }
+    }
+    return () -> upstreams = servers;
   }
 
   @Override
@@ -145,23 +152,26 @@ public final class PageHandler implements HttpHandler {
     try {
       String rawPath = request.getPath();
       String path = Requests.parsePath(rawPath);
-      if (findUpstreamRoute(path) == null) {
+      RouteConfig route = findUpstreamRoute(path);
+      if (route == null) {
         keyHandler.respondDirectly(path, request, response);
       } else if (path.equals(rawPath) && !hasCondition(request)) {
-        encodeHit(path, request, response);
+        encodeHit(route, path, request, response);
       }
     } catch (ProblemException e) {
       // handle() finds the same problem and reports it.
     }
   }
 
-  private void encodeHit(String path, DirectRequest request, DirectResponse response) {
+  private void encodeHit(
+      RouteConfig route, String path, DirectRequest request, DirectResponse response) {
     String principal = access.checkRead(path, request);
     if (principal == null && request.hasField(HttpHeaderNames.AUTHORIZATION)) {
       return;
     }
     String key =
         createKey(
+            route,
             request.getTarget(),
             principal,
             request.getField(ProxyHeaders.FORWARDED_PROTO),
@@ -197,6 +207,7 @@ public final class PageHandler implements HttpHandler {
         && !headers.contains(HttpHeaderNames.IF_UNMODIFIED_SINCE)) {
       String key =
           createKey(
+              routed.route(),
               routed.target(),
               principal,
               headers.get(ProxyHeaders.FORWARDED_PROTO),
@@ -219,9 +230,12 @@ public final class PageHandler implements HttpHandler {
 
   /**
    * Only the last part of a key can contain a space, so different requests have different keys. The
-   * edge's own port becomes {@code *}, so that edges on different ports share their pages.
+   * edge's own port becomes {@code *}, so that edges on different ports share their pages. The
+   * route's claim and cookie rule are included, so that a change of them hides the pages stored
+   * before.
    */
   private String createKey(
+      RouteConfig route,
       String target,
       @Nullable String principal,
       @Nullable String forwardedProto,
@@ -229,8 +243,9 @@ public final class PageHandler implements HttpHandler {
     String authority = Objects.requireNonNullElse(host, "");
     boolean hasOwnPort = authority.endsWith(ownPortSuffix);
     return target
-        + (principal == null ? " " : " @" + principal)
+        + (principal == null ? " " : " " + Keys.encodeSegment(route.claim()) + "@" + principal)
         + (ProxyHeaders.isHttps(false, forwardedProto) ? " s" : " -")
+        + (route.cacheWithCookies() ? 'c' : '-')
         + (hasOwnPort ? '*' : '-')
         + (hasOwnPort
             ? authority.substring(0, authority.length() - ownPortSuffix.length())

@@ -34,6 +34,7 @@ public final class Credentials implements AutoCloseable {
   private record Contexts(
       long generation,
       KeyMaterial material,
+      Instant issuerExpiry,
       NodeIdentity identity,
       X509TrustManager trustManager,
       SslContext dialer,
@@ -72,8 +73,14 @@ public final class Credentials implements AutoCloseable {
     return contexts.getValue().identity;
   }
 
+  /** Returns when the node's certificate or one of its intermediate CAs expires. */
   public Instant getExpiry() {
-    return contexts.getValue().material.getExpiry();
+    return contexts.getValue().material.getChainExpiry();
+  }
+
+  /** Returns when the trusted CA that issued the node's certificate expires. */
+  public Instant getIssuerExpiry() {
+    return contexts.getValue().issuerExpiry;
   }
 
   /** Creates one end of a mutually authenticated connection. The caller checks the peer's role. */
@@ -120,7 +127,8 @@ public final class Credentials implements AutoCloseable {
       @Nullable Contexts previous, Path certificateFile, Path keyFile, Path caFile)
       throws IOException, GeneralSecurityException {
     KeyMaterial material = KeyMaterial.read(certificateFile, keyFile);
-    X509TrustManager trustManager = TrustStores.createTrustManager(Pem.readCertificates(caFile));
+    List<X509Certificate> trusted = Pem.readCertificates(caFile);
+    X509TrustManager trustManager = TrustStores.createTrustManager(trusted);
     try {
       trustManager.checkClientTrusted(
           material.chain().toArray(new X509Certificate[0]), material.key().getAlgorithm());
@@ -140,6 +148,7 @@ public final class Credentials implements AutoCloseable {
     return new Contexts(
         previous == null ? 1 : previous.generation + 1,
         material,
+        material.findIssuerExpiry(trusted),
         identity,
         trustManager,
         // Edges may share a certificate, so the transport checks host names, and only of origins.

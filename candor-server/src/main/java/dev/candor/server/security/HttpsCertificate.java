@@ -10,14 +10,17 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SupportedCipherSuiteFilter;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import javax.net.ssl.SSLException;
 
 /** The certificate of a client port, from any CA, reloaded when its files change. Thread-safe. */
 public final class HttpsCertificate implements AutoCloseable {
-  private final FileReloader<SslContext> context;
+  private record Content(SslContext sslContext, Instant expiry) {}
 
-  private HttpsCertificate(FileReloader<SslContext> context) {
+  private final FileReloader<Content> context;
+
+  private HttpsCertificate(FileReloader<Content> context) {
     this.context = context;
   }
 
@@ -30,12 +33,20 @@ public final class HttpsCertificate implements AutoCloseable {
     return new HttpsCertificate(
         new FileReloader<>(
             List.of(certificateFile, keyFile),
-            () -> createContext(KeyMaterial.read(certificateFile, keyFile))));
+            () -> {
+              KeyMaterial material = KeyMaterial.read(certificateFile, keyFile);
+              return new Content(createContext(material), material.getChainExpiry());
+            }));
   }
 
   /** Creates the server's end of a connection, which offers HTTP/2 and HTTP/1.1 by ALPN. */
   public SslHandler newHandler(ByteBufAllocator allocator) {
-    return context.getValue().newHandler(allocator);
+    return context.getValue().sslContext.newHandler(allocator);
+  }
+
+  /** Returns when the certificate or one of its intermediate CAs expires. */
+  public Instant getExpiry() {
+    return context.getValue().expiry;
   }
 
   @Override

@@ -7,6 +7,8 @@ import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 
 /** A certificate chain, leaf first, and the leaf's private key. */
@@ -33,7 +35,21 @@ record KeyMaterial(List<X509Certificate> chain, PrivateKey key) {
   }
 
   Instant getExpiry() {
-    return getLeaf().getNotAfter().toInstant();
+    return readExpiry(getLeaf());
+  }
+
+  /** Returns when the leaf or one of its intermediate CAs expires. */
+  Instant getChainExpiry() {
+    return Collections.min(chain.stream().map(KeyMaterial::readExpiry).toList());
+  }
+
+  /** Returns when the last of the {@code trusted} CAs that issued a part of the chain expires. */
+  Instant findIssuerExpiry(List<X509Certificate> trusted) {
+    return trusted.stream()
+        .filter(issuer -> chain.stream().anyMatch(certificate -> isSignedBy(certificate, issuer)))
+        .map(KeyMaterial::readExpiry)
+        .max(Comparator.naturalOrder())
+        .orElseGet(this::getChainExpiry);
   }
 
   String getSignatureAlgorithm() {
@@ -42,6 +58,19 @@ record KeyMaterial(List<X509Certificate> chain, PrivateKey key) {
       case "RSA" -> "SHA256withRSA";
       default -> key.getAlgorithm();
     };
+  }
+
+  private static Instant readExpiry(X509Certificate certificate) {
+    return certificate.getNotAfter().toInstant();
+  }
+
+  private static boolean isSignedBy(X509Certificate certificate, X509Certificate issuer) {
+    try {
+      certificate.verify(issuer.getPublicKey());
+      return true;
+    } catch (GeneralSecurityException _) {
+      return false;
+    }
   }
 
   private boolean isKeyOfLeaf() throws GeneralSecurityException {

@@ -4,7 +4,6 @@ import static dev.candor.server.metrics.Meters.registerGauge;
 
 import dev.candor.core.wire.TrafficKind;
 import dev.candor.server.metrics.Meters;
-import dev.candor.server.security.Credentials;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.EnumMap;
@@ -13,7 +12,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
 
 /** The transport's counters. Thread-safe. */
 final class MeshMetrics {
@@ -57,7 +55,7 @@ final class MeshMetrics {
     this.sessionCount = sessionCount;
   }
 
-  void register(PrometheusRegistry registry, @Nullable Credentials credentials) {
+  void register(PrometheusRegistry registry) {
     CounterWithCallback.builder()
         .name("candor_mesh_bytes_total")
         .help("Mesh traffic, with framing")
@@ -77,12 +75,5 @@ final class MeshMetrics {
     registerGauge(
         registry, "candor_mesh_connections", "Open TCP connections", () -> connectionCount);
     registerGauge(registry, "candor_mesh_sessions", "Datagram sessions", () -> sessionCount);
-    if (credentials != null) {
-      registerGauge(
-          registry,
-          "candor_certificate_expiry_timestamp_seconds",
-          "When the node certificate expires",
-          () -> credentials.getExpiry().getEpochSecond());
-    }
   }
 }

@@ -109,7 +109,7 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
   }
 
   public void registerMetrics(PrometheusRegistry registry) {
-    mesh.metrics().register(registry, mesh.settings().credentials());
+    mesh.metrics().register(registry);
   }
 
   @Override

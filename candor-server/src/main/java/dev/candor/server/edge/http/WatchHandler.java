@@ -55,9 +55,7 @@ public final class WatchHandler implements HttpHandler {
   private void startWatch(HttpExchange exchange) {
     HttpHeaders headers = exchange.getHeaders();
     List<String> keys = EdgeHandler.parseKeys(exchange);
-    String authorization = access.getAuthorization(headers);
-    List<String> privateKeys =
-        keys.stream().filter(key -> access.checkRead(key, headers) != null).toList();
+    Runnable tokenCheck = access.authorizeWatch(keys, headers);
     headers.getAll("last-event-id").stream()
         .filter(id -> !id.isEmpty())
         .forEach(id -> headers.add(CandorHeaders.AFTER, id));
@@ -70,10 +68,7 @@ public final class WatchHandler implements HttpHandler {
         // nginx would otherwise buffer the events.
         .set("x-accel-buffering", "no");
     exchange.startResponse(head);
-    Runnable tokenCheck =
-        privateKeys.isEmpty()
-            ? () -> {}
-            : () -> access.checkRead(privateKeys.getFirst(), authorization);
+
     loops
         .computeIfAbsent(exchange.getEventLoop(), loop -> new WatchLoop(source, loop))
         .addWatcher(request, new Watcher(exchange, tokenCheck));

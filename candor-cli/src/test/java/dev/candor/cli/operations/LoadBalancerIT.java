@@ -1,0 +1,199 @@
+package dev.candor.cli.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.candor.cli.Browser;
+import dev.candor.cli.Candor;
+import dev.candor.cli.LocalCluster;
+import dev.candor.cli.cluster.ClusterManifest;
+import dev.candor.cli.cluster.PortReservation;
+import dev.candor.cli.page.ScriptedApplication;
+import dev.candor.client.TrustStores;
+import dev.candor.server.transport.LinkRule;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the shipped HAProxy and nginx settings, with only their addresses and files replaced. */
+class LoadBalancerIT {
+  private static final Path SETTINGS = Path.of("../packaging/load-balancers");
+
+  @TempDir Path directory;
+  private final List<Process> balancers = new ArrayList<>();
+  private final List<URI> urls = new ArrayList<>();
+  private LocalCluster cluster;
+
+  @AfterEach
+  void stopProcesses() {
+    balancers.forEach(Process::destroy);
+    if (cluster != null) {
+      cluster.close();
+    }
+  }
+
+  @Test
+  void hideAFailedEdgeAndKeepUpstreamRoutesWithEveryShardDown() throws Exception {
+    File haproxy = Browser.findProgram("haproxy");
+    File nginx = Browser.findProgram("nginx");
+    try (ScriptedApplication application = new ScriptedApplication();
+        PortReservation ports = PortReservation.reserve(2)) {
+      application.addCounter("/app/live", "Cache-Control", "no-store");
+      startCluster(application);
+      startBalancer(haproxy.getPath(), "-f", writeSettings("haproxy.cfg", ports.getMeshPort(0)));
+      startBalancer(nginx.getPath(), "-e", "stderr", "-c", writeNginxMain(ports.getMeshPort(1)));
+      assertThat(
+              Candor.run("put", "/keys/a", "1", "--data-dir", cluster.getDataDirectory())
+                  .exitCode())
+          .isZero();
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .ignoreException(UncheckedIOException.class)
+          .untilAsserted(() -> assertStatus("/keys/a", 200));
+      assertWatchIsNotBuffered();
+
+      // The client's address selects one edge, so each of them has to fail.
+      for (ClusterManifest.Node edge : cluster.getEdges()) {
+        for (String sender :
+            List.of("origin-0", edge.name().equals("edge-0-0") ? "edge-1-0" : "edge-0-0")) {
+          cluster
+              .getControl()
+              .shapeLink(sender, edge.name(), new LinkRule(true, Duration.ZERO, 0, 0));
+        }
+        await().until(() -> cluster.getAdmin(edge, "/readyz").statusCode() == 503);
+        assertStatus("/keys/a", 200);
+        cluster.getControl().healLinks();
+        waitUntilServed(edge);
+        cluster.getControl().killNode(edge.name());
+        assertStatus("/keys/a", 200);
+        cluster.getControl().startNode(edge.name());
+        waitUntilServed(edge);
+      }
+
+      cluster.getControl().killNode("origin-0");
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .until(
+              () ->
+                  Files.readString(directory.resolve("balancers.log"))
+                      .contains("'ready_edges' has no server"));
+      assertStatus("/keys/a", 503);
+      assertStatus("/app/live", 200);
+    }
+  }
+
+  private void startCluster(ScriptedApplication application) throws IOException {
+    cluster =
+        LocalCluster.start(
+            directory.resolve("cluster"),
+            "--secure",
+            "--regions=2",
+            "--edges-per-region=1",
+            "--shards=1",
+            "--set=admin.warm_up=0s",
+            "--set=routes=[{path: /keys/**, access: public}, {path: /app/**, access: public, upstream: '%s'}]"
+                .formatted(application.getUrl()));
+    Path credentials = cluster.getDataDirectory().resolve("credentials");
+    Files.writeString(
+        directory.resolve("site.pem"),
+        Files.readString(credentials.resolve("edge.crt"))
+            + Files.readString(credentials.resolve("edge.key")));
+    Files.copy(credentials.resolve("ca.crt"), directory.resolve("ca.crt"));
+  }
+
+  /** Also waits until HAProxy's last word on the edge is that it is ready. */
+  private void waitUntilServed(ClusterManifest.Node edge) {
+    String server = "ready_edges/edge-" + (edge.name().equals("edge-0-0") ? 1 : 2) + " is ";
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .during(Duration.ofSeconds(1))
+        .until(
+            () -> {
+              String log = Files.readString(directory.resolve("balancers.log"));
+              return cluster.get(edge, "/keys/a").statusCode() == 200
+                  && log.lastIndexOf(server + "UP") >= log.lastIndexOf(server + "DOWN");
+            });
+  }
+
+  private void assertStatus(String path, int expected) {
+    for (URI url : urls) {
+      for (int attempt = 0; attempt < 3; attempt++) {
+        HttpResponse<String> response = cluster.send("GET", url.resolve(path), "");
+        assertThat(response.statusCode())
+            .as("%s%s: %s", url, path, response.body())
+            .isEqualTo(expected);
+      }
+    }
+  }
+
+  private void assertWatchIsNotBuffered() throws Exception {
+    HttpClient client =
+        HttpClient.newBuilder()
+            .sslContext(TrustStores.createContext(directory.resolve("ca.crt")))
+            .build();
+    try {
+      for (URI url : urls) {
+        var request = HttpRequest.newBuilder(url.resolve("/_candor/watch?key=/keys/a")).build();
+        var event =
+            client
+                .sendAsync(request, HttpResponse.BodyHandlers.ofLines())
+                .thenApplyAsync(response -> response.body().anyMatch("event: snapshot"::equals));
+        assertThat(event.get(10, TimeUnit.SECONDS)).isTrue();
+      }
+    } finally {
+      client.shutdownNow();
+    }
+  }
+
+  private String writeSettings(String name, int port) throws IOException {
+    String text =
+        Files.readString(SETTINGS.resolve(name))
+            .replaceFirst(":?443 ssl", "127.0.0.1:" + port + " ssl")
+            .replace("/etc/candor", directory.toString())
+            .replace("edges.example.com", "localhost");
+    for (int index = 0; index < 2; index++) {
+      ClusterManifest.Node edge = cluster.getEdges().get(index);
+      String server = "edge-us-" + (index + 1) + ".example.com:7501";
+      text =
+          text.replace(server + " port 7502", server + " port " + edge.adminUrl().getPort())
+              .replace(server, edge.url().getAuthority());
+    }
+    urls.add(URI.create("https://127.0.0.1:" + port));
+    return Files.writeString(directory.resolve(name), text).toString();
+  }
+
+  private String writeNginxMain(int port) throws IOException {
+    String temporaryPaths =
+        Stream.of("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
+            .map(kind -> kind + "_temp_path " + directory.resolve(kind) + ";")
+            .collect(Collectors.joining());
+    String text =
+        "daemon off; master_process off; pid %s/nginx.pid; events {} http { access_log off; %s include %s; }"
+            .formatted(directory, temporaryPaths, writeSettings("nginx.conf", port));
+    return Files.writeString(directory.resolve("main.conf"), text).toString();
+  }
+
+  private void startBalancer(String... command) throws IOException {
+    balancers.add(
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(
+                ProcessBuilder.Redirect.appendTo(directory.resolve("balancers.log").toFile()))
+            .start());
+  }
+}

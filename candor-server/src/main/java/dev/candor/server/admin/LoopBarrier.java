@@ -1,0 +1,45 @@
+package dev.candor.server.admin;
+
+import io.netty.channel.EventLoopGroup;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BrokenBarrierException;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/** Runs an action at a moment when no event loop of a group is running anything else. */
+final class LoopBarrier {
+  private static final long TIMEOUT_MILLIS = 500;
+
+  private LoopBarrier() {}
+
+  /**
+   * Runs {@code action}, which must be short and must not block.
+   *
+   * @throws IllegalStateException without running it, if a loop was busy for too long
+   */
+  static void runExclusively(EventLoopGroup loops, Runnable action) {
+    List<Executor> executors = new ArrayList<>();
+    loops.forEach(executors::add);
+    CyclicBarrier barrier = new CyclicBarrier(executors.size() + 1, action);
+    executors.forEach(executor -> executor.execute(() -> awaitBarrier(barrier)));
+    if (!awaitBarrier(barrier)) {
+      throw new IllegalStateException(
+          "an HTTP thread was busy for " + TIMEOUT_MILLIS + " ms; try again");
+    }
+  }
+
+  private static boolean awaitBarrier(CyclicBarrier barrier) {
+    try {
+      barrier.await(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+      return true;
+    } catch (BrokenBarrierException | TimeoutException _) {
+      return false;
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package dev.candor.server.log;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Appends records to a file on a thread of its own. A caller never waits for the disk: a record
+ * that the queue or the file has no room for is dropped and counted. Thread-safe.
+ */
+public final class JsonLinesFile implements AutoCloseable {
+  /** The file name that stands for standard output. */
+  private static final Path STANDARD_OUTPUT = Path.of("-");
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(JsonLinesFile.class);
+  private static final int MAX_LINES_PER_WRITE = 1_024;
+  private static final JsonFactory JSON = new JsonFactory().setRootValueSeparator("");
+
+  /** One record, which is formatted on the file's thread. */
+  public interface Line {
+    void writeFields(JsonGenerator generator) throws IOException;
+  }
+
+  private final Path file;
+  private final Duration batchDelay;
+  private final BlockingQueue<Line> lines;
+  private final AtomicLong droppedCount = new AtomicLong();
+  private final AtomicBoolean isFlushScheduled = new AtomicBoolean();
+  private final AtomicBoolean isReopenPending = new AtomicBoolean();
+  private final ScheduledExecutorService thread;
+  private OutputStream output;
+
+  /**
+   * Opens or creates {@code file}.
+   *
+   * @param batchDelay how long a record waits for others, which saves wake-ups and system calls
+   */
+  public JsonLinesFile(Path file, int maxQueuedCount, Duration batchDelay) throws IOException {
+    this.file = file;
+    this.batchDelay = batchDelay;
+    lines = new LinkedBlockingQueue<>(maxQueuedCount);
+    output = openFile();
+    thread =
+        new ScheduledThreadPoolExecutor(
+            1,
+            Thread.ofPlatform().daemon().name("log-writer").factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+  }
+
+  public void append(Line line) {
+    if (!lines.offer(line)) {
+      recordDrop(1, "its queue is full");
+    } else if (!isFlushScheduled.get() && !isFlushScheduled.getAndSet(true)) {
+      var _ = thread.schedule(this::flushLines, batchDelay.toNanos(), TimeUnit.NANOSECONDS);
+    }
+  }
+
+  public long getDroppedCount() {
+    return droppedCount.get();
+  }
+
+  /** Continues in a new file of the same name, after log rotation. A failure keeps the old one. */
+  public void reopen() {
+    isReopenPending.set(true);
+    thread.execute(this::flushLines);
+  }
+
+  @Override
+  public void close() throws IOException {
+    thread.execute(this::flushLines);
+    thread.close();
+    closeFile(output);
+  }
+
+  private OutputStream openFile() throws IOException {
+    try {
+      return file.equals(STANDARD_OUTPUT)
+          ? System.out
+          : Files.newOutputStream(file, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+    } catch (IOException e) {
+      throw new IOException("cannot append to the log " + file + ": " + e, e);
+    }
+  }
+
+  private void closeFile(OutputStream stream) throws IOException {
+    if (!file.equals(STANDARD_OUTPUT)) {
+      stream.close();
+    }
+  }
+
+  private void flushLines() {
+    isFlushScheduled.set(false);
+    List<Line> batch = new ArrayList<>();
+    do {
+      if (isReopenPending.getAndSet(false)) {
+        replaceFile();
+      }
+      batch.clear();
+      lines.drainTo(batch, MAX_LINES_PER_WRITE);
+      try {
+        // One write of whole lines, so that a crash leaves no partial line.
+        output.write(formatLines(batch));
+      } catch (IOException e) {
+        recordDrop(batch.size(), e.toString());
+      }
+    } while (!lines.isEmpty());
+  }
+
+  private void replaceFile() {
+    try {
+      OutputStream previous = output;
+      output = openFile();
+      closeFile(previous);
+    } catch (IOException e) {
+      LOGGER.error("Cannot reopen a log: {}", e.getMessage());
+    }
+  }
+
+  private static byte[] formatLines(List<Line> batch) throws IOException {
+    ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+    try (JsonGenerator generator = JSON.createGenerator(buffer)) {
+      for (Line line : batch) {
+        generator.writeStartObject();
+        line.writeFields(generator);
+        generator.writeEndObject();
+        generator.writeRaw('\n');
+      }
+    }
+    return buffer.toByteArray();
+  }
+
+  private void recordDrop(int lineCount, String cause) {
+    if (droppedCount.getAndAdd(lineCount) == 0) {
+      LOGGER.warn("The log {} is incomplete: {}", file, cause);
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package dev.candor.server.log;
+
+import dev.candor.server.http.CandorHeaders;
+import dev.candor.server.http.DirectRequest;
+import dev.candor.server.http.DirectResponse;
+import dev.candor.server.http.HttpExchange;
+import dev.candor.server.http.HttpHandler;
+import dev.candor.server.http.Requests;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpResponse;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The outermost handler of a client port, which times every response and logs it. */
+public final class RequestObserver implements HttpHandler {
+  private final HttpHandler next;
+  private final @Nullable LatencyHistogram latencies;
+  private final @Nullable AccessLog accessLog;
+
+  public RequestObserver(
+      HttpHandler next, @Nullable LatencyHistogram latencies, @Nullable AccessLog accessLog) {
+    this.next = next;
+    this.latencies = latencies;
+    this.accessLog = accessLog;
+  }
+
+  @Override
+  public void handle(HttpExchange exchange) {
+    if (latencies != null || accessLog != null) {
+      long startNanos = System.nanoTime();
+      exchange.setHeadListener(
+          head -> recordResponse(exchange, head, System.nanoTime() - startNanos));
+    }
+    next.handle(exchange);
+  }
+
+  @Override
+  public void respondDirectly(DirectRequest request, DirectResponse response) {
+    long startNanos = System.nanoTime();
+    next.respondDirectly(request, response);
+    if (response.isFinished()) {
+      long durationNanos = System.nanoTime() - startNanos;
+      String path = request.getPath();
+      if (latencies != null) {
+        latencies.recordRead(path, LatencyHistogram.Result.HIT, durationNanos);
+      }
+      if (accessLog != null) {
+        accessLog.recordHit(path, request, response, durationNanos);
+      }
+    }
+  }
+
+  @Override
+  public @Nullable LongSupplier getArrivalClock() {
+    return next.getArrivalClock();
+  }
+
+  /** Returns this cache's entry, which follows those of caches behind it. */
+  static @Nullable String findCacheStatus(HttpHeaders response) {
+    List<String> values = response.getAll(CandorHeaders.CACHE_STATUS);
+    return values.isEmpty() ? null : values.getLast();
+  }
+
+  private void recordResponse(HttpExchange exchange, HttpResponse head, long durationNanos) {
+    if (latencies != null && Requests.isRead(exchange.getMethod())) {
+      latencies.recordRead(
+          exchange.getPath(), LatencyHistogram.Result.classify(head), durationNanos);
+    }
+    if (accessLog != null) {
+      accessLog.recordResponse(exchange, head, durationNanos);
+    }
+  }
+}
