@@ -18,6 +18,7 @@ import dev.candor.server.edge.http.WatchHandler;
 import dev.candor.server.edge.http.WatchSource;
 import dev.candor.server.http.HttpHandler;
 import dev.candor.server.http.ReplaceableHandler;
+import dev.candor.server.http.SharedLoop;
 import dev.candor.server.page.PageHandler;
 import dev.candor.server.status.MeshStatus;
 import dev.candor.server.transport.MeshTransport;
@@ -52,6 +53,7 @@ public final class EdgeServer implements ManagedNode {
   private final WatchHandler watchHandler;
   private final ReplaceableHandler handler;
   private @Nullable PageHandler pageHandler;
+  private final SharedLoop sharedLoop;
 
   private EdgeServer(NodeContext context) {
     this.context = context;
@@ -69,7 +71,10 @@ public final class EdgeServer implements ManagedNode {
             new EdgeSettings(config.mesh().toBroadcastSettings()),
             context.clock().readNanos());
     edgeStream = node.detachStream();
-    transport.splitThreads(edgeStream);
+    sharedLoop =
+        SharedLoop.start(
+            transport.splitThreads(edgeStream),
+            target -> EdgeHandler.isKeyRead(target, context.access()));
     EdgeReader reader = new MeshReader(node, topology, context.clock(), transport);
     keyHandler =
         new EdgeHandler(reader, topology.shardCount(), context.access(), context.metrics());
@@ -99,6 +104,11 @@ public final class EdgeServer implements ManagedNode {
   @Override
   public StateMachine getStateMachine() {
     return node;
+  }
+
+  @Override
+  public SharedLoop getSharedLoop() {
+    return sharedLoop;
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Closes a connection whose client makes no progress. It samples the connection's state a few times
@@ -37,6 +38,7 @@ final class ClientTimer {
   private final Predicate<Wait> probe;
 
   private Wait previousWait = Wait.HANDLER;
+  private @Nullable Future<?> task;
   private boolean progressed;
   private long stalledNanos;
 
@@ -56,12 +58,25 @@ final class ClientTimer {
       SendProgress socket = new SendProgress(channel);
       probe = wait -> wait == Wait.OUTPUT && socket.pollProgress(periodNanos);
     }
-    Future<?> task =
-        channel
-            .eventLoop()
-            .scheduleWithFixedDelay(
-                this::checkProgress, periodNanos, periodNanos, TimeUnit.NANOSECONDS);
-    var _ = channel.closeFuture().addListener(_ -> task.cancel(false));
+    resume();
+    var _ = channel.closeFuture().addListener(_ -> suspend());
+  }
+
+  /** Must precede a move of the channel to another event loop. */
+  void suspend() {
+    if (task != null) {
+      task.cancel(false);
+    }
+  }
+
+  void resume() {
+    if (channel.isOpen()) {
+      task =
+          channel
+              .eventLoop()
+              .scheduleWithFixedDelay(
+                  this::checkProgress, periodNanos, periodNanos, TimeUnit.NANOSECONDS);
+    }
   }
 
   void recordProgress() {
@@ -70,7 +85,7 @@ final class ClientTimer {
 
   /** Gives {@code closing} one client timeout to send its remaining output. */
   void closeAfterTimeout(Channel closing) {
-    Future<?> task =
+    Future<?> timeout =
         closing
             .eventLoop()
             .schedule(
@@ -79,7 +94,7 @@ final class ClientTimer {
                 },
                 options.clientTimeout().toNanos(),
                 TimeUnit.NANOSECONDS);
-    var _ = closing.closeFuture().addListener(_ -> task.cancel(false));
+    var _ = closing.closeFuture().addListener(_ -> timeout.cancel(false));
   }
 
   private void checkProgress() {

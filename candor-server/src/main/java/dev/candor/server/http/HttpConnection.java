@@ -7,7 +7,9 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.ChannelPromise;
+import io.netty.channel.EventLoop;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.DecoderException;
@@ -54,6 +56,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final Channel channel;
   private final ClientTimer timer;
   private final InputQueue input;
+  private final LoopAffinity affinity;
   private final Deque<HttpExchange> exchanges = new ArrayDeque<>(1);
   private @Nullable ChannelFuture lastWrite;
   private @Nullable ResponseBatch batch;
@@ -65,6 +68,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private boolean closing;
   private boolean processing;
   private boolean flushScheduled;
+  private boolean moving;
+  private boolean awaitsFlush;
 
   HttpConnection(ServerState server, HttpHandler handler, Channel channel) {
     this.server = server;
@@ -72,6 +77,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     this.channel = channel;
     input = new InputQueue(server.getConcurrencyBudget());
     timer = new ClientTimer(server.getOptions(), channel, this::getWait);
+    affinity =
+        new LoopAffinity(
+            channel.eventLoop(),
+            channel instanceof Http2StreamChannel ? null : server.getOptions().sharedLoop());
   }
 
   ServerState getServer() {
@@ -94,6 +103,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** Returns whether a response written now would be in order and may keep the connection. */
   boolean isIdle() {
     return exchanges.isEmpty()
+        && !moving
+        && !affinity.mustLeave()
         && batch == null
         && input.isEmpty()
         && !closing
@@ -101,8 +112,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         && !server.isDraining();
   }
 
-  void recordProgress() {
+  /** Notes a request that was answered without an exchange. */
+  void recordDirectResponse() {
     timer.recordProgress();
+    affinity.recordRequest();
+  }
+
+  void recordMiss() {
+    affinity.recordMiss();
   }
 
   void setPartialHead(boolean partialHead) {
@@ -226,7 +243,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** Advances as far as the queued input, the handler and the send buffer allow. */
   void processInput() {
-    if (processing) {
+    if (processing || moving) {
       return;
     }
     processing = true;
@@ -242,6 +259,47 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       processing = false;
     }
     channel.config().setAutoRead(!input.hasBacklog());
+    if (exchanges.isEmpty() && !closing && !flushScheduled && !awaitsFlush && channel.isActive()) {
+      moveIfDue();
+    }
+  }
+
+  private void moveIfDue() {
+    ChannelOutboundBuffer output =
+        channel instanceof DuplexChannel ? channel.unsafe().outboundBuffer() : null;
+    if (output == null) {
+      return;
+    }
+    if (!output.isEmpty()) {
+      if (affinity.mustLeave()) {
+        awaitsFlush = true;
+        var _ =
+            channel
+                .writeAndFlush(Unpooled.EMPTY_BUFFER)
+                .addListener(_ -> channel.eventLoop().execute(this::onFlushedForMove));
+      }
+      return;
+    }
+    EventLoop target = affinity.selectLoop();
+    if (target != null) {
+      moving = true;
+      timer.suspend();
+      var _ =
+          channel
+              .deregister()
+              .addListener(_ -> target.register(channel).addListener(_ -> onMoved()));
+    }
+  }
+
+  private void onFlushedForMove() {
+    awaitsFlush = false;
+    processInput();
+  }
+
+  private void onMoved() {
+    moving = false;
+    timer.resume();
+    processInput();
   }
 
   /** Returns whether the only exchange left waits for a body that can no longer arrive. */
@@ -277,6 +335,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     timer.recordProgress();
     requestComplete = false;
+    affinity.recordRequest();
     HttpExchange exchange = new HttpExchange(this, request);
     exchanges.add(exchange);
     if (exchanges.size() == 1) {
@@ -287,7 +346,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private boolean canStart(HttpRequest request) {
-    return channel.isWritable()
+    affinity.inspectRequest(request);
+    return !affinity.mustLeave()
+        && channel.isWritable()
         && (exchanges.isEmpty()
             || (exchanges.size() < HttpOptions.MAX_PIPELINED_REQUESTS
                 && !server.isDraining()
@@ -348,6 +409,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     flushScheduled = false;
     writeBatch();
     channel.flush();
+    processInput();
   }
 
   /**

@@ -17,13 +17,15 @@ import org.jspecify.annotations.Nullable;
  *     of a body, or to drain a full send buffer
  * @param idleTimeout how long a connection stays open between requests
  * @param tls creates the TLS handler of each new connection, or null for cleartext
+ * @param sharedLoop where connections that often miss may move, or null
  */
 public record HttpOptions(
     int maxConnections,
     long maxBufferedBytes,
     Duration clientTimeout,
     Duration idleTimeout,
-    @Nullable Function<ByteBufAllocator, SslHandler> tls) {
+    @Nullable Function<ByteBufAllocator, SslHandler> tls,
+    @Nullable SharedLoop sharedLoop) {
   public static final int MAX_REQUEST_LINE_BYTES = 32 << 10;
   public static final int MAX_HEADER_BYTES = 32 << 10;
   public static final int MAX_STREAMS_PER_CONNECTION = 128;
@@ -31,6 +33,15 @@ public record HttpOptions(
 
   /** Bounds the buffers of one stalled HTTP/1.1 connection: its input and two output slices. */
   private static final int CONNECTION_BUFFER_BYTES = 256 << 10;
+
+  public HttpOptions(
+      int maxConnections,
+      long maxBufferedBytes,
+      Duration clientTimeout,
+      Duration idleTimeout,
+      @Nullable Function<ByteBufAllocator, SslHandler> tls) {
+    this(maxConnections, maxBufferedBytes, clientTimeout, idleTimeout, tls, null);
+  }
 
   public static HttpOptions createDefault() {
     return create(ConfigLoader.parse("{}").http());
@@ -48,6 +59,11 @@ public record HttpOptions(
   }
 
   public HttpOptions withTls(Function<ByteBufAllocator, SslHandler> factory) {
-    return new HttpOptions(maxConnections, maxBufferedBytes, clientTimeout, idleTimeout, factory);
+    return new HttpOptions(
+        maxConnections, maxBufferedBytes, clientTimeout, idleTimeout, factory, sharedLoop);
+  }
+
+  public HttpOptions withSharedLoop(@Nullable SharedLoop loop) {
+    return new HttpOptions(maxConnections, maxBufferedBytes, clientTimeout, idleTimeout, tls, loop);
   }
 }

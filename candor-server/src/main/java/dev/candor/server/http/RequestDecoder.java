@@ -101,11 +101,12 @@ final class RequestDecoder extends HttpRequestDecoder {
         break;
       }
       var _ = context.write(encoded, context.voidPromise());
+      connection.recordDirectResponse();
       offset = end;
     } while (offset < length && connection.isIdle());
     if (offset > 0) {
       input.skipBytes(offset);
-      connection.recordProgress();
+
       context.flush();
     }
     return offset > 0;

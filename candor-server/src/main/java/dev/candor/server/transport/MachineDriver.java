@@ -117,7 +117,8 @@ final class MachineDriver {
   }
 
   private void setTimer(long deadlineNanos) {
-    if (deadlineNanos == timerDeadlineNanos) {
+    // An early poll is harmless, and cheaper than arming the timer in each batch.
+    if (deadlineNanos >= timerDeadlineNanos && machine != null) {
       return;
     }
     if (timer != null) {

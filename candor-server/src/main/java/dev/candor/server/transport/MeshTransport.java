@@ -63,10 +63,12 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
 
   /**
    * Leaves only the connections and {@code stream} on the event loop. A new thread becomes the mesh
-   * thread, which runs the state machine and all tasks. Must precede {@link #start}.
+   * thread, which runs the state machine and all tasks, and is returned. Must precede {@link
+   * #start}.
    */
-  public void splitThreads(EdgeStream stream) {
+  public EventLoop splitThreads(EdgeStream stream) {
     worker = new WorkerThread(stream, this, mesh, clock);
+    return worker.loop;
   }
 
   /**

@@ -8,6 +8,7 @@ import dev.candor.core.edge.ReadRequest;
 import dev.candor.core.edge.ReadResult;
 import dev.candor.core.fill.Value;
 import dev.candor.server.access.AccessControl;
+import dev.candor.server.config.RouteConfig;
 import dev.candor.server.edge.EdgeReader;
 import dev.candor.server.http.CandorHeaders;
 import dev.candor.server.http.DirectRequest;
@@ -50,6 +51,20 @@ public final class EdgeHandler implements HttpHandler {
 
   public RequestMetrics getMetrics() {
     return metrics;
+  }
+
+  /** Returns whether a GET of the raw {@code target} reads a stored key or a snapshot. */
+  public static boolean isKeyRead(String target, AccessControl access) {
+    int queryIndex = target.indexOf('?');
+    try {
+      String path = Requests.parsePath(queryIndex < 0 ? target : target.substring(0, queryIndex));
+      RouteConfig route = access.findRoute(path);
+      return Keys.isReserved(path)
+          ? path.equals(SNAPSHOT_PATH)
+          : route == null || route.upstream() == null;
+    } catch (ProblemException e) {
+      return false;
+    }
   }
 
   /** Returns the value of {@code Cache-Status} (RFC 9211). */
@@ -179,6 +194,7 @@ public final class EdgeHandler implements HttpHandler {
 
   private void readThroughMesh(
       HttpExchange exchange, ReadRequest request, Consumer<ReadResult.Served> onServed) {
+    exchange.recordMiss();
     reader.read(
         request,
         result ->

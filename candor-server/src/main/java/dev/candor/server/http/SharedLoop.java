@@ -1,0 +1,75 @@
+package dev.candor.server.http;
+
+import io.netty.channel.EventLoop;
+import java.lang.management.ManagementFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+
+/**
+ * The event loop that answers a handler's misses. While it has capacity to spare, it also hosts the
+ * HTTP/1.1 connections that often miss, which saves two wake-ups for each miss. Under load they
+ * leave, so that neither hits nor HTTP work wait behind each other's threads
+ * (journal/miss-path.md).
+ */
+public final class SharedLoop {
+  static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final double MAX_ADMITTING_UTILIZATION = 0.5;
+  private static final double MAX_HOSTING_UTILIZATION = 0.7;
+  private static final int ADMISSIONS_PER_SAMPLE = 8;
+
+  final EventLoop loop;
+  private final Predicate<String> isBriefRead;
+  private final AtomicInteger admissionCount = new AtomicInteger();
+  private volatile boolean isBusy;
+  private long sampledNanos;
+  private long sampledCpuNanos;
+  private boolean wasLate;
+
+  SharedLoop(EventLoop loop, Predicate<String> isBriefRead) {
+    this.loop = loop;
+    this.isBriefRead = isBriefRead;
+  }
+
+  /**
+   * Samples the load of {@code loop} until it shuts down.
+   *
+   * @param isBriefRead whether a GET of this raw target leaves no work behind once it is answered
+   */
+  public static SharedLoop start(EventLoop loop, Predicate<String> isBriefRead) {
+    SharedLoop shared = new SharedLoop(loop, isBriefRead);
+    var threads = ManagementFactory.getThreadMXBean();
+    var _ =
+        loop.scheduleWithFixedDelay(
+            () -> shared.recordSample(System.nanoTime(), threads.getCurrentThreadCpuTime()),
+            SAMPLE_NANOS,
+            SAMPLE_NANOS,
+            TimeUnit.NANOSECONDS);
+    return shared;
+  }
+
+  boolean isBriefRead(String target) {
+    return isBriefRead.test(target);
+  }
+
+  boolean isBusy() {
+    return isBusy;
+  }
+
+  boolean tryAdmit() {
+    return admissionCount.get() > 0 && admissionCount.getAndDecrement() > 0;
+  }
+
+  /** A thread that lacks a processor uses little time, but its samples are repeatedly late. */
+  void recordSample(long nowNanos, long cpuNanos) {
+    long elapsedNanos = nowNanos - sampledNanos;
+    double utilization = (double) (cpuNanos - sampledCpuNanos) / elapsedNanos;
+    boolean isLate = elapsedNanos > SAMPLE_NANOS * 5 / 4;
+    isBusy = utilization > MAX_HOSTING_UTILIZATION || (isLate && wasLate);
+    admissionCount.set(
+        utilization < MAX_ADMITTING_UTILIZATION && !isBusy ? ADMISSIONS_PER_SAMPLE : 0);
+    wasLate = isLate;
+    sampledNanos = nowNanos;
+    sampledCpuNanos = cpuNanos;
+  }
+}
