@@ -1,6 +1,9 @@
 package dev.candor.server.replication;
 
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.util.Native;
 import dev.candor.core.origin.Mutations;
+import dev.candor.server.store.DataDirectory;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +22,16 @@ record CommitFragment(
     long term, boolean isFirst, boolean isLast, int mutationCount, ByteString data) {
   static final int MAX_DATA_BYTES = 2 << 20;
   private static final int HEADER_BYTES = Long.BYTES + 2 + Integer.BYTES;
+  private static final int FIRST_FLAG = 1;
+  private static final int COMPRESSED_FLAG = 2;
+
+  /** Less data would save only a packet or two; see journal/origin-write-path.md. */
+  private static final int MIN_COMPRESSED_BYTES = 16 << 10;
+
+  /** Loads Zstandard's native library through {@code directory}, since /tmp may be noexec. */
+  static void loadLibrary(DataDirectory directory) {
+    Native.load(directory.getRoot().toFile());
+  }
 
   static List<CommitFragment> split(long term, Mutations mutations) {
     ByteString data = UnsafeByteOperations.unsafeWrap(mutations.getEncoded());
@@ -46,20 +59,29 @@ record CommitFragment(
     }
     ByteString encoded = entry.getStateMachineLogEntry().getLogData();
     ByteBuffer header = encoded.substring(0, HEADER_BYTES).asReadOnlyByteBuffer();
-    CommitFragment fragment =
-        new CommitFragment(
-            header.getLong(),
-            header.get() == 1,
-            header.get() == 1,
-            header.getInt(),
-            encoded.substring(HEADER_BYTES));
-    return fragment.term == entry.getTerm() ? fragment : null;
+    long term = header.getLong();
+    if (term != entry.getTerm()) {
+      return null;
+    }
+    int flags = header.get();
+    ByteString data = encoded.substring(HEADER_BYTES);
+    if ((flags & COMPRESSED_FLAG) != 0) {
+      data = UnsafeByteOperations.unsafeWrap(Zstd.decompress(data.toByteArray()));
+    }
+    return new CommitFragment(
+        term, (flags & FIRST_FLAG) != 0, header.get() == 1, header.getInt(), data);
   }
 
   ByteString encode() {
-    ByteBuffer encoded = ByteBuffer.allocate(HEADER_BYTES + data.size());
-    encoded.putLong(term).put((byte) (isFirst ? 1 : 0)).put((byte) (isLast ? 1 : 0));
-    data.copyTo(encoded.putInt(mutationCount));
-    return UnsafeByteOperations.unsafeWrap(encoded.array());
+    boolean isCompressed = data.size() >= MIN_COMPRESSED_BYTES;
+    byte[] body = isCompressed ? Zstd.compress(data.toByteArray(), 1) : data.toByteArray();
+    return UnsafeByteOperations.unsafeWrap(
+        ByteBuffer.allocate(HEADER_BYTES + body.length)
+            .putLong(term)
+            .put((byte) ((isFirst ? FIRST_FLAG : 0) | (isCompressed ? COMPRESSED_FLAG : 0)))
+            .put((byte) (isLast ? 1 : 0))
+            .putInt(mutationCount)
+            .put(body)
+            .array());
   }
 }

@@ -93,13 +93,17 @@ final class LeaderPreference {
    * of a stopping host divide among the other hosts.
    */
   Comparator<Integer> orderSuccessors(long nowNanos) {
-    int direction = shard / replicaCount % 2 == 0 ? 1 : -1;
     return Comparator.comparing(
             (Integer index) -> index != preferredIndex || !isPreferredReady(nowNanos))
         .thenComparingLong(
             index -> Math.max(nowNanos - WARM_UP_NANOS, eligibleSinceNanos.applyAsLong(index)))
-        .thenComparingInt(
-            index -> Math.floorMod(direction * (index - preferredIndex), replicaCount));
+        .thenComparingInt(index -> getDistance(preferredIndex, index));
+  }
+
+  /** Counts the steps between two replicas, in a direction that differs among a host's leaders. */
+  int getDistance(int fromIndex, int toIndex) {
+    int direction = shard / replicaCount % 2 == 0 ? 1 : -1;
+    return Math.floorMod(direction * (toIndex - fromIndex), replicaCount);
   }
 
   /** A replica that started with this one is no colder, and so needs no warm-up. */

@@ -21,6 +21,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -56,6 +57,7 @@ final class RaftReplica implements AutoCloseable {
   private final LeaderPreference preference;
   private final RaftServer server;
   private final RaftServer.Division division;
+  private final ElectionTimer electionTimer;
   private final ClientId clientId = ClientId.randomId();
   private volatile boolean isCaughtUp;
 
@@ -64,6 +66,7 @@ final class RaftReplica implements AutoCloseable {
       throws IOException {
     this.group = group;
     this.clock = clock;
+    CommitFragment.loadLibrary(directory);
     LogSegments.recover(Files.createDirectories(directory.resolve(DataDirectory.RAFT_DIRECTORY)));
     gate = new RecoveryGate(group.getReplicaCount(), HostMemory.openInTmpfs(group.getMemoryFile()));
     stateMachine = new ShardStateMachine(group.config(), directory, changeListener);
@@ -103,6 +106,7 @@ final class RaftReplica implements AutoCloseable {
     }
     division = stateMachine.getDivision();
     prober.start();
+    electionTimer = new ElectionTimer(group, division, preference);
   }
 
   /** Returns the term that this replica leads, having applied all earlier ones; otherwise 0. */
@@ -277,6 +281,7 @@ final class RaftReplica implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    electionTimer.close();
     prober.close();
     links.close();
     stopCacheEviction(division.getRaftLog());
@@ -310,7 +315,9 @@ final class RaftReplica implements AutoCloseable {
             .build();
     try {
       long stalledMillis = 0;
-      Future<RaftClientReply> reply = server.submitClientRequestAsync(request);
+      // The server's own method would first pass the request to another thread.
+      Future<RaftClientReply> reply =
+          ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request);
       while (getLeadingTerm() == fragment.term()) {
         try {
           return reply.get(POLL_MILLIS, TimeUnit.MILLISECONDS).isSuccess();

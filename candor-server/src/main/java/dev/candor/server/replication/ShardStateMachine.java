@@ -122,9 +122,9 @@ final class ShardStateMachine extends BaseStateMachine {
     CommitFragment fragment = CommitFragment.decode(entry);
     if (fragment != null) {
       applyFragment(fragment, TermIndex.valueOf(entry));
+      bytesSinceSnapshot += fragment.data().size();
     }
     entriesSinceSnapshot++;
-    bytesSinceSnapshot += entry.getSerializedSize();
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     return CompletableFuture.completedFuture(Message.EMPTY);
   }

@@ -2,6 +2,7 @@ package dev.candor.server.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.LongRange;
@@ -27,6 +28,20 @@ class ReplicationCodecTest {
 
     assertThat(CommitFragment.decode(entry.setTerm(term).build())).isEqualTo(fragment);
     assertThat(CommitFragment.decode(entry.setTerm(term + 1).build())).isNull();
+  }
+
+  @Example
+  void largeFragmentIsCompressed() {
+    var fragment = new CommitFragment(3, true, false, 7, ByteString.copyFrom(new byte[1 << 20]));
+    ByteString encoded = fragment.encode();
+    LogEntryProto entry =
+        LogEntryProto.newBuilder()
+            .setTerm(3)
+            .setStateMachineLogEntry(StateMachineLogEntryProto.newBuilder().setLogData(encoded))
+            .build();
+
+    assertThat(encoded.size()).isLessThan(1 << 10);
+    assertThat(CommitFragment.decode(entry)).isEqualTo(fragment);
   }
 
   @Property(seed = "1", tries = 200)
