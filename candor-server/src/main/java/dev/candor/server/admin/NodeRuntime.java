@@ -99,7 +99,7 @@ public final class NodeRuntime implements AutoCloseable {
             HttpServer.start(
                 context.httpLoops(),
                 config.getHttpBindAddress(),
-                security.getClientOptions(),
+                security.getClientOptions().withSharedLoop(node.getSharedLoop()),
                 new RequestObserver(node.getHttpHandler(), latencies, accessLog)));
     resources.push(
         HttpServer.start(
