@@ -65,6 +65,10 @@ final class OverlayEdge implements StateMachine, Invalidator {
     return host.getLeaseClock().readNanos() - stampNanos;
   }
 
+  boolean holdsLease(int shard) {
+    return Stamps.isFresh(sink.getStampNanos(shard), host.getLeaseClock().readNanos());
+  }
+
   boolean holdsEveryLease() {
     return getLeaseAgeNanos() < Stamps.LEASE_NANOS;
   }

@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -277,6 +278,41 @@ class DisseminationTest {
             status -> status.stripes().stream().noneMatch(BroadcastStatus.Stripe::isGateway))
         .map(BroadcastStatus::repairRequestCount)
         .allMatch(requestCount -> requestCount <= 3L * fleet.shards.size());
+  }
+
+  @Test
+  void gapThatOutlastsTheReorderBufferNeedsOneFurtherRepair() {
+    OverlayFleet fleet = startFleet(4, 7);
+    runPartition(fleet, 130_000);
+    fleet.shards.forEach(shard -> shard.setLoadNanos(18 * SECOND));
+    // The second load covers only the duration of the first.
+    fleet.scheduler.scheduleAfter(
+        10 * SECOND, () -> fleet.shards.forEach(shard -> shard.setLoadNanos(100 * MILLISECOND)));
+
+    OverlayReport report = OverlayReport.measure(fleet, 21 * SECOND);
+
+    assertThat(report.recoveryMillis()).isBetween(18_000L, 19_500L);
+    assertThat(report.maxRetainedBytes()).isLessThan(4 << 20);
+    // Two gaps of at most 140 KB. After its timeout, a gateway also asks the other for the first.
+    assertThat(report.maxRepairBytes()).isLessThan(3 * 140_000);
+  }
+
+  @Test
+  void longGapOfOneShardOnNarrowLinksLapsesNoOtherLease() {
+    OverlayFleet fleet = startFleet(4, 12);
+    SyntheticShard shard = fleet.shards.getFirst();
+    fleet.network.injectFault(
+        new LinkFault((_, to) -> to.getRegionIndex() == REMOTE, new LinkFault.Bandwidth(2_000_000)),
+        20 * SECOND);
+    fleet.cutLinks((from, to) -> from.equals(shard.host) || to.equals(shard.host), 4 * SECOND);
+    fleet.scheduler.runFor(SECOND);
+    shard.addUnpublishedWrites(130_000);
+
+    for (int step = 0; step < 600; step++) {
+      fleet.scheduler.runFor(10 * MILLISECOND);
+      assertThat(fleet.edges).allMatch(edge -> IntStream.range(1, 4).allMatch(edge::holdsLease));
+    }
+    assertThat(fleet.holdsEveryLease()).isTrue();
   }
 
   @Test
