@@ -16,10 +16,14 @@ import org.HdrHistogram.Histogram;
 public record Guard(String name, double value, String limit, boolean passed) {
   private static final int MIN_PROBE_COUNT = 500;
 
-  /** The promises that every run tests. The others have cases only around a fault. */
+  /** The promises that every run tests. The others have cases only around a fault, or with SQL. */
   private static final Set<Promise> REQUIRED_PROMISES =
       EnumSet.complementOf(
-          EnumSet.of(Promise.NO_BLIND_SERVING, Promise.CONVERGENCE, Promise.NO_COORDINATOR));
+          EnumSet.of(
+              Promise.NO_BLIND_SERVING,
+              Promise.CONVERGENCE,
+              Promise.NO_COORDINATOR,
+              Promise.COMMIT_ORDER));
 
   private static final String DROPPED_FILLS =
       Resources.ORIGIN_PREFIX + "candor_origin_fill_log_dropped_lines_total";
