@@ -48,7 +48,10 @@ audit-replicas audit-single-copies audit-addresses audit-postgres: build
 	@$(RUN_AUDIT) $(AUDIT_FLAGS)
 	@grep -q '<completed>[1-9]' candor-cli/target/failsafe-reports/failsafe-summary.xml
 
-dist: build
+# Removes the jars of earlier builds first, which may no longer be dependencies.
+dist:
+	@rm -rf candor-cli/target/lib
+	@$(MAKE) --no-print-directory build
 	@packaging/create-archive
 
 install-client: check-maven

@@ -42,6 +42,11 @@
       <scope>runtime</scope>
     </dependency>
     <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.seleniumhq.selenium</groupId>
       <artifactId>selenium-chrome-driver</artifactId>
       <version>4.53.0</version>
@@ -86,6 +91,9 @@
             <configuration>
               <includeScope>runtime</includeScope>
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
+              <!-- Annotations, the tracing of exemplars, which are off, and a platform that the launcher lacks. -->
+              <excludeArtifactIds>checker-qual,error_prone_annotations,jspecify,prometheus-metrics-tracer-otel,prometheus-metrics-tracer-otel-agent</excludeArtifactIds>
+              <excludeClassifiers>windows-x86_64</excludeClassifiers>
               <silent>true</silent>
             </configuration>
           </execution>

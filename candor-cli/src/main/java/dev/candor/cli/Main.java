@@ -16,6 +16,8 @@ import dev.candor.cli.request.PurgeCommand;
 import dev.candor.cli.request.PutCommand;
 import dev.candor.cli.request.StatusCommand;
 import dev.candor.cli.store.StoreCommand;
+import dev.candor.cli.support.Converters;
+import dev.candor.cli.support.Failures;
 import dev.candor.simulator.SimulateCommand;
 import java.util.List;
 import java.util.function.Supplier;
@@ -51,7 +53,7 @@ public final class Main {
           new Subcommand("postgres", () -> new PostgresCommand()),
           new Subcommand("demo", () -> new DemoCommand()),
           new Subcommand("bench", () -> new BenchCommand()),
-          new Subcommand("fleet", () -> new FleetCommand()),
+          new Subcommand("fleet", () -> new FleetCommand(Main::execute)),
           new Subcommand("check", () -> new CheckCommand()),
           new Subcommand("simulate", () -> new SimulateCommand()),
           new Subcommand("aot-cache", () -> new AotCacheCommand()));
@@ -74,7 +76,11 @@ public final class Main {
     System.setProperty("picocli.converters.excludes", "java\\.(sql|time)\\..*");
     System.setProperty("picocli.disable.closures", "true");
     System.setProperty("picocli.ansi", "false");
-    System.exit(createCommandLine(arguments.length == 0 ? "" : arguments[0]).execute(arguments));
+    System.exit(execute(arguments));
+  }
+
+  private static int execute(String[] arguments) {
+    return createCommandLine(arguments.length == 0 ? "" : arguments[0]).execute(arguments);
   }
 
   /** Registers only the subcommand {@code name}, or all of them if none has that name. */

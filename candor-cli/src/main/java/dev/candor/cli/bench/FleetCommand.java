@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.ToIntFunction;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -14,6 +15,17 @@ import picocli.CommandLine.Parameters;
     description = "Run a benchmark cluster on many machines.",
     subcommands = {FleetCommand.Init.class, FleetUpCommand.class, FleetRunCommand.class})
 public final class FleetCommand {
+  private final ToIntFunction<String[]> commandRunner;
+
+  /** Creates the command. {@code commandRunner} runs any {@code candor} command in this JVM. */
+  public FleetCommand(ToIntFunction<String[]> commandRunner) {
+    this.commandRunner = commandRunner;
+  }
+
+  int execute(String[] arguments) {
+    return commandRunner.applyAsInt(arguments);
+  }
+
   @Command(
       name = "init",
       description = "Create DIR/credentials, which every machine needs a copy of.")

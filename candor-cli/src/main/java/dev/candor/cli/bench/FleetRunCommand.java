@@ -3,7 +3,6 @@ package dev.candor.cli.bench;
 import dev.candor.bench.cluster.Cluster;
 import dev.candor.bench.fleet.FleetFiles;
 import dev.candor.bench.fleet.FleetFiles.Step;
-import dev.candor.cli.Main;
 import dev.candor.server.config.ConfigException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,9 +12,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.ParentCommand;
 
 /**
  * {@code candor fleet run}: several scenarios in one JVM, so that the load generator is compiled
@@ -53,6 +54,8 @@ final class FleetRunCommand implements Callable<Integer> {
       description = "After '--', flags of 'candor bench' for every scenario.")
   List<String> commonArguments = new ArrayList<>();
 
+  @ParentCommand @Nullable FleetCommand parent;
+
   @Override
   public Integer call() throws IOException {
     Cluster.Fleet fleet = Cluster.read(dataDirectory).fleet();
@@ -63,7 +66,7 @@ final class FleetRunCommand implements Callable<Integer> {
     for (int index = 0; index < steps.size(); index++) {
       System.err.println(Instant.now() + " starting " + steps.get(index).name());
       String[] arguments = createArguments(steps.get(index), Objects.requireNonNull(fleet), index);
-      exitCode = Math.max(exitCode, Main.createCommandLine(arguments[0]).execute(arguments));
+      exitCode = Math.max(exitCode, Objects.requireNonNull(parent).execute(arguments));
     }
     return exitCode;
   }

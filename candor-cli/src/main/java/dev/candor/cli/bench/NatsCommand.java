@@ -7,6 +7,7 @@ import dev.candor.bench.report.Distribution;
 import dev.candor.bench.scenario.Scenario;
 import dev.candor.bench.scenario.SteadyScenario;
 import dev.candor.bench.scenario.StormScenario;
+import dev.candor.cli.support.CommandException;
 import dev.candor.server.config.ConfigException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -69,6 +70,10 @@ final class NatsCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (NatsCommand.class.getResource("/io/nats/client/Nats.class") == null) {
+      throw new CommandException(
+          "the release archive has no NATS client; run 'candor bench nats' from a clone");
+    }
     NatsBenchmark.Settings settings = createSettings();
     Cluster cluster = Cluster.read(dataDirectory);
     Cluster.Fleet fleet = cluster.fleet();

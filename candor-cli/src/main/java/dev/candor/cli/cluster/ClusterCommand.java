@@ -1,7 +1,7 @@
 package dev.candor.cli.cluster;
 
-import dev.candor.cli.Foreground;
-import dev.candor.cli.TextTable;
+import dev.candor.cli.support.Foreground;
+import dev.candor.cli.support.TextTable;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;

@@ -1,6 +1,6 @@
 package dev.candor.cli.cluster;
 
-import dev.candor.cli.CommandException;
+import dev.candor.cli.support.CommandException;
 import dev.candor.server.transport.LinkRule;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;

@@ -1,6 +1,6 @@
 package dev.candor.cli.cluster;
 
-import dev.candor.cli.JsonFiles;
+import dev.candor.cli.support.JsonFiles;
 import dev.candor.core.node.Role;
 import dev.candor.server.security.CertificateAuthority;
 import java.io.IOException;

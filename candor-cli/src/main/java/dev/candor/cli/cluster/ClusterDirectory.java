@@ -1,7 +1,7 @@
 package dev.candor.cli.cluster;
 
-import dev.candor.cli.CommandException;
-import dev.candor.cli.JsonFiles;
+import dev.candor.cli.support.CommandException;
+import dev.candor.cli.support.JsonFiles;
 import dev.candor.server.config.Ports;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

@@ -1,8 +1,8 @@
 package dev.candor.cli.cluster;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import dev.candor.cli.CommandException;
-import dev.candor.cli.JsonFiles;
+import dev.candor.cli.support.CommandException;
+import dev.candor.cli.support.JsonFiles;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package dev.candor.cli.cluster;
 
-import dev.candor.cli.Converters;
-import dev.candor.cli.node.ConfigOptions;
+import dev.candor.cli.support.ConfigOptions;
+import dev.candor.cli.support.Converters;
 import dev.candor.core.node.Topology;
 import dev.candor.server.config.ByteSize;
 import dev.candor.server.config.ConfigException;

@@ -1,6 +1,5 @@
 package dev.candor.cli.cluster;
 
-import dev.candor.cli.node.LinkTable;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Role;
 import dev.candor.server.config.ByteSize;

@@ -1,7 +1,7 @@
 package dev.candor.cli.cluster;
 
-import dev.candor.cli.CommandException;
-import dev.candor.cli.Failures;
+import dev.candor.cli.support.CommandException;
+import dev.candor.cli.support.Failures;
 import dev.candor.server.transport.LinkRule;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;

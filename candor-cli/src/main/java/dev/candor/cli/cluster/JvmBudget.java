@@ -1,7 +1,7 @@
 package dev.candor.cli.cluster;
 
 import com.sun.management.OperatingSystemMXBean;
-import dev.candor.cli.CommandException;
+import dev.candor.cli.support.CommandException;
 import dev.candor.server.config.ByteSize;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;

@@ -1,8 +1,7 @@
 package dev.candor.cli.cluster;
 
-import dev.candor.cli.CommandException;
-import dev.candor.cli.JsonFiles;
-import dev.candor.cli.node.LinkTable;
+import dev.candor.cli.support.CommandException;
+import dev.candor.cli.support.JsonFiles;
 import dev.candor.server.transport.LinkRule;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,7 +1,6 @@
 package dev.candor.cli.cluster;
 
-import dev.candor.cli.CommandException;
-import dev.candor.cli.node.SupervisorChannel;
+import dev.candor.cli.support.CommandException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

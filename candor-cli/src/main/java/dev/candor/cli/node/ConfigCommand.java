@@ -1,5 +1,6 @@
 package dev.candor.cli.node;
 
+import dev.candor.cli.support.ConfigOptions;
 import dev.candor.core.node.Role;
 import dev.candor.server.admin.NodeSecurity;
 import dev.candor.server.config.ConfigException;

@@ -1,6 +1,8 @@
 package dev.candor.cli.node;
 
-import dev.candor.cli.Foreground;
+import dev.candor.cli.cluster.SupervisorChannel;
+import dev.candor.cli.support.ConfigOptions;
+import dev.candor.cli.support.Foreground;
 import dev.candor.core.node.Role;
 import dev.candor.server.admin.ManagedNode;
 import dev.candor.server.admin.NodeHost;

@@ -1,6 +1,6 @@
 package dev.candor.cli.postgres;
 
-import dev.candor.cli.node.ConfigOptions;
+import dev.candor.cli.support.ConfigOptions;
 import dev.candor.server.admin.Json;
 import dev.candor.server.postgres.Database;
 import dev.candor.server.postgres.DatabaseCheck;

@@ -1,7 +1,7 @@
 package dev.candor.cli.request;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.candor.cli.CommandException;
+import dev.candor.cli.support.CommandException;
 import dev.candor.server.admin.Json;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,7 +1,7 @@
 package dev.candor.cli.request;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.candor.cli.TextTable;
+import dev.candor.cli.support.TextTable;
 import dev.candor.client.Keys;
 import java.io.IOException;
 import java.net.URLEncoder;

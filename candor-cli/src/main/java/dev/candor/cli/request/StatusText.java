@@ -1,6 +1,6 @@
 package dev.candor.cli.request;
 
-import dev.candor.cli.TextTable;
+import dev.candor.cli.support.TextTable;
 import dev.candor.server.status.ClusterReport;
 import dev.candor.server.status.Finding;
 import java.time.Instant;

@@ -1,7 +1,7 @@
 package dev.candor.cli.request;
 
-import dev.candor.cli.CommandException;
 import dev.candor.cli.cluster.ClusterManifest;
+import dev.candor.cli.support.CommandException;
 import dev.candor.client.CandorClient;
 import dev.candor.client.TrustStores;
 import dev.candor.server.admin.Json;

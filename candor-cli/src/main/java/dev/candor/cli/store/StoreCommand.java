@@ -1,10 +1,10 @@
 package dev.candor.cli.store;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.candor.cli.CommandException;
 import dev.candor.cli.request.AdminClient;
 import dev.candor.cli.request.TargetOptions;
 import dev.candor.cli.request.TargetOptions.Port;
+import dev.candor.cli.support.CommandException;
 import dev.candor.server.config.ConfigException;
 import dev.candor.server.origin.StoreAdmin;
 import dev.candor.server.store.BackupArchive;

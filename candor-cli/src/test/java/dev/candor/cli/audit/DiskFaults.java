@@ -5,9 +5,9 @@ import static org.awaitility.Awaitility.await;
 
 import dev.candor.checker.Fault;
 import dev.candor.cli.Candor;
-import dev.candor.cli.CommandException;
 import dev.candor.cli.LocalCluster;
 import dev.candor.cli.cluster.ClusterManifest;
+import dev.candor.cli.support.CommandException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

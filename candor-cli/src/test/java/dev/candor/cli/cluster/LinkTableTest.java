@@ -1,4 +1,4 @@
-package dev.candor.cli.node;
+package dev.candor.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

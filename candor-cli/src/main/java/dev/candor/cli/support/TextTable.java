@@ -1,4 +1,4 @@
-package dev.candor.cli;
+package dev.candor.cli.support;
 
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,4 +1,4 @@
-package dev.candor.cli.node;
+package dev.candor.cli.cluster;
 
 import dev.candor.core.node.Address;
 import dev.candor.server.transport.LinkRule;

@@ -1,4 +1,4 @@
-package dev.candor.cli;
+package dev.candor.cli.support;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -28,7 +28,7 @@ public final class Failures {
    * Returns whether input or the environment caused {@code failure}, so that a stack trace would
    * not help.
    */
-  static boolean isExpected(Throwable failure) {
+  public static boolean isExpected(Throwable failure) {
     return failure instanceof IOException
         || failure instanceof UncheckedIOException
         || failure instanceof IllegalArgumentException

@@ -1,4 +1,4 @@
-package dev.candor.cli;
+package dev.candor.cli.support;
 
 /** A failure whose message is complete, and which is shown without a stack trace. */
 public final class CommandException extends RuntimeException {

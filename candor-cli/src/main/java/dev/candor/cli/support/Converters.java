@@ -1,4 +1,4 @@
-package dev.candor.cli;
+package dev.candor.cli.support;
 
 import dev.candor.server.config.ByteSize;
 import dev.candor.server.config.Ports;

@@ -1,4 +1,4 @@
-package dev.candor.cli.node;
+package dev.candor.cli.support;
 
 import dev.candor.server.config.ConfigLoader;
 import java.io.IOException;
@@ -16,7 +16,7 @@ public final class ConfigOptions {
       paramLabel = "FILE",
       defaultValue = "${env:CANDOR_CONFIG}",
       description = "A YAML file of settings. Repeatable; a later file overrides an earlier one.")
-  List<Path> files = new ArrayList<>();
+  public List<Path> files = new ArrayList<>();
 
   @Option(
       names = "--set",

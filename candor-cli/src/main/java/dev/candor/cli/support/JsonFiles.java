@@ -1,4 +1,4 @@
-package dev.candor.cli;
+package dev.candor.cli.support;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.candor.server.admin.Json;

@@ -1,7 +1,6 @@
-package dev.candor.cli.node;
+package dev.candor.cli.cluster;
 
-import dev.candor.cli.JsonFiles;
-import dev.candor.cli.cluster.ClusterManifest;
+import dev.candor.cli.support.JsonFiles;
 import dev.candor.core.node.Address;
 import dev.candor.server.admin.NodeHost;
 import dev.candor.server.admin.NodeRuntime;
@@ -48,21 +47,21 @@ public final class SupervisorChannel {
   private final Map<Address, LinkShaper> shapers = new ConcurrentHashMap<>();
   private final @Nullable Path linkTableFile;
 
-  SupervisorChannel(@Nullable Path linkTableFile) {
+  public SupervisorChannel(@Nullable Path linkTableFile) {
     this.linkTableFile = linkTableFile;
   }
 
   /** Starts to read at once, so that a node which hangs while it starts is no orphan either. */
-  void startReading() {
+  public void startReading() {
     Thread.ofPlatform().daemon().name("supervisor-input").start(this::readRequests);
   }
 
-  void startAnswering(NodeHost startedHost) {
+  public void startAnswering(NodeHost startedHost) {
     host.complete(startedHost);
   }
 
   /** Returns a shaper with the current faults in effect, or null without a link table. */
-  @Nullable LinkShaper createShaper(NodeConfig config) {
+  public @Nullable LinkShaper createShaper(NodeConfig config) {
     if (linkTableFile == null) {
       return null;
     }
