@@ -27,6 +27,20 @@ it into the Raft group ID would rename the directories of existing stores. It is
 replication connection opens. A directory of format 2 has no ID, and letting it adopt the majority's would
 reopen the fault. It gets a random upgrade ID instead, and the history lists those present at its creation.
 
+## Copies
+
+Staging is usually made from a disk snapshot or a backup, which copies the IDs. The audit put such a directory
+back into production, where it deposed the leader. IDs are now tied to the addresses. A random new ID would need the
+moved replicas to agree again, and could merge a foreign directory that moved with them; a hash of the old ID and the new
+addresses needs no agreement. It is stored only after admission, so a start with wrong settings leaves the directory intact. The cost:
+a cluster that changes all addresses at once must drop its old PostgreSQL slot.
+
+## Epoch chain
+
+It grew by about 22 bytes with each election, and travels in datagrams. It keeps 32 links. Treating an older witness as
+covered would let an edge keep a lost value, and treating it as a rollback would stop the shard. The edge drops its entries
+instead, and the origin still stops if the witness has seen more writes than the oldest link.
+
 ## Placement
 
 A scan of the own store is not enough: under `shard: 0`, shard 0 loses no key, passes, and answers 404
@@ -36,6 +50,9 @@ invalidates all absent keys.
 
 A wrong guess: that an edge with the new rules serves a moved key at once. The read times out while the
 region's owner has the old rules.
+
+An edge with old rules answered a query from its entry of the former shard, and the wire format relabelled it with the
+asker's shard, where nothing invalidated it. It now refuses queries for keys that it places elsewhere.
 
 ## Host names
 

@@ -34,8 +34,14 @@ unanswered attempt, and it proves that a retry falls within the retention of its
 
 A paused single copy or a full disk finishes its commit long after the 504, while reads went on showing the old value. Ending the leases would
 have stopped reads on a full disk. Instead the commit stays unsealed and its inverse is committed, built from the last sealed snapshot.
-A leader that is lost between the two leaves the write in effect, still before every later write. Closing that would need a second durable round for each
-commit: a successor cannot otherwise tell a late commit from an acknowledged one.
+
+That left a hole: a leader lost between the two commits left the write in effect, after reads had denied it for any length of time. The first
+idea was a second durable round for each commit. It only moves the question, since the second record can be late too: a successor cannot tell a late
+commit from an acknowledged one. What made the write late was the reads. Stamps now stop 8 s into a commit with writes, so a commit that a successor
+keeps was denied for at most 5 + 8 + 0.9 s. That covers commits with PostgreSQL rows as well, which are never undone.
+
+A full disk must still serve. A failed append leaves the record incomplete, so that commit is refused instead of retried. A failed sync may be on
+the disk, so it is retried and reads stop. RocksDB distinguishes them only in its message; if that changes, `OriginIT` fails and the origin refuses reads.
 
 ## Idempotency keys
 

@@ -12,10 +12,14 @@ changes that concerned votes, appends and step-down, and enforce the missing rul
 | RATIS-2646: a deposed leader waits for its appenders under a lock that they need | `FollowerAppender.stopAsync` completes at once. |
 | RATIS-2843: a restarted appender is not counted | The appender never restarts. Our earlier handling of a wiped follower forced that restart. |
 | RATIS-2834: a transfer that fails at once stays pending | The call returns a rejection. |
+| RATIS-2719: closing the log joins the eviction thread under a lock that it needs | `RaftReplica` stops that thread first, by reflection. |
 
-Only the first two have tests, on a stub follower: 3.3.1 has no injection point between the check and the
-write. These guards are why the transport stays ours, and the unused gRPC module is gone. Their effect on
-latency was not measured.
+`RatisGuardTest` provokes 2644, 2646, 2719, 2834 and 2843 in real servers, and each test fails with its guard
+removed. 2761 and the lock behind 2902 are tested on a stub follower only. 3.3.1 has no injection point between
+the check and the write, so the test replaces the log's lock. Two first versions passed without their guards:
+a stall of a whole second let the old leader step down before it acknowledged, and 2834 needs the call to fail
+before Ratis has finished submitting it. These guards are why the transport stays ours. Their effect on latency
+was not measured.
 
 ## A torn entry or damage
 

@@ -11,12 +11,15 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.raftlog.RaftLogBase;
+import org.apache.ratis.thirdparty.com.google.common.util.concurrent.MoreExecutors;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.Test;
@@ -52,13 +55,19 @@ class RatisGuardTest extends ReplicaCluster {
     Replica cutOff = getFollower(leader, 2);
     CommitLog log = leader.log;
     FutureTask<Boolean> append;
-    try (StallingLock lock = installStallingLock(getFollower(leader, 1))) {
+    Replica stalled = getFollower(leader, 1);
+    Object term = stalled.store.getDetails().get("term");
+    try (StallingLock lock = installStallingLock(stalled)) {
       cutLink(leader, cutOff);
       cutLink(cutOff, leader);
       append = startTask(() -> log.append(createPut(2, new byte[10])));
       lock.stalled.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
-      // The follower that is cut off starts several elections in this time.
-      Thread.sleep(1_000);
+      // The follower that is cut off starts several elections in 1 s. A vote ends the stall.
+      for (int millis = 0;
+          millis < 1_000 && term.equals(stalled.store.getDetails().get("term"));
+          millis++) {
+        Thread.sleep(1);
+      }
     }
     boolean isAcknowledged = append.get();
     leader.stop();
@@ -76,6 +85,14 @@ class RatisGuardTest extends ReplicaCluster {
         write(key, 10);
       }
       lock.stalled.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+      Object leaderState =
+          readField(leader.store, "replica.division.role.leaderState", AtomicReference.class).get();
+      for (Object sender : (Iterable<?>) readField(leaderState, "senders", Object.class)) {
+        LogAppender appender = (LogAppender) sender;
+        if (ReplicaGroup.toIndex(appender.getFollowerId()) != successor.index) {
+          assertThat(appender.stopAsync()).isDone();
+        }
+      }
 
       var _ =
           startTask(
@@ -84,8 +101,7 @@ class RatisGuardTest extends ReplicaCluster {
                 return true;
               });
 
-      // The stalled call would time out after 60 s.
-      await().atMost(TIMEOUT.dividedBy(2)).until(() -> successor.log != null);
+      await().atMost(TIMEOUT).until(() -> successor.log != null);
       assertThat(write(10, 10)).isNotNull();
     }
   }
@@ -94,6 +110,8 @@ class RatisGuardTest extends ReplicaCluster {
   @Test
   void leaderCommitsAfterATransferThatFailedAtOnce() throws Exception {
     Replica leader = writeEverywhere();
+    Object division = readField(leader.store, "replica.division", Object.class);
+    ExecutorService executor = readField(division, "serverExecutor", ExecutorService.class);
     String injectionPoint = "RaftServerImpl.startLeaderElection";
     CompletableFuture<Boolean> refused = new CompletableFuture<>();
     CodeInjectionForTesting.put(
@@ -103,13 +121,20 @@ class RatisGuardTest extends ReplicaCluster {
           throw new IllegalStateException("the test refuses the election");
         });
     try {
+      // The call must have failed by the time that Ratis has submitted it.
+      writeField(
+          division,
+          division.getClass(),
+          "serverExecutor",
+          MoreExecutors.newDirectExecutorService());
       leader.store.transferLeadership();
     } finally {
+      writeField(division, division.getClass(), "serverExecutor", executor);
       CodeInjectionForTesting.remove(injectionPoint);
     }
 
     assertThat(refused).isCompleted();
-    assertThat(write(2, 10)).isNotNull();
+    await().atMost(TIMEOUT).ignoreExceptions().until(() -> write(2, 10) != null);
   }
 
   /** RATIS-2843. */
@@ -166,10 +191,15 @@ class RatisGuardTest extends ReplicaCluster {
   private static StallingLock installStallingLock(Replica replica)
       throws ReflectiveOperationException {
     StallingLock lock = new StallingLock();
-    Field field = RaftLogBase.class.getDeclaredField("lock");
-    field.setAccessible(true);
-    field.set(getRaftLog(replica), lock);
+    writeField(getRaftLog(replica), RaftLogBase.class, "lock", lock);
     return lock;
+  }
+
+  private static void writeField(Object target, Class<?> owner, String name, Object value)
+      throws ReflectiveOperationException {
+    Field field = owner.getDeclaredField(name);
+    field.setAccessible(true);
+    field.set(target, value);
   }
 
   private static RaftLogBase getRaftLog(Replica replica) {

@@ -69,8 +69,10 @@ class ReplicaFaultTest extends ReplicaCluster {
     replaced.start();
 
     await().atMost(TIMEOUT).until(() -> leader.store.getFailure() != null);
-    assertThat(replaced.path.resolve("damaged")).doesNotExist();
-    await().atMost(TIMEOUT).until(replaced.store::isCurrent);
+    await()
+        .atMost(TIMEOUT)
+        .failFast("the replacement is damaged", () -> replaced.store.getFailure() != null)
+        .until(replaced.store::isCurrent);
     replaced.store.createCheckpoint(root.resolve("checkpoint"));
     assertThat(StoreFiles.readKey(root.resolve("checkpoint"), createKey(1)))
         .asString(StandardCharsets.UTF_8)
