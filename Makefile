@@ -33,11 +33,13 @@ AUDIT_CLUSTER = --shards 2
 RUN_AUDIT = $(MAVEN) --quiet -Dlint.skip -Dmaven.main.skip --projects candor-cli --also-make test-compile \
   failsafe:integration-test failsafe:verify -Dfailsafe.failIfNoSpecifiedTests=false -Daudit.rounds=$(AUDIT_ROUNDS)
 
-.PHONY: audit-replicas audit-single-copies audit-addresses audit-postgres
+.PHONY: audit-tools audit-replicas audit-single-copies audit-addresses audit-postgres
 audit-replicas: AUDIT_FLAGS = -Dit.test='FaultAuditIT\#*EveryFault' -Daudit.cluster='$(AUDIT_CLUSTER) --replicas 3 --secure'
 audit-single-copies: AUDIT_FLAGS = -Dit.test='FaultAuditIT\#*EveryFault' -Daudit.cluster='$(AUDIT_CLUSTER)'
 audit-addresses: AUDIT_FLAGS = -Dit.test=AddressChangeAuditIT
-audit-postgres: AUDIT_FLAGS = -Dit.test=PostgresAuditIT
+audit-postgres: AUDIT_FLAGS = -Dit.test='PostgresAuditIT,FaultAuditIT\#*EveryFault' -Dintegration.forks=1 -Daudit.databases=2 \
+  -Daudit.cluster='--shards 2 --replicas 3 --regions 2 --edges-per-region 2' \
+  -Daudit.scenarios='(KILL|STOP|PAUSE|ISOLATE)_LEADER|KILL_ALL.*|.*_DISK|STALE.*|TORN.*|FLIPPED.*|LATE_WRITE_AT_LEADER'
 
 audit: build
 	@$(MAKE) --no-print-directory --keep-going --old-file=build audit-replicas audit-single-copies audit-addresses audit-postgres
@@ -47,6 +49,11 @@ audit-replicas audit-single-copies audit-addresses audit-postgres: build
 	@rm -f */target/failsafe-reports/failsafe-summary.xml
 	@$(RUN_AUDIT) $(AUDIT_FLAGS)
 	@grep -q '<completed>[1-9]' candor-cli/target/failsafe-reports/failsafe-summary.xml
+
+# Builds what candor-cli/fleet-audit needs.
+audit-tools: check-maven
+	@$(MAVEN) --quiet -Dlint.skip -DskipTests --projects candor-cli --also-make package \
+	  dependency:copy-dependencies -DoutputDirectory=target/audit-lib
 
 # Removes the jars of earlier builds first, which may no longer be dependencies.
 dist:

@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -32,9 +33,12 @@ public final class LocalCluster implements AutoCloseable {
 
   private final Path dataDirectory;
   private final Process launcher;
+  private final Supplier<ClusterManifest> manifest;
   private final HttpClient client;
 
-  private LocalCluster(Path dataDirectory, Process launcher) throws IOException {
+  private LocalCluster(Path dataDirectory, Process launcher, Supplier<ClusterManifest> manifest)
+      throws IOException {
+    this.manifest = manifest;
     this.dataDirectory = dataDirectory;
     this.launcher = launcher;
     HttpClient.Builder builder =
@@ -74,11 +78,17 @@ public final class LocalCluster implements AutoCloseable {
       if (!launcher.isAlive()) {
         throw new IllegalStateException("cluster up failed: " + Files.readString(log));
       }
-      return new LocalCluster(dataDirectory, launcher);
+      return new LocalCluster(dataDirectory, launcher, () -> ClusterManifest.read(dataDirectory));
     } catch (RuntimeException e) {
       launcher.destroyForcibly();
       throw e;
     }
+  }
+
+  /** Uses a cluster that another process runs. Closing the result leaves it running. */
+  public static LocalCluster attach(Path dataDirectory, ClusterManifest manifest)
+      throws IOException {
+    return new LocalCluster(dataDirectory, null, () -> manifest);
   }
 
   public Path getDataDirectory() {
@@ -94,7 +104,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public ClusterManifest getManifest() {
-    return ClusterManifest.read(dataDirectory);
+    return manifest.get();
   }
 
   public List<Node> getEdges() {
@@ -188,8 +198,10 @@ public final class LocalCluster implements AutoCloseable {
   @Override
   public void close() {
     client.shutdownNow();
-    launcher.destroy();
-    launcher.onExit().completeOnTimeout(launcher, 30, TimeUnit.SECONDS).join().destroyForcibly();
+    if (launcher != null) {
+      launcher.destroy();
+      launcher.onExit().completeOnTimeout(launcher, 30, TimeUnit.SECONDS).join().destroyForcibly();
+    }
   }
 
   private HttpResponse<String> write(String method, String key, String body, String... headers) {

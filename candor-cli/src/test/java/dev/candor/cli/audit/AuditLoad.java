@@ -31,12 +31,28 @@ final class AuditLoad implements AutoCloseable {
 
   /** Starts {@code rate} operations per second against the cluster in {@code clusterDirectory}. */
   AuditLoad(Path clusterDirectory, Path historyDirectory, int rate, long seed) throws IOException {
-    ClusterManifest manifest = ClusterManifest.read(clusterDirectory);
+    this(
+        clusterDirectory,
+        ClusterManifest.read(clusterDirectory),
+        historyDirectory,
+        rate,
+        seed,
+        false);
+  }
+
+  /** With {@code hasPages}, also reads the pages of a {@link SnapshotApplication}. */
+  AuditLoad(
+      Path clusterDirectory,
+      ClusterManifest manifest,
+      Path historyDirectory,
+      int rate,
+      long seed,
+      boolean hasPages)
+      throws IOException {
     Cluster cluster = Cluster.read(clusterDirectory.resolve(ClusterManifest.FILE_NAME));
     Credentials credentials = Credentials.load(manifest.tokenFile(), manifest.caFile());
     sweepInterval = Duration.ofSeconds(manifest.edges().size() + 1).dividedBy(2L * rate);
     Files.createDirectories(historyDirectory);
-    boolean hasPages = Files.exists(clusterDirectory.resolve(SnapshotApplication.CONFIG_FILE_NAME));
     SplittableRandom seeds = new SplittableRandom(seed);
     int threadCount = Math.ceilDiv(rate, RATE_PER_THREAD);
     for (int index = 0; index < threadCount; index++) {
@@ -64,20 +80,6 @@ final class AuditLoad implements AutoCloseable {
                 }
               })
           .start();
-    }
-  }
-
-  /**
-   * Loads a cluster on other machines, whose faults are injected and recorded separately.
-   *
-   * @param arguments the directory of cluster.json, the history directory, the rate and the seconds
-   */
-  public static void main(String[] arguments) throws IOException, InterruptedException {
-    int rate = Integer.parseInt(arguments[2]);
-    try (var load =
-        new AuditLoad(Path.of(arguments[0]), Path.of(arguments[1]), rate, System.nanoTime())) {
-      Thread.sleep(Duration.ofSeconds(Long.parseLong(arguments[3])));
-      load.sweepKeys();
     }
   }
 

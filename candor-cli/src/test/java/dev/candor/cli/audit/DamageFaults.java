@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,8 +62,25 @@ final class DamageFaults {
                 List.of(origin.name()),
                 () -> DiskFaults.swapDirectories(context, origin, intactCopy));
             DiskFaults.awaitReady(context, origin);
+          } else if (!isReplicated && file.toString().endsWith(".sst")) {
+            repairTable(context, origin, file, intactCopy);
           }
         });
+  }
+
+  /**
+   * A single copy runs on with a damaged table, which only its operator can replace. Tables are
+   * immutable, so the intact one loses no write.
+   */
+  private static void repairTable(
+      FaultContext context, ClusterManifest.Node origin, Path table, Path intactDirectory)
+      throws Exception {
+    context.holdFault();
+    Path intactTable = intactDirectory.resolve(Path.of(origin.dataDir()).relativize(table));
+    context.killNodes(
+        List.of(origin.name()),
+        () -> Files.copy(intactTable, table, StandardCopyOption.REPLACE_EXISTING));
+    DiskFaults.awaitReady(context, origin);
   }
 
   /**

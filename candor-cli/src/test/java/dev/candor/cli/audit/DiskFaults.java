@@ -66,7 +66,11 @@ final class DiskFaults {
 
   /** Empties the disk of each replica of one shard in turn. */
   static void wipeDisks(FaultContext context) throws Exception {
-    for (ClusterManifest.Node origin : context.listReplicas(context.drawLeader().shard())) {
+    List<ClusterManifest.Node> replicas =
+        context.victim() == null
+            ? context.listReplicas(context.drawLeader().shard())
+            : List.of(context.victim());
+    for (ClusterManifest.Node origin : replicas) {
       replaceDisk(context, origin, Files.createDirectory(createScratchPath(context)));
     }
   }

@@ -2,21 +2,23 @@ package dev.candor.cli.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.candor.checker.HistoryWriter;
 import dev.candor.checker.Promise;
 import dev.candor.cli.Candor;
 import dev.candor.cli.LocalCluster;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
-import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.stream.Stream;
 
 /** Injects faults into real processes under load; {@code candor check} judges the history. */
 final class FaultAudit {
   static final long SEED = Long.getLong("audit.seed", 1);
-  private static final int RATE = Integer.getInteger("audit.rate", 400);
+  private static final int DATABASE_COUNT = Integer.getInteger("audit.databases", 0);
 
   private FaultAudit() {}
 
@@ -40,36 +42,31 @@ final class FaultAudit {
       throws Exception {
     Guarantees guarantees = new Guarantees();
     System.out.println("Auditing with audit.seed=" + SEED + " in " + directory);
-    Path history = directory.resolve("history");
-    try (var application = new SnapshotApplication();
-        var cluster =
-            LocalCluster.start(
-                directory,
-                Stream.concat(
-                        Stream.of("--fill-logs", "--config=" + application.writeConfig(directory)),
-                        Stream.of(clusterFlags.strip().split(" +", -1)))
-                    .toArray(String[]::new));
-        var load = new AuditLoad(directory, history, RATE, SEED);
-        var schedule = new HistoryWriter(history.resolve("faults.jsonl"))) {
-      application.servePages(cluster);
-      var context =
-          new FaultContext(
-              cluster, load.getClock(), schedule, new SplittableRandom(SEED), guarantees);
-      NetworkFaults.writeLargeValue(context);
-      try (var sessions = new SessionWorkload(context, load)) {
-        if (!exercisedGuarantees.isEmpty()) {
-          sessions.startClients();
-        }
-        for (List<FaultScenario> phase : phases) {
-          runPhase(context, sessions, phase);
-        }
-      }
-      load.sweepKeys();
-      assertThat(load.countServedPages()).as("pages served").isPositive();
-      System.out.println(load.countServedPages() + " rendered pages served");
-    } finally {
-      if (!exercisedGuarantees.isEmpty()) {
-        System.out.println(guarantees.formatTable());
+    var anyPort = new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0);
+    var backends =
+        new AuditTraffic.Backends(
+            anyPort,
+            DATABASE_COUNT == 0 ? null : anyPort,
+            UUID.randomUUID().toString(),
+            DATABASE_COUNT);
+    try (var traffic = new AuditTraffic(backends)) {
+      Path config = Files.writeString(directory.resolve("audit.yaml"), traffic.formatConfig());
+      String[] flags =
+          Stream.concat(
+                  Stream.of("--fill-logs", "--config=" + config),
+                  Stream.of(clusterFlags.strip().split(" +", -1)))
+              .toArray(String[]::new);
+      try (var cluster = LocalCluster.start(directory, flags)) {
+        traffic.recordHistory(
+            cluster,
+            directory.resolve("history"),
+            guarantees,
+            !exercisedGuarantees.isEmpty(),
+            (context, sessions) -> {
+              for (List<FaultScenario> phase : phases) {
+                runPhase(context, sessions, phase);
+              }
+            });
       }
     }
     checkHistory(directory, exercisedPromises);

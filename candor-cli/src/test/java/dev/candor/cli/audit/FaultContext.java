@@ -15,16 +15,22 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
-/** What fault scenarios share: the cluster, random targets and the recorded schedule. */
+/**
+ * What fault scenarios share: the cluster, random targets and the recorded schedule.
+ *
+ * @param victim the only node that this process controls, which replaces each random edge and
+ *     leader; null if it controls all
+ */
 record FaultContext(
     LocalCluster cluster,
     RunClock clock,
     Consumer<Event> schedule,
     RandomGenerator random,
-    Guarantees guarantees) {
+    Guarantees guarantees,
+    ClusterManifest.Node victim) {
   FaultContext(
       LocalCluster cluster, RunClock clock, Consumer<Event> schedule, RandomGenerator random) {
-    this(cluster, clock, schedule, random, new Guarantees());
+    this(cluster, clock, schedule, random, new Guarantees(), null);
   }
 
   /** One step of a scenario. */
@@ -89,7 +95,7 @@ record FaultContext(
   }
 
   ClusterManifest.Node drawEdge() {
-    return drawElement(cluster.getEdges());
+    return victim != null ? victim : drawElement(cluster.getEdges());
   }
 
   /** Returns a region that does not hold {@code node}. */
@@ -103,7 +109,7 @@ record FaultContext(
 
   /** Returns the replica that currently serves a random shard. */
   ClusterManifest.Node drawLeader() {
-    return findLeader(cluster, random.nextInt(cluster.getShardCount()));
+    return victim != null ? victim : findLeader(cluster, random.nextInt(cluster.getShardCount()));
   }
 
   static ClusterManifest.Node findLeader(LocalCluster cluster, int shard) {

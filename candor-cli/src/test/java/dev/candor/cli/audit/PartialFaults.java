@@ -19,9 +19,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+import org.HdrHistogram.Histogram;
 
 /**
  * Faults that leave a node half working. Each lasts until the liveness promises apply to the other
@@ -30,6 +33,8 @@ import java.util.function.LongConsumer;
 final class PartialFaults {
   private static final int OVERLOAD_READS_PER_SECOND = 30_000;
   private static final Duration OVERLOAD_DURATION = Duration.ofSeconds(4);
+
+  private static final int UNSENT_STATUS = -1;
 
   private PartialFaults() {}
 
@@ -107,28 +112,44 @@ final class PartialFaults {
   /** Floods one edge with misses. All nodes share its processors, so all count as degraded. */
   static void overloadEdge(FaultContext context) throws Exception {
     ClusterManifest.Node edge = context.drawEdge();
-    Map<Integer, Integer> countsByStatus = new ConcurrentHashMap<>();
+    Map<Integer, Histogram> millisByStatus = new ConcurrentSkipListMap<>();
     context.recordFault(
         Fault.Kind.DEGRADE,
         listOtherRegions(context, ""),
         List.of(),
         () -> {},
-        () -> sendMisses(context, edge, countsByStatus),
+        () -> sendMisses(context, edge, millisByStatus),
         () -> {});
-    // Status 0 is a request that the load generator itself dropped or abandoned.
+    String summary =
+        millisByStatus.entrySet().stream()
+            .map(
+                entry ->
+                    "%s: %d (p50 %d ms, p99 %d ms)"
+                        .formatted(
+                            switch (entry.getKey()) {
+                              case UNSENT_STATUS -> "dropped by the generator";
+                              case 0 -> "unanswered";
+                              default -> entry.getKey();
+                            },
+                            entry.getValue().getTotalCount(),
+                            entry.getValue().getValueAtPercentile(50),
+                            entry.getValue().getValueAtPercentile(99)))
+            .collect(Collectors.joining(", "));
+    // Whether the answers arrive in time depends on the machine, so that is only reported.
     context
         .guarantees()
         .addCase(
             Guarantee.OVERLOAD_REFUSAL,
-            countsByStatus.containsKey(404)
-                && Set.of(0, 404, 503).containsAll(countsByStatus.keySet())
+            millisByStatus.containsKey(404)
+                && Set.of(UNSENT_STATUS, 0, 404, 503).containsAll(millisByStatus.keySet())
                 && context.cluster().getNode(edge.name()).state().equals("running"),
-            edge.name() + " answered " + countsByStatus);
-    System.out.println("Answers under overload, by status: " + countsByStatus);
+            edge.name() + " answered " + summary);
+    System.out.println("Answers under overload: " + summary);
   }
 
+  /** Records the time from the sending of each request to its end, by status. */
   private static void sendMisses(
-      FaultContext context, ClusterManifest.Node edge, Map<Integer, Integer> countsByStatus)
+      FaultContext context, ClusterManifest.Node edge, Map<Integer, Histogram> millisByStatus)
       throws Exception {
     RunClock clock = context.clock();
     try (var loop =
@@ -143,7 +164,15 @@ final class PartialFaults {
                   new Exchange("/overload/" + scheduledNanos) {
                     @Override
                     protected void onResponse(Response response, long nowNanos) {
-                      countsByStatus.merge(response.status(), 1, Integer::sum);
+                      boolean isSent = getSendStartNanos() != 0;
+                      millisByStatus
+                          .computeIfAbsent(
+                              isSent ? response.status() : UNSENT_STATUS, _ -> new Histogram(2))
+                          .recordValue(
+                              isSent
+                                  ? TimeUnit.NANOSECONDS.toMillis(
+                                      Math.max(0, nowNanos - getSendStartNanos()))
+                                  : 0);
                     }
                   });
       new ArrivalProcess(

@@ -5,12 +5,9 @@ import com.sun.net.httpserver.HttpServer;
 import dev.candor.cli.LocalCluster;
 import dev.candor.cli.cluster.ClusterManifest;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
@@ -23,23 +20,24 @@ import java.util.concurrent.Future;
  */
 final class SnapshotApplication implements AutoCloseable {
   static final String PATH_PREFIX = "/pages/";
-  static final String CONFIG_FILE_NAME = "pages.yaml";
 
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final HttpServer server;
 
-  SnapshotApplication() throws IOException {
-    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1_024);
+  SnapshotApplication(InetSocketAddress address) throws IOException {
+    server = HttpServer.create(address, 1_024);
     server.setExecutor(threads);
     server.start();
   }
 
-  /** Writes the route to this server into a configuration file in {@code directory}. */
-  Path writeConfig(Path directory) throws IOException {
-    return Files.writeString(
-        directory.resolve(CONFIG_FILE_NAME),
-        "routes: [{path: '%s**', upstream: 'http://127.0.0.1:%d', access: public}]"
-            .formatted(PATH_PREFIX, server.getAddress().getPort()));
+  /** Returns the route to a server at {@code address}. */
+  static String formatRoute(InetSocketAddress address) {
+    return "{path: '%s**', upstream: 'http://%s:%d', access: public}"
+        .formatted(PATH_PREFIX, address.getHostString(), address.getPort());
+  }
+
+  InetSocketAddress getAddress() {
+    return server.getAddress();
   }
 
   void servePages(LocalCluster cluster) {

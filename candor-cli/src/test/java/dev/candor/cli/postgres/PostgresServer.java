@@ -39,10 +39,16 @@ final class PostgresServer implements AutoCloseable {
 
   /** Initializes and starts a server. Each setting is a line of postgresql.conf. */
   PostgresServer(String... settings) throws IOException {
-    this(null, List.of(settings));
+    this(0, settings);
   }
 
-  private PostgresServer(PostgresServer stoppedPrimary, List<String> settings) throws IOException {
+  /** Listens on {@code requestedPort}, or on any free port if that is 0. */
+  PostgresServer(int requestedPort, String... settings) throws IOException {
+    this(null, requestedPort, List.of(settings));
+  }
+
+  private PostgresServer(PostgresServer stoppedPrimary, int requestedPort, List<String> settings)
+      throws IOException {
     directory = Files.createTempDirectory(getRootDirectory(), "server");
     if (IS_ROOT) {
       Files.setAttribute(directory, "unix:uid", NOBODY_ID);
@@ -67,7 +73,8 @@ final class PostgresServer implements AutoCloseable {
               "--no-locale",
               "--no-sync"));
     }
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+    try (ServerSocket socket =
+        new ServerSocket(requestedPort, 1, InetAddress.getLoopbackAddress())) {
       port = socket.getLocalPort();
     }
     Files.writeString(
@@ -92,6 +99,7 @@ final class PostgresServer implements AutoCloseable {
     var standby =
         new PostgresServer(
             this,
+            0,
             List.of(
                 "primary_conninfo = 'host=127.0.0.1 port="
                     + port

@@ -16,6 +16,7 @@ import dev.candor.client.Session;
 import dev.candor.client.Snapshot;
 import dev.candor.client.Version;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -54,6 +55,13 @@ final class SqlWorkload implements AutoCloseable {
     void run(RandomGenerator random) throws Exception;
   }
 
+  /**
+   * @param pause between the steps of each loop
+   * @param allowsFailedReads whether edges may be killed or paused
+   */
+  record Options(Duration pause, boolean allowsFailedReads) {}
+
+  private final Options options;
   private final List<TestDatabase> databases;
   private final Consumer<Event> history;
   private final RunClock clock;
@@ -75,11 +83,28 @@ final class SqlWorkload implements AutoCloseable {
       List<TestDatabase> databases,
       Consumer<Event> history,
       RunClock clock) {
+    this(
+        cluster.nodes(),
+        cluster.buildClient(),
+        databases,
+        history,
+        clock,
+        new Options(Duration.ofMillis(5), false));
+  }
+
+  SqlWorkload(
+      LocalCluster nodes,
+      CandorClient.Builder client,
+      List<TestDatabase> databases,
+      Consumer<Event> history,
+      RunClock clock,
+      Options options) {
+    this.nodes = nodes;
+    this.options = options;
     this.databases = databases;
     this.history = history;
     this.clock = clock;
-    writeClient = cluster.buildClient().timeout(Duration.ofMillis(500)).build();
-    nodes = cluster.nodes();
+    writeClient = client.timeout(Duration.ofMillis(500)).build();
   }
 
   void startLoops(Path directory, SplittableRandom seeds) {
@@ -157,7 +182,7 @@ final class SqlWorkload implements AutoCloseable {
             () -> {
               while (isRunning) {
                 step.run(random);
-                Thread.sleep(5);
+                Thread.sleep(options.pause());
               }
               return null;
             }));
@@ -288,6 +313,20 @@ final class SqlWorkload implements AutoCloseable {
 
   private void readKeys(ClusterManifest.Node edge, List<String> keys) {
     long invokedNanos = clock.getNanos();
+    try {
+      recordRead(edge, keys, invokedNanos);
+    } catch (UncheckedIOException e) {
+      if (!options.allowsFailedReads()) {
+        throw e;
+      }
+      List<Item> items = keys.stream().map(key -> Item.of(key, null, null)).toList();
+      history.accept(
+          new Read(
+              edge.name(), invokedNanos, clock.getNanos(), Read.Outcome.FAILED, items, List.of()));
+    }
+  }
+
+  private void recordRead(ClusterManifest.Node edge, List<String> keys, long invokedNanos) {
     HttpResponse<String> response =
         nodes.get(
             edge,
