@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Maps keys to their IDs in memory, so that an unconditional write reads nothing from the store. An
- * instance belongs to the commit tasks of one epoch.
+ * instance belongs to the commit tasks of one epoch, or before that to a {@link StandbyKeyIndex}.
  *
  * <p>A key is represented by 96 bits from two randomly seeded universal hash functions. A slot is
  * two longs: the first hash, then half of the second with the ID. IDs are positive, so 0 marks a
@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
  * <p>The index starts empty and loads the store a little with each commit. Until that ends, and for
  * keys beyond the memory limit, a miss is {@link #UNKNOWN}.
  */
-final class KeyIndex {
+public final class KeyIndex {
+  /** The memory limit in an origin process. */
+  public static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 4;
+
   static final int ABSENT = -1;
   static final int UNKNOWN = -2;
 

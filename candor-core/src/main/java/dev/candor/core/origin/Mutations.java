@@ -40,7 +40,10 @@ public final class Mutations {
 
   /** Visits each key with its value, or with null for a delete. */
   public void forEach(BiConsumer<byte[], byte @Nullable []> visitor) {
-    WireReader reader = new WireReader(writer.getBuffer(), 0, writer.size());
+    forEach(new WireReader(writer.getBuffer(), 0, writer.size()), visitor);
+  }
+
+  static void forEach(WireReader reader, BiConsumer<byte[], byte @Nullable []> visitor) {
     while (reader.getRemainingBytes() > 0) {
       boolean isPut = reader.readBoolean();
       visitor.accept(reader.readBytes(), isPut ? reader.readBytes() : null);

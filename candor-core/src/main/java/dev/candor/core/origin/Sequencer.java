@@ -74,6 +74,7 @@ final class Sequencer {
     instants = new CommitInstants(authority);
     queue = new WriteQueue(instants, context.clock(), dependencies);
     indexes = context.indexesFactory().get();
+    indexes.keyIndex = Objects.requireNonNullElse(storage.takeKeyIndex(), indexes.keyIndex);
     changeIndex = new ChangeIndex(start.firstDelta().toTick());
     history = new SnapshotHistory(storage);
   }

@@ -28,13 +28,19 @@ public interface Storage {
 
   /**
    * Like {@link #commit}, but runs {@code onRejected} instead of retrying if the disk has refused
-   * the mutations in such a way that they cannot appear after a crash.
+   * the mutations in such a way that they cannot appear after a crash. {@code builder} must not
+   * read the change index.
    */
   default void tryCommit(
       Function<StoreView, Mutations> builder,
       Consumer<StoreSnapshot> onDurable,
       Runnable onRejected) {
     commit(builder, onDurable);
+  }
+
+  /** Hands over an index of the store's keys, if this replica kept one as a follower. */
+  default @Nullable KeyIndex takeKeyIndex() {
+    return null;
   }
 
   /** Runs {@code task}, which reads snapshots. The callback receives null if the disk failed. */

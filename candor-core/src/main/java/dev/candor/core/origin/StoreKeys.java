@@ -50,6 +50,10 @@ public final class StoreKeys {
     return ("v" + key).getBytes(StandardCharsets.UTF_8);
   }
 
+  static boolean isRecord(byte[] storeKey) {
+    return storeKey[0] == 'v';
+  }
+
   static byte[] forEndOfRecords() {
     return new byte[] {'v' + 1};
   }

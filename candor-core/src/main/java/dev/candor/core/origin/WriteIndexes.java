@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What the commit tasks keep on the heap. It mirrors the store, and can be rebuilt from it. */
 final class WriteIndexes {
-  final KeyIndex keyIndex;
+  KeyIndex keyIndex;
   final IdempotencyLog idempotencyLog;
 
   /** Where {@link RecordWriter#deleteTagRecords} continues. */

@@ -1,5 +1,6 @@
 package dev.candor.server.origin;
 
+import dev.candor.core.origin.KeyIndex;
 import dev.candor.core.origin.KeyOwnership;
 import dev.candor.core.origin.Mutations;
 import dev.candor.core.origin.StoreSnapshot;
@@ -20,8 +21,21 @@ record OwnedKeysLog(CommitLog log, KeyOwnership ownership) implements CommitLog 
   }
 
   @Override
+  public @Nullable KeyIndex takeKeyIndex() {
+    return log.takeKeyIndex();
+  }
+
+  @Override
   public StoreSnapshot openSnapshot() {
-    StoreSnapshot snapshot = log.openSnapshot();
+    return addOwnership(log.openSnapshot());
+  }
+
+  @Override
+  public StoreSnapshot openBuilderView() {
+    return addOwnership(log.openBuilderView());
+  }
+
+  private StoreSnapshot addOwnership(StoreSnapshot snapshot) {
     return new StoreSnapshot() {
       @Override
       public KeyOwnership getOwnership() {

@@ -74,10 +74,11 @@ final class LeaderPreference {
   /**
    * Returns whether this replica, as the leader, should hand over to one of {@code followers} now.
    * The delay until the next true result doubles, in case the preferred replica cannot keep the
-   * leadership.
+   * leadership. A failover, which ended at {@code electedNanos}, is not followed by one at once.
    */
-  synchronized boolean tryStartHandover(List<Integer> followers, long nowNanos) {
-    if (!isPreferredReady(nowNanos)
+  synchronized boolean tryStartHandover(List<Integer> followers, long electedNanos, long nowNanos) {
+    if (!isWarm(electedNanos, nowNanos)
+        || !isPreferredReady(nowNanos)
         || nowNanos - attemptNanos < backoffNanos
         || !followers.contains(preferredIndex)) {
       return false;
@@ -106,10 +107,12 @@ final class LeaderPreference {
     return Math.floorMod(direction * (toIndex - fromIndex), replicaCount);
   }
 
-  /** A replica that started with this one is no colder, and so needs no warm-up. */
   private boolean isPreferredReady(long nowNanos) {
-    return !isOnPreferredHost
-        && eligibleSinceNanos.applyAsLong(preferredIndex)
-            <= Math.max(nowNanos - WARM_UP_NANOS, startNanos + WARM_UP_NANOS);
+    return !isOnPreferredHost && isWarm(eligibleSinceNanos.applyAsLong(preferredIndex), nowNanos);
+  }
+
+  /** While all replicas start together, none is warmer than another, so nothing waits. */
+  private boolean isWarm(long sinceNanos, long nowNanos) {
+    return sinceNanos <= Math.max(nowNanos - WARM_UP_NANOS, startNanos + WARM_UP_NANOS);
   }
 }

@@ -1,9 +1,7 @@
 package dev.candor.server.replication;
 
 import dev.candor.core.lease.LeaseClock;
-import dev.candor.core.origin.Mutations;
 import dev.candor.core.origin.StampAuthority;
-import dev.candor.core.origin.StoreSnapshot;
 import dev.candor.server.store.CommitLog;
 import dev.candor.server.store.DamagedStoreException;
 import dev.candor.server.store.DataDirectory;
@@ -15,14 +13,11 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.protocol.ClientId;
-import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
-import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
@@ -182,30 +177,7 @@ final class RaftReplica implements AutoCloseable {
   }
 
   CommitLog createLog(long term) {
-    return new CommitLog() {
-      @Override
-      public StoreSnapshot openSnapshot() {
-        StoreSnapshot snapshot = stateMachine.getStore().openSnapshot();
-        if (division.getInfo().getCurrentTerm() != term) {
-          snapshot.close();
-          throw new LeadershipException("the store may hold commits of a term after " + term);
-        }
-        return snapshot;
-      }
-
-      @Override
-      public boolean append(Mutations mutations) throws InterruptedException {
-        for (CommitFragment fragment : CommitFragment.split(term, mutations)) {
-          if (getLeadingTerm() != term) {
-            return false;
-          }
-          if (!replicate(fragment) && getLeadingTerm() == term) {
-            throw new LeadershipException("the leader of term " + term + " rejected a commit");
-          }
-        }
-        return getLeadingTerm() == term;
-      }
-    };
+    return new LeaderLog(this, stateMachine, term);
   }
 
   boolean hasQuorum() {
@@ -217,8 +189,9 @@ final class RaftReplica implements AutoCloseable {
   }
 
   /** Returns whether this leader should now hand over to the preferred replica. */
-  boolean tryStartHandover() {
-    return preference.tryStartHandover(transport.listCurrentFollowers(), clock.readNanos());
+  boolean tryStartHandover(long electedNanos) {
+    return preference.tryStartHandover(
+        transport.listCurrentFollowers(), electedNanos, clock.readNanos());
   }
 
   /**
@@ -303,7 +276,8 @@ final class RaftReplica implements AutoCloseable {
     }
   }
 
-  private boolean replicate(CommitFragment fragment) throws InterruptedException {
+  /** Returns true once a majority has {@code proposal}; otherwise its outcome may be unknown. */
+  boolean replicate(Proposal proposal) throws InterruptedException {
     RaftClientRequest request =
         RaftClientRequest.newBuilder()
             .setClientId(clientId)
@@ -311,16 +285,18 @@ final class RaftReplica implements AutoCloseable {
             .setGroupId(group.getGroupId())
             .setCallId(CallId.getAndIncrement())
             .setType(RaftClientRequest.writeRequestType())
-            .setMessage(Message.valueOf(fragment.encode()))
+            .setMessage(proposal)
             .build();
     try {
       long stalledMillis = 0;
       // The server's own method would first pass the request to another thread.
-      Future<RaftClientReply> reply =
-          ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request);
-      while (getLeadingTerm() == fragment.term()) {
+      var _ =
+          ((RaftClientAsynchronousProtocol) division)
+              .submitClientRequestAsync(request)
+              .whenComplete((_, _) -> proposal.committed.complete(false));
+      while (getLeadingTerm() == proposal.fragment.term()) {
         try {
-          return reply.get(POLL_MILLIS, TimeUnit.MILLISECONDS).isSuccess();
+          return proposal.committed.get(POLL_MILLIS, TimeUnit.MILLISECONDS);
         } catch (TimeoutException e) {
           // Ratis commits nothing that the leader's own disk lacks, whatever the followers hold.
           boolean isDiskBehind =

@@ -167,6 +167,7 @@ public final class ReplicatedStore implements ShardStore {
   private void reportLeadership(RaftReplica current, Listener listener)
       throws IOException, InterruptedException {
     long reportedTerm = 0;
+    long electedNanos = 0;
     boolean wasCurrent = false;
     try {
       while (closed.getCount() > 0) {
@@ -180,11 +181,12 @@ public final class ReplicatedStore implements ShardStore {
           reportedTerm = term;
           listener.onLeadershipEnded();
           if (term > 0) {
+            electedNanos = clock.readNanos();
             LOGGER.info("Elected leader of shard {} for term {}", group.getShard(), term);
             listener.onLeadershipStarted(current.createLog(term), current.createAuthority(term));
           }
         }
-        if (term > 0 && current.tryStartHandover()) {
+        if (term > 0 && current.tryStartHandover(electedNanos)) {
           Thread.ofPlatform().name("replica-handover").daemon().start(handoverAction);
         }
         var _ = changes.tryAcquire(POLL_MILLIS, TimeUnit.MILLISECONDS);

@@ -1,7 +1,9 @@
 package dev.candor.server.replication;
 
+import dev.candor.core.origin.KeyIndex;
 import dev.candor.core.origin.Mutations;
 import dev.candor.core.origin.ShardMetadata;
+import dev.candor.core.origin.StandbyKeyIndex;
 import dev.candor.core.origin.StoreKeys;
 import dev.candor.core.origin.StoreSnapshot;
 import dev.candor.server.config.NodeConfig;
@@ -14,9 +16,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.security.SecureRandom;
 import java.util.Collection;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -25,6 +26,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -34,6 +36,7 @@ import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +48,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The durable state is the snapshot and the Raft log. The store is rebuilt from them at each
  * start, so it needs no write-ahead log, and a commit is synced once on each replica. Snapshots are
- * taken in the background, because a commit is acknowledged only after this class has applied it.
+ * taken in the background, because each commit waits until this class has applied the previous one.
  */
 final class ShardStateMachine extends BaseStateMachine {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardStateMachine.class);
@@ -63,7 +66,9 @@ final class ShardStateMachine extends BaseStateMachine {
   private final Runnable changeListener;
   private final ExecutorService snapshotThread = StorageThreads.createPool("replica-snapshot", 1);
   private final AtomicBoolean isTakingSnapshot = new AtomicBoolean();
-  private final List<ByteBuffer> pendingFragments = new ArrayList<>();
+  private final StandbyKeyIndex standbyIndex =
+      new StandbyKeyIndex(new SecureRandom()::nextLong, KeyIndex.MAX_BYTES);
+  private ByteString pendingData = ByteString.EMPTY;
   private volatile @Nullable SnapshotDirectory snapshots;
   private volatile @Nullable RocksStore store;
   private volatile @Nullable IOException failure;
@@ -104,7 +109,8 @@ final class ShardStateMachine extends BaseStateMachine {
     getSnapshots().refresh();
     getSnapshots().restoreLatest(directory.resolve(DataDirectory.STORE_DIRECTORY));
     store = openStore();
-    pendingFragments.clear();
+    pendingData = ByteString.EMPTY;
+    var _ = standbyIndex.takeIndex();
     setLastAppliedTermIndex(Objects.requireNonNull(getLatestSnapshot()).getTermIndex());
     snapshotIndex = getLastAppliedTermIndex().getIndex();
     LOGGER.info("Loaded the snapshot at log index {}", snapshotIndex);
@@ -119,10 +125,23 @@ final class ShardStateMachine extends BaseStateMachine {
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
-    CommitFragment fragment = CommitFragment.decode(entry);
-    if (fragment != null) {
-      applyFragment(fragment, TermIndex.valueOf(entry));
-      bytesSinceSnapshot += fragment.data().size();
+    RaftClientRequest request = transaction.getClientRequest();
+    if (request != null
+        && request.getMessage() instanceof Proposal proposal
+        && proposal.fragment.term() == entry.getTerm()) {
+      proposal.committed.complete(true);
+      try {
+        applyFragment(proposal.fragment, TermIndex.valueOf(entry));
+      } catch (RuntimeException e) {
+        proposal.applied.completeExceptionally(e);
+        throw e;
+      }
+      proposal.applied.complete(true);
+    } else {
+      CommitFragment fragment = CommitFragment.decode(entry);
+      if (fragment != null) {
+        applyFragment(fragment, TermIndex.valueOf(entry));
+      }
     }
     entriesSinceSnapshot++;
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
@@ -187,6 +206,10 @@ final class ShardStateMachine extends BaseStateMachine {
     earliestSnapshotNanos = System.nanoTime() + POSTPONEMENT_NANOS;
   }
 
+  StandbyKeyIndex getStandbyIndex() {
+    return standbyIndex;
+  }
+
   RocksStore getStore() {
     return Objects.requireNonNull(store);
   }
@@ -244,21 +267,27 @@ final class ShardStateMachine extends BaseStateMachine {
   }
 
   private void applyFragment(CommitFragment fragment, TermIndex position) {
-    if (fragment.isFirst()) {
-      pendingFragments.clear();
+    bytesSinceSnapshot += fragment.data().size();
+    pendingData = fragment.isFirst() ? fragment.data() : pendingData.concat(fragment.data());
+    if (!fragment.isLast()) {
+      return;
     }
-    pendingFragments.add(fragment.data().asReadOnlyByteBuffer());
-    if (fragment.isLast()) {
-      pendingFragments.add(encodePosition(position));
-      try {
-        getStore()
-            .write(
-                fragment.mutationCount() + 1, false, pendingFragments.toArray(ByteBuffer[]::new));
-      } catch (UncheckedIOException e) {
-        recordFailure(new IOException(e.getMessage(), e));
-        throw e;
+    byte[] mutations = pendingData.toByteArray();
+    pendingData = ByteString.EMPTY;
+    try {
+      getStore()
+          .write(
+              fragment.mutationCount() + 1,
+              false,
+              ByteBuffer.wrap(mutations),
+              encodePosition(position));
+      try (StoreSnapshot view =
+          getDivision().getInfo().isLeader() ? null : getStore().openSnapshot()) {
+        standbyIndex.applyCommit(mutations, view);
       }
-      pendingFragments.clear();
+    } catch (UncheckedIOException e) {
+      recordFailure(new IOException(e.getMessage(), e));
+      throw e;
     }
   }
 

@@ -1,7 +1,9 @@
 package dev.candor.server.store;
 
+import dev.candor.core.origin.KeyIndex;
 import dev.candor.core.origin.Mutations;
 import dev.candor.core.origin.StoreSnapshot;
+import org.jspecify.annotations.Nullable;
 
 /** Makes the commits of one leadership durable. Only the commit thread calls it. */
 public interface CommitLog {
@@ -23,7 +25,20 @@ public interface CommitLog {
   StoreSnapshot openSnapshot();
 
   /**
-   * Blocks until {@code mutations} are durable and readable.
+   * Like {@link #openSnapshot}, but its lookups never wait. They may disagree with its scans about
+   * the change index, which is folded in the background.
+   */
+  default StoreSnapshot openBuilderView() {
+    return openSnapshot();
+  }
+
+  /** Hands over an index of the store's keys, if this replica kept one as a follower. */
+  default @Nullable KeyIndex takeKeyIndex() {
+    return null;
+  }
+
+  /**
+   * Blocks until {@code mutations} are durable.
    *
    * @return false if the leadership has ended; the outcome is then unknown
    */

@@ -1,5 +1,6 @@
 package dev.candor.server.store;
 
+import dev.candor.core.origin.KeyIndex;
 import dev.candor.core.origin.Mutations;
 import dev.candor.core.origin.Storage;
 import dev.candor.core.origin.StoreSnapshot;
@@ -83,7 +84,9 @@ public final class StorageThreads implements AutoCloseable {
             () -> {
               try {
                 long startNanos = System.nanoTime();
-                Mutations mutations = buildMutations(log, builder);
+                Mutations mutations =
+                    buildMutations(
+                        onRejected == null ? log.openSnapshot() : log.openBuilderView(), builder);
                 if (mutations == null) {
                   // A new epoch would meet the same damage, so other commits stay pending.
                   if (onRejected != null) {
@@ -110,6 +113,11 @@ public final class StorageThreads implements AutoCloseable {
       }
 
       @Override
+      public @Nullable KeyIndex takeKeyIndex() {
+        return log.takeKeyIndex();
+      }
+
+      @Override
       public <T> void read(ReadKind kind, Supplier<T> task, Consumer<@Nullable T> callback) {
         (kind == ReadKind.SCAN ? scanThread : lookupThreads).execute(() -> runRead(task, callback));
       }
@@ -123,10 +131,10 @@ public final class StorageThreads implements AutoCloseable {
     scanThread.shutdownNow();
   }
 
-  /** Returns null if the builder read a damaged block. */
+  /** Closes {@code view}. Returns null if the builder read a damaged block. */
   private static @Nullable Mutations buildMutations(
-      CommitLog log, Function<StoreView, Mutations> builder) {
-    try (StoreSnapshot view = log.openSnapshot()) {
+      StoreSnapshot view, Function<StoreView, Mutations> builder) {
+    try (view) {
       return builder.apply(view);
     } catch (UncheckedIOException e) {
       if (!(e.getCause() instanceof DamagedStoreException)) {

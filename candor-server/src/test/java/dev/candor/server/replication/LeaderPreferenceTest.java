@@ -37,25 +37,34 @@ class LeaderPreferenceTest {
 
     assertThat(
             IntStream.range(100, 200)
-                .filter(second -> preference.tryStartHandover(FOLLOWERS, second * SECOND)))
+                .filter(second -> preference.tryStartHandover(FOLLOWERS, 0, second * SECOND)))
         .containsExactly(110, 120, 140, 180);
+  }
+
+  @Test
+  void waitsAfterAFailover() {
+    var preference = new LeaderPreference(createShards(1, 3, 0), 0, 1, 0, _ -> 0);
+
+    assertThat(preference.tryStartHandover(FOLLOWERS, 100 * SECOND, 109 * SECOND)).isFalse();
+    assertThat(preference.tryStartHandover(FOLLOWERS, 100 * SECOND, 110 * SECOND)).isTrue();
   }
 
   @Test
   void staysWhileThePreferredReplicaLagsOrLeavesOrSharesTheHost() {
     List<List<ReplicaConfig>> shards = createShards(1, 3, 0);
 
-    assertThat(new LeaderPreference(shards, 0, 1, 0, _ -> 0).tryStartHandover(FOLLOWERS, SECOND))
+    assertThat(new LeaderPreference(shards, 0, 1, 0, _ -> 0).tryStartHandover(FOLLOWERS, 0, SECOND))
         .isTrue();
-    assertThat(new LeaderPreference(shards, 0, 1, 0, _ -> 0).tryStartHandover(List.of(2), SECOND))
+    assertThat(
+            new LeaderPreference(shards, 0, 1, 0, _ -> 0).tryStartHandover(List.of(2), 0, SECOND))
         .isFalse();
     assertThat(
             new LeaderPreference(shards, 0, 1, 0, _ -> Long.MAX_VALUE)
-                .tryStartHandover(FOLLOWERS, SECOND))
+                .tryStartHandover(FOLLOWERS, 0, SECOND))
         .isFalse();
     assertThat(
             new LeaderPreference(createShards(1, 1, 0), 0, 1, 0, _ -> 0)
-                .tryStartHandover(FOLLOWERS, SECOND))
+                .tryStartHandover(FOLLOWERS, 0, SECOND))
         .isFalse();
   }
 

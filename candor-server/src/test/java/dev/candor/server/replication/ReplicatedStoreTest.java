@@ -3,7 +3,9 @@ package dev.candor.server.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.candor.core.origin.Mutations;
 import dev.candor.core.origin.StampAuthority;
+import dev.candor.core.origin.StoreSnapshot;
 import dev.candor.server.store.CommitLog;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -11,6 +13,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -32,6 +35,30 @@ class ReplicatedStoreTest extends ReplicaCluster {
     replicas.getFirst().start();
 
     await().atMost(TIMEOUT).until(() -> replicas.getFirst().log != null);
+  }
+
+  @Test
+  void snapshotsAndViewsEndWithACommitThatIsStillBeingApplied() throws Exception {
+    CommitLog log = write(1, 10).log;
+    List<StoreSnapshot> snapshots = new ArrayList<>();
+    for (int round = 0; round < 10; round++) {
+      Mutations mutations = createPut(2, new byte[round]);
+      for (int count = 0; count < 10_000; count++) {
+        mutations.put(createKey(3), new byte[1]);
+      }
+      mutations.delete(createKey(3));
+      assertThat(log.append(mutations)).isTrue();
+      snapshots.add(log.openSnapshot());
+
+      try (StoreSnapshot view = log.openBuilderView()) {
+        assertThat(view.get(createKey(1))).hasSize(10);
+        assertThat(view.get(createKey(2))).hasSize(round);
+        assertThat(view.get(createKey(3))).isNull();
+      }
+    }
+
+    assertThat(snapshots.stream().map(snapshot -> snapshot.get(createKey(2)).length))
+        .containsExactly(0, 1, 2, 3, 4, 5, 6, 7, 8, 9);
   }
 
   @Test

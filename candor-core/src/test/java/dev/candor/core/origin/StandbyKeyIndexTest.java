@@ -1,0 +1,54 @@
+package dev.candor.core.origin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.candor.core.wire.WireWriter;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class StandbyKeyIndexTest {
+  private final SplittableRandom random = new SplittableRandom(3);
+  private final MemoryStore store = new MemoryStore();
+  private final StandbyKeyIndex standby = new StandbyKeyIndex(random::nextLong, 1 << 30);
+  private final int[] expectedIds = new int[20_000];
+
+  @Test
+  void followerHandsOverACompleteIndexAfterEachTermAsLeader() {
+    Arrays.fill(expectedIds, KeyIndex.ABSENT);
+    for (int term = 0; term < 2; term++) {
+      applyCommits(true);
+      assertThat(standby.takeIndex()).isNull();
+      applyCommits(false);
+
+      KeyIndex index = standby.takeIndex();
+      int[] actualIds = new int[expectedIds.length];
+      Arrays.setAll(
+          actualIds, number -> index.getKeyId(index.findSlot(StoreKeys.forRecord("/" + number))));
+      assertThat(actualIds).isEqualTo(expectedIds);
+    }
+  }
+
+  private void applyCommits(boolean isLeader) {
+    for (int commitCount = 0; commitCount < 50; commitCount++) {
+      Mutations mutations = new Mutations();
+      mutations.put(StoreKeys.forEpochChain(), new byte[0]);
+      for (int count = 0; count < 500; count++) {
+        int number = random.nextInt(expectedIds.length);
+        if (random.nextInt(3) == 0) {
+          expectedIds[number] = KeyIndex.ABSENT;
+          mutations.delete(StoreKeys.forRecord("/" + number));
+        } else {
+          expectedIds[number] = random.nextInt(1, 1 << 30);
+          WireWriter writer = new WireWriter();
+          new KeyRecord(expectedIds[number], 1, 0).encode(writer);
+          mutations.put(StoreKeys.forRecord("/" + number), writer);
+        }
+      }
+      store.apply(mutations);
+      byte[] encoded = new byte[mutations.getEncoded().remaining()];
+      mutations.getEncoded().get(encoded);
+      standby.applyCommit(encoded, isLeader ? null : store.openSnapshot());
+    }
+  }
+}
