@@ -15,6 +15,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A sender, a receiver and its rate controller on a link with a round trip of 200 ms and a queue of
@@ -32,6 +34,7 @@ class LogTransportTest {
   private final RateController rate = new RateController();
   private final ArrayDeque<Delivery> downstream = new ArrayDeque<>();
   private final ArrayDeque<Delivery> upstream = new ArrayDeque<>();
+  private final ArrayDeque<Delivery> acknowledgements = new ArrayDeque<>();
   private final SplittableRandom random = new SplittableRandom(1);
 
   /** For each received record, its delay above the link's own. */
@@ -97,11 +100,68 @@ class LogTransportTest {
         .isGreaterThanOrEqualTo(RateController.INITIAL_BYTES_PER_SECOND);
   }
 
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.01})
+  void logAndTcpFlowShareANarrowLink(double randomLossRatio) {
+    bitsPerSecond = NARROW_BITS_PER_SECOND;
+    lossRatio = randomLossRatio;
+    TcpFlow flow = new TcpFlow();
+    flow.sendPackets();
+    runSeconds(10, true);
+    sentBytes = 0;
+    flow.deliveredBytes = 0;
+    excessMillis.clear();
+    runSeconds(60, true);
+
+    System.out.printf(
+        "beside TCP: log %d bit/s, TCP %d bit/s; excess p50 %d, p99 %d ms%n",
+        sentBytes * 8 / 60,
+        flow.deliveredBytes * 8 / 60,
+        getExcessMillis(0.5),
+        getExcessMillis(0.99));
+    assertThat(sentBytes * 8 / 60).isGreaterThan(NARROW_BITS_PER_SECOND / 6);
+    assertThat(flow.deliveredBytes * 8 / 60).isGreaterThan(NARROW_BITS_PER_SECOND / 6);
+    assertThat(getExcessMillis(0.99)).isLessThan(900);
+  }
+
+  /**
+   * A bulk transfer with Reno's congestion avoidance, which learns of a loss after a round trip.
+   */
+  private final class TcpFlow {
+    private static final int PACKET_BYTES = 1_500;
+
+    private double windowSize = 10;
+    private int unacknowledgedCount;
+    private long decreaseNanos;
+    private long deliveredBytes;
+
+    void sendPackets() {
+      for (; unacknowledgedCount < windowSize; unacknowledgedCount++) {
+        long sentNanos = nowNanos;
+        boolean isDelivered = transmitPacket(PACKET_BYTES, () -> deliveredBytes += PACKET_BYTES);
+        acknowledgements.add(
+            new Delivery(
+                linkFreeNanos + 2 * DELAY_NANOS, () -> onAcknowledgement(sentNanos, isDelivered)));
+      }
+    }
+
+    private void onAcknowledgement(long sentNanos, boolean isDelivered) {
+      unacknowledgedCount--;
+      if (isDelivered) {
+        windowSize += 1 / windowSize;
+      } else if (sentNanos >= decreaseNanos) {
+        windowSize = Math.max(2, windowSize / 2);
+        decreaseNanos = nowNanos;
+      }
+      sendPackets();
+    }
+  }
+
   /** With {@code isPushing}, offers 8 Mbit/s, of which it appends what the sender has room for. */
   private void runSeconds(int seconds, boolean isPushing) {
     for (int millis = 0; millis < 1_000 * seconds; millis++) {
       nowNanos += MILLISECOND;
-      for (ArrayDeque<Delivery> queue : List.of(downstream, upstream)) {
+      for (ArrayDeque<Delivery> queue : List.of(downstream, upstream, acknowledgements)) {
         while (!queue.isEmpty() && queue.getFirst().dueNanos <= nowNanos) {
           queue.removeFirst().action.run();
         }
@@ -162,14 +222,17 @@ class LogTransportTest {
         });
   }
 
-  private void transmitPacket(int byteCount, Runnable delivery) {
+  /** Returns whether the packet will arrive. */
+  private boolean transmitPacket(int byteCount, Runnable delivery) {
     if (linkFreeNanos - nowNanos < 2 * DELAY_NANOS) {
       linkFreeNanos =
           Math.max(linkFreeNanos, nowNanos) + 8_000 * MILLISECOND * byteCount / bitsPerSecond;
       if (random.nextDouble() >= lossRatio) {
         downstream.add(new Delivery(linkFreeNanos + DELAY_NANOS, delivery));
+        return true;
       }
     }
+    return false;
   }
 
   private long getExcessMillis(double quantile) {
