@@ -23,7 +23,10 @@ public final class Entry {
 
   @Nullable Entry nextWithSameId;
   boolean isCached;
-  int pinCount;
+  byte pinCount;
+
+  /** The next older version that is pinned. */
+  @Nullable Entry older;
 
   private boolean isOwned;
 

@@ -11,7 +11,6 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +34,7 @@ public final class EntryStore implements Invalidator {
     this.evictionListener = evictionListener;
     indexes = new KeyIdIndex[state.getShardCount()];
     Arrays.setAll(indexes, shard -> new KeyIdIndex(state.getStream(shard)));
-    pinned = new PinnedVersions(this::releaseIfUnused);
+    pinned = new PinnedVersions(this::getNewest, this::releaseIfUnused);
   }
 
   /** Returns the highest tick at which {@code entry} is known to be current. */
@@ -56,8 +55,8 @@ public final class EntryStore implements Invalidator {
     if (cached != null) {
       return cached;
     }
-    Map.Entry<Long, Entry> last = pinned.getVersions(key).lastEntry();
-    return last == null ? null : last.getValue();
+    releaseEvicted();
+    return pinned.getUncachedHead(key);
   }
 
   /**
@@ -69,28 +68,23 @@ public final class EntryStore implements Invalidator {
     if (newest == null) {
       return null;
     }
-    if (newest.getVersion().tick() > tick) {
-      Map.Entry<Long, Entry> older = pinned.getVersions(key).floorEntry(tick);
-      if (older != null && covers(older.getValue(), tick, true)) {
-        return older.getValue();
-      }
+    Entry floor = newest;
+    while (floor != null && floor.getVersion().tick() > tick) {
+      floor = floor.older;
+    }
+    if (floor != null && covers(floor, tick, true)) {
+      return floor;
     }
     return covers(newest, tick, isExact) ? newest : null;
   }
 
   /** Lists the entries of {@code key} that may have been current at {@code fromTick} or later. */
   public List<Entry> listVersions(String key, long fromTick) {
-    Entry newest = getNewest(key);
-    if (newest == null) {
-      return List.of();
-    }
-    List<Entry> entries = new ArrayList<>(List.of(newest));
-    for (Entry older :
-        pinned.getVersions(key).headMap(newest.getVersion().tick(), false).reversed().values()) {
-      if (entries.getLast().getVersion().tick() <= fromTick) {
-        break;
-      }
-      entries.add(older);
+    List<Entry> entries = new ArrayList<>(1);
+    for (Entry entry = getNewest(key);
+        entry != null;
+        entry = entry.getVersion().tick() > fromTick ? entry.older : null) {
+      entries.add(entry);
     }
     return entries;
   }
@@ -113,30 +107,43 @@ public final class EntryStore implements Invalidator {
       long nowNanos) {
     Version version = fill.value().version();
     Entry newest = getNewest(key);
-    int order = newest == null ? 1 : version.compareTo(newest.getVersion());
-    Entry entry = order == 0 ? newest : pinned.getVersions(key).get(version.tick());
-    if (entry == null || !entry.getVersion().equals(version)) {
-      entry = new Entry(key, fill.keyId(), fill.value());
+    Entry successor = null;
+    Entry held = newest;
+    for (; held != null && held.getVersion().compareTo(version) > 0; held = held.older) {
+      successor = held;
     }
+    boolean isHeld = held != null && held.getVersion().equals(version);
+    Entry entry = held != null && isHeld ? held : new Entry(key, fill.keyId(), fill.value());
     entry.validThrough = Math.max(entry.validThrough, fill.currentThrough());
     if (isOwner) {
       entry.markOwned();
-      if (pinsNewest || order < 0) {
-        pinned.pin(entry, nowNanos);
-      }
     }
-    if (newest != null && order > 0) {
-      newest.isCached = false;
-      if (isOwner || newest.isOwned()) {
-        // A push can precede the deltas that show how long the replaced version was current.
-        pinned.pin(newest, nowNanos);
+    if (successor == null) {
+      if (newest != null && !newest.isCached) {
+        pinned.onCached(key);
       }
-      releaseIfUnused(newest);
-    }
-    if (order >= 0) {
+      if (newest != null && !isHeld) {
+        replaceNewest(newest, entry, nowNanos);
+      }
       publish(entry);
+    } else if (isOwner && !isHeld) {
+      entry.older = held;
+      successor.older = entry;
+    }
+    if (isOwner && (pinsNewest || successor != null)) {
+      pinned.pin(entry, null, nowNanos);
     }
     return entry;
+  }
+
+  private void replaceNewest(Entry replaced, Entry entry, long nowNanos) {
+    replaced.isCached = false;
+    if (entry.isOwned() || replaced.isOwned()) {
+      // A push can precede the deltas that show how long the replaced version was current.
+      pinned.pin(replaced, entry, nowNanos);
+    }
+    entry.older = replaced.pinCount > 0 ? replaced : replaced.older;
+    releaseIfUnused(replaced);
   }
 
   /**
@@ -215,6 +222,10 @@ public final class EntryStore implements Invalidator {
 
   private void releaseEvicted() {
     for (Entry entry = cache.pollEvicted(); entry != null; entry = cache.pollEvicted()) {
+      // Another thread may have evicted an entry just before this one replaced it.
+      if (entry.isCached && !isDropping(entry.getShard())) {
+        pinned.onUncached(entry);
+      }
       entry.isCached = false;
       releaseIfUnused(entry);
       evictionListener.accept(entry);
