@@ -62,7 +62,7 @@ class EntryStoreTest {
     long nowMillis = 0;
     for (; nowMillis < 60_000; nowMillis += 10) {
       String key = "/" + random.nextInt(random.nextBoolean() ? 2 : 100);
-      long tick = 1 + Math.max(0, nowMillis - 10 * random.nextInt(random.nextBoolean() ? 1 : 50));
+      long tick = 1 + Math.max(0, nowMillis - 10L * random.nextInt(random.nextBoolean() ? 1 : 50));
       var stored =
           new ShardReader.StoredVersion(1, new Value(new Version(0, tick, 0), "", null), tick);
       store.install(key, stored, true, nowMillis * MILLISECOND);

@@ -13,6 +13,7 @@ import dev.candor.core.fill.FillObserver;
 import dev.candor.core.fill.Grant;
 import dev.candor.core.fill.LogMessage;
 import dev.candor.core.fill.RegionMessage;
+import dev.candor.core.fill.Report;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.QueuedNetwork;
 import java.util.List;
@@ -148,6 +149,21 @@ class TakeoverTest {
     region.changeLeader();
 
     assertReadAwaits(owner, OTHER_KEY);
+  }
+
+  @Test
+  void deposedLeaderSendsWhatItHasAnswered() {
+    region.isLost = matchType(Report.class);
+    List<Object> read = region.startRead(reader, RegionFixture.LARGE_KEY);
+    region.runMillis(20);
+    assertThat(read).isEmpty();
+    region.changeLeader();
+    region.runMillis(200);
+    region.isLost = _ -> false;
+    region.runMillis(500);
+
+    assertThat(read).containsExactly(region.getVersion(RegionFixture.LARGE_KEY));
+    assertThat(region.fillLog).containsExactly("VALUE FIRST_READ", "VALUE FIRST_READ");
   }
 
   /** [DurableFormerOwners] */

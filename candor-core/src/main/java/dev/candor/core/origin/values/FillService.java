@@ -32,6 +32,13 @@ public final class FillService implements StateMachine {
 
   private final LeaderContext context;
   private final Map<String, RegionSlot> slots = new LinkedHashMap<>();
+
+  /**
+   * The slots of an ended epoch. What they have answered is still sent, or it would be fetched
+   * again.
+   */
+  private final List<RegionSlot> drainingSlots = new ArrayList<>();
+
   private final Set<String> loadingRegions = new HashSet<>();
   private final List<SealedTick> unpushedTicks = new ArrayList<>();
   private final WriteBursts bursts = new WriteBursts();
@@ -74,7 +81,7 @@ public final class FillService implements StateMachine {
   public long poll(long nowNanos) {
     if (!isServing()) {
       setEpoch(0);
-      return Long.MAX_VALUE;
+      return drainSlots(nowNanos);
     }
     if (hasUnflushedDelta) {
       // The driver flushes after this poll, so no push delays the delta. No read of the store
@@ -87,9 +94,21 @@ public final class FillService implements StateMachine {
       slots.values().forEach(slot -> slot.pushValues(tick.position, offers, nowNanos));
     }
     unpushedTicks.clear();
-    long deadlineNanos = Long.MAX_VALUE;
+    long deadlineNanos = drainSlots(nowNanos);
     for (RegionSlot slot : slots.values()) {
       deadlineNanos = Math.min(deadlineNanos, slot.poll(nowNanos));
+    }
+    return deadlineNanos;
+  }
+
+  private long drainSlots(long nowNanos) {
+    long deadlineNanos = Long.MAX_VALUE;
+    for (RegionSlot slot : List.copyOf(drainingSlots)) {
+      long sendNanos = slot.sendSegments(nowNanos);
+      deadlineNanos = Math.min(deadlineNanos, sendNanos);
+      if (sendNanos == Long.MAX_VALUE && !slot.isReading()) {
+        drainingSlots.remove(slot);
+      }
     }
     return deadlineNanos;
   }
@@ -151,6 +170,7 @@ public final class FillService implements StateMachine {
   private void setEpoch(long newEpoch) {
     if (epoch != newEpoch) {
       epoch = newEpoch;
+      drainingSlots.addAll(slots.values());
       slots.clear();
       loadingRegions.clear();
       unpushedTicks.clear();

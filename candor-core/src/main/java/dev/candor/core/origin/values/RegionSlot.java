@@ -130,6 +130,15 @@ final class RegionSlot {
       checkReporters(nowNanos);
     }
     requests.startRead(nowNanos);
+    return sendSegments(nowNanos);
+  }
+
+  boolean isReading() {
+    return requests.isReading();
+  }
+
+  /** Sends what the logs' rates allow, and returns the time of the next send. */
+  long sendSegments(long nowNanos) {
     long deadlineNanos = Long.MAX_VALUE;
     for (Reporter reporter : reporters.values()) {
       deadlineNanos = Math.min(deadlineNanos, reporter.sender.poll(nowNanos));

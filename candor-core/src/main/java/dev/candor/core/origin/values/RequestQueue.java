@@ -54,6 +54,10 @@ final class RequestQueue {
     this.isValid = isValid;
   }
 
+  boolean isReading() {
+    return isReading;
+  }
+
   /** Returns how long the last executed request was queued, or 0 if the queue is empty. */
   long getQueueingNanos() {
     return queue.isEmpty() ? 0 : queueingNanos;
