@@ -1,18 +1,35 @@
-# Commit-time order: built, not adopted
+# Commit-time order
 
-The problem: plain SQL writers declare no dependencies, so a snapshot can show one shard's commit without an earlier one of another.
+The problem: plain SQL writers declare no dependencies, so a snapshot could show one shard's commit without an earlier one of another.
 
-The prototype used 25 ms instants. A tick ended at each boundary, and the rest of the queue took the next millisecond's tick. A shard that was several instants behind kept the boundary with the most trailing zero bits, so that slow shards keep the same ones. A snapshot raised its ticks from the applied vector until they showed one closed instant and were causally closed.
+## Design
 
-Simulated: 4 shards in 3 regions, 1% loss, 1,000 commits/s on 12 keys, 500 snapshots of 2 to 6 keys, one run each.
+Instants are 25 ms of commit time. A tick ends at each boundary, and the rest of the queue takes the next millisecond's tick, so no commit waits a second interval. A shard that is several instants behind keeps the boundary with the most trailing zero bits, so that slow shards keep the same ones. A snapshot raises its ticks from the applied vector until they show one closed instant and are causally closed.
 
-| Workload | Snapshot p50; p99 without the order | With it |
+| Option, compared by argument | Why not |
+| --- | --- |
+| Cut at the newest instant that all shards have closed, without waiting | The edge may already have served a newer version of an input |
+| Raise a commit's instant to its dependencies', as a hybrid clock does | A version does not carry its instant |
+| Hold an HTTP write with dependencies in the origin's queue until a fence (the first prototype) | A held batch blocks the source's writes behind it, and so the fence. It now waits before the queue |
+
+Without a database, a delta has no further byte, and an edge tests one null reference for each delta and snapshot. With one, a delta grows by up to 7 bytes.
+
+## A stepped clock refused reads
+
+The first prototype timed out once with a clock an hour ahead, and was not adopted. Wrong guess: the 250 ms wait for proof of the offset. Its test had tripled all distances, which also explains its p50 of 255 ms; that run was not repeated.
+
+At real distances, a step of -200 ms with 30% declared dependencies gave a timeout. A trace showed one search waiting for 1.75 s: under skew a dependency has a later instant than its dependent, which raises the cut, which admits more dependents. A limit on that pursuit existed, but counted only rounds that ended without waiting. Every round now counts, and after 250 ms the answer is marked. Seventeen steps from -1 hour to +1 hour then refused none of 500 simulated snapshots each.
+
+## Cost
+
+`PostgresSnapshotBenchmark`: 4 shards in 2 regions, one writer that commits to each in turn, 100 snapshots of 4 rows a second. PostgreSQL 18 on 16 cores of an AMD EPYC virtual machine; three alternating runs of 1,200 snapshots.
+
+| Round trip | Before: p50; p99; inverted | After |
 | --- | --- | --- |
-| No declared dependency | 1; 1 ms, with inversions | 255; 376 ms, none |
-| The same with 60 ms store commits | | 287; 487 ms, none |
-| 30% declare one (different seeds) | 219; 420 ms | 335; 820 ms, none |
-| The same with one clock an hour ahead | 219; 420 ms | 258; 1,319 ms, and **one read refused** |
+| 0 | 2.5 to 2.8; 9.7 to 9.9 ms; 123 to 142 | 23.5 to 23.8; 43.5 to 44.3 ms; 0 |
+| 150 ms | 2.0 to 2.7; 8.2 to 9.4 ms; all | 94.2 to 95.7; 113.9 to 114.9 ms; 0 |
+| Either, rows that do not change | 1.6 to 2.1; 5.9 to 7.7 ms | 1.8 to 2.3; 6.6 to 8.7 ms |
 
-With real PostgreSQL on 2 shards, pgbench, three crashes and a failover, 945 checked snapshots had no inversion.
+The floor is the one-way delay, plus the rest of the open instant (up to 25 ms), plus a tick and a store commit: about 115 ms at p99. The p99 window from COMMIT did not move: 23.0 to 25.0 ms before, 22.3 to 25.1 after.
 
-It is not adopted, because a stepped clock must refuse no read, and the cause of that timeout is unknown. Wrong guess: that it came from each snapshot waiting 250 ms for proof of the offset. Detecting the offset at once did not remove it. The next suspect is the fill of an exact, older tick.
+Simulated (`CommitOrderTest`: Virginia, Frankfurt and Tokyo, 1% loss, 1,000 commits/s on 12 keys, one run each), p50 and p99 were 90 and 141 ms; 88 and 213 ms with 60 ms store commits; 114 and 199 ms with 30% declared dependencies. `simulate --sql --seeds 200` checked 67,354 snapshots under 1,794 faults, with no violation.

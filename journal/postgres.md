@@ -63,3 +63,13 @@ An HTTP write is acknowledged after its tick is sealed; a SQL commit before. The
 | The 1.1 s wait | Half of a split transaction is visible |
 | The comparison of the first replayed transaction | A stale row after the slot was advanced |
 | The leadership's stamp in tick reports | The test of invalid dependencies |
+
+## Three caveats that were wrong answers
+
+These options were compared by argument; only the chosen ones were built.
+
+| Problem | Rejected | Chosen |
+| --- | --- | --- |
+| An unlisted asynchronous standby is promoted, and the old primary still accepts fences | Refusing whenever one is attached makes adding a read replica an outage. Polling its address would send credentials to a host that nobody configured | Promotion begins with its departure. From then on a fence counts only if the application commits here after it, so a busy database loses nothing when a replica restarts |
+| A row in the wrong database answers 404 | Stopping the finder's table leaves the owner's 404, and breaks reference tables. Scanning every other shard is quadratic | The finder writes the key into the owner's WAL, and the owner stores a marker unless it has the row. A scan at each session's start replaces a durable queue. A marker whose removal was lost, as by TRUNCATE, stays until the table's next copy |
+| An invalid dependency was dropped | Waiting out the lease turns one bad client into an outage. Withholding its tables misses later transactions | One round of tick reports, then a dependency on every shard |
