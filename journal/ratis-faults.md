@@ -21,6 +21,13 @@ a stall of a whole second let the old leader step down before it acknowledged, a
 before Ratis has finished submitting it. These guards are why the transport stays ours. Their effect on latency
 was not measured.
 
+## When a deleted value leaves
+
+Ratis deletes only closed segments of 16 MiB. An idle leader's log grew by 308 B/s (9,241 B in 30 s), since it keeps
+reserving ticks, so a segment closes within 15.2 hours, and a snapshot follows every 17 minutes. The store's rewrite, every 18 to 22 hours, is
+the longer wait. It was first timed from the process's start, which daily restarts could postpone for ever; its time is now a key of the store, so it is
+in a snapshot exactly when the rewritten files are. The bound of 24 hours is computed from these, not observed.
+
 ## A torn entry or damage
 
 Ratis writes zeros ahead of its log, so a torn entry fails its checksum, while a damaged length can look

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -88,7 +89,7 @@ class OriginIT {
     Path taskDirectory = Path.of("/proc/" + cluster.getOrigin(0).pid() + "/task");
 
     assertThat(listNiceness(taskDirectory, "mesh-")).containsOnly(expectedNiceness);
-    assertThat(listNiceness(taskDirectory, "GC Thread")).containsOnly(expectedNiceness);
+    assertThat(listNiceness(taskDirectory, "GC Thread|ZWorker")).containsOnly(expectedNiceness);
     for (String prefix : List.of("http-", "batch-parser", "store-commit", "C2 Compiler")) {
       assertThat(listNiceness(taskDirectory, prefix)).as(prefix).containsOnly(expectedNiceness);
     }
@@ -157,13 +158,15 @@ class OriginIT {
     assertThat(cluster.get(origin, key).body()).isEqualTo("saved");
   }
 
-  private static List<Integer> listNiceness(Path taskDirectory, String namePrefix)
+  private static List<Integer> listNiceness(Path taskDirectory, String prefixPattern)
       throws IOException {
     List<Integer> values = new ArrayList<>();
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(taskDirectory)) {
       for (Path thread : threads) {
         try {
-          if (Files.readString(thread.resolve("comm")).startsWith(namePrefix)) {
+          if (Pattern.compile(prefixPattern)
+              .matcher(Files.readString(thread.resolve("comm")))
+              .lookingAt()) {
             values.add(readNiceness(thread.resolve("stat")));
           }
         } catch (IOException e) {
