@@ -18,29 +18,29 @@ import java.util.concurrent.Future;
  * An application server. Its page {@code /pages/REGION?key=A&key=B} is a snapshot read in that
  * region, so the page's body tells the audit which versions it was rendered from.
  */
-final class SnapshotApplication implements AutoCloseable {
-  static final String PATH_PREFIX = "/pages/";
+public final class SnapshotApplication implements AutoCloseable {
+  public static final String PATH_PREFIX = "/pages/";
 
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final HttpServer server;
 
-  SnapshotApplication(InetSocketAddress address) throws IOException {
+  public SnapshotApplication(InetSocketAddress address) throws IOException {
     server = HttpServer.create(address, 1_024);
     server.setExecutor(threads);
     server.start();
   }
 
   /** Returns the route to a server at {@code address}. */
-  static String formatRoute(InetSocketAddress address) {
+  public static String formatRoute(InetSocketAddress address) {
     return "{path: '%s**', upstream: 'http://%s:%d', access: public}"
         .formatted(PATH_PREFIX, address.getHostString(), address.getPort());
   }
 
-  InetSocketAddress getAddress() {
+  public InetSocketAddress getAddress() {
     return server.getAddress();
   }
 
-  void servePages(LocalCluster cluster) {
+  public void servePages(LocalCluster cluster) {
     List<ClusterManifest.Node> edges = cluster.getEdges();
     server.createContext(PATH_PREFIX, exchange -> renderPage(cluster, edges, exchange));
   }

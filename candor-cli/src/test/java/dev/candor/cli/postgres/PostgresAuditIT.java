@@ -8,7 +8,10 @@ import dev.candor.checker.HistoryWriter;
 import dev.candor.checker.Node;
 import dev.candor.checker.Promise;
 import dev.candor.cli.Candor;
+import dev.candor.cli.audit.SnapshotApplication;
 import dev.candor.cli.cluster.ClusterManifest;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -50,16 +53,25 @@ class PostgresAuditIT {
       databases.add(new PostgresServer().createDatabase("shard" + shard));
       databases.getLast().execute(PostgresCluster.ITEM_SCHEMA);
     }
+    var application =
+        new SnapshotApplication(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
     Path config =
         PostgresCluster.writeConfig(
-            directory, databases, "postgres", PostgresCluster.ITEM_SETTINGS);
+            directory,
+            databases,
+            "postgres",
+            PostgresCluster.ITEM_SETTINGS
+                + "  - "
+                + SnapshotApplication.formatRoute(application.getAddress())
+                + "\n");
     databases.getFirst().execute("ALTER SYSTEM SET synchronous_standby_names = standby");
     standby = databases.getFirst().server().createStandby();
     Files.writeString(
         config,
         Files.readString(config).replace("/shard0", ",127.0.0.1:" + standby.getPort() + "/shard0"));
     Path historyFile = directory.resolve("audit.history");
-    try (var cluster =
+    try (application;
+        var cluster =
             PostgresCluster.start(
                 config, SHARD_COUNT, 2, "--origin-regions=2", "--round-trip=150ms");
         var history = new HistoryWriter(historyFile);
@@ -70,6 +82,8 @@ class PostgresAuditIT {
           .listNodes()
           .forEach(node -> history.accept(new Node(node.name(), node.region(), node.shard())));
       workload.startLoops(directory, random.split());
+      application.servePages(cluster.nodes());
+      workload.startPageLoops(new SplittableRandom(SEED));
       for (int index = 0; index < FAULT_COUNT; index++) {
         Thread.sleep(random.nextLong(1_000, 3_000));
         history.accept(injectCrash(cluster, index % 3 != 1, index % 3 != 0, false));
@@ -79,8 +93,9 @@ class PostgresAuditIT {
       Thread.sleep(Duration.ofNanos(Promise.CONVERGENCE_NANOS).plusSeconds(1));
       workload.sweepKeys();
       System.out.printf(
-          "%,d commits depend on another shard; pgbench committed %,d%n",
-          workload.getDependentCount(), workload.getPgbenchCount());
+          "%,d commits depend on another shard; pgbench committed %,d; %,d pages were served%n",
+          workload.getDependentCount(), workload.getPgbenchCount(), workload.getPageCount());
+      assertThat(workload.getPageCount()).isPositive();
       assertThat(workload.getDependentCount()).isPositive();
       assertThat(workload.getPgbenchCount() > 0)
           .isEqualTo(System.getProperty(Pgbench.PROPERTY) != null);

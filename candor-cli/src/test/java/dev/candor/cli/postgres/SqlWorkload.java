@@ -9,6 +9,7 @@ import dev.candor.checker.Promise;
 import dev.candor.checker.Read;
 import dev.candor.checker.Write;
 import dev.candor.cli.LocalCluster;
+import dev.candor.cli.audit.SnapshotApplication;
 import dev.candor.cli.cluster.ClusterManifest;
 import dev.candor.client.CandorClient;
 import dev.candor.client.CandorException;
@@ -72,6 +73,7 @@ final class SqlWorkload implements AutoCloseable {
   private final AtomicLong sequence = new AtomicLong();
   private final AtomicLong dependentCount = new AtomicLong();
   private final AtomicLong pgbenchCount = new AtomicLong();
+  private final AtomicLong pageCount = new AtomicLong();
 
   /** The key of the latest effect, and that of its cause. */
   private volatile List<String> lastChain = List.of("/items/0", "/items/1");
@@ -138,6 +140,32 @@ final class SqlWorkload implements AutoCloseable {
                       .mapToObj(id -> "/items/" + id)
                       .toList()));
     }
+  }
+
+  /**
+   * Adds readers of the pages of a {@link SnapshotApplication}, each with pgbench's and JDBC rows.
+   */
+  void startPageLoops(SplittableRandom seeds) {
+    for (ClusterManifest.Node edge : nodes.getEdges()) {
+      startLoop(
+          seeds,
+          random -> {
+            List<String> keys =
+                random.nextBoolean()
+                    ? lastChain
+                    : IntStream.range(0, 16)
+                        .mapToObj(index -> "/items/" + getId(index % databases.size(), 7 * index))
+                        .toList();
+            if (recordRead(
+                edge, SnapshotApplication.PATH_PREFIX + edge.region(), keys, clock.getNanos())) {
+              pageCount.incrementAndGet();
+            }
+          });
+    }
+  }
+
+  long getPageCount() {
+    return pageCount.get();
   }
 
   /** Ends the load and reads every key at every edge, which exposes any lost commit. */
@@ -314,7 +342,7 @@ final class SqlWorkload implements AutoCloseable {
   private void readKeys(ClusterManifest.Node edge, List<String> keys) {
     long invokedNanos = clock.getNanos();
     try {
-      recordRead(edge, keys, invokedNanos);
+      recordRead(edge, "/_candor/snapshot", keys, invokedNanos);
     } catch (UncheckedIOException e) {
       if (!options.allowsFailedReads()) {
         throw e;
@@ -326,13 +354,15 @@ final class SqlWorkload implements AutoCloseable {
     }
   }
 
-  private void recordRead(ClusterManifest.Node edge, List<String> keys, long invokedNanos) {
+  /** Returns whether the read was served. Several keys are read through {@code snapshotPath}. */
+  private boolean recordRead(
+      ClusterManifest.Node edge, String snapshotPath, List<String> keys, long invokedNanos) {
     HttpResponse<String> response =
         nodes.get(
             edge,
             keys.size() == 1
                 ? keys.getFirst()
-                : "/_candor/snapshot?key=" + String.join("&key=", keys));
+                : snapshotPath + "?key=" + String.join("&key=", keys));
     long completedNanos = clock.getNanos();
     assertThat(response.statusCode()).isIn(200, 404, 503);
     byte[] body = response.body().getBytes(StandardCharsets.UTF_8);
@@ -358,6 +388,7 @@ final class SqlWorkload implements AutoCloseable {
             response.statusCode() == 503 ? Read.Outcome.REFUSED : Read.Outcome.SERVED,
             items,
             List.of()));
+    return response.statusCode() != 503;
   }
 
   private int getId(int shard, int row) {
