@@ -141,6 +141,10 @@ public final class OriginNode implements StateMachine {
     fillService.setPushPolicies(pushPolicies);
   }
 
+  public FillService getFillService() {
+    return fillService;
+  }
+
   public ShardReader getReader() {
     return sealedShard;
   }

@@ -70,7 +70,7 @@ final class RegionFixture implements ShardReader, MemberView {
   PushPolicy pushPolicy = PushPolicy.RECENT;
 
   private final List<Address> stoppedAddresses = new ArrayList<>();
-  private final FillService service;
+  final FillService service;
   private final Map<String, List<Long>> writeTicks = new HashMap<>();
   private final List<EpochChain.Link> epochs =
       new ArrayList<>(List.of(new EpochChain.Link(8, 0, 0)));

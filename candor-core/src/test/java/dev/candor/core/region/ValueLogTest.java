@@ -46,6 +46,28 @@ class ValueLogTest {
     assertThat(listRequests()).flatMap(LogMessage.Request::queries).hasSize(2);
   }
 
+  @Test
+  void pausedLeaderLeavesNoValueForItsSuccessorToRepeat() {
+    region.isDelayed = RegionFixture.matchLink(RegionFixture.ORIGIN, owner.peer());
+    List<Object> earlyRead = region.startRead(reader, KEY);
+    region.runMillis(10);
+    region.service.setPaused(true);
+    List<Object> lateRead = region.startRead(reader, OTHER_KEY);
+    assertThat(region.service.isDelivered()).isFalse();
+
+    region.isDelayed = _ -> false;
+    region.runMillis(100);
+    assertThat(region.service.isDelivered()).isTrue();
+    assertThat(lateRead).isEmpty();
+    region.changeLeader();
+    region.service.setPaused(false);
+    region.runMillis(500);
+
+    assertThat(earlyRead).containsExactly(region.getVersion(KEY));
+    assertThat(lateRead).containsExactly(region.getVersion(OTHER_KEY));
+    assertThat(region.fillLog).hasSize(2);
+  }
+
   /** [PushOnlyAtSeal, KeyInEntry] */
   @ParameterizedTest
   @CsvSource({"NEVER, 0", "RECENT, 1", "ALWAYS, 2"})

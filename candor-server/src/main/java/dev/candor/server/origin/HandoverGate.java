@@ -65,7 +65,7 @@ final class HandoverGate {
   }
 
   /** Waits up to 2 s for the pending writes, and then transfers the leadership. Blocks. */
-  synchronized void handOverLeadership() {
+  void handOverLeadership() {
     isClosed = true;
     try {
       long deadlineNanos = clock.getAsLong() + TIMEOUT_NANOS;

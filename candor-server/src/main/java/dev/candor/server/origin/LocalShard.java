@@ -13,6 +13,7 @@ import dev.candor.core.origin.OriginStatus;
 import dev.candor.core.origin.StampAuthority;
 import dev.candor.core.origin.WriteRequest;
 import dev.candor.core.origin.WriteResult;
+import dev.candor.core.origin.values.FillService;
 import dev.candor.core.wire.Message;
 import dev.candor.server.admin.NodeContext;
 import dev.candor.server.http.Problem;
@@ -32,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -44,6 +46,9 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(LocalShard.class);
 
   private static final long MAX_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
+  /** Above the longest round trip. */
+  private static final long FILL_DRAIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
   private final NodeContext context;
   private final OriginNode node;
@@ -156,6 +161,28 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
    */
   void setWritableKeys(@Nullable Predicate<String> keys) {
     writableKeys = keys;
+  }
+
+  /** Lets the values in transit arrive, and then hands over between writes. Blocks. */
+  synchronized void handOverLeadership() {
+    FillService fills = node.getFillService();
+    context.transport().execute(() -> fills.setPaused(true));
+    try {
+      long deadlineNanos = context.clock().readNanos() + FILL_DRAIN_TIMEOUT_NANOS;
+      while (!context
+              .transport()
+              .submit(_ -> fills.isDelivered())
+              .completeOnTimeout(false, FILL_DRAIN_TIMEOUT_NANOS, TimeUnit.NANOSECONDS)
+              .join()
+          && context.clock().readNanos() < deadlineNanos) {
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
+      }
+      handoverGate.handOverLeadership();
+    } finally {
+      // After a transfer, the term has no new stamps, but may not have been ended yet.
+      CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, context.transport())
+          .execute(() -> fills.setPaused(false));
+    }
   }
 
   HandoverGate getHandoverGate() {

@@ -113,7 +113,7 @@ public final class OriginServer implements ManagedNode {
     }
     placementGate = new PlacementGate(context, threads, store, localShard, node.getReader());
     admissionGate = new AdmissionGate(context, identity, placementGate);
-    store.setHandoverAction(localShard.getHandoverGate()::handOverLeadership);
+    store.setHandoverAction(localShard::handOverLeadership);
     store.start(admissionGate);
   }
 
@@ -215,7 +215,7 @@ public final class OriginServer implements ManagedNode {
   public void leave() {
     store.announceLeaving();
     if (history != null && localShard.isLeaderOf(localShard.getShard())) {
-      localShard.getHandoverGate().handOverLeadership();
+      localShard.handOverLeadership();
     }
   }
 

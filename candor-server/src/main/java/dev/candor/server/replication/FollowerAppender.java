@@ -32,12 +32,16 @@ import org.slf4j.LoggerFactory;
 final class FollowerAppender extends LogAppenderBase {
   private static final Logger LOGGER = LoggerFactory.getLogger(FollowerAppender.class);
   private static final long RETRY_DELAY_MILLIS = 25;
+  private static final long APPLY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final ShardStateMachine stateMachine;
   private final Semaphore wakeUps = new Semaphore(0);
 
   /** False until the follower has answered; it is then sent only heartbeats. */
   private boolean isReachable;
+
+  private long sentCommitIndex;
+  private long commitIndexNanos = System.nanoTime();
 
   FollowerAppender(
       RaftServer.Division server,
@@ -108,6 +112,7 @@ final class FollowerAppender extends LogAppenderBase {
     if (request == null) {
       return;
     }
+    request = delayCommitIndex(request);
     FollowerInfo follower = getFollower();
     long firstIndex = follower.getNextIndex();
     follower.updateLastRpcSendTime(request.getEntriesCount() == 0);
@@ -134,6 +139,18 @@ final class FollowerAppender extends LogAppenderBase {
       }
       default -> stepDown(reply.getTerm());
     }
+  }
+
+  /**
+   * Makes a follower apply several entries in one wake-up. Its log, which counts, is not delayed.
+   */
+  private AppendEntriesRequestProto delayCommitIndex(AppendEntriesRequestProto request) {
+    long nowNanos = System.nanoTime();
+    if (request.getEntriesCount() == 0 || nowNanos - commitIndexNanos >= APPLY_INTERVAL_NANOS) {
+      commitIndexNanos = nowNanos;
+      sentCommitIndex = request.getLeaderCommit();
+    }
+    return request.toBuilder().setLeaderCommit(sentCommitIndex).clearCommitInfos().build();
   }
 
   private void sendSnapshot(SnapshotInfo snapshot) throws IOException {

@@ -190,8 +190,10 @@ final class RaftReplica implements AutoCloseable {
 
   /** Returns whether this leader should now hand over to the preferred replica. */
   boolean tryStartHandover(long electedNanos) {
-    return preference.tryStartHandover(
-        transport.listCurrentFollowers(), electedNanos, clock.readNanos());
+    // A successor needs longer than a lease to resume the stream from PostgreSQL.
+    return group.config().postgres() == null
+        && preference.tryStartHandover(
+            transport.listCurrentFollowers(), electedNanos, clock.readNanos());
   }
 
   /**

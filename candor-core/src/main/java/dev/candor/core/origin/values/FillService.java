@@ -44,6 +44,7 @@ public final class FillService implements StateMachine {
   private final WriteBursts bursts = new WriteBursts();
   private Function<String, PushPolicy> pushPolicies = _ -> PushPolicy.RECENT;
   private long epoch;
+  private boolean isPaused;
   private boolean hasUnflushedDelta;
 
   public FillService(
@@ -56,11 +57,24 @@ public final class FillService implements StateMachine {
     this.pushPolicies = pushPolicies;
   }
 
+  /**
+   * Stops or resumes pushes and answers. A leader that hands over with none in transit makes its
+   * successor repeat none.
+   */
+  public void setPaused(boolean isPaused) {
+    this.isPaused = isPaused;
+  }
+
+  /** Returns whether every region has acknowledged all that was read or pushed for it. */
+  public boolean isDelivered() {
+    return unpushedTicks.isEmpty() && slots.values().stream().allMatch(RegionSlot::isDelivered);
+  }
+
   /** Takes each sealed delta, with its changes in the order of their writes. */
   public void onSealed(Delta delta, List<Fill> changes) {
     setEpoch(delta.lineage().epoch());
     context.sentVersions().onSealed(delta);
-    if (!changes.isEmpty() && !slots.isEmpty()) {
+    if (!changes.isEmpty() && !slots.isEmpty() && !isPaused) {
       hasUnflushedDelta = unpushedTicks.isEmpty();
       unpushedTicks.add(new SealedTick(new Position(delta.lineage(), delta.toTick()), changes));
     }
@@ -96,7 +110,7 @@ public final class FillService implements StateMachine {
     unpushedTicks.clear();
     long deadlineNanos = drainSlots(nowNanos);
     for (RegionSlot slot : slots.values()) {
-      deadlineNanos = Math.min(deadlineNanos, slot.poll(nowNanos));
+      deadlineNanos = Math.min(deadlineNanos, slot.poll(isPaused, nowNanos));
     }
     return deadlineNanos;
   }

@@ -120,7 +120,7 @@ final class RegionSlot {
   }
 
   /** Returns the time of the next send. Checks need no deadline, because every tick is a poll. */
-  long poll(long nowNanos) {
+  long poll(boolean isPaused, long nowNanos) {
     if (durableTakeover != null) {
       durableTakeover.accept(nowNanos);
       durableTakeover = null;
@@ -129,7 +129,9 @@ final class RegionSlot {
       nextCheckNanos = nowNanos + Report.INTERVAL_NANOS / 4;
       checkReporters(nowNanos);
     }
-    requests.startRead(nowNanos);
+    if (!isPaused) {
+      requests.startRead(nowNanos);
+    }
     return sendSegments(nowNanos);
   }
 
@@ -144,6 +146,12 @@ final class RegionSlot {
       deadlineNanos = Math.min(deadlineNanos, reporter.sender.poll(nowNanos));
     }
     return deadlineNanos;
+  }
+
+  boolean isDelivered() {
+    Reporter owner = getOwner();
+    return !isReading()
+        && (owner == null || owner.sender.getCursor() >= owner.sender.getState().end());
   }
 
   private void checkReporters(long nowNanos) {
