@@ -32,6 +32,10 @@ After the receipts and constraints moved into shared arrays ([stream-cost.md](st
 with the unit tests only: direct dependencies, the floor on joining, the unchecked fill and the renewed lease. We added two: dropping a dependency once it is
 received, and taking an expired receipt for an unchanged key. The tests detected all six.
 
+After the rewrites for cursors and the value log, all 17 were repeated at `28cc0b5` with the unit tests only, and each failed one. The two of
+joining an old fill now fail `ValueLogTest.lateEntryDoesNotAnswerALaterRead`. An 18th survived the tests of `causal`, `edge` and `region`: `RecentDeltas`
+ignores the tick through which it has forgotten, after a join or an overflow of out-of-order deltas. `RecentDeltasTest` now has a test for each.
+
 ## What the sweeps found in the real code
 
 Thousands of seeds missed a wrong answer: with three or more entries under one key ID, a delta skipped some of

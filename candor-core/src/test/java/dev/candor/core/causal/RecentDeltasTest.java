@@ -2,6 +2,8 @@ package dev.candor.core.causal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.candor.core.delta.Delta;
+import dev.candor.core.delta.Dependencies;
 import dev.candor.core.delta.KeySet;
 import dev.candor.core.lease.Stamps;
 import java.util.ArrayList;
@@ -9,6 +11,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
 
 class RecentDeltasTest {
   private static final int ID_COUNT = 20_000;
@@ -42,6 +45,28 @@ class RecentDeltasTest {
     assertAnswers(shards.get(0), receipts.get(0), standardStartNanos, random);
     assertAnswers(
         shards.get(1), receipts.get(1), Math.min(standardStartNanos, extendedStartNanos), random);
+  }
+
+  @Test
+  void anyKeyMayHaveChangedBeforeTheJoin() {
+    RecentDeltas deltas = new RecentDeltas(new RecentDeltas.Logs());
+    deltas.reset(100);
+
+    assertThat(deltas.mayHaveChanged(1, 99)).isTrue();
+    assertThat(deltas.mayHaveChanged(1, 100)).isFalse();
+  }
+
+  @Test
+  void keyOfADroppedOutOfOrderDeltaMayHaveChanged() {
+    RecentDeltas deltas = new RecentDeltas(new RecentDeltas.Logs());
+    for (int tick = 10; tick < 10_000; tick++) {
+      deltas.addOutOfOrder(
+          new Delta(
+              0, new Lineage(1, 1, tick), tick - 1, tick, KeySet.of(tick), Dependencies.NONE, 0));
+    }
+
+    assertThat(deltas.mayHaveChanged(10, 9)).isTrue();
+    assertThat(deltas.mayHaveChanged(10, 9_998)).isFalse();
   }
 
   private static void assertAnswers(
