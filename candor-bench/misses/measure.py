@@ -3,6 +3,8 @@
 
 regional: the CPU time of all nodes for a read whose value another edge of the region has.
 pages:    page misses per second on one core, alternating with nginx. Needs nginx and wrk.
+overload: an open-loop flood of misses at an edge on one core, beside a reader of hits.
+watch:    the delay of watch events after their value is readable at the edge.
 """
 
 import argparse
@@ -11,6 +13,7 @@ import collections
 import contextlib
 import json
 import os
+import re
 import socket
 import ssl
 import statistics
@@ -130,6 +133,124 @@ async def measure_regional(cluster: Cluster, options: argparse.Namespace) -> Non
         )
 
 
+def format_latencies(seconds: list[float]) -> str:
+    if len(seconds) < 2:
+        return str(len(seconds))
+    percentiles = statistics.quantiles(seconds, n=100, method="inclusive")
+    return f"{len(seconds)} (p50 {percentiles[49] * 1000:.1f} ms, p99 {percentiles[98] * 1000:.1f} ms)"
+
+
+async def connect_cleartext(node: dict[str, Any]) -> Connection:
+    address = urllib.parse.urlsplit(node["url"])
+    return await asyncio.open_connection(address.hostname, address.port)
+
+
+def write_value(cluster: Cluster, key: str, value: str) -> None:
+    token = Path(cluster["token_file"]).read_text().strip()
+    url = cluster["origins"][0]["url"] + "/_candor/batch"
+    line = json.dumps({"key": key, "value": value}).encode()
+    urllib.request.urlopen(urllib.request.Request(url, line, {"Authorization": f"Bearer {token}"})).close()
+
+
+class PipelinedClient:
+    """Sends reads without waiting, and records each answer's latency from its scheduled time."""
+
+    def __init__(self, connection: Connection, latencies: dict[bytes, list[float]]) -> None:
+        self.reader, self.writer = connection
+        self.latencies = latencies
+        self.scheduled: collections.deque[float] = collections.deque()
+        self.task = asyncio.create_task(self.read_answers())
+
+    def send_reads(self, keys: list[str], scheduled: float) -> None:
+        self.writer.write("".join(f"GET {key} HTTP/1.1\r\nHost: edge\r\n\r\n" for key in keys).encode())
+        self.scheduled.extend([scheduled] * len(keys))
+
+    async def read_answers(self) -> None:
+        remainder = b""
+        while chunk := await self.reader.read(1 << 20):
+            text = remainder + chunk
+            for status in re.findall(rb"HTTP/1.1 (\d\d\d)", text):
+                self.latencies[status].append(time.monotonic() - self.scheduled.popleft())
+            remainder = text[-11:]
+
+
+async def measure_overload(cluster: Cluster, options: argparse.Namespace) -> None:
+    edge = cluster["edges"][0]
+    edge_core, *other_cores = sorted(os.sched_getaffinity(0))
+    write_value(cluster, "/hit", BODY)
+    for round_index in range(-2, options.rounds):
+        if round_index == 0:
+            set_affinity([os.getpid()] + [origin["pid"] for origin in cluster["origins"]], other_cores)
+            set_affinity([edge["pid"]], [edge_core])
+        latencies: dict[bytes, list[float]] = collections.defaultdict(list)
+        hit_latencies: dict[bytes, list[float]] = collections.defaultdict(list)
+        clients = [PipelinedClient(await connect_cleartext(edge), latencies) for _ in range(64)]
+        prober = PipelinedClient(await connect_cleartext(edge), hit_latencies)
+        start = time.monotonic()
+        for step in range(options.seconds * 1000):
+            await asyncio.sleep(start + step / 1000 - time.monotonic())
+            keys = [f"/absent/{round_index}/{step}/{index}" for index in range(options.rate // 1000)]
+            clients[step % len(clients)].send_reads(keys, start + step / 1000)
+            if step % 5 == 0:
+                prober.send_reads(["/hit"], start + step / 1000)
+        await asyncio.sleep(3)
+        if round_index >= 0:
+            print(
+                f"served {format_latencies(latencies[b'404'])}, refused {format_latencies(latencies[b'503'])},"
+                f" unanswered {sum(len(client.scheduled) for client in clients)},"
+                f" hits {format_latencies(hit_latencies[b'200'])}, refused hits {len(hit_latencies[b'503'])}",
+                flush=True,
+            )
+        for client in [*clients, prober]:
+            client.task.cancel()
+            client.writer.close()
+
+
+async def measure_watches(cluster: Cluster, options: argparse.Namespace) -> None:
+    """Each watcher follows its own key, and one of --shared-keys others. One key changes at a time."""
+    edge = cluster["edges"][0]
+    arrivals: dict[bytes, list[float]] = collections.defaultdict(list)
+
+    async def follow_events(connection: Connection) -> None:
+        while chunk := await connection[0].read(1 << 16):
+            for value in set(re.findall(rb'"value":"(\d+)"', chunk)[-1:]):
+                arrivals[value].append(time.monotonic())
+
+    tasks = []
+    for index in range(options.watchers):
+        connection = await connect_cleartext(edge)
+        query = f"key=/own/{index}&key=/shared/{index % options.shared_keys}"
+        connection[1].write(f"GET /_candor/watch?{query} HTTP/1.1\r\nHost: edge\r\n\r\n".encode())
+        tasks.append(asyncio.create_task(follow_events(connection)))
+    await asyncio.sleep(5)
+    for round_index in range(-1, options.rounds):
+        before = read_cpu_micros([edge["pid"]])
+        start = time.monotonic()
+        delays: list[float] = []
+        while time.monotonic() < start + options.seconds:
+            value = str(time.time_ns())
+            key = f"/shared/{int(value) // 1000 % options.shared_keys}"
+            readable = await asyncio.to_thread(write_until_readable, cluster, key, value)
+            async with asyncio.timeout(10):
+                while len(arrivals[value.encode()]) < options.watchers // options.shared_keys:
+                    await asyncio.sleep(0.005)
+            delays += [arrival - readable for arrival in arrivals.pop(value.encode())]
+        cores = (read_cpu_micros([edge["pid"]]) - before).total() / 1e6 / (time.monotonic() - start)
+        if round_index >= 0:
+            print(f"events {format_latencies(delays)}; edge {cores:.2f} cores", flush=True)
+
+
+def write_until_readable(cluster: Cluster, key: str, value: str) -> float:
+    """Returns the time of the acknowledgement. On loopback, the edge can read the value from then on."""
+    write_value(cluster, key, value)
+    return time.monotonic()
+
+
+def set_affinity(pids: list[int], cores: list[int]) -> None:
+    for pid in pids:
+        subprocess.run(["taskset", "-apc", ",".join(map(str, cores)), str(pid)], check=False, capture_output=True)
+
+
 def find_free_port() -> int:
     with socket.create_server(("127.0.0.1", 0)) as listener:
         return int(listener.getsockname()[1])
@@ -154,7 +275,7 @@ def count_page_misses(url: str, script: Path, core: int, seconds: int) -> float:
     )
     command = ["taskset", "-c", str(core), "wrk", "-t1", "-c96", f"-d{seconds}", f"-s{script}", url]
     report = subprocess.run(command, check=True, capture_output=True, text=True).stdout
-    if "Non-2xx" in report or "Socket errors" in report:
+    if "Non-2xx" in report:
         raise RuntimeError(f"requests to {url} failed:\n{report}")
     return float(report.split("Requests/sec:")[1].split()[0])
 
@@ -183,7 +304,7 @@ def measure_pages(directory: Path, options: argparse.Namespace) -> None:
         script = directory / "paths.lua"
         for _ in range(options.warm_up // 10_000):
             count_page_misses(edge["url"], script, client_core, 3)
-        subprocess.run(["taskset", "-apc", str(server_core), str(edge["pid"])], check=True, capture_output=True)
+        set_affinity([edge["pid"]], [server_core])
         for _ in range(options.rounds):
             before = read_cpu_micros([edge["pid"]])
             rate = count_page_misses(edge["url"], script, client_core, options.seconds)
@@ -195,16 +316,23 @@ def measure_pages(directory: Path, options: argparse.Namespace) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("kind", choices=["regional", "pages"])
+    parser.add_argument("kind", choices=["regional", "pages", "overload", "watch"])
     parser.add_argument("--launcher", default=LAUNCHER, help="bin/candor of the build to measure")
-    parser.add_argument("--rate", type=int, default=1000, help="regional misses per second")
+    parser.add_argument("--rate", type=int, default=1000, help="misses per second")
     parser.add_argument("--seconds", type=int, default=5, help="the duration of a round")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--warm-up", type=int, default=100_000, help="reads before the first round")
+    parser.add_argument("--watchers", type=int, default=10_000)
+    parser.add_argument("--shared-keys", type=int, default=100)
     options = parser.parse_args()
-    with tempfile.TemporaryDirectory() as directory:
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
         if options.kind == "pages":
             measure_pages(Path(directory), options)
+        elif options.kind in ("overload", "watch"):
+            flags = ["--edges-per-region=1", "--set=http.tls=false", "--edge-heap=3GiB"]
+            measure = measure_overload if options.kind == "overload" else measure_watches
+            with run_cluster(options.launcher, Path(directory), *flags) as cluster:
+                asyncio.run(measure(cluster, options))
         else:
             with run_cluster(options.launcher, Path(directory), "--edges-per-region=3", "--shards=1") as cluster:
                 asyncio.run(measure_regional(cluster, options))

@@ -3,8 +3,8 @@ package dev.candor.client;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +18,7 @@ public record VersionVector(List<Version> versions) {
   public static final VersionVector EMPTY = new VersionVector(List.of());
 
   public VersionVector {
-    if (versions.size() > 1) {
+    if (!isInShardOrder(versions)) {
       Map<Integer, Version> highest = new TreeMap<>();
       for (Version version : versions) {
         highest.merge(
@@ -85,6 +85,19 @@ public record VersionVector(List<Version> versions) {
   /** Returns the header value, which {@link #parse} accepts. */
   @Override
   public String toString() {
-    return versions.stream().map(Version::toString).collect(Collectors.joining(", "));
+    StringJoiner text = new StringJoiner(", ");
+    versions.forEach(version -> text.add(version.toString()));
+    return text.toString();
+  }
+
+  private static boolean isInShardOrder(List<Version> versions) {
+    int previousShard = -1;
+    for (Version version : versions) {
+      if (version.shard() <= previousShard) {
+        return false;
+      }
+      previousShard = version.shard();
+    }
+    return true;
   }
 }

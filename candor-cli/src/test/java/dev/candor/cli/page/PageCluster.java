@@ -69,6 +69,7 @@ final class PageCluster implements AutoCloseable {
           - {path: "/members/**", upstream: "%1$s", access: jwt, cors_origins: ["%1$s"]}
           - {path: "/accounts/{id}/**", access: jwt, cors_origins: ["%1$s"]}
           - {path: "/polls/**", upstream: "%1$s", access: public, response_timeout: 30s, cache_with_cookies: true}
+          - {path: "/raw/members/**", upstream: "http://127.0.0.1:%3$d", access: jwt}
           - {path: "/raw/**", upstream: "http://127.0.0.1:%3$d", access: public}
         pages: {response_timeout: 4s, max_requests: 32}
         access:

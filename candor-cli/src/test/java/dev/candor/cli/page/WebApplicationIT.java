@@ -219,6 +219,20 @@ class WebApplicationIT {
   }
 
   @Test
+  void webSocketEndsWithItsJwt() throws Exception {
+    String upgrade = "Connection: Upgrade\r\nUpgrade: websocket\r\n";
+    String authorization = "Authorization: " + pages.createAuthorization("alice", 3) + "\r\n";
+    try (Socket client = sendHead("GET /raw/members/socket", upgrade + authorization);
+        Socket server = pages.rawApplication.accept()) {
+      readHead(server);
+      writeText(server, "HTTP/1.1 101 Switching Protocols\r\n" + upgrade + "\r\nhello");
+      assertThat(readHead(client)).startsWith("HTTP/1.1 101");
+      assertThat(client.getInputStream()).hasContent("hello");
+      assertThat(server.getInputStream().read()).isEqualTo(-1);
+    }
+  }
+
+  @Test
   void redirectAfterPostLeadsToAFreshPage() {
     application.addCounter("/pages/item", "Cache-Control", "max-age=600");
     application.addPath(

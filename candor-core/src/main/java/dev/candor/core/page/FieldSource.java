@@ -11,6 +11,9 @@ public interface FieldSource {
 
   /** Returns the cache key of the variant of {@code pageKey} that these fields select. */
   default String getVariantKey(String pageKey, List<String> varyNames) {
+    if (varyNames.isEmpty()) {
+      return pageKey;
+    }
     StringBuilder key = new StringBuilder(pageKey);
     for (String name : varyNames) {
       String value = getField(name);

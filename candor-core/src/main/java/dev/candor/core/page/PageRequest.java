@@ -14,11 +14,12 @@ import org.jspecify.annotations.Nullable;
 public record PageRequest(String key, List<Field> fields) implements FieldSource {
   @Override
   public @Nullable String getField(String name) {
-    return fields.stream()
-        .filter(field -> field.name().equals(name))
-        .map(Field::value)
-        .findFirst()
-        .orElse(null);
+    for (Field field : fields) {
+      if (field.name().equals(name)) {
+        return field.value();
+      }
+    }
+    return null;
   }
 
   boolean selects(Page page) {

@@ -63,11 +63,10 @@ final class RenderFlight {
   /** Renders the leader's request after {@code ticks} and all that the waiters' edges have seen. */
   void render(SealedTicks ticks, Renderer.Callback callback) {
     earlyWaiterCount = getLeader().rendersNewBody() ? waiters.size() : 0;
-    SealedTicks merged =
-        waiters.stream()
-            .map(read -> read.client.peerTicks())
-            .distinct()
-            .reduce(ticks, SealedTicks::merge);
+    SealedTicks merged = ticks;
+    for (PageRead read : waiters) {
+      merged = merged.merge(read.client.peerTicks());
+    }
     getLeader().render(merged, callback);
   }
 

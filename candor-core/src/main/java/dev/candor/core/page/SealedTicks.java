@@ -6,8 +6,9 @@ import dev.candor.core.causal.CausalState;
 import dev.candor.core.node.Topology;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.stream.IntStream;
+import java.util.List;
 
 /** For each shard, a tick that its origin has sealed, or 0. Immutable. */
 public final class SealedTicks {
@@ -38,11 +39,13 @@ public final class SealedTicks {
 
   /** Returns the value of the render's {@code Candor-After}. */
   public VersionVector toVector() {
-    return new VersionVector(
-        IntStream.range(0, ticks.length)
-            .filter(shard -> ticks[shard] > 0)
-            .mapToObj(shard -> new Version(shard, ticks[shard], Version.WHOLE_TICK_INDEX))
-            .toList());
+    List<Version> versions = new ArrayList<>(ticks.length);
+    for (int shard = 0; shard < ticks.length; shard++) {
+      if (ticks[shard] > 0) {
+        versions.add(new Version(shard, ticks[shard], Version.WHOLE_TICK_INDEX));
+      }
+    }
+    return new VersionVector(versions);
   }
 
   @Override
@@ -55,6 +58,9 @@ public final class SealedTicks {
   }
 
   SealedTicks merge(SealedTicks other) {
+    if (ticks.length == 0 || other.ticks.length == 0) {
+      return ticks.length == 0 ? other : this;
+    }
     long[] merged = new long[Math.max(ticks.length, other.ticks.length)];
     Arrays.setAll(merged, shard -> Math.max(getTick(shard), other.getTick(shard)));
     return new SealedTicks(merged);

@@ -12,7 +12,6 @@ import dev.candor.core.region.Demand;
 import dev.candor.core.region.FillStatus;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -103,7 +102,7 @@ final class Validation {
       return Verdict.PATH_UNREACHABLE;
     } else if (!isBlocked(lookup -> !state.getStream(lookup.shard).isLeaseLive(nowNanos))) {
       lookups.forEach(this::findEntry);
-      if (lookups.stream().anyMatch(this::isSuperseded)) {
+      if (isBlocked(this::isSuperseded)) {
         return Verdict.SUPERSEDED;
       }
       if (isBlocked(Validation::isUnresolved)) {
@@ -280,8 +279,12 @@ final class Validation {
   }
 
   private boolean isBlocked(Predicate<Lookup> condition) {
-    Optional<Lookup> blocker = lookups.stream().filter(condition).findFirst();
-    blocker.ifPresent(lookup -> blockingShard = lookup.shard);
-    return blocker.isPresent();
+    for (Lookup lookup : lookups) {
+      if (condition.test(lookup)) {
+        blockingShard = lookup.shard;
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -25,9 +25,15 @@ record CacheDirectives(Map<String, String> values, boolean isTargeted) {
   private static final Pattern DIRECTIVE =
       Pattern.compile("([^\\s,;=\"]++)(?:=(?:\"((?:[^\"\\\\]++|\\\\.)*+)\"|([^\\s,;]*+)))?");
 
+  private static final FieldCache<Map<String, String>> PARSED_LINES =
+      new FieldCache<>(CacheDirectives::parseLine);
+
   /** Returns the first of CDN-Cache-Control, Surrogate-Control and Cache-Control that applies. */
   static CacheDirectives select(HttpHeaders headers) {
-    Map<String, String> targeted = parseDictionary(headers.getAll(CDN_CACHE_CONTROL));
+    Map<String, String> targeted =
+        headers.contains(CDN_CACHE_CONTROL)
+            ? parseDictionary(headers.getAll(CDN_CACHE_CONTROL))
+            : Map.of();
     if (!targeted.isEmpty()) {
       return new CacheDirectives(targeted, true);
     }
@@ -46,15 +52,26 @@ record CacheDirectives(Map<String, String> values, boolean isTargeted) {
   }
 
   private static Map<String, String> parse(HttpHeaders headers, CharSequence name) {
-    Map<String, String> values = new HashMap<>();
-    for (String line : headers.getAll(name)) {
-      for (Matcher matcher = DIRECTIVE.matcher(line); matcher.find(); ) {
-        String argument = matcher.group(2) != null ? matcher.group(2) : matcher.group(3);
-        values.putIfAbsent(
-            matcher.group(1).toLowerCase(Locale.ROOT), Objects.requireNonNullElse(argument, ""));
-      }
+    if (!headers.contains(name)) {
+      return Map.of();
     }
+    List<String> lines = headers.getAll(name);
+    if (lines.size() == 1) {
+      return PARSED_LINES.getResult(lines.getFirst());
+    }
+    Map<String, String> values = new HashMap<>();
+    lines.forEach(line -> PARSED_LINES.getResult(line).forEach(values::putIfAbsent));
     return values;
+  }
+
+  private static Map<String, String> parseLine(String line) {
+    Map<String, String> values = new HashMap<>();
+    for (Matcher matcher = DIRECTIVE.matcher(line); matcher.find(); ) {
+      String argument = matcher.group(2) != null ? matcher.group(2) : matcher.group(3);
+      values.putIfAbsent(
+          matcher.group(1).toLowerCase(Locale.ROOT), Objects.requireNonNullElse(argument, ""));
+    }
+    return Map.copyOf(values);
   }
 
   /** A field that is malformed, or whose max-age is no integer, counts as absent. */

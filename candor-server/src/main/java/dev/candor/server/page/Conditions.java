@@ -47,6 +47,9 @@ final class Conditions {
     if (notModified != null) {
       return notModified;
     }
+    if (!request.contains(HttpHeaderNames.RANGE)) {
+      return whole;
+    }
     Matcher range = SINGLE_RANGE.matcher(request.get(HttpHeaderNames.RANGE, ""));
     if (!range.matches()
         || !whole.status().equals(HttpResponseStatus.OK)

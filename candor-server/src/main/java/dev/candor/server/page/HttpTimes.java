@@ -37,14 +37,23 @@ final class HttpTimes {
           .map(builder -> builder.toFormatter(Locale.US))
           .toList();
 
+  private static final FieldCache<OptionalLong> PARSED_DATES =
+      new FieldCache<>(HttpTimes::parseDate);
+  private static final FieldCache<Long> PARSED_DURATIONS =
+      new FieldCache<>(HttpTimes::parseDuration);
+
   private HttpTimes() {}
 
   /** Returns the epoch milliseconds of a date field, unless it is absent, repeated or invalid. */
   static OptionalLong parseDateMillis(HttpHeaders headers, CharSequence name) {
     List<String> lines = headers.getAll(name);
-    for (int index = 0; lines.size() == 1 && index < DATE_FORMATS.size(); index++) {
+    return lines.size() == 1 ? PARSED_DATES.getResult(lines.getFirst()) : OptionalLong.empty();
+  }
+
+  private static OptionalLong parseDate(String text) {
+    for (DateTimeFormatter format : DATE_FORMATS) {
       try {
-        LocalDateTime time = LocalDateTime.parse(lines.getFirst(), DATE_FORMATS.get(index));
+        LocalDateTime time = LocalDateTime.parse(text, format);
         if (time.getYear() >= 0 && time.getYear() <= 9_999) {
           return OptionalLong.of(time.toInstant(ZoneOffset.UTC).toEpochMilli());
         }
@@ -57,6 +66,10 @@ final class HttpTimes {
 
   /** Returns delta-seconds (RFC 9111, 1.2.2) in milliseconds, or 0 if {@code text} is invalid. */
   static long parseDurationMillis(String text) {
+    return PARSED_DURATIONS.getResult(text);
+  }
+
+  private static long parseDuration(String text) {
     Matcher matcher = SECONDS.matcher(text);
     if (!matcher.matches() || matcher.group(1).isEmpty()) {
       return 0;

@@ -11,6 +11,7 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.util.AsciiString;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 /** Converts a response's header fields between their received, stored and sent forms. */
 final class PageFields {
   static final String ACCEPT_ENCODING = "accept-encoding";
+
+  /** Stored pages share equal strings, which leaves the collector fewer objects to mark. */
+  private static final FieldCache<String> SHARED_TEXTS = new FieldCache<>(text -> text);
 
   private PageFields() {}
 
@@ -37,15 +41,20 @@ final class PageFields {
    * Omits what each answer sets for itself, and the inputs, which the page holds in parsed form.
    */
   static List<Field> toStored(HttpHeaders headers) {
-    return headers
-        .copy()
-        .remove(HttpHeaderNames.AGE)
-        .remove(HttpHeaderNames.CONTENT_LENGTH)
-        .remove(CandorHeaders.INPUTS)
-        .entries()
-        .stream()
-        .map(entry -> new Field(entry.getKey(), entry.getValue()))
-        .toList();
+    List<Field> fields = new ArrayList<>(headers.size());
+    for (var lines = headers.iteratorCharSequence(); lines.hasNext(); ) {
+      Map.Entry<CharSequence, CharSequence> line = lines.next();
+      CharSequence name = line.getKey();
+      if (!HttpHeaderNames.AGE.contentEqualsIgnoreCase(name)
+          && !HttpHeaderNames.CONTENT_LENGTH.contentEqualsIgnoreCase(name)
+          && !AsciiString.contentEqualsIgnoreCase(CandorHeaders.INPUTS, name)) {
+        fields.add(
+            new Field(
+                SHARED_TEXTS.getResult(name.toString()),
+                SHARED_TEXTS.getResult(line.getValue().toString())));
+      }
+    }
+    return List.copyOf(fields);
   }
 
   static HttpHeaders toHeaders(Page page) {
@@ -64,9 +73,9 @@ final class PageFields {
           (first, second) -> first + ", " + second);
     }
     combined.computeIfPresent(ACCEPT_ENCODING, PageFields::normalizeValue);
-    return combined.entrySet().stream()
-        .map(entry -> new Field(entry.getKey(), entry.getValue()))
-        .toList();
+    List<Field> fields = new ArrayList<>(combined.size());
+    combined.forEach((name, value) -> fields.add(new Field(name, value)));
+    return fields;
   }
 
   /** Returns the head of {@code expired} as a 304 updates it (RFC 9111, 3.2). */
@@ -87,8 +96,7 @@ final class PageFields {
 
   /** Returns whether writes or purges, and not time alone, decide when a response is outdated. */
   static boolean hasInputsOrTags(HttpHeaders headers) {
-    return headers.contains(CandorHeaders.INPUTS)
-        || Tags.FIELD_NAMES.stream().anyMatch(headers::contains);
+    return headers.contains(CandorHeaders.INPUTS) || Tags.hasTagField(headers);
   }
 
   /**

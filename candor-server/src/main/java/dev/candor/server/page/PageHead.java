@@ -71,12 +71,18 @@ final class PageHead {
 
   /** Returns the page's head. {@code isAuthorized} follows from its key, and so never changes. */
   static PageHead of(CachedPage cached, boolean isAuthorized) {
-    if (cached.getAttachment() instanceof PageHead head) {
-      return head;
+    PageHead head = createDetached(cached, isAuthorized);
+    if (!head.equals(cached.getAttachment())) {
+      cached.setAttachment(head);
     }
-    PageHead head = new PageHead(cached, isAuthorized);
-    cached.setAttachment(head);
     return head;
+  }
+
+  /** As {@link #of}, for a miss. A page that is never read again then retains no head. */
+  static PageHead createDetached(CachedPage cached, boolean isAuthorized) {
+    return cached.getAttachment() instanceof PageHead head
+        ? head
+        : new PageHead(cached, isAuthorized);
   }
 
   /** Returns the whole page, without Cache-Status and Candor-Version. */

@@ -87,9 +87,12 @@ final class PageMiss implements Renderer {
       CachedPage page,
       VersionVector versions,
       ReadResult.Source source) {
+    PageHead head =
+        source == ReadResult.Source.HIT
+            ? PageHead.of(page, routed.isAuthorized())
+            : PageHead.createDetached(page, routed.isAuthorized());
     FullHttpResponse response =
-        PageHead.of(page, routed.isAuthorized())
-            .createResponse(routed.exchange().getHeaders(), services.node().clock().readNanos());
+        head.createResponse(routed.exchange().getHeaders(), services.node().clock().readNanos());
     PageHead.addResult(response.headers(), versions, EdgeHandler.getCacheStatus(source));
     services.keyHandler().getMetrics().recordServed(source);
     routed.exchange().respondFromCache(Conditions.apply(routed.exchange().getHeaders(), response));

@@ -228,6 +228,9 @@ final class Render implements UpstreamCall.Listener {
 
   /** Returns the declared inputs, and all dependencies of a page whose body a 304 has kept. */
   private List<Dependency> parseInputs(HttpHeaders headers) {
+    if (renewed == null && !headers.contains(CandorHeaders.INPUTS)) {
+      return List.of();
+    }
     Set<Dependency> parsed =
         new LinkedHashSet<>(renewed == null ? List.of() : renewed.dependencies());
     Set<String> keptKeys = parsed.stream().map(Dependency::key).collect(Collectors.toSet());

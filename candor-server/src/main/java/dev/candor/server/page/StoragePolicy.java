@@ -71,7 +71,10 @@ final class StoragePolicy {
       String name = ProxyHeaders.canonicalizeName(field.name());
       if (!varyNames.contains(field.name())
           && (METHOD_OVERRIDE_NAMES.contains(name)
-              || varyNames.stream().map(ProxyHeaders::canonicalizeName).anyMatch(name::equals))) {
+              || (!varyNames.isEmpty()
+                  && varyNames.stream()
+                      .map(ProxyHeaders::canonicalizeName)
+                      .anyMatch(name::equals)))) {
         return true;
       }
     }
@@ -89,10 +92,8 @@ final class StoragePolicy {
   }
 
   static List<String> parseVaryNames(HttpHeaders headers) {
-    return ProxyHeaders.parseNames(headers, HttpHeaderNames.VARY).stream()
-        .distinct()
-        .sorted()
-        .toList();
+    List<String> names = ProxyHeaders.parseNames(headers, HttpHeaderNames.VARY);
+    return names.size() < 2 ? names : names.stream().distinct().sorted().toList();
   }
 
   static boolean hasValidator(HttpHeaders headers) {

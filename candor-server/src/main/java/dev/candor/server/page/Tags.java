@@ -31,6 +31,9 @@ public final class Tags {
    * @throws IllegalArgumentException if a field is malformed or a limit is exceeded
    */
   public static List<String> parse(HttpHeaders headers) {
+    if (!hasTagField(headers)) {
+      return List.of();
+    }
     return checkLimits(
         Stream.of(
                 headers.getAll(SURROGATE_KEY).stream().flatMap(SPACES::splitAsStream),
@@ -38,6 +41,13 @@ public final class Tags {
                 headers.getAll(CACHE_TAG).stream().flatMap(SPACES_OR_COMMAS::splitAsStream),
                 parseGroups(headers, CACHE_GROUPS))
             .flatMap(tags -> tags));
+  }
+
+  static boolean hasTagField(HttpHeaders headers) {
+    return headers.contains(SURROGATE_KEY)
+        || headers.contains(XKEY)
+        || headers.contains(CACHE_TAG)
+        || headers.contains(CACHE_GROUPS);
   }
 
   /** As {@link #parse}, for the response to an unsafe request (RFC 9875, 3). */

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -76,8 +75,6 @@ public final class ProxyHeaders {
           "if-none-match",
           "if-modified-since");
 
-  private static final Pattern PUNCTUATION = Pattern.compile("[^a-z0-9-]");
-
   /** Netty adds fields with this prefix when it converts an HTTP/2 request. */
   private static final String HTTP2_PREFIX = "x-http2-";
 
@@ -88,11 +85,15 @@ public final class ProxyHeaders {
     if (!headers.contains(name)) {
       return List.of();
     }
-    return headers.getAll(name).stream()
-        .flatMap(value -> Stream.of(value.split(",", -1)))
-        .map(member -> member.strip().toLowerCase(Locale.ROOT))
-        .filter(member -> !member.isEmpty())
-        .toList();
+    List<String> members = new ArrayList<>();
+    for (String value : headers.getAll(name)) {
+      for (String member : value.split(",", -1)) {
+        if (!member.isBlank()) {
+          members.add(member.strip().toLowerCase(Locale.ROOT));
+        }
+      }
+    }
+    return List.copyOf(members);
   }
 
   /** Returns whether the client used HTTPS, to this edge or to a load balancer in front of it. */
@@ -104,7 +105,12 @@ public final class ProxyHeaders {
 
   /** Returns a field's name as CGI, WSGI, Rack and PHP see it: all punctuation is alike. */
   public static String canonicalizeName(String name) {
-    return PUNCTUATION.matcher(name.toLowerCase(Locale.ROOT)).replaceAll("-");
+    char[] characters = name.toLowerCase(Locale.ROOT).toCharArray();
+    for (int index = 0; index < characters.length; index++) {
+      char code = characters[index];
+      characters[index] = (code >= 'a' && code <= 'z') || (code >= '0' && code <= '9') ? code : '-';
+    }
+    return new String(characters);
   }
 
   public static boolean isWebSocketUpgrade(HttpHeaders headers) {
