@@ -29,6 +29,7 @@ from typing import Any
 LAUNCHER = str(Path(__file__).resolve().parents[2] / "bin" / "candor")
 BODY = "x" * 150
 CONNECTION_COUNT = 8
+ONSET_MILLIS = 3000
 Cluster = dict[str, Any]
 Connection = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 
@@ -191,12 +192,17 @@ async def measure_overload(cluster: Cluster, options: argparse.Namespace) -> Non
             await asyncio.sleep(start + step / 1000 - time.monotonic())
             keys = [f"/absent/{round_index}/{step}/{index}" for index in range(options.rate // 1000)]
             clients[step % len(clients)].send_reads(keys, start + step / 1000)
+            if step == ONSET_MILLIS:
+                onset = max(max(times, default=0) for times in latencies.values())
+                latencies.clear()
+                hit_latencies.clear()
             if step % 5 == 0:
                 prober.send_reads(["/hit"], start + step / 1000)
         await asyncio.sleep(3)
         if round_index >= 0:
             print(
-                f"served {format_latencies(latencies[b'404'])}, refused {format_latencies(latencies[b'503'])},"
+                f"slowest of the first {ONSET_MILLIS} ms: {onset * 1000:.0f} ms; then"
+                f" served {format_latencies(latencies[b'404'])}, refused {format_latencies(latencies[b'503'])},"
                 f" unanswered {sum(len(client.scheduled) for client in clients)},"
                 f" hits {format_latencies(hit_latencies[b'200'])}, refused hits {len(hit_latencies[b'503'])}",
                 flush=True,

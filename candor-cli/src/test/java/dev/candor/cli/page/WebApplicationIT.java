@@ -225,7 +225,11 @@ class WebApplicationIT {
     try (Socket client = sendHead("GET /raw/members/socket", upgrade + authorization);
         Socket server = pages.rawApplication.accept()) {
       readHead(server);
-      writeText(server, "HTTP/1.1 101 Switching Protocols\r\n" + upgrade + "\r\nhello");
+      writeText(
+          server,
+          "HTTP/1.1 101 Switching Protocols\r\nSec-WebSocket-Accept: key\r\n"
+              + upgrade
+              + "\r\nhello");
       assertThat(readHead(client)).startsWith("HTTP/1.1 101");
       assertThat(client.getInputStream()).hasContent("hello");
       assertThat(server.getInputStream().read()).isEqualTo(-1);

@@ -5,6 +5,7 @@ import dev.candor.core.cache.Entry;
 import dev.candor.core.edge.ReadRequest;
 import dev.candor.core.edge.ReadResult;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,6 @@ public interface EdgeReader {
   /** Returns the entry that answers the read from memory now, or null. Takes no lock. */
   @Nullable Entry findHit(String key, List<Version> after);
 
-  /** Runs the read on the mesh thread, and calls back once, on any thread, within 2 s. */
-  void read(ReadRequest request, Consumer<ReadResult> callback);
+  /** Runs the read on the mesh thread, and calls back once, on {@code executor}, within 2 s. */
+  void read(ReadRequest request, Executor executor, Consumer<ReadResult> callback);
 }

@@ -10,6 +10,7 @@ import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.node.Topology;
 import dev.candor.server.transport.MeshTransport;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,21 +18,35 @@ import org.jspecify.annotations.Nullable;
 final class MeshReader implements EdgeReader {
 
   private final HitPath hitPath;
-  private final Topology topology;
+
   private final LeaseClock clock;
   private final ReadQueue queue;
 
   MeshReader(EdgeNode node, Topology topology, LeaseClock clock, MeshTransport transport) {
 
     this.hitPath = node.getHitPath();
-    this.topology = topology;
+
     this.clock = clock;
     this.queue =
         new ReadQueue(
             transport,
             clock::readNanos,
-            read -> node.read(read.request, read, clock.readNanos()),
-            this::refuseRead);
+            new ReadQueue.Backend() {
+              @Override
+              public void startRead(ReadRequest request, Consumer<ReadResult> callback) {
+                node.read(request, callback, clock.readNanos());
+              }
+
+              @Override
+              public int getShard(String key) {
+                return topology.getShard(key);
+              }
+
+              @Override
+              public long getRoundTripNanos(int shard) {
+                return node.getCausalState().getStream(shard).getLeaseAgeNanos(clock.readNanos());
+              }
+            });
   }
 
   @Override
@@ -40,11 +55,7 @@ final class MeshReader implements EdgeReader {
   }
 
   @Override
-  public void read(ReadRequest request, Consumer<ReadResult> callback) {
-    queue.submit(new ReadQueue.Read(request, callback));
-  }
-
-  private void refuseRead(ReadQueue.Read read, ReadResult.Cause cause) {
-    read.accept(new ReadResult.Refused(cause, topology.getShard(read.request.keys().getFirst())));
+  public void read(ReadRequest request, Executor executor, Consumer<ReadResult> callback) {
+    queue.submit(request, executor, callback);
   }
 }

@@ -6,115 +6,128 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.slf4j.LoggerFactory;
 
 /**
- * Hands reads to the thread that runs them, in batches, and refuses at once those that the thread
- * could not start in time.
- *
- * <p>The thread is overloaded when the first read of every batch has waited longer than the target
- * for a whole interval, as in CoDel. One pause or burst therefore refuses nothing. The queue is
- * then limited to the keys that the thread takes within the target delay, by Little's law.
+ * Hands the reads that the {@link ReadLimiter} admits to the read thread, in batches, and times
+ * them.
  */
 final class ReadQueue {
-  static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-  static final int MAX_KEY_COUNT = 32_768;
-  private static final long INTERVAL_NANOS = 5 * TARGET_DELAY_NANOS;
+  /** For the way to the read thread and back. Hits wait in the same event loops. */
+  private static final long MAX_LOCAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
-  /** Passes on only its first result, because a read that has thrown may still time out. */
-  static final class Read implements Consumer<ReadResult> {
-    final ReadRequest request;
-    private final Consumer<ReadResult> callback;
-    private boolean isAnswered;
+  /** Beyond the round trip to the read's farthest shard. */
+  private static final long MAX_REMOTE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    Read(ReadRequest request, Consumer<ReadResult> callback) {
-      this.request = request;
-      this.callback = callback;
-    }
+  /** The edge's read rule. */
+  interface Backend {
+    /** Runs on the read thread, as does {@code callback}. */
+    void startRead(ReadRequest request, Consumer<ReadResult> callback);
 
-    @Override
-    public void accept(ReadResult result) {
-      if (!isAnswered) {
-        isAnswered = true;
-        callback.accept(result);
-      }
-    }
+    int getShard(String key);
+
+    /** Returns an estimate from any thread. */
+    long getRoundTripNanos(int shard);
   }
 
   private final Executor thread;
   private final LongSupplier clock;
-  private final Consumer<Read> starter;
-  private final BiConsumer<Read, ReadResult.Cause> refuser;
+  private final Backend backend;
+  private final ReadLimiter limiter = new ReadLimiter();
   private final Runnable drainTask = this::drainBatch;
   private List<Read> batch = new ArrayList<>();
-  private int keyCount;
-  private int keyLimit = MAX_KEY_COUNT;
-  private long batchStartNanos;
-  private long lateNanos;
 
-  ReadQueue(
-      Executor thread,
-      LongSupplier clock,
-      Consumer<Read> starter,
-      BiConsumer<Read, ReadResult.Cause> refuser) {
-    this.refuser = refuser;
+  ReadQueue(Executor thread, LongSupplier clock, Backend backend) {
     this.thread = thread;
     this.clock = clock;
-    this.starter = starter;
+    this.backend = backend;
   }
 
-  /** Queues or refuses {@code read}. Thread-safe. */
-  void submit(Read read) {
-    if (!offer(read)) {
-      refuser.accept(read, ReadResult.Cause.OVERLOADED);
+  /** Queues or refuses a read, and runs {@code callback} once on {@code executor}. Thread-safe. */
+  void submit(ReadRequest request, Executor executor, Consumer<ReadResult> callback) {
+    if (!limiter.tryAcquire(request.keys().size())) {
+      executor.execute(() -> callback.accept(createRefusal(request, ReadResult.Cause.OVERLOADED)));
+    } else if (addRead(new Read(request, executor, callback))) {
+      thread.execute(drainTask);
     }
   }
 
-  private boolean offer(Read read) {
-    synchronized (this) {
-      if (keyCount >= keyLimit) {
-        return false;
-      }
-      keyCount += read.request.keys().size();
-      batch.add(read);
-      if (batch.size() > 1) {
-        return true;
-      }
-      batchStartNanos = clock.getAsLong();
-    }
-    thread.execute(drainTask);
-    return true;
-  }
-
-  private void drainBatch() {
-    for (Read read : takeBatch()) {
-      try {
-        starter.accept(read);
-      } catch (RuntimeException e) {
-        LoggerFactory.getLogger(ReadQueue.class)
-            .error("The read of {} failed", read.request.keys(), e);
-        refuser.accept(read, ReadResult.Cause.INTERNAL_ERROR);
-      }
-    }
+  /** Returns whether {@code read} begins a batch. */
+  private synchronized boolean addRead(Read read) {
+    batch.add(read);
+    return batch.size() == 1;
   }
 
   private synchronized List<Read> takeBatch() {
-    long delayNanos = clock.getAsLong() - batchStartNanos;
-    if (delayNanos <= TARGET_DELAY_NANOS) {
-      keyLimit = Math.min(MAX_KEY_COUNT, keyLimit + keyLimit / 4);
-      lateNanos = keyLimit == MAX_KEY_COUNT ? 0 : lateNanos;
-    } else if (lateNanos < INTERVAL_NANOS) {
-      lateNanos += Math.min(delayNanos, INTERVAL_NANOS / 2);
-    } else {
-      keyLimit =
-          (int) Math.max(ReadRequest.MAX_KEY_COUNT, keyCount * TARGET_DELAY_NANOS / delayNanos);
-    }
     List<Read> reads = batch;
     batch = new ArrayList<>();
-    keyCount = 0;
     return reads;
+  }
+
+  private void drainBatch() {
+    takeBatch().forEach(Read::start);
+  }
+
+  private ReadResult createRefusal(ReadRequest request, ReadResult.Cause cause) {
+    return new ReadResult.Refused(cause, backend.getShard(request.keys().getFirst()));
+  }
+
+  private final class Read implements Consumer<ReadResult> {
+    private final ReadRequest request;
+    private final Executor executor;
+    private final Consumer<ReadResult> callback;
+    private final long submittedNanos = clock.getAsLong();
+    private long startedNanos;
+    private boolean isAnswered;
+
+    Read(ReadRequest request, Executor executor, Consumer<ReadResult> callback) {
+      this.request = request;
+      this.executor = executor;
+      this.callback = callback;
+    }
+
+    void start() {
+      startedNanos = clock.getAsLong();
+      try {
+        backend.startRead(request, this);
+      } catch (RuntimeException e) {
+        LoggerFactory.getLogger(ReadQueue.class).error("The read of {} failed", request.keys(), e);
+        accept(createRefusal(request, ReadResult.Cause.INTERNAL_ERROR));
+      }
+    }
+
+    /** Passes on only the first result, because a read that has thrown may still time out. */
+    @Override
+    public void accept(ReadResult result) {
+      if (!isAnswered) {
+        isAnswered = true;
+        long remoteNanos = clock.getAsLong() - startedNanos;
+        executor.execute(() -> deliver(result, remoteNanos));
+      }
+    }
+
+    private void deliver(ReadResult result, long remoteNanos) {
+      long nowNanos = clock.getAsLong();
+      ReadLimiter.Delay delay =
+          nowNanos - submittedNanos - remoteNanos > MAX_LOCAL_DELAY_NANOS
+              ? ReadLimiter.Delay.LOCAL
+              : isLate(result, remoteNanos) ? ReadLimiter.Delay.REMOTE : ReadLimiter.Delay.NONE;
+      limiter.release(request.keys().size(), delay, nowNanos);
+      callback.accept(result);
+    }
+
+    /** A wait for an unreachable shard or a client's unknown version is no sign of overload. */
+    private boolean isLate(ReadResult result, long remoteNanos) {
+      return remoteNanos > MAX_REMOTE_DELAY_NANOS
+          && !(result instanceof ReadResult.Refused refused
+              && refused.cause() != ReadResult.Cause.TIMEOUT)
+          && request.keys().stream()
+              .allMatch(
+                  key ->
+                      remoteNanos - MAX_REMOTE_DELAY_NANOS
+                          > backend.getRoundTripNanos(backend.getShard(key)));
+    }
   }
 }

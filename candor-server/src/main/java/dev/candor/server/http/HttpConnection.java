@@ -68,6 +68,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private boolean closing;
   private boolean processing;
   private boolean flushScheduled;
+  private boolean flushDue;
+  private boolean reading;
   private boolean moving;
   private boolean awaitsFlush;
 
@@ -146,7 +148,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       return;
     }
     if (exchanges.size() <= 1) {
-      channel.flush();
+      flushDue = true;
+      flushIfDue();
       return;
     }
     flushScheduled = true;
@@ -165,6 +168,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** Ends the only exchange, and replaces HTTP with a relay to {@code peer}. */
   void startTunnel(Channel peer) {
+    channel.flush();
     exchanges.remove().release();
     input.releaseAll();
     requestComplete = true;
@@ -177,6 +181,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   void close() {
+    channel.flush();
     var _ = channel.close();
   }
 
@@ -186,12 +191,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       ReferenceCountUtil.release(message);
       return;
     }
+    reading = true;
     if (!input.offer(object)) {
       // The client must repeat the requests that are unanswered at the close (RFC 9112, 9.3.2).
       ReferenceCountUtil.release(message);
       inputEnded = true;
       closeWhenIdle = true;
     }
+    processInput();
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    reading = false;
     processInput();
   }
 
@@ -258,9 +270,26 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     } finally {
       processing = false;
     }
+    flushIfDue();
+    if (moving) {
+      return;
+    }
     channel.config().setAutoRead(!input.hasBacklog());
-    if (exchanges.isEmpty() && !closing && !flushScheduled && !awaitsFlush && channel.isActive()) {
+    if (exchanges.isEmpty()
+        && !closing
+        && !flushScheduled
+        && !flushDue
+        && !awaitsFlush
+        && channel.isActive()) {
       moveIfDue();
+    }
+  }
+
+  /** The answers to the requests of one read share a system call. */
+  private void flushIfDue() {
+    if (flushDue && !processing && (!reading || !channel.isWritable())) {
+      flushDue = false;
+      channel.flush();
     }
   }
 

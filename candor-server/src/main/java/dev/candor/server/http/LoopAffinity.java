@@ -29,6 +29,9 @@ final class LoopAffinity {
 
   void recordRequest() {
     credit = Math.max(0, credit - 1);
+    if (isGuest && shared != null) {
+      shared.recordRequest();
+    }
   }
 
   /** A page or a watch has callbacks that can outlive its exchange, so it ends all moves. */

@@ -2,6 +2,7 @@ package dev.candor.server.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -33,7 +34,20 @@ record Pipelines(ServerState server, HttpHandler handler) {
   /** A page that cancels its images or searches exceeds Netty's default of 200 in 30 s. */
   private static final int MAX_RESETS_PER_SECOND = 2_000;
 
+  /** Hits wait for one such read from each connection that floods the event loop. */
+  private static final int MAX_READ_BYTES = 8 << 10;
+
   void configure(Channel channel) {
+    if (server.getOptions().sharedLoop() != null) {
+
+      channel
+          .config()
+          .setOption(
+              ChannelOption.RECVBUF_ALLOCATOR,
+              new AdaptiveRecvByteBufAllocator(
+                      MAX_READ_BYTES / 16, MAX_READ_BYTES / 4, MAX_READ_BYTES)
+                  .maxMessagesPerRead(1));
+    }
     var tlsFactory = server.getOptions().tls();
     if (tlsFactory == null) {
       configureHttp1(channel);

@@ -18,6 +18,9 @@ public final class SharedLoop {
   private static final double MAX_HOSTING_UTILIZATION = 0.7;
   private static final int ADMISSIONS_PER_SAMPLE = 8;
 
+  /** Bounds the delay that a flood can cause. Above this rate, hand-offs are batched anyway. */
+  static final int MAX_REQUESTS_PER_SAMPLE = 500;
+
   final EventLoop loop;
   private final Predicate<String> isBriefRead;
   private final AtomicInteger admissionCount = new AtomicInteger();
@@ -25,6 +28,7 @@ public final class SharedLoop {
   private long sampledNanos;
   private long sampledCpuNanos;
   private boolean wasLate;
+  private int requestCount;
 
   SharedLoop(EventLoop loop, Predicate<String> isBriefRead) {
     this.loop = loop;
@@ -56,6 +60,14 @@ public final class SharedLoop {
     return isBusy;
   }
 
+  /** Runs on the loop. */
+  void recordRequest() {
+    if (++requestCount == MAX_REQUESTS_PER_SAMPLE) {
+      isBusy = true;
+      admissionCount.set(0);
+    }
+  }
+
   boolean tryAdmit() {
     return admissionCount.get() > 0 && admissionCount.getAndDecrement() > 0;
   }
@@ -66,8 +78,12 @@ public final class SharedLoop {
     double utilization = (double) (cpuNanos - sampledCpuNanos) / elapsedNanos;
     boolean isLate = elapsedNanos > SAMPLE_NANOS * 5 / 4;
     isBusy = utilization > MAX_HOSTING_UTILIZATION || (isLate && wasLate);
-    admissionCount.set(
-        utilization < MAX_ADMITTING_UTILIZATION && !isBusy ? ADMISSIONS_PER_SAMPLE : 0);
+    boolean hasCapacity =
+        !isBusy
+            && utilization < MAX_ADMITTING_UTILIZATION
+            && requestCount < MAX_REQUESTS_PER_SAMPLE;
+    admissionCount.set(hasCapacity ? ADMISSIONS_PER_SAMPLE : 0);
+    requestCount = 0;
     wasLate = isLate;
     sampledNanos = nowNanos;
     sampledCpuNanos = cpuNanos;

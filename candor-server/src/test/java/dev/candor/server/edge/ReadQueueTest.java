@@ -7,87 +7,122 @@ import dev.candor.core.edge.ReadResult;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Simulates a thread that starts 20 reads a millisecond. */
-class ReadQueueTest {
+/** Simulates a read thread and an owner, each of which takes a fixed time for a read. */
+class ReadQueueTest implements ReadQueue.Backend {
   private static final long MILLISECOND = 1_000_000;
-  private static final long READ_COST_NANOS = MILLISECOND / 20;
-  private static final ReadQueue.Read READ =
-      new ReadQueue.Read(new ReadRequest(List.of("/a"), List.of()), _ -> {});
+  private static final ReadResult SERVED = new ReadResult.Served(List.of(), ReadResult.Source.MISS);
+
+  private record Fill(long dueNanos, Consumer<ReadResult> callback) {}
 
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+  private final ArrayDeque<Fill> fills = new ArrayDeque<>();
   private long nowNanos;
+  private final ReadQueue queue = new ReadQueue(tasks::add, () -> nowNanos, this);
+  private long threadCostNanos = MILLISECOND / 100;
+  private long ownerCostNanos = MILLISECOND / 100;
+  private long threadFreeNanos;
+  private long ownerFreeNanos;
+  private long pathNanos;
+  private long roundTripNanos;
   private int refusedCount;
-  private long busyUntilNanos;
-  private final ReadQueue queue =
-      new ReadQueue(
-          tasks::add,
-          () -> nowNanos,
-          _ -> busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + READ_COST_NANOS,
-          (_, _) -> refusedCount++);
+  private long maxLatencyNanos;
 
-  @Test
-  void pauseRefusesNoRead() {
-    busyUntilNanos = 1_000 * MILLISECOND;
+  @Override
+  public void startRead(ReadRequest request, Consumer<ReadResult> callback) {
+    threadFreeNanos = Math.max(threadFreeNanos, nowNanos) + threadCostNanos;
+    ownerFreeNanos = Math.max(ownerFreeNanos, nowNanos) + ownerCostNanos;
+    fills.add(new Fill(ownerFreeNanos + pathNanos, callback));
+    if (request.keys().contains("/defect")) {
+      throw new IllegalStateException("a defect");
+    }
+  }
 
-    assertThat(countAdmitted(4, 5_000)).isEqualTo(20_000);
+  @Override
+  public int getShard(String key) {
+    return 0;
+  }
+
+  @Override
+  public long getRoundTripNanos(int shard) {
+    return roundTripNanos;
   }
 
   @Test
-  void overloadCostsOnlyTheExcessReads() {
+  void pauseRefusesNoRead() {
+    threadFreeNanos = 1_000 * MILLISECOND;
+    assertThat(countAdmitted(4, 5_000)).isEqualTo(20_000);
+    ownerFreeNanos = nowNanos + 1_500 * MILLISECOND;
+    assertThat(countAdmitted(4, 5_000)).isEqualTo(20_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void overloadCostsOnlyTheExcessReads(boolean isLocal) {
+    threadCostNanos = MILLISECOND / (isLocal ? 20 : 100);
+    ownerCostNanos = MILLISECOND / (isLocal ? 100 : 20);
     countAdmitted(60, 5_000);
-
     assertThat(countAdmitted(60, 5_000)).isBetween(95_000, 102_000);
-    assertThat(busyUntilNanos - nowNanos).isLessThan(2 * ReadQueue.TARGET_DELAY_NANOS);
-
+    assertThat(maxLatencyNanos).isLessThan(100 * MILLISECOND);
     countAdmitted(10, 200);
     assertThat(countAdmitted(10, 1_000)).isEqualTo(10_000);
   }
 
   @Test
-  void stalledThreadHoldsBoundedQueue() {
-    busyUntilNanos = Long.MAX_VALUE;
+  void distantShardIsNoOverload() {
+    pathNanos = 300 * MILLISECOND;
+    roundTripNanos = pathNanos;
+    assertThat(countAdmitted(50, 5_000)).isEqualTo(250_000);
+  }
 
-    assertThat(countAdmitted(100, 1_000)).isEqualTo(ReadQueue.MAX_KEY_COUNT);
+  @Test
+  void slowOwnerRefusesNoReadAtALowLoad() {
+    pathNanos = 200 * MILLISECOND;
+    assertThat(countAdmitted(1, 5_000)).isEqualTo(5_000);
+  }
+
+  @Test
+  void stalledThreadHoldsBoundedQueue() {
+    threadFreeNanos = Long.MAX_VALUE;
+    assertThat(countAdmitted(100, 1_000)).isEqualTo(ReadLimiter.MAX_KEY_COUNT);
   }
 
   @Test
   void readThatThrowsIsRefusedOnceAndItsBatchContinues() {
-    ReadResult served = new ReadResult.Served(List.of(), ReadResult.Source.MISS);
-    ReadQueue failing =
-        new ReadQueue(
-            tasks::add,
-            () -> nowNanos,
-            read -> {
-              if (read.request.keys().contains("/defect")) {
-                tasks.add(() -> read.accept(served));
-                throw new IllegalStateException("a defect");
-              }
-              read.accept(served);
-            },
-            (read, cause) -> read.accept(new ReadResult.Refused(cause, 0)));
     List<ReadResult> results = new ArrayList<>();
     for (String key : List.of("/a", "/defect", "/b")) {
-      failing.submit(new ReadQueue.Read(new ReadRequest(List.of(key), List.of()), results::add));
+      queue.submit(new ReadRequest(List.of(key), List.of()), Runnable::run, results::add);
     }
-    while (!tasks.isEmpty()) {
-      tasks.remove().run();
-    }
+    countAdmitted(0, 5);
     assertThat(results)
         .containsExactly(
-            served, new ReadResult.Refused(ReadResult.Cause.INTERNAL_ERROR, 0), served);
+            new ReadResult.Refused(ReadResult.Cause.INTERNAL_ERROR, 0), SERVED, SERVED);
   }
 
   private int countAdmitted(int readsPerMillisecond, int durationMillis) {
     refusedCount = 0;
+    maxLatencyNanos = 0;
     for (int step = 0; step < durationMillis; step++) {
       nowNanos += MILLISECOND;
+      long submittedNanos = nowNanos;
       for (int read = 0; read < readsPerMillisecond; read++) {
-        queue.submit(READ);
+        queue.submit(
+            new ReadRequest(List.of("/a"), List.of()),
+            Runnable::run,
+            result -> {
+              refusedCount += result.equals(SERVED) ? 0 : 1;
+              maxLatencyNanos = Math.max(maxLatencyNanos, nowNanos - submittedNanos);
+            });
       }
-      if (busyUntilNanos <= nowNanos && !tasks.isEmpty()) {
+      if (threadFreeNanos <= nowNanos && !tasks.isEmpty()) {
         tasks.remove().run();
+      }
+      while (!fills.isEmpty() && fills.peek().dueNanos <= nowNanos) {
+        fills.remove().callback.accept(SERVED);
       }
     }
     return readsPerMillisecond * durationMillis - refusedCount;

@@ -54,6 +54,13 @@ class SharedLoopTest {
   }
 
   @Test
+  void floodLeavesBeforeTheNextSample() throws IOException {
+    RawClient client = connectGuest(HttpOptions.createDefault());
+    assertThat(readRepeatedly(client, "/miss", SharedLoop.MAX_REQUESTS_PER_SAMPLE))
+        .isEqualTo("/miss false");
+  }
+
+  @Test
   void pipelinedResponsesKeepTheirOrderAcrossMoves() throws IOException {
     RawClient client = connectGuest(HttpOptions.createDefault());
     for (int round = 0; round < 20; round++) {

@@ -21,6 +21,7 @@ import dev.candor.server.http.ProblemException;
 import dev.candor.server.http.Requests;
 import dev.candor.server.http.Responses;
 import dev.candor.server.http.ValueResponses;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
@@ -35,6 +36,11 @@ import java.util.stream.IntStream;
 /** The client port of an edge: reads of stored keys, and snapshots. */
 public final class EdgeHandler implements HttpHandler {
   static final String SNAPSHOT_PATH = "/_candor/snapshot";
+
+  /** Encoded once, because a flood is refused at its full rate. */
+  private static final FullHttpResponse OVERLOADED =
+      Problem.createRefusal("overloaded", ReadResult.Cause.OVERLOADED.getDescription())
+          .toResponse();
 
   private final EdgeReader reader;
   private final int shardCount;
@@ -167,9 +173,7 @@ public final class EdgeHandler implements HttpHandler {
             case ReadResult.Refused refused -> sendRefusal(exchange, refused);
           }
         };
-    reader.read(
-        new ReadRequest(List.of(key), List.of(held)),
-        result -> exchange.execute(() -> answer.accept(result)));
+    reader.read(new ReadRequest(List.of(key), List.of(held)), exchange::execute, answer);
   }
 
   /** Returns the normalized keys of a snapshot or a watch. */
@@ -197,14 +201,13 @@ public final class EdgeHandler implements HttpHandler {
     exchange.recordMiss();
     reader.read(
         request,
-        result ->
-            exchange.execute(
-                () -> {
-                  switch (result) {
-                    case ReadResult.Served served -> onServed.accept(served);
-                    case ReadResult.Refused refused -> sendRefusal(exchange, refused);
-                  }
-                }));
+        exchange::execute,
+        result -> {
+          switch (result) {
+            case ReadResult.Served served -> onServed.accept(served);
+            case ReadResult.Refused refused -> sendRefusal(exchange, refused);
+          }
+        });
   }
 
   private void sendValue(HttpExchange exchange, Value value, ReadResult.Source source) {
@@ -246,6 +249,11 @@ public final class EdgeHandler implements HttpHandler {
   /** Counts a refusal and answers 503. */
   public void sendRefusal(HttpExchange exchange, ReadResult.Refused refused) {
     metrics.recordRefused(refused.cause());
+    if (refused.cause() == ReadResult.Cause.OVERLOADED) {
+      exchange.respond(
+          OVERLOADED.replace(Unpooled.wrappedBuffer(OVERLOADED.content().nioBuffer())));
+      return;
+    }
     exchange.respond(
         Problem.createRefusal(
             refused.cause().name().toLowerCase(Locale.ROOT),

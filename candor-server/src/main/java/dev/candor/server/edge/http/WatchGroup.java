@@ -14,6 +14,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -90,12 +91,12 @@ final class WatchGroup {
     return needsRead;
   }
 
-  void startRead(Consumer<ReadResult> callback) {
+  void startRead(Executor loop, Consumer<ReadResult> callback) {
     watchers.addAll(newWatchers);
     newWatchers.clear();
     hasLaggingWatcher = false;
     readStampNanos = computeLeaseStamp(source.clock().readNanos());
-    source.reader().read(request, callback);
+    source.reader().read(request, loop, callback);
   }
 
   void onResult(ReadResult result) {

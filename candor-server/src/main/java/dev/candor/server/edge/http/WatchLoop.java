@@ -62,13 +62,12 @@ final class WatchLoop {
       WatchGroup group = readQueue.remove();
       readCount++;
       group.startRead(
-          result ->
-              loop.execute(
-                  () -> {
-                    readCount--;
-                    startReads();
-                    group.onResult(result);
-                  }));
+          loop,
+          result -> {
+            readCount--;
+            startReads();
+            group.onResult(result);
+          });
     }
   }
 }

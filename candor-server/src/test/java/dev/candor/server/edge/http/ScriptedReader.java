@@ -13,6 +13,7 @@ import dev.candor.server.edge.EdgeReader;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /** An {@link EdgeReader} whose values and verdict a test sets. */
@@ -40,7 +41,8 @@ final class ScriptedReader implements EdgeReader {
   }
 
   @Override
-  public void read(ReadRequest request, Consumer<ReadResult> callback) {
+  public void read(ReadRequest request, Executor executor, Consumer<ReadResult> receiver) {
+    Consumer<ReadResult> callback = result -> executor.execute(() -> receiver.accept(result));
     lastAfter = request.after();
     readListener.run();
     List<Value> values = request.keys().stream().map(key -> entries.get(key).getValue()).toList();
