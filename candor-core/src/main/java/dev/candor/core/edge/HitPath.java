@@ -5,6 +5,7 @@ import dev.candor.core.cache.Entry;
 import dev.candor.core.cache.EntryCache;
 import dev.candor.core.causal.CausalState;
 import dev.candor.core.causal.ShardStream;
+import dev.candor.core.lease.Stamps;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +64,18 @@ public final class HitPath {
     return stream.isLeaseLive(nowNanos)
         && state.getFloor() <= stream.getReceivedTick()
         && !entry.isInvalidated();
+  }
+
+  /**
+   * Returns the stamp until which the shard's valid entries were current, or {@link Stamps#NONE} if
+   * none of them is a hit. Call it before loading the entries.
+   */
+  public long getServingStampNanos(int shard, long nowNanos) {
+    ShardStream stream = state.getStream(shard);
+    long stampNanos = nowNanos - stream.getLeaseAgeNanos(nowNanos);
+    return stream.isLeaseLive(nowNanos) && state.getFloor() <= stream.getReceivedTick()
+        ? stampNanos
+        : Stamps.NONE;
   }
 
   private boolean isApplied(Version version) {

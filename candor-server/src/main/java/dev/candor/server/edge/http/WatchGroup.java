@@ -66,8 +66,37 @@ final class WatchGroup {
     watcher.setLagListener(() -> hasLaggingWatcher = true);
   }
 
+  ReadRequest getRequest() {
+    return request;
+  }
+
   boolean isUnused() {
     return !isReading && watchers.isEmpty() && newWatchers.isEmpty();
+  }
+
+  /**
+   * Returns true if {@link #pollNeedsRead} has nothing to do. It runs for every group in every
+   * poll, so it loads little besides the entries.
+   *
+   * @param servingStampsNanos for each shard, the stamp of its lease, or {@link Stamps#NONE} if it
+   *     cannot serve hits
+   */
+  boolean renewIfUnchanged(long[] servingStampsNanos, long nowNanos) {
+    if (hasLaggingWatcher || nowNanos >= heartbeatNanos) {
+      return false;
+    }
+    long oldestNanos = Long.MAX_VALUE;
+    for (int index = 0; index < shards.length; index++) {
+      Entry entry = entries[index];
+      if (entry == null
+          || entry.isInvalidated()
+          || servingStampsNanos[shards[index]] == Stamps.NONE) {
+        return false;
+      }
+      oldestNanos = Math.min(oldestNanos, servingStampsNanos[shards[index]]);
+    }
+    stampNanos = oldestNanos;
+    return true;
   }
 
   /** Sends what is due. If it returns true, the caller must call {@link #startRead} once. */
@@ -84,6 +113,9 @@ final class WatchGroup {
       heartbeatNanos = nowNanos + HEARTBEAT_NANOS;
       watchers.removeIf(watcher -> !watcher.sendHeartbeat());
       newWatchers.removeIf(watcher -> !watcher.sendHeartbeat());
+      if (isUnused()) {
+        heartbeatNanos = Stamps.NONE;
+      }
     }
     boolean needsRead =
         !isReading && hasLeases && nowNanos >= retryNanos && (!isCurrent || hasLaggingWatcher);

@@ -3,8 +3,11 @@ package dev.candor.server.edge.http;
 import dev.candor.core.edge.ReadRequest;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
@@ -21,7 +24,8 @@ final class WatchLoop {
 
   private final WatchSource source;
   private final EventLoop loop;
-  private final Map<ReadRequest, WatchGroup> groups = new LinkedHashMap<>();
+  private final Map<ReadRequest, WatchGroup> groups = new HashMap<>();
+  private final List<WatchGroup> polledGroups = new ArrayList<>();
   private final Queue<WatchGroup> readQueue = new ArrayDeque<>();
   private int readCount;
 
@@ -34,7 +38,12 @@ final class WatchLoop {
     if (groups.isEmpty()) {
       schedulePoll();
     }
-    groups.computeIfAbsent(request, _ -> new WatchGroup(source, request)).addWatcher(watcher);
+    groups.computeIfAbsent(request, this::createGroup).addWatcher(watcher);
+  }
+
+  private WatchGroup createGroup(ReadRequest request) {
+    polledGroups.add(new WatchGroup(source, request));
+    return polledGroups.getLast();
   }
 
   private void schedulePoll() {
@@ -43,10 +52,18 @@ final class WatchLoop {
 
   private void pollGroups() {
     long nowNanos = source.clock().readNanos();
-    for (Iterator<WatchGroup> iterator = groups.values().iterator(); iterator.hasNext(); ) {
-      WatchGroup group = iterator.next();
+    long[] servingStampsNanos = new long[source.topology().shardCount()];
+    Arrays.setAll(
+        servingStampsNanos, shard -> source.hitPath().getServingStampNanos(shard, nowNanos));
+    for (int index = polledGroups.size() - 1; index >= 0; index--) {
+      WatchGroup group = polledGroups.get(index);
+      if (group.renewIfUnchanged(servingStampsNanos, nowNanos)) {
+        continue;
+      }
       if (group.isUnused()) {
-        iterator.remove();
+        groups.remove(group.getRequest());
+        Collections.swap(polledGroups, index, polledGroups.size() - 1);
+        polledGroups.removeLast();
       } else if (group.pollNeedsRead(nowNanos)) {
         readQueue.add(group);
       }
