@@ -115,6 +115,7 @@ class FillCodecTest {
       case QUERY -> new RegionMessage.Query(shard, 1, 2, query);
       case ANSWER -> new RegionMessage.Answer(shard, position, fill);
       case REFUSAL -> new RegionMessage.Refusal(shard, "/key");
+      case INTEREST -> new RegionMessage.Interest(shard, "/key");
       case NOTICE -> new RegionMessage.Notice(shard, ownership, random.nextBoolean());
       case PING ->
           new RegionMessage.Ping(random.nextLong(), random.nextBoolean(), random.nextBoolean());

@@ -13,6 +13,10 @@ public final class Entry {
   /** The approximate heap cost of an entry and its indexes, without its key and body. */
   private static final int OVERHEAD_BYTES = 256;
 
+  private static final byte CACHED = 0;
+  private static final byte OWNED = 1;
+  private static final byte OWNED_UNREAD = 2;
+
   private final String key;
   private final Value value;
   final int keyId;
@@ -28,7 +32,8 @@ public final class Entry {
   /** The next older version that is pinned. */
   @Nullable Entry older;
 
-  private boolean isOwned;
+  /** A byte, because a further field would make each entry 8 bytes larger. */
+  private byte role = CACHED;
 
   Entry(String key, int keyId, Value value) {
     this.key = key;
@@ -67,10 +72,18 @@ public final class Entry {
 
   /** Returns whether this edge holds the entry for its region. */
   public boolean isOwned() {
-    return isOwned;
+    return role != CACHED;
   }
 
-  void markOwned() {
-    isOwned = true;
+  /**
+   * Returns whether the key was pushed or copied here, and no read has used it yet. The first read
+   * is no hit, so that the leader learns of the interest. Any thread may call this.
+   */
+  public boolean isUnread() {
+    return role == OWNED_UNREAD;
+  }
+
+  void markOwned(boolean isUnread) {
+    role = isUnread ? OWNED_UNREAD : OWNED;
   }
 }

@@ -16,19 +16,40 @@ import org.jspecify.annotations.Nullable;
 
 /** Every version that an edge holds, and the ticks at which each is known to be current. */
 public final class EntryStore implements Invalidator {
+  /** Where a fill came from. */
+  public enum Source {
+    /**
+     * An answer of another edge. Every other source makes this edge hold the key for its region.
+     */
+    QUERY,
+    REQUEST,
+    PUSH,
+    /** It is not pinned while it is the newest, or the copy of a slot would displace every pin. */
+    COPY
+  }
+
   /** The cached entries that one step of a drop visits, in about a millisecond. */
   static final int DROP_STEP_SIZE = 4_096;
 
   private final CausalState state;
   private final EntryCache cache;
   private final Consumer<Entry> evictionListener;
+  private final Consumer<Entry> firstReadListener;
   private final KeyIdIndex[] indexes;
   private final PinnedVersions pinned;
   private final BitSet droppingShards = new BitSet();
   private Iterator<Entry> dropCursor = Collections.emptyIterator();
 
-  /** Creates a store that tells {@code evictionListener} of each entry that capacity evicts. */
-  public EntryStore(CausalState state, EntryCache cache, Consumer<Entry> evictionListener) {
+  /**
+   * Creates a store that reports each entry that capacity evicts, and the first lookup of each
+   * {@linkplain Entry#isUnread unread} key.
+   */
+  public EntryStore(
+      CausalState state,
+      EntryCache cache,
+      Consumer<Entry> evictionListener,
+      Consumer<Entry> firstReadListener) {
+    this.firstReadListener = firstReadListener;
     this.state = state;
     this.cache = cache;
     this.evictionListener = evictionListener;
@@ -68,6 +89,11 @@ public final class EntryStore implements Invalidator {
     if (newest == null) {
       return null;
     }
+    if (newest.isUnread()) {
+      newest.markOwned(false);
+      firstReadListener.accept(newest);
+    }
+
     Entry floor = newest;
     while (floor != null && floor.getVersion().tick() > tick) {
       floor = floor.older;
@@ -92,19 +118,9 @@ public final class EntryStore implements Invalidator {
   /**
    * Records a fill. It serves later reads only if no delta has overtaken it; either way the
    * returned entry answers the reads that it {@link #covers}.
-   *
-   * @param isOwner whether this edge holds the key for its region, and so pins it
    */
-  public Entry install(String key, ShardReader.StoredVersion fill, boolean isOwner, long nowNanos) {
-    return install(key, fill, isOwner, isOwner, nowNanos);
-  }
-
-  private Entry install(
-      String key,
-      ShardReader.StoredVersion fill,
-      boolean isOwner,
-      boolean pinsNewest,
-      long nowNanos) {
+  public Entry install(String key, ShardReader.StoredVersion fill, Source source, long nowNanos) {
+    boolean isOwner = source != Source.QUERY;
     Version version = fill.value().version();
     Entry newest = getNewest(key);
     Entry successor = null;
@@ -116,7 +132,7 @@ public final class EntryStore implements Invalidator {
     Entry entry = held != null && isHeld ? held : new Entry(key, fill.keyId(), fill.value());
     entry.validThrough = Math.max(entry.validThrough, fill.currentThrough());
     if (isOwner) {
-      entry.markOwned();
+      entry.markOwned(source != Source.REQUEST && (newest == null || newest.isUnread()));
     }
     if (successor == null) {
       if (newest != null && !newest.isCached) {
@@ -130,7 +146,7 @@ public final class EntryStore implements Invalidator {
       entry.older = held;
       successor.older = entry;
     }
-    if (isOwner && (pinsNewest || successor != null)) {
+    if (isOwner && (source != Source.COPY || successor != null)) {
       pinned.pin(entry, null, nowNanos);
     }
     return entry;
@@ -144,14 +160,6 @@ public final class EntryStore implements Invalidator {
     }
     entry.older = replaced.pinCount > 0 ? replaced : replaced.older;
     releaseIfUnused(replaced);
-  }
-
-  /**
-   * Records another owner's entry. It is not pinned while it is the newest, or the copy of a whole
-   * slot would displace every pin.
-   */
-  public Entry installCopy(String key, ShardReader.StoredVersion fill, long nowNanos) {
-    return install(key, fill, true, false, nowNanos);
   }
 
   /** Iterates over the cache. Entries may be installed and evicted between its steps. */

@@ -43,6 +43,7 @@ public final class HitPath {
   public boolean isHit(Entry entry, List<Version> after, long nowNanos) {
     return isApplied(entry.getVersion())
         && isStillHit(entry, entry.getShard(), after, nowNanos)
+        && !entry.isUnread()
         && !entry.getValue().isWithheld();
   }
 

@@ -26,7 +26,8 @@ public sealed interface FillMessage extends Message permits LogMessage, RegionMe
     NOTICE,
     PING,
     COPY,
-    COPY_ACK;
+    COPY_ACK,
+    INTEREST;
 
     private static final Type[] VALUES = values();
   }
@@ -64,6 +65,7 @@ public sealed interface FillMessage extends Message permits LogMessage, RegionMe
       case ANSWER ->
           new RegionMessage.Answer(shard, Position.decode(reader), Fill.decode(shard, reader));
       case REFUSAL -> new RegionMessage.Refusal(shard, reader.readString());
+      case INTEREST -> new RegionMessage.Interest(shard, reader.readString());
       case NOTICE ->
           new RegionMessage.Notice(shard, Ownership.decode(reader), reader.readBoolean());
       case PING ->

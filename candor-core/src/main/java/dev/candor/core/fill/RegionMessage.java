@@ -10,6 +10,7 @@ public sealed interface RegionMessage extends FillMessage
     permits RegionMessage.Query,
         RegionMessage.Answer,
         RegionMessage.Refusal,
+        RegionMessage.Interest,
         RegionMessage.Notice,
         RegionMessage.Ping,
         Copy,
@@ -71,6 +72,21 @@ public sealed interface RegionMessage extends FillMessage
     @Override
     public Type type() {
       return Type.REFUSAL;
+    }
+
+    @Override
+    public void encodeFields(WireWriter writer) {
+      writer.writeString(key);
+    }
+  }
+
+  /**
+   * The sender has answered a read of {@code key} from a copy, so the owner renews the interest.
+   */
+  record Interest(int shard, String key) implements RegionMessage {
+    @Override
+    public Type type() {
+      return Type.INTEREST;
     }
 
     @Override

@@ -40,12 +40,12 @@ final class CacheScans {
     return scans.isEmpty();
   }
 
-  void runSteps() {
-    scans.values().removeIf(this::runStep);
+  void runSteps(long nowNanos) {
+    scans.values().removeIf(scan -> runStep(scan, nowNanos));
   }
 
   /** Returns whether the scan has ended. */
-  private boolean runStep(Scan scan) {
+  private boolean runStep(Scan scan, long nowNanos) {
     if (scan.senders.values().stream().allMatch(CopySender::isClosed)) {
       scan.senders.clear();
       if (scan.waiting.isEmpty()) {
@@ -56,7 +56,7 @@ final class CacheScans {
       scan.entries = store.iterateCached();
       scan.hasPinsLeft = true;
     }
-    if (scan.senders.values().stream().anyMatch(CopySender::isBacklogged)) {
+    if (!scan.senders.values().stream().allMatch(sender -> sender.isReadyForScan(nowNanos))) {
       return false;
     }
     for (int count = 0; count < STEP_SIZE && !scan.senders.isEmpty(); count++) {

@@ -25,6 +25,9 @@ final class CopySender {
   /** A session that falls this far behind is closed, and a new one starts from the cache. */
   private static final long MAX_QUEUED_BYTES = 16 << 20;
 
+  /** After each acknowledgement, a scan pauses for this many times its delay. */
+  private static final int SCAN_PAUSE_FACTOR = 2;
+
   private final RegionContext context;
   private final int shard;
   private final Peer receiver;
@@ -41,6 +44,9 @@ final class CopySender {
   private boolean isScanning = true;
   private boolean areEvictedKeysDue;
   private boolean isClosed;
+  private boolean isCopyRejected;
+  private long scanResumeNanos = Stamps.NONE;
+  private boolean isUrgent;
 
   CopySender(RegionContext context, int shard, Peer receiver, long nowNanos) {
     this.context = context;
@@ -66,7 +72,17 @@ final class CopySender {
     return isClosed;
   }
 
-  boolean isBacklogged() {
+  /**
+   * Returns whether a scan may add entries. Unless a handover waits for it, it yields to reads: the
+   * busier either edge is, the later the acknowledgements are, and the longer its pauses.
+   */
+  boolean isReadyForScan(long nowNanos) {
+    return isClosed
+        || (!isBacklogged()
+            && (isUrgent || (unacknowledged.isEmpty() && nowNanos >= scanResumeNanos)));
+  }
+
+  private boolean isBacklogged() {
     return queuedBytes > 2 * MAX_COPY_BYTES;
   }
 
@@ -99,6 +115,10 @@ final class CopySender {
       // The receiver has forgotten this session.
       close();
     }
+    isCopyRejected =
+        !unacknowledged.isEmpty() && unacknowledged.getFirst().sequence() == ack.nextSequence();
+    scanResumeNanos =
+        nowNanos + Math.min(SCAN_PAUSE_FACTOR * (nowNanos - sentNanos), Stamps.LEASE_NANOS);
     while (!unacknowledged.isEmpty() && unacknowledged.getFirst().sequence() < ack.nextSequence()) {
       acknowledgedProgress = unacknowledged.removeFirst().progress();
       progressNanos = nowNanos;
@@ -106,7 +126,8 @@ final class CopySender {
   }
 
   /** Sends the copies that are due. The one that empties the queue carries {@code progress}. */
-  void sendCopies(Copy.Progress progress, long nowNanos) {
+  void sendCopies(Copy.Progress progress, boolean isHandover, long nowNanos) {
+    isUrgent = isHandover;
     Position position = context.state().getStream(shard).getWitness();
     if (position.lineage().incarnation() != incarnation) {
       // The new position must not vouch for values of a history that was given up.
@@ -115,14 +136,18 @@ final class CopySender {
     if (!unacknowledged.isEmpty() && nowNanos - progressNanos > Report.SILENCE_NANOS) {
       progressNanos = nowNanos;
       context.peers().watch(receiver);
-      if (isWritable()) {
+      if (isWritable() && isCopyRejected) {
+        isCopyRejected = false;
         unacknowledged.forEach(copy -> context.send(receiver.address(), copy));
+      } else if (isWritable()) {
+        // A slow receiver needs no repeats. One that has lost a copy rejects this empty one.
+        sendCopy(position, progress, 0, nowNanos);
       }
     }
     while (unacknowledged.size() < MAX_UNACKNOWLEDGED_COUNT
         && isCopyDue(progress, nowNanos)
         && isWritable()) {
-      sendCopy(position, progress, nowNanos);
+      sendCopy(position, progress, MAX_COPY_BYTES, nowNanos);
     }
   }
 
@@ -135,10 +160,9 @@ final class CopySender {
                 sentNanos, hasNews ? Report.INTERVAL_NANOS : Report.IDLE_INTERVAL_NANOS);
   }
 
-  private void sendCopy(Position position, Copy.Progress progress, long nowNanos) {
+  private void sendCopy(Position position, Copy.Progress progress, int maxBytes, long nowNanos) {
     List<Fill> fills = new ArrayList<>();
-    for (long endBytes = queuedBytes - MAX_COPY_BYTES;
-        !queue.isEmpty() && queuedBytes > endBytes; ) {
+    for (long endBytes = queuedBytes - maxBytes; !queue.isEmpty() && queuedBytes > endBytes; ) {
       queuedBytes -= queue.getFirst().getWeight();
       fills.add(context.createFill(queue.removeFirst()));
     }

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An edge's side of fills: a {@link Slot} for each shard that it reads or is a candidate for. */
 public final class EdgeFills implements StateMachine {
-  private static final long SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
   private final RegionContext context;
   private final PageOwners pageOwners;
@@ -53,7 +53,12 @@ public final class EdgeFills implements StateMachine {
   public EdgeFills(Environment environment, CausalState state, EntryCache cache) {
     int shardCount = environment.topology.shardCount();
     EvictedKeys evictedKeys = new EvictedKeys(shardCount);
-    EntryStore store = new EntryStore(state, cache, evictedKeys::onEvicted);
+    EntryStore store =
+        new EntryStore(
+            state,
+            cache,
+            evictedKeys::onEvicted,
+            entry -> getSlot(entry.getShard()).onFirstRead(entry));
     PeerMonitor peers = new PeerMonitor(environment.self, environment.network, environment.members);
     context =
         new RegionContext(
@@ -158,7 +163,7 @@ public final class EdgeFills implements StateMachine {
     boolean isScanDue = !context.scans().isIdle() && nowNanos >= nextScanNanos;
     if (isScanDue) {
       nextScanNanos = nowNanos + SCAN_INTERVAL_NANOS;
-      context.scans().runSteps();
+      context.scans().runSteps(nowNanos);
     }
     context.store().removeExpired(nowNanos);
     long deadlineNanos = isDropping ? nowNanos + SCAN_INTERVAL_NANOS : nextCheckNanos;

@@ -177,6 +177,7 @@ final class Replication {
             slot.getOwnership(),
             slot.isOwner() && !slot.isAwaiting() ? link.getCursor() : Report.NO_CURSOR,
             isHandoverRequested() && link.isLogClosed()),
+        slot.isLeaving || !slot.isOwner(),
         nowNanos);
   }
 
@@ -193,10 +194,17 @@ final class Replication {
     return null;
   }
 
+  /**
+   * A standby is kept through a pause, because its successor would need a copy of the whole slot.
+   */
   private boolean isUsable(Peer standby) {
+    boolean isKept = !slot.isLeaving && sender != null && sender.getReceiver().equals(standby);
+
     return !standby.equals(context.self())
         && !leavers.contains(standby)
-        && !context.peers().isSilent(standby, PeerMonitor.LONG_SILENCE_NANOS);
+        && !context
+            .peers()
+            .isSilent(standby, isKept ? Long.MAX_VALUE : PeerMonitor.LONG_SILENCE_NANOS);
   }
 
   /** The session to a standby that became the owner continues, so that only the rest is copied. */

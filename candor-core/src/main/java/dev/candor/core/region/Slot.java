@@ -1,6 +1,7 @@
 package dev.candor.core.region;
 
 import dev.candor.core.cache.Entry;
+import dev.candor.core.cache.EntryStore;
 import dev.candor.core.fill.Copy;
 import dev.candor.core.fill.Fill;
 import dev.candor.core.fill.FillMessage;
@@ -75,6 +76,18 @@ final class Slot {
     flights.fetch(demand, callback, nowNanos);
   }
 
+  /**
+   * Tells the leader, through the owner, that the region reads a key that it had only been sent.
+   */
+  void onFirstRead(Entry entry) {
+    Peer owner = getOwner();
+    if (state.isOwner()) {
+      interest.recordRead(entry.getKey());
+    } else if (owner != null && !owner.equals(context.self())) {
+      context.send(owner.address(), new RegionMessage.Interest(state.shard, entry.getKey()));
+    }
+  }
+
   void onMessage(Peer sender, FillMessage message, long nowNanos) {
     dueNanos = Stamps.NONE;
     switch (message) {
@@ -88,6 +101,7 @@ final class Slot {
       }
       case RegionMessage.Answer answer when state.stream.acceptPosition(answer.position()) ->
           installFill(sender, answer.fill(), false, nowNanos);
+      case RegionMessage.Interest read -> recordRead(read.key(), nowNanos);
       case RegionMessage.Refusal refusal -> flights.onRefusal(sender, refusal.key(), nowNanos);
       case LogMessage.Segment segment ->
           link.onSegment(segment, record -> installRecord(record, nowNanos), nowNanos);
@@ -172,14 +186,22 @@ final class Slot {
   }
 
   private void installRecord(LogRecord record, long nowNanos) {
-    if (record.kind() == LogRecord.Kind.PUSH) {
+    boolean isPush = record.kind() == LogRecord.Kind.PUSH;
+    if (isPush) {
       router.onPush(record.position().tick());
     }
     List<Entry> entries = new ArrayList<>(record.fills().size());
     for (Fill fill : record.fills()) {
       ShardReader.StoredVersion stored = context.restoreVersion(fill);
       if (stored != null) {
-        entries.add(context.store().install(fill.key(), stored, true, nowNanos));
+        entries.add(
+            context
+                .store()
+                .install(
+                    fill.key(),
+                    stored,
+                    isPush ? EntryStore.Source.PUSH : EntryStore.Source.REQUEST,
+                    nowNanos));
       } else if (record.kind() == LogRecord.Kind.SUFFIX
           || !state.getPlaceholders(fill.key()).isEmpty()) {
         state.addPlaceholder(fill);
@@ -194,9 +216,13 @@ final class Slot {
     ShardReader.StoredVersion stored = context.restoreVersion(fill);
     if (stored != null) {
       Entry entry =
-          isCopy
-              ? context.store().installCopy(fill.key(), stored, nowNanos)
-              : context.store().install(fill.key(), stored, false, nowNanos);
+          context
+              .store()
+              .install(
+                  fill.key(),
+                  stored,
+                  isCopy ? EntryStore.Source.COPY : EntryStore.Source.QUERY,
+                  nowNanos);
       if (isCopy) {
         replication.addCopiedEntry(sender, entry);
       }

@@ -27,7 +27,7 @@ class EntryStoreTest {
 
   private final CausalState state = new CausalState(2, 0);
   private final MapEntryCache cache = new MapEntryCache();
-  private final EntryStore store = new EntryStore(state, cache, _ -> {});
+  private final EntryStore store = new EntryStore(state, cache, _ -> {}, _ -> {});
   private final DeltaReceiver receiver = new DeltaReceiver(state, store, 0);
 
   @Test
@@ -65,7 +65,7 @@ class EntryStoreTest {
       long tick = 1 + Math.max(0, nowMillis - 10L * random.nextInt(random.nextBoolean() ? 1 : 50));
       var stored =
           new ShardReader.StoredVersion(1, new Value(new Version(0, tick, 0), "", null), tick);
-      store.install(key, stored, true, nowMillis * MILLISECOND);
+      store.install(key, stored, EntryStore.Source.PUSH, nowMillis * MILLISECOND);
       installMillis.put(new Fill(key, stored, false), nowMillis);
       if (random.nextInt(3) == 0 && cache.get(key) != null) {
         cache.evictKey(key);
@@ -114,7 +114,7 @@ class EntryStoreTest {
     return store.install(
         "/" + shard + "/" + keyId,
         new ShardReader.StoredVersion(keyId, value, TICK),
-        keyId % 2 == 0,
+        keyId % 2 == 0 ? EntryStore.Source.PUSH : EntryStore.Source.QUERY,
         1);
   }
 }

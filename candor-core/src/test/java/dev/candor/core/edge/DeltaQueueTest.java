@@ -39,7 +39,7 @@ class DeltaQueueTest {
   private final QueuedNetwork network = new QueuedNetwork();
   private final CausalState state = new CausalState(1, 0);
   private final MapEntryCache cache = new MapEntryCache();
-  private final EntryStore store = new EntryStore(state, cache, _ -> {});
+  private final EntryStore store = new EntryStore(state, cache, _ -> {}, _ -> {});
   private final DeltaQueue queue =
       new DeltaQueue(
           new DeltaReceiver(state, store, 0),
@@ -134,7 +134,7 @@ class DeltaQueueTest {
         "/key",
         new ShardReader.StoredVersion(
             KEY_ID, new Value(new Version(0, tick, 0), "text/plain", new byte[0]), tick),
-        false,
+        EntryStore.Source.QUERY,
         0);
     state.raiseFloor(state.getStream(0).getReceivedTick());
   }

@@ -35,7 +35,7 @@ final class EdgeFixture {
 
   final CausalState state = new CausalState(3, 0);
   final MapEntryCache cache = new MapEntryCache();
-  final EntryStore store = new EntryStore(state, cache, entry -> {});
+  final EntryStore store = new EntryStore(state, cache, entry -> {}, _ -> {});
   final DeltaReceiver receiver = new DeltaReceiver(state, store, 0);
   final HitPath hitPath = new HitPath(state, cache);
   long nowNanos;
@@ -87,7 +87,10 @@ final class EdgeFixture {
     Value value = new Value(new Version(getShard(key), versionTick, 0), "", body);
     Entry entry =
         store.install(
-            key, new ShardReader.StoredVersion(keyId, value, currentThrough), false, nowNanos);
+            key,
+            new ShardReader.StoredVersion(keyId, value, currentThrough),
+            EntryStore.Source.QUERY,
+            nowNanos);
     for (Fetch fetch : List.copyOf(fetches)) {
       if (fetch.demand.key().equals(key)
           && store.covers(entry, fetch.demand.tick(), fetch.demand.isExact())) {

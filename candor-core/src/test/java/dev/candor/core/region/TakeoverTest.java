@@ -255,15 +255,34 @@ class TakeoverTest {
     region.runMillis(12_000);
     region.crashEdge(standby);
 
-    assertThat(
-            region.deliveredMessages.stream()
-                .filter(Copy.class::isInstance)
-                .distinct()
-                .flatMap(copy -> ((Copy) copy).fills().stream()))
-        .map(Fill::key)
-        .containsExactly(OTHER_KEY);
+    assertThat(listCopiedKeys()).containsExactly(OTHER_KEY);
     region.assertReads(region.getOwner(), OTHER_KEY, 0);
     assertThat(region.fillLog).containsExactly("VALUE FIRST_READ", "VALUE FIRST_READ");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyIsRepeatedOnlyIfItWasLost(boolean isLost) {
+    region.deliveredMessages.clear();
+    region.isLost = matchType(Copy.class).and(_ -> isLost);
+    region.isDelayed = matchType(Copy.class);
+    region.assertReads(owner, OTHER_KEY, 1_500);
+    region.isLost = _ -> false;
+    region.isDelayed = _ -> false;
+    region.runMillis(600);
+
+    assertThat(listCopiedKeys()).containsExactly(OTHER_KEY);
+  }
+
+  @Test
+  void pausedStandbyIsNotReplaced() {
+    region.deliveredMessages.clear();
+    region.pauseEdge(standby);
+    region.assertReads(owner, OTHER_KEY, 5_000);
+    region.resumeEdge(standby);
+    region.runMillis(1_000);
+
+    assertThat(listCopiedKeys()).containsExactly(OTHER_KEY);
   }
 
   /** [RequireBetterCandidate, DirectFetch] */
@@ -313,5 +332,13 @@ class TakeoverTest {
 
     assertThat(read).containsExactly(region.getVersion(key));
     assertThat(region.fillLog).noneMatch(line -> line.startsWith("VALUE"));
+  }
+
+  private List<String> listCopiedKeys() {
+    return region.deliveredMessages.stream()
+        .filter(Copy.class::isInstance)
+        .flatMap(copy -> ((Copy) copy).fills().stream())
+        .map(Fill::key)
+        .toList();
   }
 }

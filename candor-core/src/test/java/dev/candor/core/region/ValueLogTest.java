@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.client.Version;
 import dev.candor.core.cache.Entry;
+import dev.candor.core.cache.EntryStore;
 import dev.candor.core.fill.FillMessage;
 import dev.candor.core.fill.FillObserver;
 import dev.candor.core.fill.LogMessage;
@@ -24,6 +25,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The log's rules under one owner. A name in brackets is the rule whose removal from the model gave
@@ -305,6 +307,22 @@ class ValueLogTest {
         region.assertReads(reader, KEY, 10);
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void readOfABurstAtItsOwnerOrStandbyKeepsItPushed(int rank) {
+    EntryStore store = region.getCandidate(rank).fills().getStore();
+    region.writeKeys(KEY);
+    region.writeKeys(KEY);
+    region.runMillis(100);
+    assertThat(store.getNewest(KEY)).matches(Entry::isUnread);
+    region.assertReads(region.getCandidate(rank), KEY, 5_000);
+    region.writeKeys(KEY);
+    region.runMillis(100);
+
+    assertThat(region.fillLog).containsExactly("PUSHED INVALIDATED", "PUSHED INVALIDATED");
+    assertThat(store.getNewest(KEY)).matches(entry -> !entry.isUnread());
   }
 
   @Test

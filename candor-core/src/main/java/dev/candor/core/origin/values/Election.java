@@ -87,7 +87,11 @@ final class Election {
 
   private boolean outranks(Reporter candidate, Reporter owner) {
     int advantage = candidate.report.candidacy().health() - owner.report.candidacy().health();
-    return isSilentBeside(owner, candidate)
+    boolean isOwnerLate =
+        isSilentBeside(owner, candidate)
+            && (hasValidCursor(candidate, owner)
+                || candidate.echoNanos > owner.echoNanos + NO_CURSOR_DELAY_NANOS);
+    return isOwnerLate
         || (!isSilentBeside(candidate, owner)
             && (advantage > 0 || (advantage == 0 && isYieldingTo(owner, candidate))));
   }

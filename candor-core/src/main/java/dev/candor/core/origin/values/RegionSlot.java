@@ -29,6 +29,9 @@ final class RegionSlot {
   /** Pushes may delay a requested value by this time. */
   private static final long MAX_PUSH_QUEUEING_NANOS = Report.INTERVAL_NANOS / 2;
 
+  /** Pushes stop after two missing reports, because reads wait for what a paused owner was sent. */
+  private static final long MAX_PUSH_OVERDUE_NANOS = 3 * Report.INTERVAL_NANOS / 2;
+
   /** A longer queue makes the owner refuse new misses. */
   private static final long MAX_QUEUEING_NANOS = Stamps.LEASE_NANOS / 2;
 
@@ -100,7 +103,7 @@ final class RegionSlot {
     int skippedCount = fills.size();
     Reporter owner = getOwner();
     if (owner != null
-        && owner.getOverdueNanos(nowNanos) < Report.SILENCE_NANOS
+        && owner.getOverdueNanos(nowNanos) < MAX_PUSH_OVERDUE_NANOS
         && owner.report.candidacy().roundTripNanos() < Stamps.LEASE_NANOS) {
       fills =
           pushes.selectByBudget(
