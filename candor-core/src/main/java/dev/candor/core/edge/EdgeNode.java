@@ -1,6 +1,7 @@
 package dev.candor.core.edge;
 
 import dev.candor.core.broadcast.Disseminator;
+import dev.candor.core.broadcast.Gateways;
 import dev.candor.core.cache.EntryCache;
 import dev.candor.core.causal.CausalState;
 import dev.candor.core.causal.DeltaReceiver;
@@ -65,7 +66,15 @@ public final class EdgeNode implements StateMachine {
     eligibilityTimer = new EligibilityTimer(startNanos);
     state = new CausalState(topology.shardCount(), startNanos);
 
-    environment = new EdgeFills.Environment(self, topology, network, membership, this::getDetours);
+    environment =
+        new EdgeFills.Environment(
+            self,
+            topology,
+            network,
+            membership,
+            this::getDetours,
+            members ->
+                Gateways.selectGateways(members, topology.shardCount(), settings.broadcast()));
     fills = new EdgeFills(environment, state, cache);
 
     receiver = new DeltaReceiver(state, fills.getStore(), startNanos);

@@ -1,15 +1,16 @@
 package dev.candor.core.region;
 
 import dev.candor.core.lease.Stamps;
+import dev.candor.core.node.Address;
 import dev.candor.core.node.MemberView;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.Rendezvous;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -21,6 +22,9 @@ import java.util.stream.Collectors;
 final class Assignment {
   private static final int CANDIDATE_COUNT = 3;
 
+  /** Gateways take no slots if the region has this many edges for each of them. */
+  private static final int MIN_EDGES_PER_GATEWAY = 4;
+
   /** Separates these rendezvous subjects from those of other duties. */
   private static final long SUBJECT_BASE = 1L << 40;
 
@@ -29,13 +33,19 @@ final class Assignment {
 
   private final Peer self;
   private final MemberView members;
+  private final Function<List<Peer>, Set<Address>> gatewaySelector;
   private final List<List<Peer>> candidatesByShard;
   private long revision = Long.MIN_VALUE;
   private long nextUpdateNanos = Stamps.NONE;
   private int maxSlotCount;
   private Relays relays;
 
-  Assignment(Peer self, MemberView members, int shardCount) {
+  Assignment(
+      Peer self,
+      MemberView members,
+      int shardCount,
+      Function<List<Peer>, Set<Address>> gatewaySelector) {
+    this.gatewaySelector = gatewaySelector;
     this.self = self;
     relays = new Relays(self, List.of(), Set.of());
     this.members = members;
@@ -63,50 +73,56 @@ final class Assignment {
       return false;
     }
     revision = members.getRevision();
-    List<Peer> peers = members.getMembers();
+    List<Peer> peers = listEligiblePeers();
     nextUpdateNanos = nowNanos + peers.size() * UPDATE_DELAY_PER_MEMBER_NANOS;
-    maxSlotCount = Math.ceilDiv(candidatesByShard.size(), peers.size());
-    int[][] slotCounts = new int[Math.min(CANDIDATE_COUNT, peers.size())][peers.size()];
-    long[] weights = new long[peers.size()];
-    for (int shard = 0; shard < candidatesByShard.size(); shard++) {
-      long subject = SUBJECT_BASE + shard;
-      Arrays.setAll(
-          weights, index -> Rendezvous.computeWeight(peers.get(index).address(), subject) >>> 3);
-      List<Peer> candidates = new ArrayList<>(CANDIDATE_COUNT);
-      for (int[] counts : slotCounts) {
-        int index =
-            selectBest(
-                peers,
-                weights,
-                counts,
-                candidates.isEmpty() ? "" : candidates.getFirst().address().host());
-        candidates.add(peers.get(index));
-        counts[index]++;
-        weights[index] = -1;
+    int shardCount = candidatesByShard.size();
+    maxSlotCount = Math.ceilDiv(shardCount, peers.size());
+    candidatesByShard.replaceAll(_ -> new ArrayList<>(CANDIDATE_COUNT));
+    // A standby installs every value as the owner does, so their loads are bounded together.
+    int[] dutyCounts = new int[peers.size()];
+    for (int rank = 0; rank < Math.min(CANDIDATE_COUNT, peers.size()); rank++) {
+      int maxDutyCount = Math.ceilDiv((rank + 1) * shardCount, peers.size());
+      for (int shard = 0; shard < shardCount; shard++) {
+        int index = selectBest(peers, shard, dutyCounts, maxDutyCount);
+        candidatesByShard.get(shard).add(peers.get(index));
+        dutyCounts[index]++;
       }
-      candidatesByShard.set(shard, candidates);
     }
-    relays =
-        new Relays(
-            self,
-            peers,
-            candidatesByShard.stream().map(List::getFirst).collect(Collectors.toSet()));
+    Set<Peer> owners = candidatesByShard.stream().map(List::getFirst).collect(Collectors.toSet());
+    relays = new Relays(self, peers, owners);
     return true;
   }
 
   /**
-   * Ranks by spare capacity, then by a host other than the owner's, then by weight. A negative
-   * weight excludes a member.
+   * A gateway's packets take as much of its machine as several slots, and every edge waits for it.
    */
-  private int selectBest(List<Peer> peers, long[] weights, int[] slotCounts, String ownerHost) {
+  private List<Peer> listEligiblePeers() {
+    List<Peer> peers = members.getMembers();
+    Set<Address> gateways = gatewaySelector.apply(peers);
+    return peers.size() < MIN_EDGES_PER_GATEWAY * gateways.size()
+        ? peers
+        : peers.stream().filter(peer -> !gateways.contains(peer.address())).toList();
+  }
+
+  /**
+   * Returns the index of the next candidate of {@code shard}. It ranks by spare capacity, then by a
+   * host other than the owner's, then by weight.
+   */
+  private int selectBest(List<Peer> peers, int shard, int[] dutyCounts, int maxDutyCount) {
+    List<Peer> candidates = candidatesByShard.get(shard);
+    String ownerHost = candidates.isEmpty() ? "" : candidates.getFirst().address().host();
     int bestIndex = 0;
     long bestScore = -1;
-    for (int index = 0; index < weights.length; index++) {
-      long score = weights[index] | (slotCounts[index] < maxSlotCount ? 1L << 62 : 0) | 1L << 61;
-      if (score > bestScore && peers.get(index).address().host().equals(ownerHost)) {
+    for (int index = 0; index < peers.size(); index++) {
+      Peer peer = peers.get(index);
+      long score =
+          Rendezvous.computeWeight(peer.address(), SUBJECT_BASE + shard) >>> 3
+              | (dutyCounts[index] < maxDutyCount ? 1L << 62 : 0)
+              | 1L << 61;
+      if (score > bestScore && peer.address().host().equals(ownerHost)) {
         score -= 1L << 61;
       }
-      if (score > bestScore) {
+      if (score > bestScore && !candidates.contains(peer)) {
         bestScore = score;
         bestIndex = index;
       }

@@ -18,7 +18,9 @@ import dev.candor.core.node.Topology;
 import dev.candor.core.wire.Message;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -42,13 +44,15 @@ public final class EdgeFills implements StateMachine {
    *
    * @param detours for a shard that this region does not receive directly, edges of other regions
    *     that do
+   * @param gatewaySelector returns the gateways among the given members
    */
   public record Environment(
       Peer self,
       Topology topology,
       Network network,
       MemberView members,
-      IntFunction<List<Address>> detours) {}
+      IntFunction<List<Address>> detours,
+      Function<List<Peer>, Set<Address>> gatewaySelector) {}
 
   public EdgeFills(Environment environment, CausalState state, EntryCache cache) {
     int shardCount = environment.topology.shardCount();
@@ -65,7 +69,8 @@ public final class EdgeFills implements StateMachine {
             environment,
             state,
             store,
-            new Assignment(environment.self, environment.members, shardCount),
+            new Assignment(
+                environment.self, environment.members, shardCount, environment.gatewaySelector),
             peers,
             evictedKeys,
             new AnswerOutbox(environment.network),

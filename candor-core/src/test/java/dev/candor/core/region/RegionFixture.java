@@ -32,6 +32,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -117,7 +118,8 @@ final class RegionFixture implements ShardReader, MemberView {
     Topology topology = new Topology(List.of(List.of(ORIGIN.address())), List.of(), _ -> 0);
     EdgeFills fills =
         new EdgeFills(
-            new EdgeFills.Environment(peer, topology, network.connect(peer), this, _ -> detours),
+            new EdgeFills.Environment(
+                peer, topology, network.connect(peer), this, _ -> detours, _ -> Set.of()),
             state,
             cache);
     DeltaReceiver receiver = new DeltaReceiver(state, fills.getStore(), 0);
@@ -138,7 +140,7 @@ final class RegionFixture implements ShardReader, MemberView {
 
   /** Returns the preferred owner, the standby or the spare. */
   Edge getCandidate(int rank) {
-    Assignment assignment = new Assignment(ORIGIN, this, 1);
+    Assignment assignment = new Assignment(ORIGIN, this, 1, _ -> Set.of());
     assignment.update(0);
     return edges.get(assignment.getCandidates(0).get(rank).address().port() - 1);
   }
