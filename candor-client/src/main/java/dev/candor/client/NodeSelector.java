@@ -6,8 +6,11 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
-/** Chooses among equivalent nodes: the last one that answered, then the others in turn. */
-final class NodeSelector {
+/**
+ * Chooses among equivalent nodes: the last one that answered, then the others in turn. Candor's load
+ * generator shares it; applications use {@link CandorClient}. Thread-safe.
+ */
+public final class NodeSelector {
   /** New calls avoid a node that has not responded for this long, such as a paused leader. */
   private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -17,7 +20,7 @@ final class NodeSelector {
   private boolean isAwaitingAnswer;
   private long awaitingSinceNanos;
 
-  NodeSelector(List<URI> nodes) {
+  public NodeSelector(List<URI> nodes) {
     this.nodes = nodes;
     preferredNode = nodes.getFirst();
   }
@@ -43,7 +46,7 @@ final class NodeSelector {
   }
 
   /** Returns the preferred node and then all nodes in an endless rotation. */
-  synchronized Iterator<URI> iterateNodes(long nowNanos) {
+  public synchronized Iterator<URI> iterateNodes(long nowNanos) {
     if (!isAwaitingAnswer) {
       isAwaitingAnswer = true;
       awaitingSinceNanos = nowNanos;
@@ -54,7 +57,18 @@ final class NodeSelector {
     return Stream.iterate(preferredNode, this::getNextNode).iterator();
   }
 
-  synchronized void recordAnswer(URI node) {
+  public synchronized URI getPreferredNode() {
+    return preferredNode;
+  }
+
+  /** Prefers the node after {@code node}, unless another call has already left it. */
+  public synchronized void skipNode(URI node) {
+    if (preferredNode.equals(node)) {
+      recordAnswer(getNextNode(node));
+    }
+  }
+
+  public synchronized void recordAnswer(URI node) {
     preferredNode = node;
     isAwaitingAnswer = false;
   }
