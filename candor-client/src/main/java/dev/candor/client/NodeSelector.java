@@ -7,8 +7,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
- * Chooses among equivalent nodes: the last one that answered, then the others in turn. Candor's load
- * generator shares it; applications use {@link CandorClient}. Thread-safe.
+ * Chooses among equivalent nodes: the last one that answered, then the others in turn. Candor's
+ * load generator shares it; applications use {@link CandorClient}. Thread-safe.
  */
 public final class NodeSelector {
   /** New calls avoid a node that has not responded for this long, such as a paused leader. */

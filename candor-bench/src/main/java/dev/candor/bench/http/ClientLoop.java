@@ -87,7 +87,9 @@ public final class ClientLoop implements Scheduler, Executor, AutoCloseable {
   public Endpoint createShardEndpoint(List<URI> replicaUrls, int maxConnections) {
     List<Endpoint> replicas =
         replicaUrls.stream().<Endpoint>map(url -> createEndpoint(url, maxConnections)).toList();
-    return replicas.size() == 1 ? replicas.getFirst() : new ShardEndpoint(replicaUrls, replicas, this);
+    return replicas.size() == 1
+        ? replicas.getFirst()
+        : new ShardEndpoint(replicaUrls, replicas, this);
   }
 
   /** Sends one GET request from any thread. */

@@ -1,14 +1,13 @@
 package dev.candor.bench.http;
 
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import java.util.Objects;
-import java.util.Map;
-import java.net.URI;
-import dev.candor.client.NodeSelector;
 import dev.candor.bench.clock.Scheduler;
+import dev.candor.client.NodeSelector;
+import java.net.URI;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Sends to a shard's leader, which it finds as the Java client does, but without blocking. */
 final class ShardEndpoint implements Endpoint {
@@ -18,7 +17,9 @@ final class ShardEndpoint implements Endpoint {
 
   ShardEndpoint(List<URI> urls, List<Endpoint> endpoints, Scheduler scheduler) {
     replicas =
-        IntStream.range(0, urls.size()).boxed().collect(Collectors.toMap(urls::get, endpoints::get));
+        IntStream.range(0, urls.size())
+            .boxed()
+            .collect(Collectors.toMap(urls::get, endpoints::get));
     selector = new NodeSelector(urls);
     this.scheduler = scheduler;
   }

@@ -25,7 +25,7 @@ public final class StandbyKeyIndex {
    * Must follow each write to the store.
    *
    * @param mutations the encoded {@link Mutations} of that write
-   * @param view the store after it; null on a leader, which then begins no second index
+   * @param view the store after it; null to neither begin nor load an index, as on a leader
    */
   public synchronized void applyCommit(byte[] mutations, @Nullable StoreView view) {
     if (index == null && view != null) {

@@ -72,15 +72,16 @@ final class LeaderPreference {
   }
 
   /**
-   * Returns whether this replica, as the leader, should hand over to one of {@code followers} now.
-   * The delay until the next true result doubles, in case the preferred replica cannot keep the
-   * leadership. A failover, which ended at {@code electedNanos}, is not followed by one at once.
+   * Returns whether this replica, as the leader, should hand over now, which needs all others among
+   * its current {@code followers}. The delay until the next true result doubles, in case the
+   * preferred replica cannot keep the leadership. A failover, which ended at {@code electedNanos},
+   * is not followed by one at once.
    */
   synchronized boolean tryStartHandover(List<Integer> followers, long electedNanos, long nowNanos) {
     if (!isWarm(electedNanos, nowNanos)
         || !isPreferredReady(nowNanos)
         || nowNanos - attemptNanos < backoffNanos
-        || !followers.contains(preferredIndex)) {
+        || followers.size() < replicaCount - 1) {
       return false;
     }
     boolean isRepeat = backoffNanos > 0 && nowNanos - attemptNanos < 2 * MAX_BACKOFF_NANOS;

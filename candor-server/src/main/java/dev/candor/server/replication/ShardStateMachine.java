@@ -59,6 +59,9 @@ final class ShardStateMachine extends BaseStateMachine {
   /** Intervals are random, so that neither a shard's replicas nor a host's snapshot together. */
   private static final double MIN_INTERVAL_FRACTION = 0.75;
 
+  /** In entries. A replica that lags by more catches up before it loads its key index. */
+  private static final long MAX_STANDBY_LAG = 32;
+
   private static final long POSTPONEMENT_NANOS = TimeUnit.SECONDS.toNanos(20);
 
   private final NodeConfig config;
@@ -281,8 +284,11 @@ final class ShardStateMachine extends BaseStateMachine {
               false,
               ByteBuffer.wrap(mutations),
               encodePosition(position));
-      try (StoreSnapshot view =
-          getDivision().getInfo().isLeader() ? null : getStore().openSnapshot()) {
+      RaftServer.Division division = getDivision();
+      boolean isStandby =
+          !division.getInfo().isLeader()
+              && division.getRaftLog().getNextIndex() - position.getIndex() < MAX_STANDBY_LAG;
+      try (StoreSnapshot view = isStandby ? getStore().openSnapshot() : null) {
         standbyIndex.applyCommit(mutations, view);
       }
     } catch (UncheckedIOException e) {

@@ -50,13 +50,13 @@ class LeaderPreferenceTest {
   }
 
   @Test
-  void staysWhileThePreferredReplicaLagsOrLeavesOrSharesTheHost() {
+  void staysWhileAReplicaLagsOrThePreferredOneLeavesOrSharesTheHost() {
     List<List<ReplicaConfig>> shards = createShards(1, 3, 0);
 
     assertThat(new LeaderPreference(shards, 0, 1, 0, _ -> 0).tryStartHandover(FOLLOWERS, 0, SECOND))
         .isTrue();
     assertThat(
-            new LeaderPreference(shards, 0, 1, 0, _ -> 0).tryStartHandover(List.of(2), 0, SECOND))
+            new LeaderPreference(shards, 0, 1, 0, _ -> 0).tryStartHandover(List.of(0), 0, SECOND))
         .isFalse();
     assertThat(
             new LeaderPreference(shards, 0, 1, 0, _ -> Long.MAX_VALUE)
