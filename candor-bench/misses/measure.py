@@ -4,7 +4,7 @@
 regional: the CPU time of all nodes for a read whose value another edge of the region has.
 pages:    page misses per second on one core, alternating with nginx. Needs nginx and wrk.
 overload: an open-loop flood of misses at an edge on one core, beside a reader of hits.
-watch:    the delay of watch events after their value is readable at the edge.
+watch:    the delay of watch events after the acknowledgement of their write.
 """
 
 import argparse
@@ -97,15 +97,20 @@ async def measure_regional(cluster: Cluster, options: argparse.Namespace) -> Non
     keys = [f"/keys/{index}" for index in range(options.warm_up + options.rounds * round_keys)]
     token = Path(cluster["token_file"]).read_text().strip()
     for offset in range(0, len(keys), 2000):
-        lines = "".join(json.dumps({"key": key, "value": BODY}) + "\n" for key in keys[offset:][:2000])
+        lines = "".join(
+            json.dumps({"key": key, "value": BODY}) + "\n" for key in keys[offset:][:2000]
+        )
         url = cluster["origins"][0]["url"] + "/_candor/batch"
         batch = urllib.request.Request(url, lines.encode(), {"Authorization": f"Bearer {token}"})
-        urllib.request.urlopen(batch, context=tls).close()
+        (await asyncio.to_thread(urllib.request.urlopen, batch, context=tls)).close()
     edges = []
     for edge in cluster["edges"]:
         address = urllib.parse.urlsplit(edge["url"])
         edges.append(
-            [await asyncio.open_connection(address.hostname, address.port, ssl=tls) for _ in range(CONNECTION_COUNT)]
+            [
+                await asyncio.open_connection(address.hostname, address.port, ssl=tls)
+                for _ in range(CONNECTION_COUNT)
+            ]
         )
     # Of three edges, the owner and its standby hit after any edge's read. The third one misses.
     for connections in edges:
@@ -126,7 +131,9 @@ async def measure_regional(cluster: Cluster, options: argparse.Namespace) -> Non
         idle = read_cpu_micros(pids)
         latencies = await read_keys(edges[readers[0]], keys[offset:][:round_keys], options.rate)
         added = (read_cpu_micros(pids) - idle) - (idle - before)
-        threads = ", ".join(f"{name} {micros / round_keys:.0f}" for name, micros in added.most_common(5))
+        threads = ", ".join(
+            f"{name} {micros / round_keys:.0f}" for name, micros in added.most_common(5)
+        )
         print(
             f"{added.total() / round_keys:.0f} us per read ({threads}); {len(latencies)} misses,"
             f" p50 {statistics.median(latencies):.2f} ms, p99 {statistics.quantiles(latencies, n=100)[98]:.2f} ms",
@@ -138,7 +145,9 @@ def format_latencies(seconds: list[float]) -> str:
     if len(seconds) < 2:
         return str(len(seconds))
     percentiles = statistics.quantiles(seconds, n=100, method="inclusive")
-    return f"{len(seconds)} (p50 {percentiles[49] * 1000:.1f} ms, p99 {percentiles[98] * 1000:.1f} ms)"
+    return (
+        f"{len(seconds)} (p50 {percentiles[49] * 1000:.1f} ms, p99 {percentiles[98] * 1000:.1f} ms)"
+    )
 
 
 async def connect_cleartext(node: dict[str, Any]) -> Connection:
@@ -146,11 +155,15 @@ async def connect_cleartext(node: dict[str, Any]) -> Connection:
     return await asyncio.open_connection(address.hostname, address.port)
 
 
-def write_value(cluster: Cluster, key: str, value: str) -> None:
+def write_value(cluster: Cluster, key: str, value: str) -> float:
+    """Returns the time of the acknowledgement."""
     token = Path(cluster["token_file"]).read_text().strip()
     url = cluster["origins"][0]["url"] + "/_candor/batch"
     line = json.dumps({"key": key, "value": value}).encode()
-    urllib.request.urlopen(urllib.request.Request(url, line, {"Authorization": f"Bearer {token}"})).close()
+    urllib.request.urlopen(
+        urllib.request.Request(url, line, {"Authorization": f"Bearer {token}"})
+    ).close()
+    return time.monotonic()
 
 
 class PipelinedClient:
@@ -163,7 +176,9 @@ class PipelinedClient:
         self.task = asyncio.create_task(self.read_answers())
 
     def send_reads(self, keys: list[str], scheduled: float) -> None:
-        self.writer.write("".join(f"GET {key} HTTP/1.1\r\nHost: edge\r\n\r\n" for key in keys).encode())
+        self.writer.write(
+            "".join(f"GET {key} HTTP/1.1\r\nHost: edge\r\n\r\n" for key in keys).encode()
+        )
         self.scheduled.extend([scheduled] * len(keys))
 
     async def read_answers(self) -> None:
@@ -181,7 +196,9 @@ async def measure_overload(cluster: Cluster, options: argparse.Namespace) -> Non
     write_value(cluster, "/hit", BODY)
     for round_index in range(-2, options.rounds):
         if round_index == 0:
-            set_affinity([os.getpid()] + [origin["pid"] for origin in cluster["origins"]], other_cores)
+            set_affinity(
+                [os.getpid()] + [origin["pid"] for origin in cluster["origins"]], other_cores
+            )
             set_affinity([edge["pid"]], [edge_core])
         latencies: dict[bytes, list[float]] = collections.defaultdict(list)
         hit_latencies: dict[bytes, list[float]] = collections.defaultdict(list)
@@ -190,7 +207,9 @@ async def measure_overload(cluster: Cluster, options: argparse.Namespace) -> Non
         start = time.monotonic()
         for step in range(options.seconds * 1000):
             await asyncio.sleep(start + step / 1000 - time.monotonic())
-            keys = [f"/absent/{round_index}/{step}/{index}" for index in range(options.rate // 1000)]
+            keys = [
+                f"/absent/{round_index}/{step}/{index}" for index in range(options.rate // 1000)
+            ]
             clients[step % len(clients)].send_reads(keys, start + step / 1000)
             if step == ONSET_MILLIS:
                 onset = max(max(times, default=0) for times in latencies.values())
@@ -219,7 +238,7 @@ async def measure_watches(cluster: Cluster, options: argparse.Namespace) -> None
 
     async def follow_events(connection: Connection) -> None:
         while chunk := await connection[0].read(1 << 16):
-            for value in set(re.findall(rb'"value":"(\d+)"', chunk)[-1:]):
+            for value in re.findall(rb'"value":"(\d+)"', chunk)[-1:]:
                 arrivals[value].append(time.monotonic())
 
     tasks = []
@@ -236,25 +255,23 @@ async def measure_watches(cluster: Cluster, options: argparse.Namespace) -> None
         while time.monotonic() < start + options.seconds:
             value = str(time.time_ns())
             key = f"/shared/{int(value) // 1000 % options.shared_keys}"
-            readable = await asyncio.to_thread(write_until_readable, cluster, key, value)
+            acknowledged = await asyncio.to_thread(write_value, cluster, key, value)
             async with asyncio.timeout(10):
                 while len(arrivals[value.encode()]) < options.watchers // options.shared_keys:
                     await asyncio.sleep(0.005)
-            delays += [arrival - readable for arrival in arrivals.pop(value.encode())]
+            delays += [arrival - acknowledged for arrival in arrivals.pop(value.encode())]
         cores = (read_cpu_micros([edge["pid"]]) - before).total() / 1e6 / (time.monotonic() - start)
         if round_index >= 0:
             print(f"events {format_latencies(delays)}; edge {cores:.2f} cores", flush=True)
 
 
-def write_until_readable(cluster: Cluster, key: str, value: str) -> float:
-    """Returns the time of the acknowledgement. On loopback, the edge can read the value from then on."""
-    write_value(cluster, key, value)
-    return time.monotonic()
-
-
 def set_affinity(pids: list[int], cores: list[int]) -> None:
     for pid in pids:
-        subprocess.run(["taskset", "-apc", ",".join(map(str, cores)), str(pid)], check=False, capture_output=True)
+        subprocess.run(
+            ["taskset", "-apc", ",".join(map(str, cores)), str(pid)],
+            check=False,
+            capture_output=True,
+        )
 
 
 def find_free_port() -> int:
@@ -296,14 +313,19 @@ def measure_pages(directory: Path, options: argparse.Namespace) -> None:
         server {{ listen 127.0.0.1:{nginx_port}; location / {{ proxy_pass http://backend;
           proxy_cache pages; proxy_http_version 1.1; proxy_set_header Connection ""; }} }}"""
     config = directory / "routes.yaml"
-    config.write_text(f'routes: [{{path: "/**", upstream: "http://127.0.0.1:{backend_port}", access: public}}]')
+    config.write_text(
+        f'routes: [{{path: "/**", upstream: "http://127.0.0.1:{backend_port}", access: public}}]'
+    )
     os.sched_setaffinity(0, other_cores)
     flags = ["--edges-per-region=1", "--shards=4", f"--config={config}", "--set=http.tls=false"]
     with (
         run_process(create_nginx_command(directory / "backend", other_cores[0], backend)),
         run_process(create_nginx_command(directory / "nginx", server_core, proxy)),
         run_cluster(
-            options.launcher, directory / "cluster", *flags, "--edge-java-options=-XX:ActiveProcessorCount=1"
+            options.launcher,
+            directory / "cluster",
+            *flags,
+            "--edge-java-options=-XX:ActiveProcessorCount=1",
         ) as cluster,
     ):
         edge = cluster["edges"][0]
@@ -315,13 +337,23 @@ def measure_pages(directory: Path, options: argparse.Namespace) -> None:
             before = read_cpu_micros([edge["pid"]])
             rate = count_page_misses(edge["url"], script, client_core, options.seconds)
             used = read_cpu_micros([edge["pid"]]) - before
-            peer_rate = count_page_misses(f"http://127.0.0.1:{nginx_port}", script, client_core, options.seconds)
-            threads = ", ".join(f"{name} {micros / rate / options.seconds:.1f}" for name, micros in used.most_common(5))
-            print(f"candor {rate:.0f}/s (us: {threads}), nginx {peer_rate:.0f}/s: {rate / peer_rate:.2f}x", flush=True)
+            peer_rate = count_page_misses(
+                f"http://127.0.0.1:{nginx_port}", script, client_core, options.seconds
+            )
+            threads = ", ".join(
+                f"{name} {micros / rate / options.seconds:.1f}"
+                for name, micros in used.most_common(5)
+            )
+            print(
+                f"candor {rate:.0f}/s (us: {threads}), nginx {peer_rate:.0f}/s: {rate / peer_rate:.2f}x",
+                flush=True,
+            )
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawTextHelpFormatter
+    )
     parser.add_argument("kind", choices=["regional", "pages", "overload", "watch"])
     parser.add_argument("--launcher", default=LAUNCHER, help="bin/candor of the build to measure")
     parser.add_argument("--rate", type=int, default=1000, help="misses per second")
@@ -330,8 +362,11 @@ def main() -> None:
     parser.add_argument("--warm-up", type=int, default=100_000, help="reads before the first round")
     parser.add_argument("--watchers", type=int, default=10_000)
     parser.add_argument("--shared-keys", type=int, default=100)
+    parser.add_argument(
+        "--directory", default="/dev/shm", help="holds the stores and nginx's cache"
+    )
     options = parser.parse_args()
-    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+    with tempfile.TemporaryDirectory(dir=options.directory) as directory:
         if options.kind == "pages":
             measure_pages(Path(directory), options)
         elif options.kind in ("overload", "watch"):
@@ -340,7 +375,9 @@ def main() -> None:
             with run_cluster(options.launcher, Path(directory), *flags) as cluster:
                 asyncio.run(measure(cluster, options))
         else:
-            with run_cluster(options.launcher, Path(directory), "--edges-per-region=3", "--shards=1") as cluster:
+            with run_cluster(
+                options.launcher, Path(directory), "--edges-per-region=3", "--shards=1"
+            ) as cluster:
                 asyncio.run(measure_regional(cluster, options))
 
 

@@ -23,6 +23,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
@@ -90,6 +91,20 @@ class BrowserClientIT {
         .isSorted()
         .allSatisfy(
             event -> assertThat(event.substring(0, 3)).isGreaterThanOrEqualTo(event.substring(4)));
+  }
+
+  @Test
+  void connectionThatMissesMovesToTheReadThread() {
+    URI status = URI.create(pages.edges.getFirst().adminUrl() + "/status");
+    await()
+        .untilAsserted(
+            () -> {
+              for (int index = 0; index < 8; index++) {
+                assertThat(pages.get("/absent/" + UUID.randomUUID()).statusCode()).isEqualTo(404);
+              }
+              assertThat(pages.cluster.send("GET", status, "").body())
+                  .containsPattern("\"connection_moves\" ?: ?[1-9]");
+            });
   }
 
   @Test

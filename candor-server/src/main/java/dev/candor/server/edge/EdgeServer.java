@@ -151,6 +151,7 @@ public final class EdgeServer implements ManagedNode {
     Map<String, Object> details = new LinkedHashMap<>();
     details.put("cache_bytes", cache.getByteCount());
     details.put("cache_entries", cache.getEntryCount());
+    details.put("connection_moves", sharedLoop.getMoveCount());
     details.put("eligible", node.getMembership().isEligible());
     details.put("floor", state.getFloor());
     details.put("owned_shards", node.listOwnedShards());

@@ -4,13 +4,13 @@ import io.netty.channel.EventLoop;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
 
 /**
  * The event loop that answers a handler's misses. While it has capacity to spare, it also hosts the
  * HTTP/1.1 connections that often miss, which saves two wake-ups for each miss. Under load they
- * leave, so that neither hits nor HTTP work wait behind each other's threads
- * (journal/miss-path.md).
+ * leave, so that requests cannot delay invalidations (journal/miss-path.md).
  */
 public final class SharedLoop {
   static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -24,6 +24,7 @@ public final class SharedLoop {
   final EventLoop loop;
   private final Predicate<String> isBriefRead;
   private final AtomicInteger admissionCount = new AtomicInteger();
+  private final LongAdder moveCount = new LongAdder();
   private volatile boolean isBusy;
   private long sampledNanos;
   private long sampledCpuNanos;
@@ -68,8 +69,15 @@ public final class SharedLoop {
     }
   }
 
+  /** Returns how often a connection has moved here. */
+  public long getMoveCount() {
+    return moveCount.sum();
+  }
+
   boolean tryAdmit() {
-    return admissionCount.get() > 0 && admissionCount.getAndDecrement() > 0;
+    boolean isAdmitted = admissionCount.get() > 0 && admissionCount.getAndDecrement() > 0;
+    moveCount.add(isAdmitted ? 1 : 0);
+    return isAdmitted;
   }
 
   /** A thread that lacks a processor uses little time, but its samples are repeatedly late. */
