@@ -162,3 +162,11 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples: [{labels: '{alertname="CandorStandbyMissing"}', value: 1}]
+  - name: a settings file with an error
+    interval: 15s
+    input_series:
+      - {series: 'candor_reload_failed', values: 0x70 1x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="CandorReloadFailed"}', value: 1}]

@@ -64,6 +64,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The mesh thread of {{ $labels.instance }} does not respond."
+      - alert: CandorReloadFailed
+        expr: candor_reload_failed == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} rejected its settings file, and may fail at its next start."
       - alert: CandorPeersRefused
         expr: rate(candor_mesh_errors_total{reason="refused_peer"}[2m]) > 0
         for: 5m

@@ -53,11 +53,7 @@ final class ReloadSignal {
     isPending = nodes == null;
     if (nodes != null) {
       nodes.reopenLogs();
-      try {
-        nodes.reloadRoutes(settings.call());
-      } catch (Exception e) {
-        LOGGER.error("Cannot reload the routes; the old ones stay in force: {}", e.getMessage());
-      }
+      nodes.reloadRoutes(settings);
     }
   }
 }

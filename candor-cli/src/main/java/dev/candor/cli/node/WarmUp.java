@@ -14,6 +14,8 @@ import dev.candor.server.config.Ports;
 import dev.candor.server.config.Units;
 import dev.candor.server.security.CredentialFiles;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -66,10 +68,22 @@ public final class WarmUp {
     LOGGER.info(
         "Warming up for {} on a private scratch cluster (admin.warm_up)",
         Units.formatDuration(duration));
-    try (var cluster = new ScratchCluster(secure, replicaCount)) {
-      LOGGER.info("The warm-up served {} requests", sendLoad(cluster, duration));
+    try {
+      LOGGER.info("The warm-up served {} requests", runMuted(duration, secure, replicaCount));
     } catch (IOException | RuntimeException | UnsatisfiedLinkError e) {
       LOGGER.warn("The warm-up ended early: {}", e.getMessage());
+    }
+  }
+
+  /** The log lines of the scratch cluster would read as this node's own. */
+  private static int runMuted(Duration duration, boolean secure, int replicaCount)
+      throws IOException, InterruptedException {
+    PrintStream log = System.err;
+    System.setErr(new PrintStream(OutputStream.nullOutputStream()));
+    try (var cluster = new ScratchCluster(secure, replicaCount)) {
+      return sendLoad(cluster, duration);
+    } finally {
+      System.setErr(log);
     }
   }
 

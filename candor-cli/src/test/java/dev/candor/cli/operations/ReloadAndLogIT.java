@@ -93,6 +93,7 @@ class ReloadAndLogIT {
           edge,
           "{path: /app/**, access: public, placement: {shard: 1}}",
           "placement can change only with a restart");
+      assertThat(edge.getAdmin("/metrics").body()).contains("candor_reload_failed 1");
       assertThat(edge.get("/app/page").body()).isEqualTo("1");
       assertThat(edge.get("/accounts/bob/a").statusCode()).isEqualTo(401);
 

@@ -48,6 +48,8 @@ class SuggestedCommandIT {
                       Pattern.compile("candor store accept-loss .*")
                           .matcher(Candor.run("status", "--data-dir", directory).stdout()),
                   Matcher::find);
+      assertThat(Candor.run("status", "--data-dir", directory).stdout())
+          .startsWith("Failing: refusals by the leader of shard 0");
       ProcessBuilder shell =
           Candor.createProcessBuilder(List.of()).command("sh", "-c", suggestion.group());
       Path launcher = Path.of(System.getProperty("candor.launcher"));

@@ -7,6 +7,7 @@ import dev.candor.server.config.NodeConfig;
 import dev.candor.server.config.RouteConfig;
 import dev.candor.server.log.AccessLog;
 import dev.candor.server.log.JsonLinesFile;
+import dev.candor.server.metrics.Meters;
 import dev.candor.server.transport.EventLoops;
 import dev.candor.server.transport.LinkShaper;
 import dev.candor.server.transport.MeshSettings;
@@ -23,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -47,6 +49,7 @@ public final class NodeHost implements AutoCloseable {
   private final @Nullable JsonLinesFile accessLogFile;
   private final NodeConfig firstConfig;
   private volatile List<RouteConfig> routes;
+  private volatile boolean hasReloadFailed;
 
   private NodeHost(NodeConfig first, ResourceStack resources) throws IOException {
     this.resources = resources;
@@ -103,12 +106,22 @@ public final class NodeHost implements AutoCloseable {
   }
 
   /**
-   * Puts the routes of {@code config} in force at every node, at one moment. Other settings keep
-   * their values.
-   *
-   * @throws ConfigException if the routes cannot be used, in which case nothing changes
+   * Puts the routes of {@code settings} in force at every node, at one moment. Other settings keep
+   * their values. If the routes cannot be used, it logs the cause and changes nothing.
    */
-  public synchronized void reloadRoutes(NodeConfig config) {
+  public synchronized void reloadRoutes(Callable<NodeConfig> settings) {
+    try {
+      replaceRoutes(settings.call());
+      hasReloadFailed = false;
+      LOGGER.info(
+          "Reloaded {} routes; a change of any other setting needs a restart", routes.size());
+    } catch (Exception e) {
+      hasReloadFailed = true;
+      LOGGER.error("Cannot reload the routes; the old ones stay in force: {}", e.getMessage());
+    }
+  }
+
+  private void replaceRoutes(NodeConfig config) {
     NodeConfig updated = firstConfig.withRoutes(config.routes());
     ConfigException.require(
         updated.computePlacementFingerprint() == firstConfig.computePlacementFingerprint()
@@ -130,7 +143,6 @@ public final class NodeHost implements AutoCloseable {
                       commits.forEach(Runnable::run);
                     }));
     routes = updated.routes();
-    LOGGER.info("Reloaded {} routes; a change of any other setting needs a restart", routes.size());
   }
 
   public void reopenLogs() {
@@ -179,12 +191,18 @@ public final class NodeHost implements AutoCloseable {
                     config.computePurgePlacementFingerprint(),
                     security.getCredentials(),
                     shaper);
+            PrometheusRegistry metrics = new PrometheusRegistry();
+            Meters.registerGauge(
+                metrics,
+                "candor_reload_failed",
+                "1 if the last SIGHUP left the old routes in force",
+                () -> hasReloadFailed ? 1 : 0);
             return new NodeContext(
                 config.withRoutes(routes),
                 self,
                 clock,
                 new MeshTransport(settings, meshLoop, clock),
-                new PrometheusRegistry(),
+                metrics,
                 security.getAccess(),
                 security.getCredentials(),
                 httpLoops,

@@ -5,12 +5,15 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
@@ -49,7 +52,7 @@ public final class JsonLinesFile implements AutoCloseable {
   private OutputStream output;
 
   /**
-   * Opens or creates {@code file}.
+   * Opens {@code file}, or creates it unreadable to other users, since lines name clients and keys.
    *
    * @param batchDelay how long a record waits for others, which saves wake-ups and system calls
    */
@@ -94,7 +97,12 @@ public final class JsonLinesFile implements AutoCloseable {
     try {
       return file.equals(STANDARD_OUTPUT)
           ? System.out
-          : Files.newOutputStream(file, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+          : Channels.newOutputStream(
+              Files.newByteChannel(
+                  file,
+                  Set.of(StandardOpenOption.CREATE, StandardOpenOption.APPEND),
+                  PosixFilePermissions.asFileAttribute(
+                      PosixFilePermissions.fromString("rw-r-----"))));
     } catch (IOException e) {
       throw new IOException("cannot append to the log " + file + ": " + e, e);
     }

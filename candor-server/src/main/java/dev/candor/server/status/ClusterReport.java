@@ -70,6 +70,7 @@ public record ClusterReport(
    * A shard.
    *
    * @param leader the name of the leader, or null if none answered
+   * @param isServing whether that leader is ready
    * @param lapsedEdgeCount the edges that answered and have no lease of it
    */
   public record Shard(
@@ -77,6 +78,7 @@ public record ClusterReport(
       Health health,
       String state,
       @Nullable String leader,
+      boolean isServing,
       int replicaCount,
       int answeredCount,
       int lapsedEdgeCount) {}

@@ -40,15 +40,20 @@ final class Diagnosis {
           unreachable);
       return;
     }
-    List<Integer> leaderless =
-        shards.stream().filter(shard -> shard.leader() == null).map(Shard::shard).toList();
-    addHeadline("no leader of", "shard", leaderless);
+    List<Integer> unservedShards = listShards(shards, shard -> !shard.isServing());
+    addHeadline("no leader of", "shard", listShards(shards, shard -> shard.leader() == null));
+    addHeadline(
+        "refusals by the leader of",
+        "shard",
+        listShards(shards, shard -> shard.leader() != null && !shard.isServing()));
     addHeadline("no answer from", "", listRegions(region -> region.edges().isEmpty()));
     addHeadline(
-        "reads refused in", "", listRegions(region -> !listLapsed(region, leaderless).isEmpty()));
+        "reads refused in",
+        "",
+        listRegions(region -> !listLapsed(region, unservedShards).isEmpty()));
     shards.forEach(this::examineShard);
     origins.stream().filter(Diagnosis::needsAttention).forEach(this::examineOrigin);
-    regions.forEach(region -> examineRegion(region, leaderless));
+    regions.forEach(region -> examineRegion(region, unservedShards));
     List<Unreachable> seeds = listSilent(node -> node.region() == null && node.shard() == null);
     if (!seeds.isEmpty()) {
       addFinding(
@@ -60,7 +65,7 @@ final class Diagnosis {
   }
 
   static boolean needsAttention(Origin origin) {
-    return !origin.problem().isEmpty() || origin.state().equals("not ready");
+    return !origin.problem().isEmpty() || !ReportBuilder.isReady(origin);
   }
 
   List<Finding> getFindings() {
@@ -108,6 +113,12 @@ final class Diagnosis {
                       regions.stream().anyMatch(Region::isSample) ? "sampled edge" : "edge"),
                   silence),
           silent);
+    } else if (!shard.isServing()) {
+      addFinding(
+          Health.FAILING,
+          "Shard %d is refused by its leader %s%s"
+              .formatted(shard.shard(), shard.leader(), silence),
+          silent);
     } else if (!silent.isEmpty()) {
       addFinding(
           Health.DEGRADED,
@@ -126,18 +137,18 @@ final class Diagnosis {
         List.of());
   }
 
-  private void examineRegion(Region region, List<Integer> leaderless) {
+  private void examineRegion(Region region, List<Integer> unservedShards) {
     List<Unreachable> silent = listSilent(node -> region.name().equals(node.region()));
     if (region.edges().isEmpty()) {
       addFinding(Health.FAILING, region.name() + " is cut off or down: no edge answers", silent);
       return;
     }
-    List<Edge> lapsed = listLapsed(region, leaderless);
+    List<Edge> lapsed = listLapsed(region, unservedShards);
     if (!lapsed.isEmpty()) {
       List<Integer> lapsedShards =
           lapsed.stream()
               .flatMap(edge -> edge.lapsedShards().stream())
-              .filter(shard -> !leaderless.contains(shard))
+              .filter(shard -> !unservedShards.contains(shard))
               .distinct()
               .sorted()
               .toList();
@@ -174,11 +185,15 @@ final class Diagnosis {
     }
   }
 
-  /** Lists the edges that refuse a shard which has a leader. */
-  private static List<Edge> listLapsed(Region region, List<Integer> leaderless) {
+  /** Lists the edges that refuse a shard whose leader serves. */
+  private static List<Edge> listLapsed(Region region, List<Integer> unservedShards) {
     return region.edges().stream()
-        .filter(edge -> edge.isRefusing() && !leaderless.containsAll(edge.lapsedShards()))
+        .filter(edge -> edge.isRefusing() && !unservedShards.containsAll(edge.lapsedShards()))
         .toList();
+  }
+
+  private static List<Integer> listShards(List<Shard> shards, Predicate<Shard> condition) {
+    return shards.stream().filter(condition).map(Shard::shard).toList();
   }
 
   private List<String> listRegions(Predicate<Region> condition) {

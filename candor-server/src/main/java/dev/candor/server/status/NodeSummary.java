@@ -40,7 +40,7 @@ public record NodeSummary(
         report.region(),
         report.describeState(),
         shard.shard(),
-        shard.serving(),
+        shard.serving() || report.details().getOrDefault("leader", false).equals(true),
         shard.receivedTick(),
         Objects.toString(report.details().get("problem"), ""));
   }

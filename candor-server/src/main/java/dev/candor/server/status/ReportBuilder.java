@@ -10,6 +10,7 @@ import dev.candor.server.status.ClusterReport.Unreachable;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -63,7 +64,7 @@ public final class ReportBuilder {
             .mapToObj(shard -> summarizeShard(shard, origins, edges))
             .sorted(
                 Comparator.comparing(Shard::health, Comparator.reverseOrder())
-                    .thenComparing(shard -> shard.leader() != null))
+                    .thenComparing(Shard::isServing))
             .toList();
     Diagnosis diagnosis = new Diagnosis(answers.getFirst(), regions, shards, origins, unreachable);
     return new ClusterReport(
@@ -127,8 +128,10 @@ public final class ReportBuilder {
 
   private Shard summarizeShard(int shard, List<Origin> origins, List<Edge> edges) {
     List<Origin> replicas = origins.stream().filter(origin -> origin.shard() == shard).toList();
-    String leader =
-        replicas.stream().filter(Origin::leader).map(Origin::name).findFirst().orElse(null);
+    Optional<Origin> leading =
+        replicas.stream().filter(Origin::leader).max(Comparator.comparing(ReportBuilder::isReady));
+    String leader = leading.map(Origin::name).orElse(null);
+    boolean isServing = leading.filter(ReportBuilder::isReady).isPresent();
     int replicaCount = topology.origins().get(shard).size();
     int lapsedCount =
         (int)
@@ -137,9 +140,12 @@ public final class ReportBuilder {
                 .count();
     Health health = Health.DEGRADED;
     String state;
-    if (leader == null || lapsedCount > 0) {
+    if (!isServing || lapsedCount > 0) {
       health = Health.FAILING;
-      state = replicas.isEmpty() ? "no answer" : leader == null ? "no leader" : "leases lapsed";
+      state =
+          replicas.isEmpty()
+              ? "no answer"
+              : leader == null ? "no leader" : isServing ? "leases lapsed" : "leader refuses";
     } else if (replicas.size() < replicaCount) {
       state = "replica down";
     } else if (replicas.stream().anyMatch(Diagnosis::needsAttention)) {
@@ -148,7 +154,13 @@ public final class ReportBuilder {
       health = Health.HEALTHY;
       state = "healthy";
     }
-    return new Shard(shard, health, state, leader, replicaCount, replicas.size(), lapsedCount);
+    return new Shard(
+        shard, health, state, leader, isServing, replicaCount, replicas.size(), lapsedCount);
+  }
+
+  /** A draining leader still serves. */
+  static boolean isReady(Origin origin) {
+    return !origin.state().equals("not ready");
   }
 
   static boolean hasHighLeaseAge(Edge edge) {

@@ -34,7 +34,10 @@ public final class DataDirectory implements AutoCloseable {
           FileChannel.open(
               root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     } catch (IOException e) {
-      throw new IOException("cannot write to the data directory " + root + ": " + e, e);
+      throw new IOException(
+          "cannot write to the data directory %s as the user %s, who must own it: %s"
+              .formatted(root, System.getProperty("user.name"), e),
+          e);
     }
     if (channel.tryLock() == null) {
       channel.close();
