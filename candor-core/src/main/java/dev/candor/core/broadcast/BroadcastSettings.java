@@ -52,8 +52,7 @@ public record BroadcastSettings(
           5,
           2,
           false,
-          10 * MILLISECOND,
-          50 * MILLISECOND,
+          5 * MILLISECOND, 50 * MILLISECOND,
           200 * MILLISECOND,
           WanPath.DATAGRAM,
           1,
@@ -108,11 +107,6 @@ public record BroadcastSettings(
   /** Returns the longest time for which a relay sends nothing to a child. */
   long getHeartbeatNanos() {
     return silenceNanos * 2 / 5;
-  }
-
-  /** Returns the time after which a repeat that no later push has carried is sent alone. */
-  long getRepeatNanos() {
-    return Math.max(bundleNanos, DEFAULT.bundleNanos) * 3 / 2;
   }
 
   private static WanPath parseWanPath(String name, String value) {

@@ -30,6 +30,9 @@ final class DatagramChannel implements PushChannel {
 
   private static final long PACING_QUANTUM_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+  /** A repeat that the push of the next tick has not carried is then sent alone. */
+  private static final long REPEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+
   private static final long TCP_FALLBACK_NANOS = TimeUnit.SECONDS.toNanos(15);
 
   private static final class Repeat {
@@ -117,7 +120,7 @@ final class DatagramChannel implements PushChannel {
 
   /** Sends every push that has copies left, oldest first, in as few datagrams as they fit. */
   private void sendRepeats(long nowNanos) {
-    repeatDeadlineNanos = nowNanos + settings.getRepeatNanos();
+    repeatDeadlineNanos = nowNanos + REPEAT_NANOS;
     Push last = repeats.getFirst().push;
     List<ShardChain> chains = new ArrayList<>();
     List<Delta> deltas = new ArrayList<>();
