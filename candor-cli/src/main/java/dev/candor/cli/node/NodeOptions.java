@@ -116,7 +116,7 @@ final class NodeOptions {
   @Option(names = "--supervised", hidden = true)
   boolean supervised;
 
-  /** The whole cluster is starting and has no load, so the default warm-up is skipped. */
+  /** The whole cluster is starting and has no load. A local one skips the default warm-up. */
   @Option(names = "--first-start", hidden = true)
   boolean isFirstStart;
 
@@ -165,7 +165,8 @@ final class NodeOptions {
     }
     NodeConfig first = configs.getFirst();
     ReloadSignal reloadSignal = new ReloadSignal(() -> createLoader(first.role()).load());
-    if (first.getWarmUp().isPositive() && (!isFirstStart || first.admin().warmUp() != null)) {
+    boolean isLocalClusterStart = isFirstStart && linkTableFile != null;
+    if (first.getWarmUp().isPositive() && (!isLocalClusterStart || first.admin().warmUp() != null)) {
       WarmUp.run(
           first.getWarmUp(),
           first.security().isEnabled(),
