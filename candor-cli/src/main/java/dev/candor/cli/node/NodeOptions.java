@@ -166,7 +166,8 @@ final class NodeOptions {
     NodeConfig first = configs.getFirst();
     ReloadSignal reloadSignal = new ReloadSignal(() -> createLoader(first.role()).load());
     boolean isLocalClusterStart = isFirstStart && linkTableFile != null;
-    if (first.getWarmUp().isPositive() && (!isLocalClusterStart || first.admin().warmUp() != null)) {
+    if (first.getWarmUp().isPositive()
+        && (!isLocalClusterStart || first.admin().warmUp() != null)) {
       WarmUp.run(
           first.getWarmUp(),
           first.security().isEnabled(),

@@ -3,12 +3,15 @@ package dev.candor.core.broadcast;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
+import dev.candor.core.node.Rendezvous;
 import dev.candor.core.node.Role;
 import dev.candor.core.repair.RepairMessage;
 import dev.candor.core.wire.Lane;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +27,9 @@ final class Stripe {
 
   /** The long gaps that a gateway fetches at a time. They fit its socket's buffer together. */
   private static final int MAX_LONG_GAP_COUNT = 16;
+
+  /** With fewer live peers, a lagging edge also probes random members. */
+  private static final double MIN_LIVE_RATIO = 0.75;
 
   final SourceSelector selector;
   private final int index;
@@ -43,6 +49,17 @@ final class Stripe {
   private long originProbeNanos;
   private int roundCount;
   private int originProbeCount;
+  private List<Peer> members = List.of();
+
+  private int probedCount;
+  private int answerCount;
+
+  /**
+   * Whether all connected peers have answered since the start. Until then, silence may be a dial.
+   */
+  private boolean hasReachedPeers;
+
+  private final Set<Address> reachedPeers = new HashSet<>();
 
   Stripe(int index, EdgeContext context, List<ShardReceiver> receivers, Upstreams upstreams) {
     this.index = index;
@@ -57,6 +74,7 @@ final class Stripe {
 
   void setMembers(Address self, List<Peer> members, long nowNanos) {
     originProbeNanos = reserve == null ? nowNanos : originProbeNanos;
+    this.members = members.stream().filter(member -> !member.address().equals(self)).toList();
     position =
         TreePosition.compute(self, members, index, context.getStripeCount(), context.settings());
     reserve = ReservePosition.compute(self, members, index, position);
@@ -102,6 +120,11 @@ final class Stripe {
       return;
     }
     if (isLocal) {
+      answerCount++;
+      if (!hasReachedPeers && connectedPeers.contains(sender.address())) {
+        reachedPeers.add(sender.address());
+        hasReachedPeers = reachedPeers.containsAll(connectedPeers);
+      }
       if (!digest.referrals().isEmpty()) {
         inheritedDetours = digest.referrals();
         inheritedImpairedShards = digest.impairedShards();
@@ -170,12 +193,22 @@ final class Stripe {
     if (renews) {
       sendRoutineProbes(current.peers(), !laggingShards.isEmpty());
     }
+    // The share of the last round of probes that was answered, this edge included.
+    double liveRatio =
+        hasReachedPeers && nowNanos - peerProbeNanos < context.settings().renewNanos()
+            ? Math.min(1, (answerCount + 1.0) / (probedCount + 1))
+            : 1;
     if (isUrgent) {
+      if (liveRatio < MIN_LIVE_RATIO) {
+        // The peers that still answer may be cut off together with this edge.
+        Rendezvous.selectTop(members, nowNanos, 1)
+            .forEach(member -> sendProbe(member.address(), Lane.DATAGRAM));
+      }
       probePeers(
           2 * laggingShards.size() > shards.size() ? current.peers() : connectedPeers, nowNanos);
     }
     if (!isGateway()) {
-      probeOrigins(current.rank(), laggingShards, nowNanos);
+      probeOrigins((int) (current.rank() * liveRatio), laggingShards, nowNanos);
     } else if (isUrgent
         || (renews && !(laggingShards.isEmpty() && listImpairedShards(nowNanos).isEmpty()))) {
       contacts.listAll().forEach(contact -> sendProbe(contact, Lane.DATAGRAM));
@@ -202,9 +235,10 @@ final class Stripe {
   }
 
   /**
-   * The interval grows with the square of {@code rank}, so edges take their turn in order, and a
-   * region of any size sends a bounded rate. The first reserves probe a healthy stream too: their
-   * sessions stay open, and an answer is already on its way when the stream stalls.
+   * The interval grows with the square of {@code rank}, an estimate among the live edges, so edges
+   * take their turn in order, and a region of any size sends a bounded rate. The first reserves
+   * probe a healthy stream too: their sessions stay open, and an answer is already on its way when
+   * the stream stalls.
    */
   private void probeOrigins(int rank, List<Integer> laggingShards, long nowNanos) {
     long intervalNanos =
@@ -222,6 +256,8 @@ final class Stripe {
 
   private void probePeers(List<Address> peers, long nowNanos) {
     peerProbeNanos = nowNanos;
+    probedCount = peers.size();
+    answerCount = 0;
     peers.forEach(peer -> sendProbe(peer, Lane.DATAGRAM));
   }
 

@@ -10,7 +10,10 @@ import dev.candor.simulator.engine.Geography;
 import dev.candor.simulator.engine.LinkFault;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Gateways and relays that are too slow for the stream, but never silent for good. */
 class SlowRelayTest {
@@ -53,8 +56,10 @@ class SlowRelayTest {
     assertThat(report.maxLeaseAgeMillis()).isLessThan(LEASE_MILLIS);
   }
 
-  @Test
-  void noOtherLeaseLapsesWhenTheRelaysAndThenTheirSuccessorsPause() {
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void noOtherLeaseLapsesWhenTheRelaysAndThenTheirSuccessorsPause(long seed) {
+    OverlayFleet fleet = new OverlayFleet(this.fleet.spec, seed);
     for (OverlayEdge edge : fleet.listTopEdges(0, 1)) {
       fleet.pauseRepeatedly(edge, 20 * SECOND, 20 * SECOND);
     }
@@ -127,6 +132,10 @@ class SlowRelayTest {
     assertThat(fleet.edges)
         .filteredOn(edge -> edge.membership.isEligible())
         .hasSizeGreaterThanOrEqualTo(EDGE_COUNT / 2);
+  }
+
+  static LongStream listSeeds() {
+    return LongStream.rangeClosed(1, Long.getLong("overlay.seeds", 10));
   }
 
   private void assertHealthyEdgesServeAfter(long timeoutNanos) {
