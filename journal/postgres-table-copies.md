@@ -19,3 +19,9 @@ A marker for each row would rewrite the table twice. One stored rule makes a pat
 A new slot waits for every open transaction of the server, so a copy uses an ordinary snapshot and skips the streamed transactions that it shows. Applying the stream directly during the copy would fail on an UPDATE that keeps a TOAST value whose row is not copied yet, so the changes are spooled. A large transaction withholds its tables in the same way, which removes its 1.1 s wait.
 
 Wrong guess: that a dropped publication always ends the stream. PostgreSQL 18 continues, and every table then retried its copy without end. The session now checks the publication itself.
+
+## An UPDATE of 300,000 rows
+
+It has 75 MB as changes. Timers on three busy cores showed two serial steps after the commit: 0.3 to 0.9 s to convert the first 64 MiB, then 0.6 to 1.5 s to store them. The lease covers 0.9 s of the sum. A spooled transaction's length is known, so one that will overflow is now stored from its first megabyte, in 3 MiB parts, and the steps overlap. The floor is the store's one thread, about 1 s of CPU, half of it in RocksDB's write.
+
+Beside a crash audit on the same disk, nine UPDATEs paused reads for 1.7 to 6.6 s before (median 3.9), and 0.7 to 4.3 s after (median 1.5).

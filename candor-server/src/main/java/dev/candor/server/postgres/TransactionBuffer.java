@@ -37,6 +37,8 @@ final class TransactionBuffer implements ChangeSink {
   private long byteCount;
   private long maxByteCount;
   private boolean isSplit;
+  private long expectedCount;
+  private long addedCount;
 
   TransactionBuffer(
       SourceContext context,
@@ -55,6 +57,11 @@ final class TransactionBuffer implements ChangeSink {
 
   long getInstant() {
     return instant;
+  }
+
+  /** Lets a transaction that will outgrow the buffer be stored while it is still being read. */
+  void setExpectedCount(long changeCount) {
+    expectedCount = changeCount;
   }
 
   int getXid() {
@@ -80,13 +87,18 @@ final class TransactionBuffer implements ChangeSink {
   public void addChange(Change change) throws InterruptedException {
     Change replaced = changes.put(change.key(), change);
     byteCount += change.estimateBytes() - (replaced == null ? 0 : replaced.estimateBytes());
-    if (byteCount <= maxByteCount) {
+    addedCount++;
+    boolean willOverflow =
+        !isSplit
+            && byteCount > ShardWriter.PART_BYTES
+            && byteCount / addedCount * expectedCount > maxByteCount;
+    if (byteCount <= maxByteCount && !willOverflow) {
       return;
     }
     if (!isSplit) {
       context.status().recordSplitTransaction(maxByteCount);
       isSplit = true;
-      maxByteCount = ShardWriter.PART_BYTES;
+      maxByteCount = Math.min(maxByteCount, 3L * ShardWriter.PART_BYTES);
     }
     // After a crash these tables are copied: a replay over a stored part could take a TOAST value
     // from the wrong version of its row.

@@ -75,6 +75,10 @@ final class TransactionSpool implements Closeable {
     }
   }
 
+  long getUnreadCount() {
+    return messageCount;
+  }
+
   /** Returns the next message that was not rolled back, or null at the end. */
   @Nullable ByteBuffer readMessage() throws IOException {
     if (input == null) {

@@ -149,6 +149,7 @@ final class WalFollower implements AutoCloseable {
   private long readTransaction(TransactionBuffer transaction)
       throws SQLException, InterruptedException {
     long fenceStartNanos = Stamps.NONE;
+    transaction.setExpectedCount(reader.getUnreadCount());
     for (WalMessage message = readMessage();
         !(message instanceof WalMessage.Commit);
         message = readMessage()) {

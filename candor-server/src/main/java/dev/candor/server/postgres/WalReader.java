@@ -46,6 +46,12 @@ final class WalReader implements AutoCloseable {
     }
   }
 
+  /** Returns how many messages of the current transaction remain, or 0 if that is unknown. */
+  long getUnreadCount() {
+    TransactionSpool spool = committedXid == null ? null : spoolsByXid.get(committedXid);
+    return spool == null ? 0 : spool.getUnreadCount();
+  }
+
   /** Lets the server discard the WAL before {@code lsn}. */
   void confirmLsn(long lsn) throws SQLException {
     stream.setFlushedLSN(LogSequenceNumber.valueOf(lsn));
