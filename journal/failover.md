@@ -44,3 +44,29 @@ snapshots, which delete old log segments.
 election, the departing leader won the next one, and then exited as leader. It now stays, for up to 5 s, until another
 replica leads, and repeats the transfer if it is re-elected. We did not forbid its candidacy, because its re-election took
 0.4 s and restored service, while the other two needed 2.6 s. The test then passed once on two shared cores; no test forces the re-election.
+
+## Losing a whole machine
+
+Ratis sleeps for a random timeout and only then checks the leader's silence, so detection took up to twice its 200 to 300 ms. `ElectionTimer` asks for pre-votes at 220 and 280 ms.
+On the stand-in of origin-write-path.md, alternately killing and pausing a machine at full load, in ms from the scheduled fault:
+
+| | leaders lost | writes p50 | worst | visible at an edge p50 | worst |
+| --- | --- | --- | --- | --- | --- |
+| Ratis's timer, no compression | 10 | 890 | 1,475 | 1,126 | 1,928 |
+| `ElectionTimer`, same machines | 10 | 747 | 1,179 | 953 | 1,562 |
+| also follower key index, ZGC, AOT cache and compiler flags, other machines | 12 | 583 | 1,108 | 908 | 1,348 |
+
+The target of 1 s is missed. In the last run the logs show a successor serving after about 0.3 to 0.65 s, and the guard on served reads passed. Its first answers come up to 0.5 s later; we attribute that to
+the backlog of writes on HTTP code that a follower never ran. An edge at 200 ms then needs 500 ms: the delta, a report and grant, and a fill. Its floor is about 800 ms.
+Untried: warming the HTTP path of followers, and a grant that travels with the first delta.
+
+A run with faults every 18 s reported 4.7 s. The previous round's replicas had needed 19 s to restart, so the fault itself came 4 s late.
+The exact timer also reacts to every stall of 220 ms. One election without a fault occurred in the last run, while the load generator was checking its history.
+
+## Spreading leaders, and planned handovers
+
+Ratis's peer priorities hand over at once, with writes in flight, and forbid a transfer away from the preferred peer. `LeaderPreference` decides instead, from the host names alone.
+A handover pauses writes for 30 to 70 ms between warm replicas, and for up to 550 ms to one that has just restarted. Requests wait at every replica meanwhile (`HandoverGate`).
+
+The first version handed over right after a failover, and during one, which doubled the outage. The fault audit also found that it repeated fills in transit, and lapsed the leases
+of a PostgreSQL shard. It now waits, drains the value logs first, and leaves such shards alone.

@@ -114,3 +114,48 @@ exceeds the queue's limit alone, so one waiting single write was enough to refus
 The manual states 10,000 lines as the limit for the storm guard. Refusing more would break released programs, and splitting would break atomicity. The remaining design was not built: stage the rows in
 a side table over many commits, publish them with one marker, and move them afterwards. It writes each row twice, must keep key IDs stable under concurrent single writes, and at one
 384 KiB step a commit would use about all of the 5 s within which a write must begin its commit.
+
+## Storms and the first minute on real machines
+
+The stand-in is 6 shards of 3 replicas on three 8-core machines, with 6 edges (three at 200 ms and 1% loss), MTU 1,500, 23,400 writes a second and
+storms of 281,000 keys sent over 900 ms. Each column is one run; the columns of a pair ran on the same machines. The pairs differ in machines, and
+the second has ZGC and an AOT cache of nodes.
+
+| | before | with compression | with compression, second pair | also overlap, follower index, compiler flags |
+| --- | --- | --- | --- | --- |
+| storms | 8 | 8 | 6 | 10 |
+| all acknowledged, worst (1,000 ms) | 1,569 | 1,261 | 1,346 | 962 |
+| batch p99 (100 ms) | 594 | 328 | 418 | 94 |
+| write p99 in storms (100 ms) | 129 | 112 | 89 | 59 |
+| write p99 in the first 20 to 30 s (25 ms) | 43 | 42 | 28 | 21 |
+| cores per origin then | 0.69 | 0.67 | 0.55 | 0.42 |
+
+A trace of each commit separates the changes. Before the overlap, one second of a storm on a leader was a serial chain: building 130 ms, compressing 80, waiting for a
+follower 500 and applying 210. G1 paused it for 70 of those. The network's floor, 38 MB in 0.44 to 0.74 s, is the wait for the follower.
+
+| change | its own effect |
+| --- | --- |
+| Zstandard level 1 for commits from 16 KiB | 375 KB become 265 KB, although the values are random base64. It costs 2 ms, and the follower answers in 18 ms instead of 22. LZ4 has no entropy coder and was not tried. |
+| Answer a commit before the leader's store has it (`LeaderLog`) | Removes 100 to 260 ms of applying from each second of a storm. The next commit is built on an overlay, which costs about 20 ms. The sequencer still has one open commit, unlike the pipeline that failed. A read of the newest tick can wait for the store, also through a RocksDB write stall. |
+| Followers keep the key index (`StandbyKeyIndex`) | Building a commit in the minute of failovers: p50 0.3 and p99 2.3 ms, against 2.7 and 28 ms in the first pair. |
+| Submitting to Ratis's division directly; no Dropwizard timers; followers apply every 50 ms | Not measured alone. The first two were 1.3% and 2.3% of the profiles' samples outside the compiler. |
+| Random snapshot intervals | Not measured alone. Storms that met a snapshot on their leader were mostly no slower. |
+| Not built: send to the second follower lazily | It would save about a tenth of the CPU, but the faster of two followers hides the other's pauses. |
+
+The optimizing compiler was 27% of an origin's samples in its second minute. Code that runs once a commit reaches it only after one to three minutes, and until then runs with profiling.
+Milliseconds of CPU a second for three replicas at 3,900 writes a second, in seconds 50 to 90 on a loaded machine, one run each, side by side in pairs:
+
+| flags | total | C2 |
+| --- | --- | --- |
+| defaults | 1,323 | 312 |
+| less inlining | 1,152 | 100 |
+| also thresholds 3 to 8 times lower, chosen | 1,006 | 49 |
+| C1 only, which lacks the AES-GCM intrinsics | 1,107 | 0 |
+
+The rest of the profile is flat: RocksDB's insert is 9%, TLS between replicas 7%, and no other part 5%. Peak
+performance after hours under these flags was not measured.
+
+## The size of the Raft log
+
+Ratis 3.3.1 does purge, but we had told it to keep 1,024 entries behind each snapshot: 1 GiB of 1 MiB values. Keeping none would send a whole snapshot to a follower that lags
+by a moment. The state machine now reports its previous snapshot as the purge point, which bounds the log in bytes.
