@@ -99,7 +99,8 @@ public final class AdminClient {
                 + " answered "
                 + response.statusCode()
                 + ": "
-                + document.path("detail").asText());
+                + document.path("detail").asText()
+                + (response.statusCode() == 401 ? "; pass the admin token with --token-file" : ""));
       }
       return document;
     }

@@ -112,7 +112,9 @@ final class StatusText {
     return List.of(
         region,
         edge.name(),
-        edge.state(),
+        edge.state().equals("ready") && !edge.lapsedShards().isEmpty()
+            ? "partly refusing"
+            : edge.state(),
         edge.memberCount(),
         (report.shardCount() - edge.lapsedShards().size()) + "/" + report.shardCount(),
         formatLeaseAge(edge.leaseAgeMillis(), List.of(edge)),
@@ -122,14 +124,20 @@ final class StatusText {
   private String formatOrigins() {
     return formatTable(
         new TextTable("SHARD", "ORIGIN", "REGION", "STATE", "ROLE"),
-        report.shards().stream()
-            .flatMap(
-                shard ->
-                    report.origins().stream().filter(origin -> origin.shard() == shard.shard()))
+        report.shards().stream().flatMap(shard -> listReplicaRows(shard.shard())));
+  }
+
+  private Stream<List<?>> listReplicaRows(int shard) {
+    return Stream.concat(
+        report.unreachable().stream()
+            .filter(node -> Objects.equals(node.shard(), shard))
+            .map(node -> List.of(shard, node.address(), "?", "no answer", "?")),
+        report.origins().stream()
+            .filter(origin -> origin.shard() == shard)
             .map(
                 origin ->
                     List.of(
-                        origin.shard(),
+                        shard,
                         origin.name(),
                         origin.region(),
                         origin.state(),

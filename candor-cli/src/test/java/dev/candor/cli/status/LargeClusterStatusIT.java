@@ -63,7 +63,7 @@ class LargeClusterStatusIT {
     try (Browser browser = new Browser(url)) {
       browser.awaitText("#health", SUMMARY);
       browser.awaitText("#regions tr:nth-child(1)", "region-17 no answer");
-      browser.awaitText("#regions tr:nth-child(2)", "region-23 refusing reads 1,334 (32 sampled)");
+      browser.awaitText("#regions tr:nth-child(2)", "region-23 partly refusing 1,334 (32 sampled)");
       browser.awaitText("#shards tr:nth-child(1)", "40 leases lapsed");
       browser.awaitText("#shards tr:nth-child(2)", "51 replica down");
       browser.awaitText("#edges tr:first-child", "edge-23-30");

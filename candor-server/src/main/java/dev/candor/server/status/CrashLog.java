@@ -4,6 +4,7 @@ import dev.candor.core.lease.Stamps;
 import dev.candor.core.membership.Membership;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,7 @@ public final class CrashLog {
 
   private final Membership membership;
   private final Map<Address, Crash> crashes = new LinkedHashMap<>();
+  private Map<Address, Long> suspicionStarts = Map.of();
   private long nextUpdateNanos = Stamps.NONE;
 
   public CrashLog(Membership membership) {
@@ -79,7 +81,19 @@ public final class CrashLog {
       if (crashes.size() < MAX_CRASH_COUNT) {
         crashes.computeIfAbsent(
             peer.address(),
-            address -> new Crash(peer, nowNanos - membership.getSuspicionNanos(address)));
+            address ->
+                new Crash(
+                    peer,
+                    suspicionStarts.getOrDefault(
+                        address, nowNanos - membership.getSuspicionNanos(address))));
+      }
+    }
+    // A tombstone no longer says when the suspicion began.
+    suspicionStarts = new HashMap<>();
+    for (Peer member : membership.getLiveMembers()) {
+      long suspicionNanos = membership.getSuspicionNanos(member.address());
+      if (suspicionNanos > 0) {
+        suspicionStarts.put(member.address(), nowNanos - suspicionNanos);
       }
     }
     if (!crashes.isEmpty()) {

@@ -8,8 +8,12 @@ import dev.candor.server.status.ClusterReport.Unreachable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Says in words what is wrong. A cause is listed without its consequences: a shard without a leader
@@ -22,6 +26,7 @@ final class Diagnosis {
   private final List<Unreachable> unreachable;
   private final List<Finding> findings = new ArrayList<>();
   private final List<String> headlines = new ArrayList<>();
+  private final List<String> warnings = new ArrayList<>();
 
   Diagnosis(
       NodeSummary reporter,
@@ -55,7 +60,18 @@ final class Diagnosis {
     origins.stream().filter(Diagnosis::needsAttention).forEach(this::examineOrigin);
     regions.forEach(region -> examineRegion(region, unservedShards));
     List<Unreachable> seeds = listSilent(node -> node.region() == null && node.shard() == null);
+    addWarnings(
+        "",
+        regions.stream()
+            .filter(region -> region.health() == Health.DEGRADED)
+            .map(region -> Map.entry(region.state(), region.name())));
+    addWarnings(
+        "shard",
+        shards.stream()
+            .filter(shard -> shard.health() == Health.DEGRADED)
+            .map(shard -> Map.entry(shard.state(), Integer.toString(shard.shard()))));
     if (!seeds.isEmpty()) {
+      warnings.add("no answer from " + formatCount(seeds.size(), "seed"));
       addFinding(
           Health.DEGRADED,
           "No answer from " + formatList("seed", seeds.stream().map(Unreachable::address).toList()),
@@ -79,10 +95,7 @@ final class Diagnosis {
   String formatSummary() {
     return switch (getHealth()) {
       case HEALTHY -> "Healthy";
-      case DEGRADED ->
-          "Degraded: "
-              + formatCount(findings.size(), "finding")
-              + ", but every edge that answered has every shard's lease";
+      case DEGRADED -> "Degraded: " + String.join("; ", warnings);
       case FAILING -> "Failing: " + String.join("; ", headlines);
     };
   }
@@ -132,7 +145,8 @@ final class Diagnosis {
     addFinding(
         Health.DEGRADED,
         origin.problem().isEmpty()
-            ? "%s of shard %d is not ready".formatted(origin.name(), origin.shard())
+            ? "%s of shard %d is not ready: it is starting, catching up, or reaches no leader"
+                .formatted(origin.name(), origin.shard())
             : "PROBLEM at %s: %s".formatted(origin.name(), origin.problem()),
         List.of());
   }
@@ -208,6 +222,17 @@ final class Diagnosis {
     if (!subjects.isEmpty()) {
       headlines.add(prefix + " " + formatList(noun, subjects));
     }
+  }
+
+  /** Adds one warning for each state, which names the regions or shards that are in it. */
+  private void addWarnings(String noun, Stream<Map.Entry<String, String>> statesAndNames) {
+    statesAndNames
+        .collect(
+            Collectors.groupingBy(
+                Map.Entry::getKey,
+                TreeMap::new,
+                Collectors.mapping(Map.Entry::getValue, Collectors.toList())))
+        .forEach((state, names) -> warnings.add(state + " in " + formatList(noun, names)));
   }
 
   /** Dates the finding by the latest message from any of {@code silent}. */

@@ -101,11 +101,13 @@ public final class ReportBuilder {
     String state;
     if (edges.isEmpty() || edges.stream().anyMatch(Edge::isRefusing)) {
       health = Health.FAILING;
-      state = edges.isEmpty() ? "no answer" : "refusing reads";
+      boolean servesAny =
+          edges.stream().anyMatch(edge -> edge.lapsedShards().size() < topology.shardCount());
+      state = edges.isEmpty() ? "no answer" : servesAny ? "partly refusing" : "refusing reads";
     } else if (silentCount > 0) {
       state = "edges down";
     } else if (edges.stream().anyMatch(ReportBuilder::hasHighLeaseAge)) {
-      state = "lagging";
+      state = "high lease age";
     } else {
       health = Health.HEALTHY;
       state = "healthy";
@@ -149,7 +151,7 @@ public final class ReportBuilder {
     } else if (replicas.size() < replicaCount) {
       state = "replica down";
     } else if (replicas.stream().anyMatch(Diagnosis::needsAttention)) {
-      state = "needs attention";
+      state = "replica problem";
     } else {
       health = Health.HEALTHY;
       state = "healthy";

@@ -51,6 +51,9 @@ public final class StatusRound {
 
     boolean hasAnswered;
 
+    /** Whether an earlier round has set {@code lastMessageNanos}, which then stays as it is. */
+    boolean isDated;
+
     Target(Address address) {
       this.address = address;
     }
@@ -75,6 +78,7 @@ public final class StatusRound {
   private final CompletableFuture<Result> result = new CompletableFuture<>();
   private final long unixOffsetMillis;
   private long deadlineNanos;
+  private long retryNanos;
   private boolean hasChanged = true;
 
   /**
@@ -91,6 +95,7 @@ public final class StatusRound {
       long unixMillis) {
     firstRequestId = previous == null ? 0 : previous.firstRequestId + MAX_TARGET_COUNT;
     this.network = network;
+    retryNanos = nowNanos + RESPONSE_TIMEOUT_NANOS / 3;
     previousTargets =
         previous != null && nowNanos - previous.deadlineNanos < MEMORY_NANOS
             ? previous.targetsByAddress
@@ -128,15 +133,33 @@ public final class StatusRound {
     if (result.isDone()) {
       return Long.MAX_VALUE;
     }
+    if (nowNanos >= retryNanos || nowNanos - deadlineNanos > RESPONSE_TIMEOUT_NANOS / 3) {
+      repeatRequests(nowNanos);
+    }
     if (nowNanos < deadlineNanos && (!hasChanged || targets.stream().anyMatch(this::isMissing))) {
       hasChanged = false;
-      return deadlineNanos;
+      return Math.min(deadlineNanos, retryNanos);
     }
     result.complete(
         new Result(
             List.copyOf(answers.values()),
             targets.stream().filter(this::isMissing).map(this::describeSilence).toList()));
     return Long.MAX_VALUE;
+  }
+
+  /**
+   * After a pause of this node, the first requests may be lost with their connections, and the time
+   * to answer them has passed.
+   */
+  private void repeatRequests(long nowNanos) {
+    retryNanos = Long.MAX_VALUE;
+    deadlineNanos = Math.max(deadlineNanos, nowNanos + 2 * RESPONSE_TIMEOUT_NANOS / 3);
+    for (int index = 0; index < targets.size(); index++) {
+      if (isMissing(targets.get(index))) {
+        network.send(
+            targets.get(index).address, new StatusMessage.Request(firstRequestId + index, true));
+      }
+    }
   }
 
   private void recordAnswer(Target target, NodeSummary answer, long nowNanos) {
@@ -190,7 +213,9 @@ public final class StatusRound {
     Target target = askNode(contact.address(), !getSample(contact.region()).hasAnswered, nowNanos);
     target.name = contact.name();
     target.region = contact.region();
-    target.lastMessageNanos = Math.max(target.lastMessageNanos, lastMessageNanos);
+    if (!target.isDated) {
+      target.lastMessageNanos = Math.max(target.lastMessageNanos, lastMessageNanos);
+    }
     return target;
   }
 
@@ -204,6 +229,7 @@ public final class StatusRound {
             target.name = previous.name;
             target.region = previous.region;
             target.lastMessageNanos = previous.lastMessageNanos;
+            target.isDated = previous.lastMessageNanos != Stamps.NONE;
           }
           network.send(
               address, new StatusMessage.Request(firstRequestId + targets.size(), includesMembers));

@@ -175,7 +175,7 @@ function formatEdgeCount(region) {
 function renderTables({ reporter, shard_count: shardCount, regions, shards, origins, unreachable }) {
   const memberCount = regions.reduce((sum, region) => sum + region.member_count, 0).toLocaleString("en");
   getElement("summary").textContent =
-    `Regions: ${regions.length} · Edges: ${memberCount} · Shards: ${shardCount} · Seen from ${reporter} at ${formatTime(lastAnswerMs)}`;
+    `Regions: ${regions.length} · Edges: ${memberCount} · Shards: ${shardCount} · Seen from ${reporter} at ${new Date(lastAnswerMs).toLocaleTimeString("en-GB", { timeZoneName: "short" })}`;
   renderTable("regions", regions, (region) => ({
     health: region.health,
     cells: [
@@ -188,7 +188,7 @@ function renderTables({ reporter, shard_count: shardCount, regions, shards, orig
   }));
   renderTable("unreachable", unreachable, (node) => ({
     health: "failing",
-    cells: [node.description, formatSilence(node), node.region ?? "", node.address],
+    cells: [node.description === "seed" ? `seed ${node.address}` : node.description, formatSilence(node), node.region ?? "", node.address],
   }));
   renderTable("shards", shards, (shard) => ({
     health: shard.health,
@@ -216,7 +216,7 @@ function renderTables({ reporter, shard_count: shardCount, regions, shards, orig
   const replicaRows = shards.flatMap(({ shard }) => [
     ...unreachable
       .filter((node) => node.shard === shard)
-      .map((node) => /** @type {Row} */ ({ health: "failing", cells: [shard, node.since_millis === null ? node.address : node.description, "", formatSilence(node), "?"] })),
+      .map((node) => /** @type {Row} */ ({ health: "failing", cells: [shard, node.since_millis === null ? node.address : node.description, "?", formatSilence(node), "?"] })),
     ...origins
       .filter((origin) => origin.shard === shard)
       .map((origin) => /** @type {Row} */ ({

@@ -101,9 +101,27 @@ class StatusRoundTest {
     assertThat(runRound(_ -> true).unreachable()).isEmpty();
     for (int minute = 1; minute <= 20; minute++) {
       nowNanos = TimeUnit.MINUTES.toNanos(minute);
+      // The origin still hears the edge that the reporter cannot reach.
+      directory.recordMessage(createPeer(new Address("eu", 5)), nowNanos);
       assertThat(runRound(address -> address.port() != 5).unreachable())
           .containsExactly(new ClusterReport.Unreachable("eu:5", "eu-5", "eu", null, UNIX_MILLIS));
     }
+  }
+
+  @Test
+  void asksAgainAfterItsOwnPause() {
+    Topology topology = new Topology(List.of(List.of(ORIGIN)), seeds, _ -> 0);
+    round =
+        new StatusRound(
+            null, network, topology, createSummary(new Address("eu", 900), false), 0, 0);
+    requests.clear();
+    nowNanos = TimeUnit.SECONDS.toNanos(30);
+    round.poll(nowNanos);
+    round.addAnswer(
+        requests.remove().getValue().requestId(), createSummary(ORIGIN, false), nowNanos);
+    round.poll(nowNanos);
+
+    assertThat(round.getResult().resultNow().unreachable()).isEmpty();
   }
 
   private ClusterReport runRound(Predicate<Address> isReachable) {
@@ -125,7 +143,10 @@ class StatusRoundTest {
             nowNanos);
       }
     }
-    round.poll(nowNanos + StatusRound.RESPONSE_TIMEOUT_NANOS);
+    for (long pollNanos = nowNanos; pollNanos != Long.MAX_VALUE; ) {
+      pollNanos = round.poll(pollNanos);
+    }
+    requests.clear();
     return ReportBuilder.buildReport(topology, round.getResult().resultNow());
   }
 
