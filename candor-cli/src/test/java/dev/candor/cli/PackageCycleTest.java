@@ -17,10 +17,6 @@ class PackageCycleTest {
         .check(
             new ClassFileImporter()
                 .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
-                .importPackages(
-                    "dev.candor.cli",
-                    "dev.candor.bench",
-                    "dev.candor.simulator",
-                    "dev.candor.checker"));
+                .importPackages("dev.candor"));
   }
 }

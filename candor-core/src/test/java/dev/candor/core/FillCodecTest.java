@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.candor.client.Version;
-import dev.candor.core.causal.Lineage;
 import dev.candor.core.causal.Position;
+import dev.candor.core.delta.Lineage;
 import dev.candor.core.fill.Copy;
 import dev.candor.core.fill.Fill;
 import dev.candor.core.fill.FillMessage;

@@ -15,7 +15,7 @@ class LostVersionTest {
   private static final int EDGE = 1;
 
   @Test
-  void oldDiskWithoutAWitnessRefusesAClientThatKnowsALostWrite(@TempDir Path root)
+  void oldDiskWithoutASeenPositionRefusesAClientThatKnowsALostWrite(@TempDir Path root)
       throws Exception {
     try (Deployment nodes = new Deployment(root)) {
       String settings = "shards: [" + nodes.formatAddresses(ORIGIN) + "]";

@@ -93,7 +93,7 @@ public sealed interface BroadcastMessage extends Message {
   }
 
   /** Tells an origin what an edge has seen: for rollback detection, and to synchronize ticks. */
-  record Witness(int shard, Position position, long highestTick) implements BroadcastMessage {
+  record SeenPosition(int shard, Position position, long highestTick) implements BroadcastMessage {
     private static final int TYPE = 3;
 
     @Override
@@ -149,8 +149,9 @@ public sealed interface BroadcastMessage extends Message {
               reader.readVarLong(),
               reader.readBoolean(),
               reader.readList(Cursor::decode));
-      case Witness.TYPE ->
-          new Witness(Topology.decodeShard(reader), Position.decode(reader), reader.readVarLong());
+      case SeenPosition.TYPE ->
+          new SeenPosition(
+              Topology.decodeShard(reader), Position.decode(reader), reader.readVarLong());
 
       case Referral.TYPE ->
           new Referral(Topology.decodeShard(reader), reader.readList(Address::decode));

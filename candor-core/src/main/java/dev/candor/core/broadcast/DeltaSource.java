@@ -21,8 +21,8 @@ public interface DeltaSource {
   /**
    * Reports what a peer knows, whether or not this replica serves.
    *
-   * @param witness the furthest position of this shard that the peer has seen
+   * @param seenPosition the furthest position of this shard that the peer has seen
    * @param highestTick the highest tick that the peer has received from any shard
    */
-  void onWitness(Peer peer, Position witness, long highestTick, long nowNanos);
+  void onSeenPosition(Peer peer, Position seenPosition, long highestTick, long nowNanos);
 }

@@ -56,8 +56,9 @@ public final class Publisher implements StateMachine {
 
   @Override
   public void onMessage(Peer sender, Message message, long nowNanos) {
-    if (message instanceof BroadcastMessage.Witness witness && witness.shard() == shard) {
-      source.onWitness(sender, witness.position(), witness.highestTick(), nowNanos);
+    if (message instanceof BroadcastMessage.SeenPosition seenPosition
+        && seenPosition.shard() == shard) {
+      source.onSeenPosition(sender, seenPosition.position(), seenPosition.highestTick(), nowNanos);
     } else if (message instanceof RepairMessage.Probe probe) {
       if (feed.chain != null && Stamps.isFresh(stampNanos, nowNanos)) {
         network.send(

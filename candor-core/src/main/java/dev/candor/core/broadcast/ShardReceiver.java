@@ -34,7 +34,7 @@ final class ShardReceiver {
   private long requestNanos;
   private long backfillTick;
   private long advancedNanos = Stamps.NONE;
-  private long nextWitnessNanos = Stamps.NONE;
+  private long nextSeenPositionNanos = Stamps.NONE;
   private long appendedStampNanos = Stamps.NONE;
   private long requestCount;
   private long duplicateCount;
@@ -51,11 +51,12 @@ final class ShardReceiver {
     EpochChain previous = sink.getChain(shard);
     if (sink.acceptChain(shard, chain, nowNanos)) {
       upstream.isAcknowledgementDue |= !chain.equals(previous);
-    } else if (nowNanos >= nextWitnessNanos) {
-      nextWitnessNanos = nowNanos + Stamps.LEASE_NANOS / 2;
+    } else if (nowNanos >= nextSeenPositionNanos) {
+      nextSeenPositionNanos = nowNanos + Stamps.LEASE_NANOS / 2;
       context.sendToOrigins(
           shard,
-          new BroadcastMessage.Witness(shard, sink.getWitness(shard), context.findHighestTick()));
+          new BroadcastMessage.SeenPosition(
+              shard, sink.getSeenPosition(shard), context.findHighestTick()));
     }
   }
 

@@ -50,7 +50,7 @@ final class Upstreams {
       BitSet previousShards = upstream.shards;
       upstream.shards = shardsByAddress.getOrDefault(upstream.address, new BitSet());
       if (previousShards.isEmpty()) {
-        sendPingAndWitness(upstream, highestTick, nowNanos);
+        sendPingAndSeenPosition(upstream, highestTick, nowNanos);
       }
       if (!upstream.shards.equals(previousShards)) {
         sendSubscribe(upstream, previousShards, stripes, nowNanos);
@@ -59,7 +59,7 @@ final class Upstreams {
     upstreams.values().removeIf(upstream -> upstream.shards.isEmpty());
   }
 
-  private void sendPingAndWitness(Upstream upstream, long highestTick, long nowNanos) {
+  private void sendPingAndSeenPosition(Upstream upstream, long highestTick, long nowNanos) {
     context.clocks().requestSample(upstream.address, nowNanos);
     int shard = upstream.shards.nextSetBit(0);
     if (context.topology().origins().get(shard).contains(upstream.address)) {
@@ -67,14 +67,15 @@ final class Upstreams {
           .network()
           .send(
               upstream.address,
-              new BroadcastMessage.Witness(shard, context.sink().getWitness(shard), highestTick));
+              new BroadcastMessage.SeenPosition(
+                  shard, context.sink().getSeenPosition(shard), highestTick));
     }
   }
 
   void renewSubscriptions(List<Stripe> stripes, long nowNanos) {
     long highestTick = context.findHighestTick();
     for (Upstream upstream : upstreams.values()) {
-      sendPingAndWitness(upstream, highestTick, nowNanos);
+      sendPingAndSeenPosition(upstream, highestTick, nowNanos);
       sendSubscribe(upstream, upstream.shards, stripes, nowNanos);
     }
   }

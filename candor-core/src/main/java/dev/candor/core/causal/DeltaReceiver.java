@@ -70,19 +70,20 @@ public final class DeltaReceiver implements DeltaSink {
   public boolean acceptChain(int shard, EpochChain chain, long nowNanos) {
     ShardStream stream = state.getStream(shard);
     EpochChain current = stream.getChain();
-    if (chain.contradicts(stream.getWitness())
+    if (chain.contradicts(stream.getSeenPosition())
         || (current != null && isSuperseded(chain, current))) {
       return false;
     }
     if (current != null
-        && (chain.incarnation() > current.incarnation() || chain.hasDropped(stream.getWitness()))) {
+        && (chain.incarnation() > current.incarnation()
+            || chain.hasDropped(stream.getSeenPosition()))) {
       stream.stampNanos = Stamps.NONE;
       invalidator.dropShard(shard);
       state.raiseFloor(stream.receivedTick);
       stream.recentDeltas.reset(Long.MAX_VALUE);
       stream.receivedTick = 0;
       stream.highestTick = 0;
-      stream.setWitness(Position.NONE);
+      stream.setSeenPosition(Position.NONE);
     }
     stream.setChain(chain);
     return true;
@@ -104,8 +105,8 @@ public final class DeltaReceiver implements DeltaSink {
   }
 
   @Override
-  public Position getWitness(int shard) {
-    return state.getStream(shard).getWitness();
+  public Position getSeenPosition(int shard) {
+    return state.getStream(shard).getSeenPosition();
   }
 
   private static boolean isSuperseded(EpochChain offered, EpochChain current) {

@@ -30,8 +30,8 @@ public interface DeltaSink {
   /**
    * Takes the chain that must precede the first delta of a stream or of an epoch.
    *
-   * @return false if {@code chain} does not cover {@link #getWitness}: it is a replay, or the
-   *     origin's store was rolled back. The caller sends the witness to the shard's origins.
+   * @return false if {@code chain} does not cover {@link #getSeenPosition}: it is a replay, or the
+   *     origin's store was rolled back. The caller sends the seen position to the shard's origins.
    */
   boolean acceptChain(int shard, EpochChain chain, long nowNanos);
 
@@ -44,5 +44,5 @@ public interface DeltaSink {
   long getStampNanos(int shard);
 
   /** Returns the furthest position seen in any delta or fill: what an origin's store must cover. */
-  Position getWitness(int shard);
+  Position getSeenPosition(int shard);
 }

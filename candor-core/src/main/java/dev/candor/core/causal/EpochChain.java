@@ -1,6 +1,7 @@
 package dev.candor.core.causal;
 
 import dev.candor.client.Version;
+import dev.candor.core.delta.Lineage;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 package dev.candor.core.causal;
 
+import dev.candor.core.delta.Lineage;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
 

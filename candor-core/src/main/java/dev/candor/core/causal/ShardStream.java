@@ -2,6 +2,7 @@ package dev.candor.core.causal;
 
 import dev.candor.core.delta.CommitTimes;
 import dev.candor.core.delta.Delta;
+import dev.candor.core.delta.Lineage;
 import dev.candor.core.lease.Stamps;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongFieldUpdater;
@@ -36,14 +37,15 @@ public final class ShardStream {
   long advancedNanos = Stamps.NONE;
   private volatile @Nullable EpochChain chain;
 
-  // The chain's current epoch and the witness are primitives: following a reference misses the
+  // The chain's current epoch and the seen position are primitives: following a reference misses
+  // the
   // CPU's cache, and storing one makes the collector scan this object.
   private long currentIncarnation;
   private long currentEpoch;
-  private long witnessIncarnation;
-  private long witnessEpoch;
-  private long witnessWriteCount;
-  private long witnessTick;
+  private long seenPositionIncarnation;
+  private long seenPositionEpoch;
+  private long seenPositionWriteCount;
+  private long seenPositionTick;
 
   private final long startNanos;
 
@@ -107,9 +109,10 @@ public final class ShardStream {
   }
 
   /** Returns the furthest position seen in any delta or fill. */
-  public Position getWitness() {
+  public Position getSeenPosition() {
     return new Position(
-        new Lineage(witnessIncarnation, witnessEpoch, witnessWriteCount), witnessTick);
+        new Lineage(seenPositionIncarnation, seenPositionEpoch, seenPositionWriteCount),
+        seenPositionTick);
   }
 
   /** Returns whether a value that was current at {@code tick} is provably fresh. */
@@ -130,14 +133,14 @@ public final class ShardStream {
 
   /**
    * Returns whether data read at {@code position} belongs to the history that this stream follows,
-   * and if so adds it to the witness.
+   * and if so adds it to the seen position.
    */
   public boolean acceptPosition(Position position) {
     if (receivedTick == 0 || !isInHistory(position)) {
       return false;
     }
-    if (position.tick() >= witnessTick) {
-      setWitness(position);
+    if (position.tick() >= seenPositionTick) {
+      setSeenPosition(position);
     }
     return true;
   }
@@ -150,11 +153,11 @@ public final class ShardStream {
         && (position.lineage().epoch() == currentEpoch || chain.covers(position));
   }
 
-  void setWitness(Position position) {
-    witnessIncarnation = position.lineage().incarnation();
-    witnessEpoch = position.lineage().epoch();
-    witnessWriteCount = position.lineage().writeCount();
-    witnessTick = position.tick();
+  void setSeenPosition(Position position) {
+    seenPositionIncarnation = position.lineage().incarnation();
+    seenPositionEpoch = position.lineage().epoch();
+    seenPositionWriteCount = position.lineage().writeCount();
+    seenPositionTick = position.tick();
   }
 
   @Nullable EpochChain getChain() {

@@ -1,6 +1,5 @@
 package dev.candor.core.delta;
 
-import dev.candor.core.causal.Lineage;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package dev.candor.core.delta;
 
-import dev.candor.core.causal.Lineage;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Topology;
 import dev.candor.core.wire.MalformedMessageException;

@@ -42,8 +42,8 @@ final class DeltaQueue implements DeltaSink {
   private final Queue<LongConsumer> updates = new ConcurrentLinkedQueue<>();
   private final AtomicInteger queuedCount = new AtomicInteger();
 
-  /** The target's witnesses, which include the positions of fills. */
-  private volatile List<Position> witnesses;
+  /** The target's seenPositiones, which include the positions of fills. */
+  private volatile List<Position> seenPositiones;
 
   private long nextPublicationNanos = Stamps.NONE;
   private final BitSet divergedShards = new BitSet();
@@ -63,7 +63,7 @@ final class DeltaQueue implements DeltaSink {
     positions =
         new DeltaReceiver(
             new CausalState(topology.shardCount(), startNanos), new NoCache(), startNanos);
-    witnesses = Collections.nCopies(topology.shardCount(), Position.NONE);
+    seenPositiones = Collections.nCopies(topology.shardCount(), Position.NONE);
   }
 
   /** Thread-safe. */
@@ -79,8 +79,9 @@ final class DeltaQueue implements DeltaSink {
     }
     if (nowNanos >= nextPublicationNanos) {
       nextPublicationNanos = nowNanos + PeerClocks.PING_INTERVAL_NANOS;
-      witnesses = IntStream.range(0, topology.shardCount()).mapToObj(target::getWitness).toList();
-      divergedShards.stream().forEach(this::sendWitness);
+      seenPositiones =
+          IntStream.range(0, topology.shardCount()).mapToObj(target::getSeenPosition).toList();
+      divergedShards.stream().forEach(this::sendSeenPosition);
       divergedShards.clear();
     }
   }
@@ -143,9 +144,9 @@ final class DeltaQueue implements DeltaSink {
   }
 
   @Override
-  public Position getWitness(int shard) {
-    Position published = witnesses.get(shard);
-    Position received = positions.getWitness(shard);
+  public Position getSeenPosition(int shard) {
+    Position published = seenPositiones.get(shard);
+    Position received = positions.getSeenPosition(shard);
     return published.tick() > received.tick() ? published : received;
   }
 
@@ -155,13 +156,15 @@ final class DeltaQueue implements DeltaSink {
   }
 
   /** Reports a rollback that only a fill proves, and that the stream thread therefore missed. */
-  private void sendWitness(int shard) {
-    Position witness = target.getWitness(shard);
+  private void sendSeenPosition(int shard) {
+    Position seenPosition = target.getSeenPosition(shard);
     topology
         .origins()
         .get(shard)
         .forEach(
             origin ->
-                network.send(origin, new BroadcastMessage.Witness(shard, witness, witness.tick())));
+                network.send(
+                    origin,
+                    new BroadcastMessage.SeenPosition(shard, seenPosition, seenPosition.tick())));
   }
 }

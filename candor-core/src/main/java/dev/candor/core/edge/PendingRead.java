@@ -8,7 +8,10 @@ import dev.candor.core.causal.CommitCut;
 import dev.candor.core.causal.ShardStream;
 import dev.candor.core.fill.Value;
 import dev.candor.core.node.Topology;
-import dev.candor.core.region.Demand;
+import dev.candor.core.read.HitPath;
+import dev.candor.core.read.ReadRequest;
+import dev.candor.core.read.ReadResult;
+import dev.candor.core.region.FetchRequest;
 import dev.candor.core.region.Fetcher;
 import dev.candor.core.region.FillStatus;
 import java.util.ArrayList;
@@ -194,7 +197,7 @@ final class PendingRead {
     }
     for (Input input : inputs) {
       input.entry = null;
-      input.incarnation = input.stream.getWitness().lineage().incarnation();
+      input.incarnation = input.stream.getSeenPosition().lineage().incarnation();
       input.requiredTick = state.getRequiredTick(input.shard);
       if (input.stream.getHighestTick() > input.requiredTick) {
         // A delta beyond a gap stops the old version at once.
@@ -288,7 +291,7 @@ final class PendingRead {
     Entry held = context.store.getNewest(input.key);
     fetchCount++;
     context.fetcher.fetch(
-        new Demand(input.key, input.shard, input.requiredTick, isSnapshot(), deadlineNanos),
+        new FetchRequest(input.key, input.shard, input.requiredTick, isSnapshot(), deadlineNanos),
         (status, entry, fetchedNanos) -> {
           boolean isRefused =
               status == FillStatus.OVERLOADED
@@ -329,7 +332,7 @@ final class PendingRead {
   }
 
   private boolean isFresh(Input input, long nowNanos) {
-    return input.incarnation == input.stream.getWitness().lineage().incarnation()
+    return input.incarnation == input.stream.getSeenPosition().lineage().incarnation()
         && input.stream.isFreshAt(context.store.getCurrentThrough(getEntry(input)), nowNanos);
   }
 

@@ -1,6 +1,6 @@
 package dev.candor.core.fill;
 
-import dev.candor.core.causal.Lineage;
+import dev.candor.core.delta.Lineage;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package dev.candor.core.origin;
 
 import dev.candor.core.causal.EpochChain;
-import dev.candor.core.causal.Lineage;
 import dev.candor.core.delta.Delta;
+import dev.candor.core.delta.Lineage;
 import dev.candor.core.fill.ShardReader;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.wire.WireWriter;
@@ -45,7 +45,7 @@ record EpochStart(EpochChain chain, ShardMetadata metadata, Delta firstDelta) {
       metadata.minimumTick = startTick;
     }
     if (links.isEmpty()) {
-      metadata.publishedTick = startTick;
+      metadata.sealedTick = startTick;
     }
     long inheritedTick = Math.max(metadata.lastWriteTick, metadata.minimumTick);
     if (inheritedTick == 0) {
@@ -67,7 +67,7 @@ record EpochStart(EpochChain chain, ShardMetadata metadata, Delta firstDelta) {
     ShardReader.Seal seal = new ShardReader.Seal(lineage, startTick, Stamps.NONE);
     GapDeltaFactory factory =
         new GapDeltaFactory(plan.shard, plan.shardCount, seal, metadata.lastWriteTick);
-    long fromTick = metadata.publishedTick;
+    long fromTick = metadata.sealedTick;
     return new EpochStart(
         chain, metadata, factory.createDelta(fromTick, ChangeIndex.loadChangedIds(view, fromTick)));
   }

@@ -25,7 +25,7 @@ final class GroupCommit {
   private static final long IDLE_LOAD_WEIGHT = 1 << 23;
 
   private final int shard;
-  private final long publishedTick;
+  private final long sealedTick;
   private final long tick;
   private final List<PendingWrite> writes;
   private final List<WriteResult> results = new ArrayList<>();
@@ -36,9 +36,9 @@ final class GroupCommit {
   private List<Fill> changes = List.of();
   private byte @Nullable [] sourcePosition;
 
-  GroupCommit(int shard, int shardCount, long publishedTick, long tick, List<PendingWrite> writes) {
+  GroupCommit(int shard, int shardCount, long sealedTick, long tick, List<PendingWrite> writes) {
     this.shard = shard;
-    this.publishedTick = publishedTick;
+    this.sealedTick = sealedTick;
     this.tick = tick;
     this.writes = writes;
     this.dependencyTicks = new long[shardCount];
@@ -68,7 +68,7 @@ final class GroupCommit {
     keyIds = KeySet.of(changedIds);
     changes = records.getChanges();
     metadata.ceilingTick = Math.max(metadata.ceilingTick, tick + RESERVED_TICKS);
-    metadata.publishedTick = publishedTick;
+    metadata.sealedTick = sealedTick;
     metadata.save(mutations);
     return mutations;
   }
@@ -91,7 +91,7 @@ final class GroupCommit {
         });
     ShardMetadata restored = ShardMetadata.load(previous);
     restored.ceilingTick = metadata.ceilingTick;
-    restored.publishedTick = publishedTick;
+    restored.sealedTick = sealedTick;
     restored.save(inverse);
     return inverse;
   }

@@ -19,7 +19,7 @@ final class Leadership {
   private final ShardContext context;
   private final Storage storage;
   private final StampAuthority authority;
-  private final Witnesses witnesses;
+  private final PeerPositions peerPositions;
   private final LongSupplier epochs;
   private boolean isEpochDue = true;
   private long lostIncarnation;
@@ -38,12 +38,12 @@ final class Leadership {
       ShardContext context,
       Storage storage,
       StampAuthority authority,
-      Witnesses witnesses,
+      PeerPositions peerPositions,
       LongSupplier epochs) {
     this.context = context;
     this.storage = storage;
     this.authority = authority;
-    this.witnesses = witnesses;
+    this.peerPositions = peerPositions;
     this.epochs = epochs;
   }
 
@@ -72,7 +72,7 @@ final class Leadership {
     if (opened instanceof Opened(EpochStart start, StoreSnapshot snapshot)) {
       opened = null;
       chain = start.chain();
-      checkWitnesses(nowNanos);
+      checkPeerPositions(nowNanos);
       if (rollback == null) {
         sequencer = new Sequencer(context, storage, authority, start);
         sequencer.start(start.firstDelta(), snapshot, nowNanos);
@@ -85,11 +85,11 @@ final class Leadership {
   }
 
   /** Stops serving if a peer has seen a position that the store lacks. */
-  void checkWitnesses(long nowNanos) {
+  void checkPeerPositions(long nowNanos) {
     if (rollback == null) {
       rollbackNanos = nowNanos;
     }
-    rollback = chain == null ? null : witnesses.findRollback(chain);
+    rollback = chain == null ? null : peerPositions.findRollback(chain);
     updateRollbackProof(nowNanos);
     if (rollback != null) {
       closeSequencer();
@@ -101,7 +101,7 @@ final class Leadership {
       return false;
     }
     isRollbackProven = false;
-    lostIncarnation = Math.max(1, rollback.witness().lineage().incarnation());
+    lostIncarnation = Math.max(1, rollback.seenPosition().lineage().incarnation());
     rollback = null;
     chain = null;
     isEpochDue = true;

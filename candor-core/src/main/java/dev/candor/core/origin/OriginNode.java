@@ -4,9 +4,9 @@ import dev.candor.client.Version;
 import dev.candor.core.broadcast.DeltaSource;
 import dev.candor.core.broadcast.Publisher;
 import dev.candor.core.causal.EpochChain;
-import dev.candor.core.causal.Lineage;
 import dev.candor.core.causal.Position;
 import dev.candor.core.delta.Delta;
+import dev.candor.core.delta.Lineage;
 import dev.candor.core.fill.FillObserver;
 import dev.candor.core.fill.PushPolicy;
 import dev.candor.core.fill.ShardReader;
@@ -44,7 +44,7 @@ public final class OriginNode implements StateMachine {
   private final LeaderDirectory leaders;
   private final PeerClocks peerClocks;
   private final FillService fillService;
-  private final Witnesses witnesses = new Witnesses();
+  private final PeerPositions peerPositions = new PeerPositions();
   private final SealedShard sealedShard = new SealedShard();
   private @Nullable Leadership leadership;
 
@@ -81,7 +81,7 @@ public final class OriginNode implements StateMachine {
   public void startLeading(Storage storage, StampAuthority authority) {
     stopLeading();
     LongSupplier epochs = () -> Lineage.createEpoch(random, settings.replicaIndex());
-    leadership = new Leadership(context, storage, authority, witnesses, epochs);
+    leadership = new Leadership(context, storage, authority, peerPositions, epochs);
   }
 
   /** Stops serving, and completes every pending write. */
@@ -235,7 +235,7 @@ public final class OriginNode implements StateMachine {
         && report.shard() < context.topology().shardCount()) {
       context.clock().advanceTo(report.position().tick(), nowNanos);
       if (report.shard() == settings.shard()) {
-        sealedShard.onWitness(sender, report.position(), 0, nowNanos);
+        sealedShard.onSeenPosition(sender, report.position(), 0, nowNanos);
       } else {
         leaders.onReport(sender, report);
       }
@@ -291,14 +291,14 @@ public final class OriginNode implements StateMachine {
     }
 
     @Override
-    public void onWitness(Peer peer, Position witness, long highestTick, long nowNanos) {
-      context.clock().advanceTo(Math.max(highestTick, witness.tick()), nowNanos);
+    public void onSeenPosition(Peer peer, Position seenPosition, long highestTick, long nowNanos) {
+      context.clock().advanceTo(Math.max(highestTick, seenPosition.tick()), nowNanos);
 
       EpochChain chain = getChain();
-      if (witness.isKnown() && (chain == null || chain.contradicts(witness))) {
-        witnesses.add(peer.name(), witness);
+      if (seenPosition.isKnown() && (chain == null || chain.contradicts(seenPosition))) {
+        peerPositions.add(peer.name(), seenPosition);
         if (leadership != null) {
-          leadership.checkWitnesses(nowNanos);
+          leadership.checkPeerPositions(nowNanos);
         }
       }
     }

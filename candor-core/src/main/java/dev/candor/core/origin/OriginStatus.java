@@ -22,8 +22,8 @@ public record OriginStatus(
   /**
    * Evidence that the store lacks part of the shard's history.
    *
-   * @param witness what the node {@code peerName} has seen
-   * @param storedWriteCount the store holds at most this many of the witness's writes
+   * @param seenPosition what the node {@code peerName} has seen
+   * @param storedWriteCount the store holds at most this many of the seen position's writes
    */
-  public record Rollback(String peerName, Position witness, long storedWriteCount) {}
+  public record Rollback(String peerName, Position seenPosition, long storedWriteCount) {}
 }

@@ -8,8 +8,8 @@ public final class ShardMetadata {
   /** No tick above this one has been sealed, by any replica. */
   long ceilingTick;
 
-  /** The tick that had been published when the last commit began. */
-  long publishedTick;
+  /** The tick that had been sealed when the last commit began. */
+  long sealedTick;
 
   long lastWriteTick;
 
@@ -29,7 +29,7 @@ public final class ShardMetadata {
     if (encoded != null) {
       WireReader reader = new WireReader(encoded);
       metadata.ceilingTick = reader.readVarLong();
-      metadata.publishedTick = reader.readVarLong();
+      metadata.sealedTick = reader.readVarLong();
 
       metadata.lastWriteTick = reader.readVarLong();
       metadata.minimumTick = reader.readVarLong();
@@ -43,7 +43,7 @@ public final class ShardMetadata {
   void save(Mutations mutations) {
     WireWriter writer = new WireWriter();
     writer.writeVarLong(ceilingTick);
-    writer.writeVarLong(publishedTick);
+    writer.writeVarLong(sealedTick);
 
     writer.writeVarLong(lastWriteTick);
     writer.writeVarLong(minimumTick);

@@ -3,7 +3,7 @@ package dev.candor.core.page;
 import dev.candor.client.Version;
 import dev.candor.client.VersionVector;
 import dev.candor.core.cache.Entry;
-import dev.candor.core.edge.HitPath;
+import dev.candor.core.read.HitPath;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

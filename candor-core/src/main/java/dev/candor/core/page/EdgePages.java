@@ -2,11 +2,11 @@ package dev.candor.core.page;
 
 import dev.candor.client.Version;
 import dev.candor.core.causal.CausalState;
-import dev.candor.core.edge.HitPath;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.StateMachine;
+import dev.candor.core.read.HitPath;
 import dev.candor.core.region.EdgeFills;
 import dev.candor.core.wire.Message;
 import java.util.List;

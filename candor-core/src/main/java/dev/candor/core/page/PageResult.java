@@ -1,7 +1,7 @@
 package dev.candor.core.page;
 
 import dev.candor.client.VersionVector;
-import dev.candor.core.edge.ReadResult;
+import dev.candor.core.read.ReadResult;
 import org.jspecify.annotations.Nullable;
 
 /** The answer to a page read. */

@@ -6,9 +6,9 @@ import dev.candor.core.cache.Entry;
 import dev.candor.core.cache.EntryStore;
 import dev.candor.core.causal.CausalState;
 import dev.candor.core.causal.ShardStream;
-import dev.candor.core.edge.ReadRequest;
-import dev.candor.core.edge.ReadResult;
-import dev.candor.core.region.Demand;
+import dev.candor.core.read.ReadRequest;
+import dev.candor.core.read.ReadResult;
+import dev.candor.core.region.FetchRequest;
 import dev.candor.core.region.FillStatus;
 import java.util.ArrayList;
 import java.util.List;
@@ -243,7 +243,7 @@ final class Validation {
         .fills()
         .getFetcher()
         .fetch(
-            new Demand(
+            new FetchRequest(
                 lookup.dependency.key(), lookup.shard, getLookupTick(lookup), false, deadlineNanos),
             (status, entry, fetchedNanos) -> onFetched(lookup, status, entry, fetchedNanos),
             nowNanos);

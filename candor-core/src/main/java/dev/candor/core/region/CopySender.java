@@ -53,7 +53,7 @@ final class CopySender {
     this.shard = shard;
     this.receiver = receiver;
     session = nowNanos;
-    incarnation = context.state().getStream(shard).getWitness().lineage().incarnation();
+    incarnation = context.state().getStream(shard).getSeenPosition().lineage().incarnation();
   }
 
   int getShard() {
@@ -128,7 +128,7 @@ final class CopySender {
   /** Sends the copies that are due. The one that empties the queue carries {@code progress}. */
   void sendCopies(Copy.Progress progress, boolean isHandover, long nowNanos) {
     isUrgent = isHandover;
-    Position position = context.state().getStream(shard).getWitness();
+    Position position = context.state().getStream(shard).getSeenPosition();
     if (position.lineage().incarnation() != incarnation) {
       // The new position must not vouch for values of a history that was given up.
       close();

@@ -84,8 +84,8 @@ public final class EdgeFills implements StateMachine {
   }
 
   public Fetcher getFetcher() {
-    return (demand, callback, nowNanos) ->
-        getSlot(demand.shard()).fetch(demand, callback, nowNanos);
+    return (fetchRequest, callback, nowNanos) ->
+        getSlot(fetchRequest.shard()).fetch(fetchRequest, callback, nowNanos);
   }
 
   /**

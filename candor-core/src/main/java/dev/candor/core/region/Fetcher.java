@@ -11,8 +11,8 @@ public interface Fetcher {
   }
 
   /**
-   * Calls back once, with an entry that covers {@code demand} or with none. The stream must have
-   * reached the demand's tick.
+   * Calls back once, with an entry that covers {@code fetchRequest} or with none. The stream must
+   * have reached the fetch request's tick.
    */
-  void fetch(Demand demand, Callback callback, long nowNanos);
+  void fetch(FetchRequest fetchRequest, Callback callback, long nowNanos);
 }

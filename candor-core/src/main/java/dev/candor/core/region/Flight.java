@@ -11,17 +11,18 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The equal demands that wait at one edge for a version: its own reads, and other edges' queries.
+ * The equal fetch requests that wait at one edge for a version: its own reads, and other edges'
+ * queries.
  */
 final class Flight {
   /** An edge that has sent the query, with the versions that it holds. */
   record Asker(Address address, List<Version> heldVersions) {}
 
-  final Demand demand;
+  final FetchRequest fetchRequest;
   final List<Fetcher.Callback> callbacks = new ArrayList<>(0);
   final Set<Asker> askers = new LinkedHashSet<>(0);
 
-  /** The lowest number of edges that any of the demands has passed. */
+  /** The lowest number of edges that any of the fetch requests has passed. */
   int hopCount = Integer.MAX_VALUE;
 
   /** The edge that was last queried. */
@@ -36,8 +37,8 @@ final class Flight {
   boolean isEnded;
   long retryNanos = Stamps.NONE;
 
-  Flight(Demand demand) {
-    this.demand = demand;
+  Flight(FetchRequest fetchRequest) {
+    this.fetchRequest = fetchRequest;
   }
 
   boolean isRequested() {

@@ -120,13 +120,13 @@ final class FlightRouter {
   }
 
   private void sendQuery(Flight flight, Peer target, long nowNanos) {
-    Demand demand = flight.demand;
-    Entry held = context.store().getNewest(demand.key());
+    FetchRequest fetchRequest = flight.fetchRequest;
+    Entry held = context.store().getNewest(fetchRequest.key());
     FillQuery query =
         new FillQuery(
-            demand.key(),
-            demand.tick(),
-            demand.isExact(),
+            fetchRequest.key(),
+            fetchRequest.tick(),
+            fetchRequest.isExact(),
             held == null ? List.of() : List.of(held.getVersion()),
             FillReason.FIRST_READ);
     context.send(
@@ -141,16 +141,17 @@ final class FlightRouter {
   }
 
   private Step requestVersion(Flight flight, long nowNanos) {
-    Demand demand = flight.demand;
-    List<Entry> held = new ArrayList<>(context.store().listVersions(demand.key(), demand.tick()));
-    held.addAll(slot.getPlaceholders(demand.key()));
+    FetchRequest fetchRequest = flight.fetchRequest;
+    List<Entry> held =
+        new ArrayList<>(context.store().listVersions(fetchRequest.key(), fetchRequest.tick()));
+    held.addAll(slot.getPlaceholders(fetchRequest.key()));
     for (Entry entry : held) {
-      if (context.store().covers(entry, demand.tick(), demand.isExact())) {
+      if (context.store().covers(entry, fetchRequest.tick(), fetchRequest.isExact())) {
         // Only a former owner has the body of this placeholder.
         return Step.WAIT;
       }
       // The stream may yet show that the version is current, or a push may replace it.
-      if (entry.getVersion().tick() <= demand.tick()
+      if (entry.getVersion().tick() <= fetchRequest.tick()
           && (!entry.isInvalidated() || isPushExpected(entry))) {
         return Step.AWAIT_STREAM;
       }
@@ -161,9 +162,9 @@ final class FlightRouter {
     if (link.getLogId() != 0) {
       requests.add(
           new FillQuery(
-              demand.key(),
-              demand.tick(),
-              demand.isExact(),
+              fetchRequest.key(),
+              fetchRequest.tick(),
+              fetchRequest.isExact(),
               held.stream().map(Entry::getVersion).toList(),
               getReason(flight, held)));
       flight.requestLogId = link.getLogId();
@@ -179,7 +180,7 @@ final class FlightRouter {
   }
 
   private FillReason getReason(Flight flight, List<Entry> held) {
-    if (context.evictedKeys().contains(slot.shard, flight.demand.key())) {
+    if (context.evictedKeys().contains(slot.shard, flight.fetchRequest.key())) {
       return FillReason.EVICTED;
     }
     if (flight.isRequested() && flight.requestLogId != link.getLogId()) {

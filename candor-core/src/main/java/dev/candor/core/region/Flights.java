@@ -54,8 +54,8 @@ final class Flights {
     return !deferred.isEmpty() && routedTick != slot.stream.getReceivedTick();
   }
 
-  void fetch(Demand demand, Fetcher.Callback callback, long nowNanos) {
-    if (!joinFlight(demand, 0, flight -> flight.callbacks.add(callback), nowNanos)) {
+  void fetch(FetchRequest fetchRequest, Fetcher.Callback callback, long nowNanos) {
+    if (!joinFlight(fetchRequest, 0, flight -> flight.callbacks.add(callback), nowNanos)) {
       callback.onFetched(FillStatus.OVERLOADED, null, nowNanos);
     }
   }
@@ -75,7 +75,7 @@ final class Flights {
     if (entry != null) {
       sendAnswer(asker, entry, nowNanos);
     } else if (!joinFlight(
-        new Demand(query.key(), slot.shard, query.tick(), query.isExact(), Long.MAX_VALUE),
+        new FetchRequest(query.key(), slot.shard, query.tick(), query.isExact(), Long.MAX_VALUE),
         message.hopCount(),
         flight -> flight.askers.add(asker),
         nowNanos)) {
@@ -90,7 +90,9 @@ final class Flights {
       return;
     }
     for (Flight flight : List.copyOf(flights)) {
-      if (context.store().covers(entry, flight.demand.tick(), flight.demand.isExact())) {
+      if (context
+          .store()
+          .covers(entry, flight.fetchRequest.tick(), flight.fetchRequest.isExact())) {
         endFlight(flight, FillStatus.OK, entry, nowNanos);
       }
     }
@@ -99,7 +101,7 @@ final class Flights {
       boolean isRefuted =
           flight.target != null
               && flight.queryCount == 1
-              && entry.getVersion().tick() <= flight.demand.tick();
+              && entry.getVersion().tick() <= flight.fetchRequest.tick();
       if (isRefuted || flight.retryNanos <= nowNanos) {
         routeFlight(flight, nowNanos);
       }
@@ -134,7 +136,7 @@ final class Flights {
   }
 
   private void checkFlight(Flight flight, boolean isRerouted, long nowNanos) {
-    if (nowNanos >= flight.demand.deadlineNanos()) {
+    if (nowNanos >= flight.fetchRequest.deadlineNanos()) {
       endFlight(flight, FillStatus.OK, null, nowNanos);
     } else if (isRerouted
         || nowNanos >= flight.retryNanos
@@ -162,10 +164,12 @@ final class Flights {
         : null;
   }
 
-  /** Returns false if the demand needs a new flight and the limit is reached. */
-  private boolean joinFlight(Demand demand, int hopCount, Consumer<Flight> joiner, long nowNanos) {
-    for (Flight flight : flightsByKey.getOrDefault(demand.key(), List.of())) {
-      if (flight.demand.tick() == demand.tick() && flight.demand.isExact() == demand.isExact()) {
+  /** Returns false if the fetch request needs a new flight and the limit is reached. */
+  private boolean joinFlight(
+      FetchRequest fetchRequest, int hopCount, Consumer<Flight> joiner, long nowNanos) {
+    for (Flight flight : flightsByKey.getOrDefault(fetchRequest.key(), List.of())) {
+      if (flight.fetchRequest.tick() == fetchRequest.tick()
+          && flight.fetchRequest.isExact() == fetchRequest.isExact()) {
         flight.hopCount = Math.min(flight.hopCount, hopCount);
         joiner.accept(flight);
         return true;
@@ -174,13 +178,18 @@ final class Flights {
     if (flightCount >= MAX_FLIGHT_COUNT) {
       return false;
     }
-    long deadlineNanos = Math.min(demand.deadlineNanos(), nowNanos + TIMEOUT_NANOS);
+    long deadlineNanos = Math.min(fetchRequest.deadlineNanos(), nowNanos + TIMEOUT_NANOS);
     Flight flight =
         new Flight(
-            new Demand(demand.key(), slot.shard, demand.tick(), demand.isExact(), deadlineNanos));
+            new FetchRequest(
+                fetchRequest.key(),
+                slot.shard,
+                fetchRequest.tick(),
+                fetchRequest.isExact(),
+                deadlineNanos));
     flight.hopCount = hopCount;
     joiner.accept(flight);
-    flightsByKey.computeIfAbsent(demand.key(), _ -> new ArrayList<>(1)).add(flight);
+    flightsByKey.computeIfAbsent(fetchRequest.key(), _ -> new ArrayList<>(1)).add(flight);
     flightCount++;
     routeFlight(flight, nowNanos);
     return true;
@@ -190,8 +199,9 @@ final class Flights {
     if (flight.isEnded) {
       return;
     }
-    Demand demand = flight.demand;
-    Entry entry = context.store().find(demand.key(), demand.tick(), demand.isExact());
+    FetchRequest fetchRequest = flight.fetchRequest;
+    Entry entry =
+        context.store().find(fetchRequest.key(), fetchRequest.tick(), fetchRequest.isExact());
     if (entry != null) {
       endFlight(flight, FillStatus.OK, entry, nowNanos);
       return;
@@ -219,20 +229,21 @@ final class Flights {
     List<Flight> siblings = getSiblings(flight);
     siblings.remove(flight);
     if (siblings.isEmpty()) {
-      flightsByKey.remove(flight.demand.key());
+      flightsByKey.remove(flight.fetchRequest.key());
     }
     for (Flight.Asker asker : flight.askers) {
       if (entry != null) {
         sendAnswer(asker, entry, nowNanos);
       } else if (status == FillStatus.OVERLOADED) {
-        context.send(asker.address(), new RegionMessage.Refusal(slot.shard, flight.demand.key()));
+        context.send(
+            asker.address(), new RegionMessage.Refusal(slot.shard, flight.fetchRequest.key()));
       }
     }
     flight.callbacks.forEach(callback -> callback.onFetched(status, entry, nowNanos));
   }
 
   private List<Flight> getSiblings(Flight flight) {
-    return Objects.requireNonNull(flightsByKey.get(flight.demand.key()));
+    return Objects.requireNonNull(flightsByKey.get(flight.fetchRequest.key()));
   }
 
   private void sendAnswer(Flight.Asker asker, Entry entry, long nowNanos) {
@@ -243,7 +254,7 @@ final class Flights {
         .send(
             asker.address(),
             new RegionMessage.Answer(
-                slot.shard, slot.stream.getWitness(), isHeld ? fill.omitBody() : fill),
+                slot.shard, slot.stream.getSeenPosition(), isHeld ? fill.omitBody() : fill),
             nowNanos);
   }
 }

@@ -199,6 +199,6 @@ final class LeaderLink {
   }
 
   private long getEpoch() {
-    return slot.stream.getWitness().lineage().epoch();
+    return slot.stream.getSeenPosition().lineage().epoch();
   }
 }

@@ -33,7 +33,7 @@ record RegionContext(
   Address getLeader(int shard) {
     List<Address> replicas = environment.topology().origins().get(shard);
     return replicas.get(
-        state.getStream(shard).getWitness().lineage().replicaIndex() % replicas.size());
+        state.getStream(shard).getSeenPosition().lineage().replicaIndex() % replicas.size());
   }
 
   /**

@@ -71,9 +71,9 @@ final class Slot {
     dueNanos = Stamps.NONE;
   }
 
-  void fetch(Demand demand, Fetcher.Callback callback, long nowNanos) {
-    recordRead(demand.key(), nowNanos);
-    flights.fetch(demand, callback, nowNanos);
+  void fetch(FetchRequest fetchRequest, Fetcher.Callback callback, long nowNanos) {
+    recordRead(fetchRequest.key(), nowNanos);
+    flights.fetch(fetchRequest, callback, nowNanos);
   }
 
   /**

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.core.MessageCodec;
 import dev.candor.core.causal.EpochChain;
-import dev.candor.core.causal.Lineage;
 import dev.candor.core.causal.Position;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.delta.Dependencies;
 import dev.candor.core.delta.KeySet;
+import dev.candor.core.delta.Lineage;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Topology;
 import dev.candor.core.repair.Cursor;
@@ -48,7 +48,7 @@ class BroadcastMessageTest {
                 List.of(new BroadcastMessage.ShardChain(shard, chain)),
                 List.of(delta)),
             new BroadcastMessage.Subscribe(tick, tick + 1, true, List.of(cursor)),
-            new BroadcastMessage.Witness(shard, new Position(lineage, tick), tick + 3),
+            new BroadcastMessage.SeenPosition(shard, new Position(lineage, tick), tick + 3),
             new BroadcastMessage.Referral(shard, addresses),
             new BroadcastMessage.Fragment(kind, tick, ErasureCode.encode(payload).getLast()),
             new RepairMessage.Probe(lane, shard, shard + 1),

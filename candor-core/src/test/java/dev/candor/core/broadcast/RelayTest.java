@@ -3,10 +3,10 @@ package dev.candor.core.broadcast;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.core.broadcast.BroadcastMessage.Push;
-import dev.candor.core.causal.Lineage;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.delta.Dependencies;
 import dev.candor.core.delta.KeySet;
+import dev.candor.core.delta.Lineage;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.QueuedNetwork;

@@ -2,7 +2,6 @@ package dev.candor.core.delta;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.candor.core.causal.Lineage;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
 import java.util.List;

@@ -3,7 +3,6 @@ package dev.candor.core.delta;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.candor.core.causal.Lineage;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;

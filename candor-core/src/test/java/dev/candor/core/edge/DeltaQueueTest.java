@@ -10,11 +10,11 @@ import dev.candor.core.cache.MapEntryCache;
 import dev.candor.core.causal.CausalState;
 import dev.candor.core.causal.DeltaReceiver;
 import dev.candor.core.causal.EpochChain;
-import dev.candor.core.causal.Lineage;
 import dev.candor.core.causal.Position;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.delta.Dependencies;
 import dev.candor.core.delta.KeySet;
+import dev.candor.core.delta.Lineage;
 import dev.candor.core.fill.ShardReader;
 import dev.candor.core.fill.Value;
 import dev.candor.core.lease.Stamps;
@@ -23,6 +23,7 @@ import dev.candor.core.node.Peer;
 import dev.candor.core.node.QueuedNetwork;
 import dev.candor.core.node.Role;
 import dev.candor.core.node.Topology;
+import dev.candor.core.read.HitPath;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -115,7 +116,7 @@ class DeltaQueueTest {
     assertThat(state.getStream(0).getReceivedTick()).isEqualTo(1);
     assertThat(network.takeMessages(_ -> true))
         .map(envelope -> envelope.message())
-        .containsExactly(new BroadcastMessage.Witness(0, filled, 5));
+        .containsExactly(new BroadcastMessage.SeenPosition(0, filled, 5));
   }
 
   /** Every tick writes the key. */

@@ -8,14 +8,17 @@ import dev.candor.core.causal.CausalState;
 import dev.candor.core.causal.DeltaReceiver;
 import dev.candor.core.causal.DeltaSink;
 import dev.candor.core.causal.EpochChain;
-import dev.candor.core.causal.Lineage;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.delta.Dependencies;
 import dev.candor.core.delta.KeySet;
+import dev.candor.core.delta.Lineage;
 import dev.candor.core.fill.ShardReader;
 import dev.candor.core.fill.Value;
 import dev.candor.core.node.Topology;
-import dev.candor.core.region.Demand;
+import dev.candor.core.read.HitPath;
+import dev.candor.core.read.ReadRequest;
+import dev.candor.core.read.ReadResult;
+import dev.candor.core.region.FetchRequest;
 import dev.candor.core.region.Fetcher;
 import dev.candor.core.region.FillStatus;
 import java.util.ArrayList;
@@ -31,7 +34,7 @@ final class EdgeFixture {
   static final String BALANCE = "/1/balance";
   static final String PORTFOLIO = "/2/portfolio";
 
-  private record Fetch(Demand demand, Fetcher.Callback callback) {}
+  private record Fetch(FetchRequest fetchRequest, Fetcher.Callback callback) {}
 
   final CausalState state = new CausalState(3, 0);
   final MapEntryCache cache = new MapEntryCache();
@@ -48,7 +51,7 @@ final class EdgeFixture {
           state,
           store,
           hitPath,
-          (demand, callback, fetchNanos) -> fetches.add(new Fetch(demand, callback)));
+          (fetchRequest, callback, fetchNanos) -> fetches.add(new Fetch(fetchRequest, callback)));
 
   EdgeFixture(int joinedShardCount) {
     for (int shard = 0; shard < 3; shard++) {
@@ -92,8 +95,8 @@ final class EdgeFixture {
             EntryStore.Source.QUERY,
             nowNanos);
     for (Fetch fetch : List.copyOf(fetches)) {
-      if (fetch.demand.key().equals(key)
-          && store.covers(entry, fetch.demand.tick(), fetch.demand.isExact())) {
+      if (fetch.fetchRequest.key().equals(key)
+          && store.covers(entry, fetch.fetchRequest.tick(), fetch.fetchRequest.isExact())) {
         fetches.remove(fetch);
         fetch.callback.onFetched(FillStatus.OK, entry, nowNanos);
       }

@@ -11,6 +11,8 @@ import dev.candor.core.causal.EpochChain;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.fill.Value;
 import dev.candor.core.lease.Stamps;
+import dev.candor.core.read.ReadRequest;
+import dev.candor.core.read.ReadResult;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;

@@ -3,8 +3,8 @@ package dev.candor.core.origin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.core.WireCopies;
-import dev.candor.core.causal.Lineage;
 import dev.candor.core.causal.Position;
+import dev.candor.core.delta.Lineage;
 import dev.candor.core.node.Topology;
 import dev.candor.core.wire.Message;
 import java.util.List;

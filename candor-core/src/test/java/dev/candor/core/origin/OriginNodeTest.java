@@ -70,7 +70,7 @@ class OriginNodeTest {
   @Test
   void currentDiskServesAfterARestart() {
     write(0);
-    restartWithWitness(storages[0].store, nodes[0].getStatus().position());
+    restartWithSeenPosition(storages[0].store, nodes[0].getStatus().position());
 
     assertThat(write(0)).isInstanceOf(Written.class);
   }
@@ -80,43 +80,43 @@ class OriginNodeTest {
     write(0);
     MemoryStore oldDisk = storages[0].store.createCopy();
     write(0);
-    Position witness = nodes[0].getStatus().position();
-    restartWithWitness(oldDisk, witness);
-    restartWithWitness(oldDisk, witness);
+    Position seenPosition = nodes[0].getStatus().position();
+    restartWithSeenPosition(oldDisk, seenPosition);
+    restartWithSeenPosition(oldDisk, seenPosition);
 
     assertThat(nodes[0].getStatus().rollback())
-        .isEqualTo(new OriginStatus.Rollback("edge", witness, 1));
+        .isEqualTo(new OriginStatus.Rollback("edge", seenPosition, 1));
     assertThat(nodes[0].getReader().getSeal()).isNull();
     assertThat(write(0)).isEqualTo(new Refused(Cause.NOT_SERVING));
 
     assertThat(nodes[0].acceptLoss()).isTrue();
     advanceMillis(10);
-    reportWitness(witness);
+    reportSeenPosition(seenPosition);
     assertThat(nodes[0].getStatus().position().lineage().incarnation()).isEqualTo(2);
-    assertThat(readVersion("/key").tick()).isGreaterThan(witness.tick());
-    assertThat(readVersion("/absent").tick()).isGreaterThan(witness.tick());
+    assertThat(readVersion("/key").tick()).isGreaterThan(seenPosition.tick());
+    assertThat(readVersion("/absent").tick()).isGreaterThan(seenPosition.tick());
     assertThat(nodes[0].acceptLoss()).isFalse();
   }
 
   @Test
-  void chainStaysBoundedAndOnlyAWitnessOfMoreWritesStopsTheShard() {
+  void chainStaysBoundedAndOnlyASeenPositionOfMoreWritesStopsTheShard() {
     write(0);
     Position saved = nodes[0].getStatus().position();
     MemoryStore oldDisk = storages[0].store.createCopy();
     write(0);
     Position lost = nodes[0].getStatus().position();
     for (int restartCount = 0; restartCount < 2 * EpochChain.MAX_LINK_COUNT; restartCount++) {
-      restartWithWitness(oldDisk, saved);
+      restartWithSeenPosition(oldDisk, saved);
       assertThat(nodes[0].getStatus().state()).isEqualTo(State.SERVING);
     }
     assertThat(nodes[0].getDeltaSource().getChain().links()).hasSize(EpochChain.MAX_LINK_COUNT);
 
-    reportWitness(lost);
+    reportSeenPosition(lost);
     assertThat(nodes[0].getStatus().state()).isEqualTo(State.ROLLED_BACK);
   }
 
   @Test
-  void oldDiskWithoutAWitnessRefusesOnlyTheLostVersions() {
+  void oldDiskWithoutASeenPositionRefusesOnlyTheLostVersions() {
     Version saved = ((Written) write(0)).version();
     MemoryStore oldDisk = storages[0].store.createCopy();
     Version lost = ((Written) write(0)).version();
@@ -141,7 +141,7 @@ class OriginNodeTest {
     long[] quorumNanos = {nowNanos};
     nodes[0].startLeading(storages[0], _ -> quorumNanos[0]);
     advanceMillis(200);
-    reportWitness(successorPosition);
+    reportSeenPosition(successorPosition);
     advanceMillis(100);
 
     assertThat(nodes[0].getStatus().state()).isEqualTo(State.FOLLOWING);
@@ -163,9 +163,9 @@ class OriginNodeTest {
   }
 
   @Test
-  void emptyDiskStopsServingAtALateWitness() {
+  void emptyDiskStopsServingAtALateSeenPosition() {
     write(0);
-    Position witness = nodes[0].getStatus().position();
+    Position seenPosition = nodes[0].getStatus().position();
     isPartitioned = true;
     start(0, new MemoryStore());
     advanceMillis(200);
@@ -173,21 +173,22 @@ class OriginNodeTest {
     write(0);
     assertThat(nodes[0].getStatus().state()).isEqualTo(State.SERVING);
 
-    reportWitness(witness);
+    reportSeenPosition(seenPosition);
     assertThat(nodes[0].getStatus().state()).isEqualTo(State.ROLLED_BACK);
     assertThat(nodes[0].getStatus().rollback().storedWriteCount()).isZero();
   }
 
-  private void restartWithWitness(MemoryStore store, Position witness) {
+  private void restartWithSeenPosition(MemoryStore store, Position seenPosition) {
     start(0, store);
     advanceMillis(50);
     assertThat(nodes[0].getStatus().state()).isEqualTo(State.STARTING);
-    reportWitness(witness);
+    reportSeenPosition(seenPosition);
     advanceMillis(100);
   }
 
-  private void reportWitness(Position witness) {
-    nodes[0].onMessage(EDGE, new BroadcastMessage.Witness(0, witness, witness.tick()), nowNanos);
+  private void reportSeenPosition(Position seenPosition) {
+    nodes[0].onMessage(
+        EDGE, new BroadcastMessage.SeenPosition(0, seenPosition, seenPosition.tick()), nowNanos);
   }
 
   private void start(int shard, MemoryStore store) {

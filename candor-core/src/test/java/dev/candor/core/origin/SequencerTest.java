@@ -51,7 +51,8 @@ class SequencerTest {
             (delta, _) -> deltas.add(delta));
     long epoch = deltas.size() + 1L;
     leadership =
-        new Leadership(context, storage, StampAuthority.SINGLE_COPY, new Witnesses(), () -> epoch);
+        new Leadership(
+            context, storage, StampAuthority.SINGLE_COPY, new PeerPositions(), () -> epoch);
     advanceMillis(1);
   }
 
@@ -193,13 +194,13 @@ class SequencerTest {
     isDiskStalled = true;
     submit(Precondition.NONE, createPut("/a", "2"));
     advanceMillis(10);
-    long publishedTick = deltas.getLast().toTick();
+    long sealedTick = deltas.getLast().toTick();
     storage.completeCommits();
     isDiskStalled = false;
     int firstIndex = deltas.size();
     restart();
 
-    assertThat(deltas.get(firstIndex).fromTick()).isEqualTo(publishedTick);
+    assertThat(deltas.get(firstIndex).fromTick()).isEqualTo(sealedTick);
     assertThat(deltas.get(firstIndex).keyIds()).isEqualTo(KeySet.of(read("/a").keyId()));
   }
 

@@ -7,10 +7,10 @@ import dev.candor.core.cache.MapEntryCache;
 import dev.candor.core.causal.CausalState;
 import dev.candor.core.causal.DeltaReceiver;
 import dev.candor.core.causal.EpochChain;
-import dev.candor.core.causal.Lineage;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.delta.Dependencies;
 import dev.candor.core.delta.KeySet;
+import dev.candor.core.delta.Lineage;
 import dev.candor.core.fill.Fill;
 import dev.candor.core.fill.FillObserver;
 import dev.candor.core.fill.FillReason;
@@ -181,13 +181,13 @@ final class RegionFixture implements ShardReader, MemberView {
    */
   List<Object> startRead(Edge edge, String key) {
     List<Object> outcome = new ArrayList<>();
-    fetchVersion(edge, new Demand(key, 0, tick, false, Long.MAX_VALUE), outcome);
+    fetchVersion(edge, new FetchRequest(key, 0, tick, false, Long.MAX_VALUE), outcome);
     return outcome;
   }
 
   List<Object> startExactRead(Edge edge, String key, long exactTick) {
     List<Object> outcome = new ArrayList<>();
-    fetchVersion(edge, new Demand(key, 0, exactTick, true, Long.MAX_VALUE), outcome);
+    fetchVersion(edge, new FetchRequest(key, 0, exactTick, true, Long.MAX_VALUE), outcome);
     return outcome;
   }
 
@@ -252,14 +252,14 @@ final class RegionFixture implements ShardReader, MemberView {
     return 2L * edges.size() - members.size();
   }
 
-  private void fetchVersion(Edge edge, Demand demand, List<Object> outcome) {
+  private void fetchVersion(Edge edge, FetchRequest fetchRequest, List<Object> outcome) {
     edge.fills
         .getFetcher()
         .fetch(
-            demand,
+            fetchRequest,
             (status, entry, _) -> {
               if (entry == null && status == FillStatus.OK) {
-                fetchVersion(edge, demand, outcome);
+                fetchVersion(edge, fetchRequest, outcome);
               } else {
                 outcome.add(entry == null ? status : entry.getVersion());
               }

@@ -2,10 +2,10 @@ package dev.candor.core.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.candor.core.causal.Lineage;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.delta.Dependencies;
 import dev.candor.core.delta.KeySet;
+import dev.candor.core.delta.Lineage;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

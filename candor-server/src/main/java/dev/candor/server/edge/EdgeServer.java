@@ -14,6 +14,7 @@ import dev.candor.server.config.NodeConfig;
 import dev.candor.server.config.RouteConfig;
 import dev.candor.server.edge.http.CorsHandler;
 import dev.candor.server.edge.http.EdgeHandler;
+import dev.candor.server.edge.http.EdgeReader;
 import dev.candor.server.edge.http.WatchHandler;
 import dev.candor.server.edge.http.WatchSource;
 import dev.candor.server.http.HttpHandler;

@@ -1,6 +1,6 @@
 package dev.candor.server.edge;
 
-import dev.candor.core.edge.ReadRequest;
+import dev.candor.core.read.ReadRequest;
 import java.util.concurrent.TimeUnit;
 
 /**

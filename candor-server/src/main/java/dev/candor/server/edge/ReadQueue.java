@@ -1,7 +1,7 @@
 package dev.candor.server.edge;
 
-import dev.candor.core.edge.ReadRequest;
-import dev.candor.core.edge.ReadResult;
+import dev.candor.core.read.ReadRequest;
+import dev.candor.core.read.ReadResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;

@@ -2,12 +2,12 @@ package dev.candor.server.origin;
 
 import dev.candor.client.Keys;
 import dev.candor.client.Version;
-import dev.candor.core.edge.ReadResult;
 import dev.candor.core.fill.ShardReader;
 import dev.candor.core.fill.Value;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Topology;
 import dev.candor.core.origin.Change;
+import dev.candor.core.read.ReadResult;
 import dev.candor.server.admin.NodeContext;
 import dev.candor.server.http.CandorHeaders;
 import dev.candor.server.http.EntityTags;

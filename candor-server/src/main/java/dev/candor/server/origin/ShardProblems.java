@@ -73,7 +73,7 @@ final class ShardProblems {
   }
 
   String describeRollback(OriginStatus.Rollback rollback) {
-    long seenCount = rollback.witness().lineage().writeCount();
+    long seenCount = rollback.seenPosition().lineage().writeCount();
     long missingCount = seenCount - rollback.storedWriteCount();
 
     return ("the store of shard %d is older than the mesh: %s has seen %d writes, up to tick %d,"
@@ -83,7 +83,7 @@ final class ShardProblems {
             shard,
             rollback.peerName(),
             seenCount,
-            rollback.witness().tick(),
+            rollback.seenPosition().tick(),
             missingCount > 0 ? "at least " + missingCount + " of them" : "the epoch of that tick",
             config.formatAdminFlags());
   }

@@ -1,9 +1,9 @@
 package dev.candor.server.page;
 
 import dev.candor.client.VersionVector;
-import dev.candor.core.edge.ReadResult;
 import dev.candor.core.page.CachedPage;
 import dev.candor.core.page.Page;
+import dev.candor.core.read.ReadResult;
 import dev.candor.server.edge.http.EdgeHandler;
 import dev.candor.server.http.CandorHeaders;
 import dev.candor.server.http.Compression;

@@ -2,7 +2,6 @@ package dev.candor.server.page;
 
 import dev.candor.client.Version;
 import dev.candor.client.VersionVector;
-import dev.candor.core.edge.ReadResult;
 import dev.candor.core.page.CachedPage;
 import dev.candor.core.page.Dependency;
 import dev.candor.core.page.Page;
@@ -12,6 +11,7 @@ import dev.candor.core.page.PageResult;
 import dev.candor.core.page.RenderOutcome;
 import dev.candor.core.page.Renderer;
 import dev.candor.core.page.SealedTicks;
+import dev.candor.core.read.ReadResult;
 import dev.candor.server.edge.http.EdgeHandler;
 import dev.candor.server.http.HttpExchange;
 import dev.candor.server.upstream.ProxyHeaders;

@@ -1,7 +1,6 @@
 package dev.candor.server.page;
 
 import dev.candor.client.VersionVector;
-import dev.candor.core.edge.ReadRequest;
 import dev.candor.core.page.Dependency;
 import dev.candor.core.page.Field;
 import dev.candor.core.page.Page;
@@ -11,6 +10,7 @@ import dev.candor.core.page.PurgeKeys;
 import dev.candor.core.page.RenderOutcome;
 import dev.candor.core.page.Renderer;
 import dev.candor.core.page.SealedTicks;
+import dev.candor.core.read.ReadRequest;
 import dev.candor.server.edge.http.InputsHeader;
 import dev.candor.server.http.CandorHeaders;
 import dev.candor.server.http.HttpDate;

@@ -31,7 +31,7 @@ final class FenceAuthority implements StampAuthority {
   private final LongSupplier clock;
   private final Queue<VersionRequest> requests = new ArrayDeque<>();
   private final DatabaseClock databaseClock = new DatabaseClock(InstantSource.system());
-  private final Semaphore fenceDemand = new Semaphore(0);
+  private final Semaphore fenceFetchRequest = new Semaphore(0);
   private volatile long fenceNanos = Stamps.NONE;
   private volatile long fenceInstant;
   private volatile boolean isRevoked;
@@ -113,13 +113,13 @@ final class FenceAuthority implements StampAuthority {
     }
     CompletableFuture<Version> result = new CompletableFuture<>();
     requests.add(new VersionRequest(clock.getAsLong(), result));
-    fenceDemand.drainPermits();
-    fenceDemand.release();
+    fenceFetchRequest.drainPermits();
+    fenceFetchRequest.release();
     return result.orTimeout(VERSION_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
   }
 
   /** Returns after {@code timeout}, or earlier if a request needs a fence. */
-  void awaitDemand(Duration timeout) throws InterruptedException {
-    var _ = fenceDemand.tryAcquire(timeout.toNanos(), TimeUnit.NANOSECONDS);
+  void awaitFetchRequest(Duration timeout) throws InterruptedException {
+    var _ = fenceFetchRequest.tryAcquire(timeout.toNanos(), TimeUnit.NANOSECONDS);
   }
 }

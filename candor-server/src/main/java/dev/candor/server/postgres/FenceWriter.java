@@ -58,7 +58,9 @@ record FenceWriter(
       Duration delay =
           Duration.ofNanos(1_000 * (intervalMicros - databaseMicros % intervalMicros))
               .plusMillis(1);
-      context.authority().awaitDemand(delay.minusNanos(context.clock().getAsLong() - startNanos));
+      context
+          .authority()
+          .awaitFetchRequest(delay.minusNanos(context.clock().getAsLong() - startNanos));
     }
   }
 

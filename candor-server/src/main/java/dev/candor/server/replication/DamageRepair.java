@@ -32,7 +32,8 @@ final class DamageRepair {
       ReplicaGroup group, DataDirectory directory, DamagedStoreException damage)
       throws IOException {
     RecoveryGate gate =
-        new RecoveryGate(group.getReplicaCount(), HostMemory.openInTmpfs(group.getMemoryFile()));
+        new RecoveryGate(
+            group.getReplicaCount(), VolatileReplicaState.openInTmpfs(group.getMemoryFile()));
     List<ReplicaReport> reports = new ArrayList<>();
     try (ReplicaLinks links = new ReplicaLinks(group)) {
       for (int peerIndex : group.getPeerIndexes()) {

@@ -63,7 +63,9 @@ final class RaftReplica implements AutoCloseable {
     this.clock = clock;
     CommitFragment.loadLibrary(directory);
     LogSegments.recover(Files.createDirectories(directory.resolve(DataDirectory.RAFT_DIRECTORY)));
-    gate = new RecoveryGate(group.getReplicaCount(), HostMemory.openInTmpfs(group.getMemoryFile()));
+    gate =
+        new RecoveryGate(
+            group.getReplicaCount(), VolatileReplicaState.openInTmpfs(group.getMemoryFile()));
     stateMachine = new ShardStateMachine(group.config(), directory, changeListener);
     links = new ReplicaLinks(group);
     transport = new RaftTransport(group.getReplicaCount(), links, gate, stateMachine);

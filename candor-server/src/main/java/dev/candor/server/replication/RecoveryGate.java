@@ -19,9 +19,10 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>The reports of enough other replicas to intersect every majority that this one belonged to:
  *       in a group of three, both.
- *   <li>The {@link HostMemory}, which is raised before any vote or entry leaves the process. It is
- *       obsolete if the replica has since run on another host. That run registered its own memory
- *       with the replicas that admitted it, so the rest of a majority must still name this one.
+ *   <li>The {@link VolatileReplicaState}, which is raised before any vote or entry leaves the
+ *       process. It is obsolete if the replica has since run on another host. That run registered
+ *       its own memory with the replicas that admitted it, so the rest of a majority must still
+ *       name this one.
  * </ul>
  */
 final class RecoveryGate {
@@ -33,7 +34,7 @@ final class RecoveryGate {
   }
 
   private final int majority;
-  private final HostMemory memory;
+  private final VolatileReplicaState memory;
   private final Map<Integer, ReplicaReport> reports = new HashMap<>();
   private @Nullable LogBounds bounds;
   private boolean isCurrent;
@@ -41,7 +42,7 @@ final class RecoveryGate {
   private long votedTerm;
   private int votedIndex;
 
-  RecoveryGate(int replicaCount, HostMemory memory) {
+  RecoveryGate(int replicaCount, VolatileReplicaState memory) {
     this.majority = replicaCount / 2 + 1;
     this.memory = memory;
   }

@@ -42,7 +42,7 @@ public record ReplicaGroup(
     ShardHistory history =
         new ShardHistory(
             identity,
-            HostMemory.openInTmpfs(getMemoryFile(config)),
+            VolatileReplicaState.openInTmpfs(getMemoryFile(config)),
             config.origin().replica(),
             config.shards().get(config.origin().shard()).size());
     return new ReplicaGroup(config, history, credentials, shaper);

@@ -115,7 +115,7 @@ final class ReplicaLinks implements AutoCloseable {
 
   /** For each replica; selects among the IP addresses of its host. */
   private final AtomicIntegerArray failedDialCounts =
-      new AtomicIntegerArray(HostMemory.MAX_REPLICA_COUNT);
+      new AtomicIntegerArray(VolatileReplicaState.MAX_REPLICA_COUNT);
 
   private final Semaphore inboundPermits = new Semaphore(MAX_INBOUND_COUNT);
 

@@ -6,14 +6,14 @@ import dev.candor.core.wire.WireWriter;
 /**
  * Asks a replica for a {@link ReplicaReport}.
  *
- * @param memoryId identifies the sender's {@link HostMemory}
+ * @param memoryId identifies the sender's {@link VolatileReplicaState}
  * @param isRegistration false while the sender asks whether that memory is still its latest
  */
 record ReplicaProbe(int senderIndex, long memoryId, boolean isRegistration) {
   static ReplicaProbe decode(byte[] encoded) {
     WireReader reader = new WireReader(encoded);
     return new ReplicaProbe(
-        reader.readVarInt(HostMemory.MAX_REPLICA_COUNT - 1),
+        reader.readVarInt(VolatileReplicaState.MAX_REPLICA_COUNT - 1),
         reader.readLong(),
         reader.readBoolean());
   }

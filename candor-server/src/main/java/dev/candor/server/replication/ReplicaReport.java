@@ -7,7 +7,8 @@ import org.apache.ratis.server.protocol.TermIndex;
 /**
  * A replica's answer to a probe.
  *
- * @param registeredMemoryId the {@link HostMemory} that the probe's sender last registered, or 0
+ * @param registeredMemoryId the {@link VolatileReplicaState} that the probe's sender last
+ *     registered, or 0
  * @param isLeaving whether the replica is about to stop
  */
 record ReplicaReport(

@@ -28,7 +28,7 @@ public final class ShardHistory {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardHistory.class);
 
   private final StoreIdentity identity;
-  private final HostMemory memory;
+  private final VolatileReplicaState memory;
   private final int ownIndex;
   private final int replicaCount;
   private final long runId = StoreIdentity.createId();
@@ -36,7 +36,8 @@ public final class ShardHistory {
   private final Map<Integer, Long> replacedRunIds = new HashMap<>();
   private final Set<Integer> duplicatedIndexes = new HashSet<>();
 
-  ShardHistory(StoreIdentity identity, HostMemory memory, int ownIndex, int replicaCount) {
+  ShardHistory(
+      StoreIdentity identity, VolatileReplicaState memory, int ownIndex, int replicaCount) {
     this.identity = identity;
     this.memory = memory;
     this.ownIndex = ownIndex;

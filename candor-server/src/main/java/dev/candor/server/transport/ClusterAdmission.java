@@ -35,8 +35,8 @@ import org.slf4j.LoggerFactory;
 public final class ClusterAdmission {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterAdmission.class);
   private static final int PROBES_PER_ROUND = 3;
-  private static final int PROBE_TIMEOUT_TICKS = Ticks.fromSeconds(2);
-  private static final int MAX_PROBE_INTERVAL_TICKS = Ticks.fromSeconds(8);
+  private static final int PROBE_TIMEOUT_SWEEPS = Sweeps.fromSeconds(2);
+  private static final int MAX_PROBE_INTERVAL_SWEEPS = Sweeps.fromSeconds(8);
 
   private final MeshSettings settings;
   private final ClusterClaim configuredClaim;
@@ -52,10 +52,10 @@ public final class ClusterAdmission {
   private boolean isProbed = true;
   private boolean isConfirmed;
   private long placementFingerprint;
-  private long elapsedTicks;
-  private long nextProbeTick;
-  private long earliestCreationTick;
-  private long createdStatusEndTick;
+  private long elapsedSweeps;
+  private long nextProbeSweep;
+  private long earliestCreationSweep;
+  private long createdStatusEndSweep;
 
   ClusterAdmission(MeshSettings settings) {
     this.settings = settings;
@@ -84,7 +84,7 @@ public final class ClusterAdmission {
     this.idStore = idStore;
     this.changeListener = changeListener;
     clusterId = storedId;
-    earliestCreationTick = creationDelay.toMillis() / Ticks.INTERVAL_MILLIS;
+    earliestCreationSweep = creationDelay.toMillis() / Sweeps.INTERVAL_MILLIS;
   }
 
   /** Returns 0 until every origin of a new cluster has started. Thread-safe. */
@@ -104,7 +104,7 @@ public final class ClusterAdmission {
 
   ClusterClaim getClaim() {
     ClusterClaim.Status status =
-        elapsedTicks < createdStatusEndTick
+        elapsedSweeps < createdStatusEndSweep
             ? ClusterClaim.Status.CREATED
             : ClusterClaim.Status.NORMAL;
     return new ClusterClaim(
@@ -167,7 +167,7 @@ public final class ClusterAdmission {
   boolean isForeign(Hello hello) {
     long peerId = hello.claim().clusterId();
     boolean willPeerAdoptId =
-        hello.peer().role() == Role.EDGE && elapsedTicks < createdStatusEndTick;
+        hello.peer().role() == Role.EDGE && elapsedSweeps < createdStatusEndSweep;
     return peerId != 0 && clusterId != 0 && peerId != clusterId && !willPeerAdoptId;
   }
 
@@ -183,7 +183,7 @@ public final class ClusterAdmission {
   }
 
   /** Starts the probes that are due with {@code prober}. */
-  void onTick(Function<Address, Connection> prober) {
+  void onSweep(Function<Address, Connection> prober) {
     if (!isEnabled) {
       return;
     }
@@ -195,28 +195,28 @@ public final class ClusterAdmission {
                 .equals(settings.topology().origins().getFirst().getFirst());
     if (isCreator
         && conflict == null
-        && elapsedTicks >= earliestCreationTick
+        && elapsedSweeps >= earliestCreationSweep
         && originsWithoutId.size() == otherOrigins.size()) {
       setClusterId(new SecureRandom().nextLong(1, Long.MAX_VALUE));
-      createdStatusEndTick = elapsedTicks + Ticks.fromSeconds(60);
+      createdStatusEndSweep = elapsedSweeps + Sweeps.fromSeconds(60);
       for (Address origin : otherOrigins) {
         var _ = prober.apply(origin);
       }
     }
-    if ((clusterId == 0 || !isConfirmed) && elapsedTicks >= nextProbeTick) {
-      nextProbeTick = elapsedTicks + Math.clamp(elapsedTicks / 4, 2, MAX_PROBE_INTERVAL_TICKS);
+    if ((clusterId == 0 || !isConfirmed) && elapsedSweeps >= nextProbeSweep) {
+      nextProbeSweep = elapsedSweeps + Math.clamp(elapsedSweeps / 4, 2, MAX_PROBE_INTERVAL_SWEEPS);
       List<Connection> probes = selectProbeTargets(isCreator).map(prober).toList();
-      if (elapsedTicks == 0) {
+      if (elapsedSweeps == 0) {
         firstProbes.addAll(probes);
       }
       Collections.rotate(otherOrigins, -PROBES_PER_ROUND);
     }
     if (!isProbed
-        && (elapsedTicks >= PROBE_TIMEOUT_TICKS
+        && (elapsedSweeps >= PROBE_TIMEOUT_SWEEPS
             || firstProbes.stream().allMatch(Connection::isClosed))) {
       finishProbes();
     }
-    elapsedTicks++;
+    elapsedSweeps++;
   }
 
   private Stream<Address> selectProbeTargets(boolean isCreator) {

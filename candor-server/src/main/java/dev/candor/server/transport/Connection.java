@@ -134,11 +134,11 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
     }
   }
 
-  void onTick(boolean hasNewCredentials) {
+  void onSweep(boolean hasNewCredentials) {
     if (hasNewCredentials) {
       timers.lifetime.shorten();
     }
-    switch (timers.onTick(decoder.getReceivedBytes(), decoder.hasPartialFrame())) {
+    switch (timers.onSweep(decoder.getReceivedBytes(), decoder.hasPartialFrame())) {
       case NONE -> {}
       case ACKNOWLEDGE -> sendControlFrame(Frame.Type.ACKNOWLEDGEMENT, NO_PAYLOAD);
       case RETIRE -> retire();

@@ -11,14 +11,14 @@ import dev.candor.core.wire.Lane;
  * packets. There, only several frames in a row need one; TCP's user timeout covers fewer.
  */
 final class ConnectionTimers {
-  private static final int HANDSHAKE_TIMEOUT_TICKS = Ticks.fromSeconds(10);
-  private static final int REPLY_TIMEOUT_TICKS = Ticks.fromSeconds(3);
-  private static final int ACKNOWLEDGEMENT_DELAY_TICKS = 2;
+  private static final int HANDSHAKE_TIMEOUT_SWEEPS = Sweeps.fromSeconds(10);
+  private static final int REPLY_TIMEOUT_SWEEPS = Sweeps.fromSeconds(3);
+  private static final int ACKNOWLEDGEMENT_DELAY_SWEEPS = 2;
   private static final int FILL_FRAMES_PER_REPLY = 4;
-  private static final int SHORT_IDLE_TIMEOUT_TICKS = Ticks.fromSeconds(60);
-  private static final int LONG_IDLE_TIMEOUT_TICKS = Ticks.fromSeconds(300);
+  private static final int SHORT_IDLE_TIMEOUT_SWEEPS = Sweeps.fromSeconds(60);
+  private static final int LONG_IDLE_TIMEOUT_SWEEPS = Sweeps.fromSeconds(300);
 
-  /** What the connection must do after a tick. */
+  /** What the connection must do after a sweep. */
   enum Action {
     NONE,
     ACKNOWLEDGE,
@@ -35,26 +35,26 @@ final class ConnectionTimers {
   private int receivedFrameCount;
   private boolean isReplyDue;
   private long receivedBytes;
-  private int idleTimeoutTicks;
-  private int ageTicks;
-  private int idleTicks;
-  private int silentTicks;
-  private int replyDelayTicks;
+  private int idleTimeoutSweeps;
+  private int ageSweeps;
+  private int idleSweeps;
+  private int silentSweeps;
+  private int replyDelaySweeps;
 
   void onEstablished(boolean isSameRegion, Lane lane) {
     isEstablished = true;
     framesPerReply = lane == Lane.FILL ? FILL_FRAMES_PER_REPLY : 1;
-    idleTimeoutTicks =
-        isSameRegion && lane != Lane.FILL ? SHORT_IDLE_TIMEOUT_TICKS : LONG_IDLE_TIMEOUT_TICKS;
+    idleTimeoutSweeps =
+        isSameRegion && lane != Lane.FILL ? SHORT_IDLE_TIMEOUT_SWEEPS : LONG_IDLE_TIMEOUT_SWEEPS;
   }
 
   void onFrameSent(Frame.Type type) {
     isReplyDue = false;
     receivedFrameCount = 0;
-    replyDelayTicks = 0;
+    replyDelaySweeps = 0;
     if (type != Frame.Type.ACKNOWLEDGEMENT) {
       sentFrameCount++;
-      idleTicks = 0;
+      idleSweeps = 0;
     }
   }
 
@@ -62,27 +62,27 @@ final class ConnectionTimers {
     sentFrameCount = 0;
     if (type != Frame.Type.ACKNOWLEDGEMENT) {
       isReplyDue |= ++receivedFrameCount >= framesPerReply;
-      idleTicks = 0;
+      idleSweeps = 0;
     }
   }
 
-  /** Advances by one tick. A part of a large frame counts as traffic, and is acknowledged. */
-  Action onTick(long totalReceivedBytes, boolean hasPartialFrame) {
-    lifetime.onTick();
+  /** Advances by one sweep. A part of a large frame counts as traffic, and is acknowledged. */
+  Action onSweep(long totalReceivedBytes, boolean hasPartialFrame) {
+    lifetime.onSweep();
     if (!isEstablished) {
-      return ++ageTicks > HANDSHAKE_TIMEOUT_TICKS ? Action.ABORT : Action.NONE;
+      return ++ageSweeps > HANDSHAKE_TIMEOUT_SWEEPS ? Action.ABORT : Action.NONE;
     }
     boolean hasProgress = totalReceivedBytes != receivedBytes;
     receivedBytes = totalReceivedBytes;
     isReplyDue |= hasProgress && hasPartialFrame;
-    silentTicks = sentFrameCount >= framesPerReply && !hasProgress ? silentTicks + 1 : 0;
-    idleTicks++;
-    if (silentTicks >= REPLY_TIMEOUT_TICKS || lifetime.isExpired()) {
+    silentSweeps = sentFrameCount >= framesPerReply && !hasProgress ? silentSweeps + 1 : 0;
+    idleSweeps++;
+    if (silentSweeps >= REPLY_TIMEOUT_SWEEPS || lifetime.isExpired()) {
       return Action.ABORT;
     }
-    if (isReplyDue && ++replyDelayTicks >= ACKNOWLEDGEMENT_DELAY_TICKS) {
+    if (isReplyDue && ++replyDelaySweeps >= ACKNOWLEDGEMENT_DELAY_SWEEPS) {
       return Action.ACKNOWLEDGE;
     }
-    return idleTicks >= idleTimeoutTicks || lifetime.isRenewalDue() ? Action.RETIRE : Action.NONE;
+    return idleSweeps >= idleTimeoutSweeps || lifetime.isRenewalDue() ? Action.RETIRE : Action.NONE;
   }
 }

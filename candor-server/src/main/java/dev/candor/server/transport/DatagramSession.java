@@ -8,11 +8,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The right of two node runs to exchange datagrams. It outlives the connection that created it. The
- * threads of both flows may use it, apart from {@link #lifetime} and {@link #onTick}.
+ * threads of both flows may use it, apart from {@link #lifetime} and {@link #onSweep}.
  */
 final class DatagramSession {
   /** Longer than any expected partition, so that a heal needs no handshake. */
-  private static final int IDLE_TIMEOUT_TICKS = Ticks.fromSeconds(2 * 3_600);
+  private static final int IDLE_TIMEOUT_SWEEPS = Sweeps.fromSeconds(2 * 3_600);
 
   /** Well below the 2^28 packets of this size that QUIC allows for one AES-GCM key. */
   private static final int RENEWAL_PACKET_COUNT = 1 << 23;
@@ -26,8 +26,8 @@ final class DatagramSession {
   /** Null until the peer's host is resolved and the peer is known to have the session. */
   volatile @Nullable InetSocketAddress destination;
 
-  /** Counts ticks, from 1, since the first packet that was sent after the last one received. */
-  int silentTicks;
+  /** Counts sweeps, from 1, since the first packet that was sent after the last one received. */
+  int silentSweeps;
 
   volatile boolean isRenewalDue;
   final PathProbe probe = new PathProbe();
@@ -36,7 +36,7 @@ final class DatagramSession {
   private volatile boolean hasSent;
   private volatile boolean hasReceived;
   private volatile boolean isKeyExhausted;
-  private int idleTicks;
+  private int idleSweeps;
 
   DatagramSession(
       SessionOffer local, SessionOffer remote, Peer peer, Link link, boolean isSecured) {
@@ -69,20 +69,20 @@ final class DatagramSession {
     hasReceived = true;
   }
 
-  void onTick() {
-    idleTicks = hasSent || hasReceived ? 0 : idleTicks + 1;
-    silentTicks = hasReceived ? 0 : silentTicks + (hasSent || silentTicks > 0 ? 1 : 0);
+  void onSweep() {
+    idleSweeps = hasSent || hasReceived ? 0 : idleSweeps + 1;
+    silentSweeps = hasReceived ? 0 : silentSweeps + (hasSent || silentSweeps > 0 ? 1 : 0);
     hasSent = false;
     hasReceived = false;
     if (isKeyExhausted) {
       isKeyExhausted = false;
       lifetime.shorten();
     }
-    lifetime.onTick();
+    lifetime.onSweep();
     isRenewalDue = lifetime.isRenewalDue();
   }
 
   boolean isExpired() {
-    return idleTicks > IDLE_TIMEOUT_TICKS || lifetime.isExpired();
+    return idleSweeps > IDLE_TIMEOUT_SWEEPS || lifetime.isExpired();
   }
 }

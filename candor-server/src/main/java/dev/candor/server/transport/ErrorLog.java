@@ -8,13 +8,13 @@ import org.slf4j.LoggerFactory;
 /** Counts link errors and logs them, without repeating a warning at the rate of the redials. */
 final class ErrorLog {
   private static final Logger LOGGER = LoggerFactory.getLogger(MeshTransport.class);
-  private static final int PERIOD_TICKS = Ticks.fromSeconds(30);
+  private static final int PERIOD_SWEEPS = Sweeps.fromSeconds(30);
   private static final int MAX_WARNINGS_PER_PERIOD = 16;
 
   private final String nodeName;
   private final MeshMetrics metrics;
   private final Set<String> recentWarnings = new HashSet<>();
-  private int elapsedTicks;
+  private int elapsedSweeps;
 
   ErrorLog(String nodeName, MeshMetrics metrics) {
     this.nodeName = nodeName;
@@ -36,9 +36,9 @@ final class ErrorLog {
     }
   }
 
-  void onTick() {
-    if (++elapsedTicks == PERIOD_TICKS) {
-      elapsedTicks = 0;
+  void onSweep() {
+    if (++elapsedSweeps == PERIOD_SWEEPS) {
+      elapsedSweeps = 0;
       recentWarnings.clear();
     }
   }

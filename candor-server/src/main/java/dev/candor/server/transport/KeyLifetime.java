@@ -7,29 +7,30 @@ import java.util.concurrent.ThreadLocalRandom;
  * against the current certificates. Renewals are spread at random to avoid bursts of handshakes.
  */
 final class KeyLifetime {
-  private static final int MAX_TICKS = Ticks.fromSeconds(24 * 3_600);
-  private static final int SHORTENED_TICKS = Ticks.fromSeconds(60);
+  private static final int MAX_SWEEPS = Sweeps.fromSeconds(24 * 3_600);
+  private static final int SHORTENED_SWEEPS = Sweeps.fromSeconds(60);
 
-  private int ticksUntilRenewal = ThreadLocalRandom.current().nextInt(MAX_TICKS / 4, MAX_TICKS / 2);
-  private int ticksUntilExpiry = MAX_TICKS;
+  private int sweepsUntilRenewal =
+      ThreadLocalRandom.current().nextInt(MAX_SWEEPS / 4, MAX_SWEEPS / 2);
+  private int sweepsUntilExpiry = MAX_SWEEPS;
 
-  void onTick() {
-    ticksUntilRenewal--;
-    ticksUntilExpiry--;
+  void onSweep() {
+    sweepsUntilRenewal--;
+    sweepsUntilExpiry--;
   }
 
   /** Requires a renewal within 30 s, and expiry within 60 s. */
   void shorten() {
-    ticksUntilRenewal =
-        Math.min(ticksUntilRenewal, ThreadLocalRandom.current().nextInt(SHORTENED_TICKS / 2));
-    ticksUntilExpiry = Math.min(ticksUntilExpiry, SHORTENED_TICKS);
+    sweepsUntilRenewal =
+        Math.min(sweepsUntilRenewal, ThreadLocalRandom.current().nextInt(SHORTENED_SWEEPS / 2));
+    sweepsUntilExpiry = Math.min(sweepsUntilExpiry, SHORTENED_SWEEPS);
   }
 
   boolean isRenewalDue() {
-    return ticksUntilRenewal <= 0;
+    return sweepsUntilRenewal <= 0;
   }
 
   boolean isExpired() {
-    return ticksUntilExpiry <= 0;
+    return sweepsUntilExpiry <= 0;
   }
 }

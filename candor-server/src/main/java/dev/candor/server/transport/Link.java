@@ -19,10 +19,10 @@ final class Link {
   /** Allows for simultaneous dials while the sessions that they replace are still in use. */
   private static final int MAX_SESSION_COUNT = 4;
 
-  private static final int REFUSAL_RETENTION_TICKS = Ticks.fromSeconds(1);
+  private static final int REFUSAL_RETENTION_SWEEPS = Sweeps.fromSeconds(1);
 
   /** How long a session sends without receiving before its host is resolved again. */
-  private static final int SILENCE_TICKS = Ticks.fromSeconds(1);
+  private static final int SILENCE_SWEEPS = Sweeps.fromSeconds(1);
 
   final Address address;
   final Resolver resolver;
@@ -35,7 +35,7 @@ final class Link {
   private final List<DatagramSession> sessions = new ArrayList<>(2);
 
   private long nextDialNanos = System.nanoTime();
-  private int refusalTicksLeft;
+  private int refusalSweepsLeft;
   private @Nullable Hello lastHello;
   private @Nullable Peer replacedPeer;
 
@@ -103,7 +103,7 @@ final class Link {
       replacedPeer = lastHello.peer();
     }
     lastHello = hello;
-    refusalTicksLeft = 0;
+    refusalSweepsLeft = 0;
     nextDialNanos = System.nanoTime();
     disconnectPeers(other -> other.bootId() != peer.bootId());
   }
@@ -130,11 +130,11 @@ final class Link {
   }
 
   void recordRefusal() {
-    refusalTicksLeft = REFUSAL_RETENTION_TICKS;
+    refusalSweepsLeft = REFUSAL_RETENTION_SWEEPS;
   }
 
   boolean isRefusing() {
-    return refusalTicksLeft > 0;
+    return refusalSweepsLeft > 0;
   }
 
   boolean isAcknowledging(Lane lane) {
@@ -152,10 +152,10 @@ final class Link {
     return Math.max(0, nextDialNanos - System.nanoTime());
   }
 
-  void onTick(boolean hasNewCredentials) {
-    refusalTicksLeft = Math.max(0, refusalTicksLeft - 1);
+  void onSweep(boolean hasNewCredentials) {
+    refusalSweepsLeft = Math.max(0, refusalSweepsLeft - 1);
     DatagramSession sendSession = mesh.sessions().findSendSession(address);
-    if (sendSession != null && sendSession.silentTicks > SILENCE_TICKS) {
+    if (sendSession != null && sendSession.silentSweeps > SILENCE_SWEEPS) {
       checkDestination(sendSession);
     }
     for (int index = sessions.size() - 1; index >= 0; index--) {
@@ -163,7 +163,7 @@ final class Link {
       if (hasNewCredentials) {
         session.lifetime.shorten();
       }
-      session.onTick();
+      session.onSweep();
       if (session.isExpired()) {
         removeSession(index);
       }
@@ -176,7 +176,7 @@ final class Link {
 
   /** Makes the next message dial again if the host has moved. A failed lookup changes nothing. */
   private void checkDestination(DatagramSession session) {
-    session.silentTicks = 0;
+    session.silentSweeps = 0;
     InetAddress destination = Objects.requireNonNull(session.destination).getAddress();
     resolver.resolveHost(
         () -> {

@@ -76,15 +76,15 @@ final class LinkTable {
     links.values().forEach(Link::disconnectIfForeign);
   }
 
-  void onTick() {
-    mesh.admission().onTick(origin -> ensureConnection(getLink(origin), Lane.DATAGRAM));
+  void onSweep() {
+    mesh.admission().onSweep(origin -> ensureConnection(getLink(origin), Lane.DATAGRAM));
     long generation = getCredentialsGeneration();
     boolean hasNewCredentials = generation != credentialsGeneration;
     credentialsGeneration = generation;
-    List.copyOf(connections).forEach(connection -> connection.onTick(hasNewCredentials));
-    links.values().forEach(link -> link.onTick(hasNewCredentials));
+    List.copyOf(connections).forEach(connection -> connection.onSweep(hasNewCredentials));
+    links.values().forEach(link -> link.onSweep(hasNewCredentials));
     links.values().removeIf(Link::isUnused);
-    mesh.errorLog().onTick();
+    mesh.errorLog().onSweep();
     mesh.metrics().setGauges(connections.size(), mesh.sessions().size());
   }
 

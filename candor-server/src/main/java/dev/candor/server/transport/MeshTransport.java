@@ -101,7 +101,7 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
           }
           maintenance =
               loop.scheduleWithFixedDelay(
-                  links::onTick, 0, Ticks.INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+                  links::onSweep, 0, Sweeps.INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
           mesh.driver().start(worker == null ? machine : worker.createDispatcher(machine));
         });
   }

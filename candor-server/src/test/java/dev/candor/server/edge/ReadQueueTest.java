@@ -2,8 +2,8 @@ package dev.candor.server.edge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.candor.core.edge.ReadRequest;
-import dev.candor.core.edge.ReadResult;
+import dev.candor.core.read.ReadRequest;
+import dev.candor.core.read.ReadResult;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

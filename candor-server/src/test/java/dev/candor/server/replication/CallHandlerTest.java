@@ -71,7 +71,7 @@ class CallHandlerTest {
 
   @BeforeEach
   void createHandler(@TempDir Path directory) throws IOException {
-    RecoveryGate gate = new RecoveryGate(3, HostMemory.open(directory.resolve("memory")));
+    RecoveryGate gate = new RecoveryGate(3, VolatileReplicaState.open(directory.resolve("memory")));
     var report = new ReplicaReport(RecoveryGate.State.CURRENT, follower.getBounds(), 0, false);
     gate.update(1, report, follower.getBounds());
     gate.update(2, report, follower.getBounds());

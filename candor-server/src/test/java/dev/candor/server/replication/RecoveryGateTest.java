@@ -24,7 +24,7 @@ class RecoveryGateTest {
     Run(int replicaCount, int index, String hostName, long term, long lastIndex)
         throws IOException {
       this.index = index;
-      gate = new RecoveryGate(replicaCount, HostMemory.open(directory.resolve(hostName)));
+      gate = new RecoveryGate(replicaCount, VolatileReplicaState.open(directory.resolve(hostName)));
       disk = new LogBounds(term, TermIndex.valueOf(term, lastIndex));
     }
 
@@ -44,10 +44,10 @@ class RecoveryGateTest {
 
   @Test
   void boundsAreRememberedOnlyInATmpfs() throws IOException {
-    HostMemory.openInTmpfs(directory.resolve("a"))
+    VolatileReplicaState.openInTmpfs(directory.resolve("a"))
         .raiseBounds(new LogBounds(2, TermIndex.valueOf(2, 10)));
 
-    assertThat(HostMemory.openInTmpfs(directory.resolve("a")).getBounds() != null)
+    assertThat(VolatileReplicaState.openInTmpfs(directory.resolve("a")).getBounds() != null)
         .isEqualTo(Files.getFileStore(directory).type().equals("tmpfs"));
   }
 
@@ -78,7 +78,7 @@ class RecoveryGateTest {
   }
 
   @Test
-  void hostMemoryReplacesTheThirdReplicaAndExposesAnOldDisk() throws IOException {
+  void volatileStateReplacesTheThirdReplicaAndExposesAnOldDisk() throws IOException {
     Run lagging = new Run(3, 1, "b", 2, 10);
     Run first = new Run(3, 0, "a", 2, 10);
     first.probePeers(lagging, new Run(3, 2, "c", 2, 10));
@@ -91,7 +91,7 @@ class RecoveryGateTest {
   }
 
   @Test
-  void hostMemoryIsObsoleteOnceTheReplicaHasRunElsewhere() throws IOException {
+  void volatileStateIsObsoleteOnceTheReplicaHasRunElsewhere() throws IOException {
     Run lagging = new Run(3, 1, "b", 2, 10);
     Run leader = new Run(3, 2, "c", 2, 10);
     new Run(3, 0, "a", 2, 10).probePeers(lagging, leader);

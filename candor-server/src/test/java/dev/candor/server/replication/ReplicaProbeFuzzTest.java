@@ -15,7 +15,7 @@ class ReplicaProbeFuzzTest {
     } catch (MalformedMessageException expected) {
       return;
     }
-    assertThat(probe.senderIndex()).isBetween(0, HostMemory.MAX_REPLICA_COUNT - 1);
+    assertThat(probe.senderIndex()).isBetween(0, VolatileReplicaState.MAX_REPLICA_COUNT - 1);
     assertThat(ReplicaProbe.decode(probe.encode())).isEqualTo(probe);
   }
 }

@@ -12,7 +12,7 @@ class ConnectionTimersTest {
 
   @Test
   void handshakeTimesOut() {
-    assertThat(countTicksUntil(Action.ABORT)).isEqualTo(Ticks.fromSeconds(10) + 1);
+    assertThat(countSweepsUntil(Action.ABORT)).isEqualTo(Sweeps.fromSeconds(10) + 1);
   }
 
   @Test
@@ -20,10 +20,10 @@ class ConnectionTimersTest {
     timers.onEstablished(true, Lane.LIVE);
     timers.onFrameSent(Frame.Type.MESSAGE);
     timers.onFrameReceived(Frame.Type.ACKNOWLEDGEMENT);
-    assertThat(countTicksUntil(Action.RETIRE)).isEqualTo(Ticks.fromSeconds(60));
+    assertThat(countSweepsUntil(Action.RETIRE)).isEqualTo(Sweeps.fromSeconds(60));
 
     timers.onFrameSent(Frame.Type.GOODBYE);
-    assertThat(countTicksUntil(Action.ABORT)).isEqualTo(Ticks.fromSeconds(3));
+    assertThat(countSweepsUntil(Action.ABORT)).isEqualTo(Sweeps.fromSeconds(3));
   }
 
   @Test
@@ -31,8 +31,8 @@ class ConnectionTimersTest {
     timers.onEstablished(false, Lane.LIVE);
     timers.onFrameSent(Frame.Type.MESSAGE);
     for (int receivedBytes = 1; receivedBytes < 100; receivedBytes += 2) {
-      assertThat(timers.onTick(receivedBytes, true)).isEqualTo(Action.NONE);
-      assertThat(timers.onTick(receivedBytes + 1L, true)).isEqualTo(Action.ACKNOWLEDGE);
+      assertThat(timers.onSweep(receivedBytes, true)).isEqualTo(Action.NONE);
+      assertThat(timers.onSweep(receivedBytes + 1L, true)).isEqualTo(Action.ACKNOWLEDGE);
       timers.onFrameSent(Frame.Type.ACKNOWLEDGEMENT);
     }
   }
@@ -41,20 +41,20 @@ class ConnectionTimersTest {
   void reloadRetiresThenAborts() {
     timers.onEstablished(false, Lane.LIVE);
     timers.lifetime.shorten();
-    int tickCount = countTicksUntil(Action.RETIRE);
-    assertThat(tickCount).isLessThanOrEqualTo(Ticks.fromSeconds(30));
-    while (timers.onTick(0, false) != Action.ABORT) {
-      tickCount++;
+    int sweepCount = countSweepsUntil(Action.RETIRE);
+    assertThat(sweepCount).isLessThanOrEqualTo(Sweeps.fromSeconds(30));
+    while (timers.onSweep(0, false) != Action.ABORT) {
+      sweepCount++;
     }
-    assertThat(tickCount + 1).isEqualTo(Ticks.fromSeconds(60));
+    assertThat(sweepCount + 1).isEqualTo(Sweeps.fromSeconds(60));
   }
 
-  private int countTicksUntil(Action expected) {
-    for (int tickCount = 1; ; tickCount++) {
-      Action action = timers.onTick(0, false);
+  private int countSweepsUntil(Action expected) {
+    for (int sweepCount = 1; ; sweepCount++) {
+      Action action = timers.onSweep(0, false);
       if (action != Action.NONE) {
         assertThat(action).isEqualTo(expected);
-        return tickCount;
+        return sweepCount;
       }
     }
   }
@@ -75,8 +75,8 @@ class ConnectionTimersTest {
   }
 
   private static Action findActionWithinFiveSeconds(ConnectionTimers timers) {
-    return Stream.generate(() -> timers.onTick(0, false))
-        .limit(Ticks.fromSeconds(5))
+    return Stream.generate(() -> timers.onSweep(0, false))
+        .limit(Sweeps.fromSeconds(5))
         .filter(action -> action != Action.NONE)
         .findFirst()
         .orElse(Action.NONE);

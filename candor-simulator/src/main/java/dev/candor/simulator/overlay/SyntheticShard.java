@@ -5,11 +5,11 @@ import static dev.candor.simulator.engine.Scheduler.MILLISECOND;
 import dev.candor.core.broadcast.DeltaSource;
 import dev.candor.core.broadcast.Publisher;
 import dev.candor.core.causal.EpochChain;
-import dev.candor.core.causal.Lineage;
 import dev.candor.core.causal.Position;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.delta.Dependencies;
 import dev.candor.core.delta.KeySet;
+import dev.candor.core.delta.Lineage;
 import dev.candor.core.lease.PeerClocks;
 import dev.candor.core.node.Network;
 import dev.candor.core.node.Peer;
@@ -51,7 +51,7 @@ final class SyntheticShard {
   final int shard;
   final Host host;
   final TreeMap<Long, Seal> sealsByTick = new TreeMap<>();
-  final List<Position> witnesses = new ArrayList<>();
+  final List<Position> peerPositions = new ArrayList<>();
   private final OverlaySpec spec;
   private final Scheduler scheduler;
   private final RandomGenerator random;
@@ -199,9 +199,9 @@ final class SyntheticShard {
     }
 
     @Override
-    public void onWitness(Peer peer, Position witness, long highestTick, long nowNanos) {
-      if (!chain.covers(witness)) {
-        witnesses.add(witness);
+    public void onSeenPosition(Peer peer, Position seenPosition, long highestTick, long nowNanos) {
+      if (!chain.covers(seenPosition)) {
+        peerPositions.add(seenPosition);
       }
     }
   }

@@ -2,7 +2,6 @@ package dev.candor.simulator.scenario;
 
 import dev.candor.checker.Promise;
 import dev.candor.client.Version;
-import dev.candor.core.edge.ReadResult;
 import dev.candor.core.node.Peer;
 import dev.candor.core.page.CachedPage;
 import dev.candor.core.page.Field;
@@ -10,6 +9,7 @@ import dev.candor.core.page.PageRequest;
 import dev.candor.core.page.PageResult;
 import dev.candor.core.page.PurgeKeys;
 import dev.candor.core.page.Renderer;
+import dev.candor.core.read.ReadResult;
 import dev.candor.simulator.cluster.Cluster;
 import dev.candor.simulator.cluster.Invariant;
 import dev.candor.simulator.cluster.SimulatedEdge;

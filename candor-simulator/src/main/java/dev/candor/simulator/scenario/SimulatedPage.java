@@ -1,8 +1,6 @@
 package dev.candor.simulator.scenario;
 
 import dev.candor.client.Version;
-import dev.candor.core.edge.ReadRequest;
-import dev.candor.core.edge.ReadResult;
 import dev.candor.core.fill.Value;
 import dev.candor.core.page.Dependency;
 import dev.candor.core.page.Page;
@@ -10,6 +8,8 @@ import dev.candor.core.page.PageRequest;
 import dev.candor.core.page.PurgeKeys;
 import dev.candor.core.page.RenderOutcome;
 import dev.candor.core.page.SealedTicks;
+import dev.candor.core.read.ReadRequest;
+import dev.candor.core.read.ReadResult;
 import dev.candor.simulator.cluster.Cluster;
 import dev.candor.simulator.cluster.Invariant;
 import dev.candor.simulator.cluster.SimulatedEdge;

@@ -1,10 +1,10 @@
 package dev.candor.simulator.scenario;
 
 import dev.candor.client.Version;
-import dev.candor.core.edge.ReadRequest;
 import dev.candor.core.fill.Value;
 import dev.candor.core.origin.Change;
 import dev.candor.core.origin.StoreKeys;
+import dev.candor.core.read.ReadRequest;
 import dev.candor.simulator.cluster.Cluster;
 import dev.candor.simulator.cluster.SimulatedEdge;
 import java.nio.ByteBuffer;

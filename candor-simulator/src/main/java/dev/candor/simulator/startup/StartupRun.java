@@ -4,8 +4,8 @@ import static dev.candor.simulator.engine.Scheduler.MILLISECOND;
 import static dev.candor.simulator.engine.Scheduler.SECOND;
 
 import dev.candor.core.edge.EdgeSettings;
-import dev.candor.core.edge.ReadRequest;
 import dev.candor.core.node.Peer;
+import dev.candor.core.read.ReadRequest;
 import dev.candor.simulator.cluster.Cluster;
 import dev.candor.simulator.cluster.ClusterSpec;
 import dev.candor.simulator.cluster.Invariant;

@@ -3,7 +3,7 @@ package dev.candor.simulator.window;
 import dev.candor.core.broadcast.BroadcastStatus;
 import dev.candor.core.cache.Entry;
 import dev.candor.core.edge.EdgeNode;
-import dev.candor.core.edge.ReadRequest;
+import dev.candor.core.read.ReadRequest;
 import dev.candor.core.wire.TrafficKind;
 import dev.candor.simulator.cluster.SimulatedEdge;
 import dev.candor.simulator.engine.Host;

@@ -4,11 +4,11 @@ import dev.candor.client.Version;
 import dev.candor.core.broadcast.DeltaSource;
 import dev.candor.core.broadcast.Publisher;
 import dev.candor.core.causal.EpochChain;
-import dev.candor.core.causal.Lineage;
 import dev.candor.core.causal.Position;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.delta.Dependencies;
 import dev.candor.core.delta.KeySet;
+import dev.candor.core.delta.Lineage;
 import dev.candor.core.fill.ShardReader;
 import dev.candor.core.fill.ShardReader.Lookup;
 import dev.candor.core.fill.ShardReader.Seal;
@@ -157,8 +157,8 @@ public final class SyntheticOrigin implements StateMachine, DeltaSource, ShardRe
   }
 
   @Override
-  public void onWitness(Peer peer, Position witness, long highestTick, long nowNanos) {
-    // Synthetic shards tick together and never roll back, so a witness changes nothing.
+  public void onSeenPosition(Peer peer, Position seenPosition, long highestTick, long nowNanos) {
+    // Synthetic shards tick together and never roll back, so a seen position changes nothing.
   }
 
   @Override

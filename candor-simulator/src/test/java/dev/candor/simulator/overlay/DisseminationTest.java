@@ -409,7 +409,7 @@ class DisseminationTest {
     assertThat(fleet.edges).noneMatch(OverlayEdge::holdsEveryLease);
     shard.start(fleet.network);
     assertThat(fleet.scheduler.runUntil(fleet::holdsEveryLease, 700 * MILLISECOND)).isTrue();
-    assertThat(shard.witnesses).isEmpty();
+    assertThat(shard.peerPositions).isEmpty();
   }
 
   @Test
@@ -419,7 +419,7 @@ class DisseminationTest {
     shard.eraseChain();
     shard.start(fleet.network);
     fleet.scheduler.runFor(250 * MILLISECOND);
-    assertThat(shard.witnesses).isNotEmpty();
+    assertThat(shard.peerPositions).isNotEmpty();
     fleet.scheduler.runFor(2 * SECOND);
     assertThat(fleet.edges).noneMatch(OverlayEdge::holdsEveryLease);
   }

@@ -5,8 +5,8 @@ import static dev.candor.simulator.engine.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.core.edge.EdgeSettings;
-import dev.candor.core.edge.ReadRequest;
-import dev.candor.core.edge.ReadResult;
+import dev.candor.core.read.ReadRequest;
+import dev.candor.core.read.ReadResult;
 import dev.candor.simulator.cluster.Cluster;
 import dev.candor.simulator.cluster.ClusterSpec;
 import dev.candor.simulator.cluster.SimulatedEdge;

@@ -1,8 +1,8 @@
 package dev.candor.server.edge.http;
 
 import dev.candor.client.Version;
-import dev.candor.core.edge.ReadResult;
 import dev.candor.core.fill.Value;
+import dev.candor.core.read.ReadResult;
 import dev.candor.server.http.CandorHeaders;
 import dev.candor.server.http.Compression;
 import dev.candor.server.http.DirectRequest;

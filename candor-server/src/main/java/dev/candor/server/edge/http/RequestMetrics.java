@@ -1,6 +1,6 @@
 package dev.candor.server.edge.http;
 
-import dev.candor.core.edge.ReadResult;
+import dev.candor.core.read.ReadResult;
 import dev.candor.server.metrics.Meters;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;

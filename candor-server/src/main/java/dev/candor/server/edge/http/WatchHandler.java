@@ -1,6 +1,6 @@
 package dev.candor.server.edge.http;
 
-import dev.candor.core.edge.ReadRequest;
+import dev.candor.core.read.ReadRequest;
 import dev.candor.server.access.AccessControl;
 import dev.candor.server.http.CandorHeaders;
 import dev.candor.server.http.DirectRequest;

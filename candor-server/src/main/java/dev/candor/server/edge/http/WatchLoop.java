@@ -1,6 +1,6 @@
 package dev.candor.server.edge.http;
 
-import dev.candor.core.edge.ReadRequest;
+import dev.candor.core.read.ReadRequest;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package dev.candor.server.edge.http;
 
 import dev.candor.client.Version;
-import dev.candor.core.edge.ReadResult;
+import dev.candor.core.read.ReadResult;
 import dev.candor.server.http.DirectResponse;
 import dev.candor.server.http.HttpExchange;
 import dev.candor.server.http.Problem;

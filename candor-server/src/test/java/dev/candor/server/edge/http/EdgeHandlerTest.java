@@ -3,7 +3,7 @@ package dev.candor.server.edge.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.client.Version;
-import dev.candor.core.edge.ReadResult;
+import dev.candor.core.read.ReadResult;
 import dev.candor.server.access.AccessControl;
 import dev.candor.server.http.HttpOptions;
 import dev.candor.server.http.RawClient;

@@ -1,4 +1,4 @@
-package dev.candor.core.causal;
+package dev.candor.core.delta;
 
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;

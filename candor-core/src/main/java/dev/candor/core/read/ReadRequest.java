@@ -1,4 +1,4 @@
-package dev.candor.core.edge;
+package dev.candor.core.read;
 
 import dev.candor.client.Version;
 import java.util.List;

@@ -1,4 +1,4 @@
-package dev.candor.core.edge;
+package dev.candor.core.read;
 
 import dev.candor.core.fill.Value;
 import java.util.List;

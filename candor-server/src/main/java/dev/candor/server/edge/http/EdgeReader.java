@@ -1,9 +1,9 @@
-package dev.candor.server.edge;
+package dev.candor.server.edge.http;
 
 import dev.candor.client.Version;
 import dev.candor.core.cache.Entry;
-import dev.candor.core.edge.ReadRequest;
-import dev.candor.core.edge.ReadResult;
+import dev.candor.core.read.ReadRequest;
+import dev.candor.core.read.ReadResult;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;

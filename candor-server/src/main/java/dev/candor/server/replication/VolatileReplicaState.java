@@ -24,10 +24,10 @@ import org.slf4j.LoggerFactory;
  * A few numbers in a memory-mapped tmpfs file. They survive the process but not a reboot, so unlike
  * a disk they can be lost but not restored to an earlier state. Not thread-safe.
  */
-final class HostMemory {
+final class VolatileReplicaState {
   static final int MAX_REPLICA_COUNT = 5;
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(HostMemory.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(VolatileReplicaState.class);
   private static final VarHandle SLOTS = ValueLayout.JAVA_LONG.arrayElementVarHandle();
   private static final int ID_SLOT = 0;
   private static final int TERM_SLOT = 1;
@@ -39,7 +39,7 @@ final class HostMemory {
 
   private final MemorySegment segment;
 
-  private HostMemory(MemorySegment segment) {
+  private VolatileReplicaState(MemorySegment segment) {
     this.segment = segment;
     if (getId() == 0) {
       setSlot(ID_SLOT, new SecureRandom().nextLong() | 1);
@@ -47,9 +47,9 @@ final class HostMemory {
   }
 
   /**
-   * Maps {@code file} if it is in a tmpfs. Otherwise returns a memory that ends with the process.
+   * Maps {@code file} if it is in a tmpfs. Otherwise returns a state that ends with the process.
    */
-  static HostMemory openInTmpfs(Path file) {
+  static VolatileReplicaState openInTmpfs(Path file) {
     try {
       String type = Files.getFileStore(file.toAbsolutePath().getParent()).type();
       if (!Set.of("tmpfs", "ramfs").contains(type)) {
@@ -60,11 +60,11 @@ final class HostMemory {
     } catch (IOException e) {
       LOGGER.warn(
           "Each restart of this replica will need the others, without {}: {}", file, e.toString());
-      return new HostMemory(MemorySegment.ofArray(new long[SLOT_COUNT]));
+      return new VolatileReplicaState(MemorySegment.ofArray(new long[SLOT_COUNT]));
     }
   }
 
-  static HostMemory open(Path file) throws IOException {
+  static VolatileReplicaState open(Path file) throws IOException {
     Set<OpenOption> options =
         Set.of(
             StandardOpenOption.CREATE,
@@ -79,7 +79,7 @@ final class HostMemory {
       // A write reports a full file system, which an access to the mapping would not.
       int byteCount = SLOT_COUNT * Long.BYTES;
       channel.write(ByteBuffer.allocate(1), byteCount);
-      return new HostMemory(
+      return new VolatileReplicaState(
           channel.map(FileChannel.MapMode.READ_WRITE, 0, byteCount, Arena.ofAuto()));
     }
   }
