@@ -30,6 +30,7 @@ final class HotKeysCommand implements Callable<Integer> {
     requireRange("--shards", options.shardCount, 1, Topology.MAX_SHARD_COUNT);
     requireRange("--keys", options.keyCount, 1, 100_000_000);
     requireRange("--warm-up in ms", options.warmUp.toMillis(), 0, 3_600_000);
+    requireRange("--storm-keys", options.stormKeyCount, 0, 100_000_000);
     requireRange("--write-rate", options.writesPerSecond, 1, 1_000_000);
     requireRange("--read-rate", options.readsPerSecond, 1, 10_000_000);
     requireRange("--key-lifetime in ms", options.keyLifetime.toMillis(), 0, 3_600_000);

@@ -66,4 +66,10 @@ public final class HotKeyOptions {
       description =
           "A fault of the busiest owner, whose own reads then stop: ${COMPLETION-CANDIDATES}.")
   public OwnerFault fault = OwnerFault.NONE;
+
+  @Option(
+      names = "--storm-keys",
+      paramLabel = "N",
+      description = "Keys that are rewritten in the first second of the measurement.")
+  public int stormKeyCount;
 }

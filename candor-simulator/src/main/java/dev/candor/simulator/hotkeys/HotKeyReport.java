@@ -7,6 +7,7 @@ import java.util.Locale;
  * The simulated figures of a hot-key measurement. CPU excludes hits and HTTP.
  *
  * @param recentReads of keys that the region has read in the last minute
+ * @param leaseAges of every edge and shard each 10 ms, which rise if a delta is late
  * @param bodiesPerSecond sent by the origins to the region
  */
 public record HotKeyReport(
@@ -14,6 +15,7 @@ public record HotKeyReport(
     Percentiles snapshots,
     Percentiles recentReads,
     Percentiles recentSnapshots,
+    Percentiles leaseAges,
     long refusedCount,
     long missCount,
     long maxCacheBytes,
@@ -31,6 +33,7 @@ public record HotKeyReport(
         %s
         %s
         %s
+        %s
         refused: %d of %,d misses
         largest cache: %,d bytes
         fills from origins: %,d bodies/s, %,d bytes/s
@@ -40,6 +43,7 @@ public record HotKeyReport(
         snapshots.formatRow("snapshot"),
         recentReads.formatRow("read of a recent key"),
         recentSnapshots.formatRow("snapshot of recent keys"),
+        leaseAges.formatRow("lease age"),
         refusedCount,
         missCount,
         maxCacheBytes,

@@ -30,6 +30,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
@@ -40,6 +41,7 @@ public final class HotKeyRun {
   private static final double DEPENDENT_SHARE = 0.3;
   private static final long RECENT_NANOS = 60 * SECOND;
   private static final int HOT_SET_SIZE = 1_000;
+  private static final int STORM_BATCH_SIZE = 10_000;
   private static final byte[] BODY = new byte[150];
 
   /** Stretches the 93 ms between the first two sites to 200 ms. */
@@ -53,6 +55,7 @@ public final class HotKeyRun {
   private final Histogram snapshotLatencies = new Histogram(3);
   private final Histogram recentReadLatencies = new Histogram(3);
   private final Histogram recentSnapshotLatencies = new Histogram(3);
+  private final Histogram leaseAges = new Histogram(3);
   private final Map<String, Long> readNanosByKey = new HashMap<>();
   private List<Version> latestWrite = List.of();
   private final List<SimulatedEdge> readEdges = new ArrayList<>();
@@ -111,6 +114,8 @@ public final class HotKeyRun {
       readEdges.remove(owner);
       options.fault.inject(cluster, owner, durationNanos);
     }
+    scheduleStorm();
+    scheduler.scheduleRepeatedly(() -> 10 * MILLISECOND, this::sampleLeaseAges);
     scheduler.runFor(durationNanos);
 
     LongSummaryStatistics cpuNanos = new LongSummaryStatistics();
@@ -122,6 +127,7 @@ public final class HotKeyRun {
         Percentiles.fromHistogram(snapshotLatencies),
         Percentiles.fromHistogram(recentReadLatencies),
         Percentiles.fromHistogram(recentSnapshotLatencies),
+        Percentiles.fromHistogram(leaseAges),
         refusedCount,
         missCount,
         readEdges.stream().mapToLong(SimulatedEdge::getCacheBytes).max().orElseThrow(),
@@ -134,6 +140,37 @@ public final class HotKeyRun {
   private void startArrivals(int ratePerSecond, Runnable operation) {
     scheduler.scheduleRepeatedly(
         () -> (long) (random.nextExponential() * SECOND / ratePerSecond), operation);
+  }
+
+  private void scheduleStorm() {
+    for (int first = 0; first < options.stormKeyCount; first += STORM_BATCH_SIZE) {
+      IntStream ranks =
+          IntStream.range(first, Math.min(first + STORM_BATCH_SIZE, options.stormKeyCount));
+      scheduler.scheduleAfter(
+          SECOND * first / options.stormKeyCount,
+          () ->
+              ranks
+                  .mapToObj(rank -> new Change(formatKey(rank), "", BODY))
+                  .collect(
+                      Collectors.groupingBy(change -> cluster.getTopology().getShard(change.key())))
+                  .forEach(
+                      (shard, changes) ->
+                          cluster
+                              .getShards()
+                              .get(shard)
+                              .writeKeys(new WriteRequest(changes, List.of()), _ -> {})));
+    }
+  }
+
+  private void sampleLeaseAges() {
+    for (SimulatedEdge edge : readEdges) {
+      long nowNanos = edge.getHost().getLeaseClock().readNanos();
+      for (int shard = 0; shard < options.shardCount; shard++) {
+        leaseAges.recordValue(
+            Math.max(
+                0, edge.getNode().getCausalState().getStream(shard).getLeaseAgeNanos(nowNanos)));
+      }
+    }
   }
 
   private void writeKey() {
@@ -189,12 +226,15 @@ public final class HotKeyRun {
     return isRecent;
   }
 
-  /** The keys of the hot set are replaced one after another. */
   private String drawKey() {
-    int rank =
+    return formatKey(
         options.isSkewed
             ? (int) StrictMath.pow(options.keyCount + 1.0, random.nextDouble()) - 1
-            : random.nextInt(options.keyCount);
+            : random.nextInt(options.keyCount));
+  }
+
+  /** The keys of the hot set are replaced one after another. */
+  private String formatKey(int rank) {
     long lifetimeNanos = options.keyLifetime.toNanos();
     long generation =
         lifetimeNanos == 0 || rank >= HOT_SET_SIZE

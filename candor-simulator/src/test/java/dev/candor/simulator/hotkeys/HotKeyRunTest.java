@@ -67,6 +67,24 @@ class HotKeyRunTest {
     assertThat(report.reads().p99()).isLessThan(20);
   }
 
+  @Test
+  void stormStaysWithinThePushBudgetAndDelaysNoDelta() {
+    Consumer<HotKeyOptions> storm =
+        options -> {
+          options.stormKeyCount = 100_000;
+          options.duration = Duration.ofSeconds(1);
+        };
+    HotKeyReport pushed =
+        measureReads(storm.andThen(options -> options.pushPolicy = PushPolicy.ALWAYS));
+    HotKeyReport requested =
+        measureReads(storm.andThen(options -> options.pushPolicy = PushPolicy.NEVER));
+
+    // Two owners, each with a budget of at most 4 MiB a second and a quarter of that from before.
+    assertThat(150 * pushed.bodiesPerSecond()).isBetween(1L << 20, 10L << 20);
+    assertThat(pushed.leaseAges().p99()).isLessThan(requested.leaseAges().p99() + 5);
+    assertThat(pushed.reads().p99()).isLessThan(20);
+  }
+
   @ParameterizedTest
   @EnumSource(OwnerFault.class)
   void otherEdgesRefuseNoReadOfAFaultyOwnersHotKeys(OwnerFault fault) {
