@@ -19,7 +19,7 @@ were not removed one by one from this code to confirm that each test then fails.
 | Idle candidates report every 500 ms, and the leader calls them when the owner is late | 50 ms for all | 24 reports a second for a slot, not 60. A takeover costs one more round trip. |
 | Parity after 8 segments or 8 to 12 ms | Parity with each batch | The transport packs a small segment and its parity into one packet. |
 | An owner whose stream is behind answers at once with its valid version | Waiting for its stream | The reader's own stream confirms or refutes the version. |
-| One slot per shard | Several | Simpler. It is not enough for a full region (below). |
+| One slot per shard | Several | Simpler, and with relays enough for a full region (below). |
 
 ## Push policies
 
@@ -32,40 +32,88 @@ candor simulate hot-keys --edges 8 --shards 1 --keys 1250000 --zipf --write-rate
   --loss-percent 1 --warm-up 60s --duration 10s --push POLICY
 ```
 
-| Reads per write | Policy | Read p50, ms | Snapshot p99, ms | WAN kB/s | Largest cache, MB |
-| --- | --- | --- | --- | --- | --- |
-| 1/30 | `never` | 201.6 | 399 | 96 | 2.5 |
-| | `recent` | 4.4 | 214 | 493 | 2.7 |
-| | `always` | 1.3 | 286 | 891 | 38 |
-| 1 | `never` | 113.1 | 424 | 750 | 36 |
-| | `recent` | 1.2 | 208 | 942 | 38 |
-| | `always` | 1.2 | 476 | 1,088 | 62 |
-| 3 | `never` | 10.5 | 401 | 1,144 | 80 |
-| | `recent` | 1.2 | 289 | 1,220 | 82 |
-| | `always` | 1.2 | 285 | 1,283 | 98 |
+| Reads per write | Policy | Read p50, ms | Snapshot p99, ms | WAN kB/s | Bodies/s | Largest cache, MB |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1/30 | `never` | 203.8 | 399 | 109 | 314 | 2.5 |
+| | `recent` | 1.5 | 216 | 494 | 1,867 | 3.3 |
+| | `always` | 1.2 | 467 | 892 | 3,664 | 38 |
+| 1 | `never` | 124.2 | 504 | 564 | 1,978 | 36 |
+| | `recent` | 1.2 | 212 | 773 | 2,982 | 38 |
+| | `always` | 1.2 | 480 | 955 | 3,683 | 62 |
+| 3 | `never` | 13.1 | 465 | 774 | 2,619 | 80 |
+| | `recent` | 1.2 | 283 | 924 | 3,290 | 82 |
+| | `always` | 1.2 | 473 | 1,021 | 3,665 | 98 |
 
-`recent` is the default: it has nearly the latency of `always` with the memory of `never`.
+`recent` is the default: it has the latency of `always` with the memory of `never`. The snapshot p99 under `always` was not
+investigated. Many keys are absent in these runs, and a cached 404 costs a round trip whenever a create hits its shared ID.
+
+## Reads of recent keys
+
+On the quarter fleet their p99 was 69 to 224 ms. The first guesses were lost pushes and stream gaps. A trace of every wait in the
+simulator showed otherwise: when the hot set moves, about 1% of these reads arrive while the key's first request is still under way.
+Simulated with 6 edges, a round trip of 200 ms and `--key-lifetime 10s`, one run each:
+
+| Change | Load | Recent read p99, ms | Snapshot p99, ms |
+| --- | --- | --- | --- |
+| Answer a key's first request with all versions since its tick | 4 shards, 7,800 reads/s | 135 | 471 |
+| Also push new write bursts, and batch requests for 10 ms | The same | 87 | 221 |
+| | 16 shards, 7,800 reads/s | 43 | 222 |
+| | 16 shards, 1,560 reads/s | 174 | 230 |
+| Also report the first hit on a pushed key as interest | 16 shards, 1,560 reads/s | 4.5 | 229 |
+
+The 174 was the bursts' own bug: a read that hit at the owner or the standby never became interest, so pushes stopped after the
+burst's first seconds. Batching cut the WAN bytes by 15%. What remains is physics: a key that becomes hot is unknown to the region
+for a one-way delay.
+
+## Overload and storms
+
+On the fleet, a storm or 2,600 reads/s an edge made regions collapse: edges sent up to 7 MB/s, and one region of 6 had about 20 takeovers
+in 10 s. Reading the code against that trace showed five ways in which load caused more load. They were fixed together, so the gain of each is unknown.
+
+| Cause | Now |
+| --- | --- |
+| A new owner copied the whole slot back to the edge that it came from | The session starts without a scan |
+| Unacknowledged copies were sent again every 250 ms, over TCP, to a standby that was only slow | An empty copy probes for a loss |
+| A standby that was silent for 1 s was replaced, which costs a whole copy | It is kept until it is gone |
+| Scans ran as fast as the receiver acknowledged | They pause for twice the acknowledgement's delay, unless a handover waits |
+| A slow owner lost its slot to a standby without a cursor, which blocks every key | That needs a lag of 750 ms |
+
+A storm could also push an owner 16 MiB in a second; the limit is now 5. A simulated storm of 3 million keys (24 edges, 64 shards,
+`--push always --storm-keys 3000000`) sent 3.6 MB/s to an edge and refused nothing. The lease age's p99 was 288 ms, and 284 without pushes.
+
+On the reference fleet the four gateways of a region saturated their machines, so they now take no slots. Pushes, copies and pins are about 30% of
+an edge's reads thread there, and the standby's part is 9%; keeping its copies undecoded was therefore not built.
+
+## A full region
+
+Simulated once: 1,333 edges at 500 reads/s each, 64 shards, 250,000 writes/s, 2 s of warm-up from cold caches, then 2 s in which the busiest owner
+leaves and an edge joins. None of 1,321,252 misses was refused, recent keys had a p99 of 7.6 ms, and the busiest edge needed 0.61 of a core at
+the simulator's costs (8 us a message). That run has no history checker.
+
+The first design relayed only keys that an edge had just missed, and refused 99.9%. Every edge then connected to every owner, which
+is 1.6 s of handshakes for each. Now a block of edges asks through one relay per shard, for every key.
 
 ## One faulty edge of 24
 
 Simulated, one run each: 24 shards, 1 million keys, 10,000 writes/s, 6,250 reads/s, 1% loss, a fault of 10 s (`--fault`).
-The target is 0.1% of about 57,700 misses.
+The target is 0.1% of about 58,300 misses.
 
 | Fault | Refused | Read p99.9, ms |
 | --- | --- | --- |
-| `pause` | 0.068% | 848 |
-| `power_cut` | 0.014% | 670 |
-| `remote_cut` | 0.005% | 521 |
-| `outbound_cut` | 0.009% | 566 |
-| `inbound_cut` | 0.067% | 1,010 |
-| `slow_uplink` | 0 | 1,002 |
+| `pause` | 0.057% | 865 |
+| `power_cut` | 0.014% | 820 |
+| `remote_cut` | 0.005% | 721 |
+| `outbound_cut` | 0.009% | 734 |
+| `inbound_cut` | 0.082% | 1,076 |
+| `slow_uplink` | 0.002% | 1,007 |
 
 ## A narrow link
 
 `LogTransportTest` simulates 8 Mbit/s offered to a link of 3 Mbit/s with 1% loss. The log sends 2.88 Mbit/s, and a record is
 58 ms late at the median and 613 ms at p99. The p99 was 5,387 ms until three changes, made together: the first interval no
-longer measures a rate of zero, delay alone at most halves the rate, and a burst is 10 ms, not 4. The tables above predate them.
-A TCP flow on the same link was not tested; a limit that yields to delay should lose to it, down to its minimum.
+longer measures a rate of zero, delay alone at most halves the rate, and a burst is 10 ms, not 4.
+Beside a simulated Reno flow that fills the queue, the log yields down to its minimum: 0.6 Mbit/s against 2.4. With 1% of random
+loss it takes 2.4 Mbit/s, and TCP 0.55.
 
 ## Failures
 
@@ -75,8 +123,4 @@ A TCP flow on the same link was not tested; a limit that yields to delay should 
 - **A takeover whenever a slot fell idle.** The owner changed to the long interval without having announced it.
 - **Waiting for the grant after a crash** made 0.4% to 0.6% of reads under churn take three round trips. Readers now act on a refused connection.
 - **The code grew,** from 3,293 lines to 5,001. The log needs its own retransmission, parity and rate control, which TCP had provided.
-- **A full region collapses.** Simulated with 1,333 edges at 500 reads/s each, from cold caches, with 1.5 s of warm-up and one
-  owner leaving, 99.9% of misses were refused and the busiest edge needed 1.28 cores. After the changes to the rate limit, an
-  eighth of that (167 edges, 8 shards, 3 s of warm-up) refused 17%, with 0.84 cores. The cause is not established. Likely parts:
-  a cold edge holds no version of a hot key, and so uses no relay; repeated queries bypass the relay and add to an owner's
-  backlog; and an owner sheds by the leader's queue, not by its own. Several slots per shard would be the next step.
+- **A deposed leader dropped its queued answers,** which the audit found as a repeated fill without a fault. It now sends them.
