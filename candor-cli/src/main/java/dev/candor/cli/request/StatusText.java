@@ -145,15 +145,23 @@ final class StatusText {
   }
 
   private String formatUnreachable() {
+    long unnamedCount =
+        report.regions().stream().mapToInt(ClusterReport.Region::silentCount).sum()
+            - report.unreachable().stream().filter(node -> node.region() != null).count();
     return formatTable(
-        new TextTable("UNREACHABLE", "MESH ADDRESS", "NO ANSWER SINCE"),
-        report.unreachable().stream()
-            .map(
-                node ->
-                    List.of(
-                        node.description(),
-                        node.address(),
-                        node.sinceMillis() == null ? "unknown" : formatTime(node.sinceMillis()))));
+            new TextTable("UNREACHABLE", "MESH ADDRESS", "NO ANSWER SINCE"),
+            report.unreachable().stream()
+                .map(
+                    node ->
+                        List.of(
+                            node.description(),
+                            node.address(),
+                            node.sinceMillis() == null
+                                ? "unknown"
+                                : formatTime(node.sinceMillis()))))
+        + (unnamedCount > 0
+            ? "\nThis is a sample; " + unnamedCount + " more edges are not listed."
+            : "");
   }
 
   private String formatTable(TextTable table, Stream<? extends List<?>> rows) {

@@ -68,6 +68,7 @@ class LargeClusterStatusIT {
       browser.awaitText("#shards tr:nth-child(2)", "51 replica down");
       browser.awaitText("#edges tr:first-child", "edge-23-30");
       browser.awaitText("#sample", "from a sample of 928 of 38,686");
+      browser.awaitText("#unnamed", "19 more edges");
       browser.awaitElementCount("#regions tr", 8);
       browser.evaluateExpression("document.querySelector('#regions-more').click()");
       browser.awaitElementCount("#regions tr svg", REGION_COUNT);
@@ -96,6 +97,8 @@ class LargeClusterStatusIT {
             "- region-23: no lease of shard 40 at 2 of 32 sampled edges: edge-23-30, edge-23-31",
             "- Shard 51 runs on 2 of 3 replicas. No answer from origin-51-2",
             "(908 more; --all lists them)",
+            "no answer from 20 edges: edge-8-911 and 19 more",
+            "19 more edges are not listed",
             "The edges are a sample");
     assertThat(Candor.run("status", "--all", "--url", url).stdout()).contains("edge-29-31");
   }
@@ -151,7 +154,8 @@ class LargeClusterStatusIT {
             isLapsed ? List.of(40) : List.of(),
             isLapsed ? 5_000 : 30.0 + 9 * region,
             10);
-    return new NodeSummary(edge.name(), "region-" + region, address, edge, null, List.of(), 0);
+    return new NodeSummary(
+        edge.name(), "region-" + region, address, edge, null, List.of(), region == 8 ? 20 : 0);
   }
 
   private static byte[] readAsset(String name) throws IOException {

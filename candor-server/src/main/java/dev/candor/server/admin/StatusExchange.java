@@ -128,7 +128,7 @@ final class StatusExchange implements StateMachine {
             report,
             isStarting,
             crashLog.listContacts(includesMembers, nowNanos),
-            crashLog.getOmittedCount());
+            crashLog.getCrashCount());
   }
 
   private <T> void convertOnWorker(Callable<T> conversion, Consumer<T> continuation) {

@@ -70,9 +70,8 @@ public final class CrashLog {
     return Stream.of(crashed, suspected, healthy).flatMap(Function.identity()).toList();
   }
 
-  /** Returns the number of crashes that {@link #listContacts} has left out. */
-  public int getOmittedCount() {
-    return Math.max(0, crashes.size() - MAX_LISTED_COUNT);
+  public int getCrashCount() {
+    return crashes.size();
   }
 
   private void updateCrashes(long nowNanos) {

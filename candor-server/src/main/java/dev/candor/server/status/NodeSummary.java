@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param contacts at an origin, some edges of each region that it has heard from. At an edge, the
  *     members of its region that seem to be down, and on request some of the others
- * @param omittedCrashCount the crashed members that {@code contacts} has no room for
+ * @param crashCount the crashed members, of which {@code contacts} may have only some
  */
 public record NodeSummary(
     String name,
@@ -19,9 +19,9 @@ public record NodeSummary(
     ClusterReport.@Nullable Edge edge,
     ClusterReport.@Nullable Origin origin,
     List<Contact> contacts,
-    int omittedCrashCount) {
+    int crashCount) {
   public static NodeSummary create(
-      NodeReport report, boolean isStarting, List<Contact> contacts, int omittedCrashCount) {
+      NodeReport report, boolean isStarting, List<Contact> contacts, int crashCount) {
     return new NodeSummary(
         report.name(),
         report.region(),
@@ -29,7 +29,7 @@ public record NodeSummary(
         report.isEdge() ? summarizeEdge(report, isStarting) : null,
         report.isEdge() ? null : summarizeOrigin(report),
         contacts,
-        omittedCrashCount);
+        crashCount);
   }
 
   private static ClusterReport.Origin summarizeOrigin(NodeReport report) {

@@ -94,7 +94,13 @@ public final class ReportBuilder {
     int unansweredCount =
         (int) unreachable.stream().filter(node -> name.equals(node.region())).count();
     int silentCount =
-        unansweredCount + members.stream().mapToInt(NodeSummary::omittedCrashCount).max().orElse(0);
+        Math.max(
+            unansweredCount,
+            members.stream()
+                .mapToInt(NodeSummary::crashCount)
+                .filter(count -> count > CrashLog.MAX_LISTED_COUNT)
+                .max()
+                .orElse(0));
     int memberCount =
         Math.max(edges.size(), edges.stream().mapToInt(Edge::memberCount).max().orElse(0));
     Health health = Health.DEGRADED;

@@ -225,6 +225,9 @@ function renderTables({ reporter, shard_count: shardCount, regions, shards, orig
       })),
   ]);
   renderTable("origins", replicaRows, (row) => row);
+  const unnamedCount =
+    regions.reduce((sum, region) => sum + region.silent_count, 0) - unreachable.filter((node) => node.region !== null).length;
+  getElement("unnamed").textContent = unnamedCount > 0 ? `a sample; ${unnamedCount} more edges are not listed` : "";
   getElement("unreachable-section").hidden = unreachable.length === 0;
   getElement("explain-section").hidden = origins.some((origin) => origin.name === reporter);
 }
