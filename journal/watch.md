@@ -14,3 +14,9 @@ Watchers of the same keys on one loop share a read and its encoding. Every event
 No event is queued for a slow client, which reads again when its socket has drained. `TCP_NOTSENT_LOWAT` keeps the kernel from queueing them either.
 
 A refusal is a `stale` event in a 200, because `EventSource` does not reconnect after a 503.
+
+## The cost of polling
+
+`candor-bench/misses/measure.py watch` has 10,000 watchers with distinct key sets, of which 100 get each write. The first poll loaded each group's leases and watcher lists, and the edge used 1.0 core on a busy machine. A poll now reads each shard's lease once and only the entries of each group: 0.85 cores. Of those, the 20,000 heartbeats a second are 43%, nearly all in `send`, and polling is 11%. An index from invalidations to watchers could save only that 11%, and would move work to the read thread, so it is still not built.
+
+On an idle machine, events arrived 3.8 to 4.3 ms after the write's acknowledgement at the median, and 11.0 to 13.9 ms at p99 (six rounds; 0.69 to 0.83 cores). One key that all 10,000 watch was not measured: its sends alone would take about 100 ms of processor time.

@@ -29,6 +29,7 @@ from typing import Any
 LAUNCHER = str(Path(__file__).resolve().parents[2] / "bin" / "candor")
 BODY = "x" * 150
 CONNECTION_COUNT = 8
+PRELOAD_CONNECTION_COUNT = 128
 ONSET_MILLIS = 3000
 Cluster = dict[str, Any]
 Connection = tuple[asyncio.StreamReader, asyncio.StreamWriter]
@@ -109,7 +110,7 @@ async def measure_regional(cluster: Cluster, options: argparse.Namespace) -> Non
         edges.append(
             [
                 await asyncio.open_connection(address.hostname, address.port, ssl=tls)
-                for _ in range(CONNECTION_COUNT)
+                for _ in range(PRELOAD_CONNECTION_COUNT)
             ]
         )
     # Of three edges, the owner and its standby hit after any edge's read. The third one misses.
@@ -123,13 +124,14 @@ async def measure_regional(cluster: Cluster, options: argparse.Namespace) -> Non
         if len(await read_keys(connections, sample, 1000)) == len(sample):
             readers.append(index)
     await read_keys(edges[readers[0] - 1], keys, 1e9)
-    await read_keys(edges[readers[0]], keys[: options.warm_up], 4000)
+    connections = edges[readers[0]][:CONNECTION_COUNT]
+    await read_keys(connections, keys[: options.warm_up], 4000)
     pids = [node["pid"] for node in cluster["edges"] + cluster["origins"]]
     for offset in range(options.warm_up, len(keys), round_keys):
         before = read_cpu_micros(pids)
         await asyncio.sleep(options.seconds)
         idle = read_cpu_micros(pids)
-        latencies = await read_keys(edges[readers[0]], keys[offset:][:round_keys], options.rate)
+        latencies = await read_keys(connections, keys[offset:][:round_keys], options.rate)
         added = (read_cpu_micros(pids) - idle) - (idle - before)
         threads = ", ".join(
             f"{name} {micros / round_keys:.0f}" for name, micros in added.most_common(5)
