@@ -1,15 +1,13 @@
 package dev.candor.server.admin;
 
-import io.netty.channel.EventLoopGroup;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BrokenBarrierException;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
-/** Runs an action at a moment when no event loop of a group is running anything else. */
+/** Runs an action at a moment when none of some event loops is running anything else. */
 final class LoopBarrier {
   private static final long TIMEOUT_MILLIS = 500;
 
@@ -20,9 +18,7 @@ final class LoopBarrier {
    *
    * @throws IllegalStateException without running it, if a loop was busy for too long
    */
-  static void runExclusively(EventLoopGroup loops, Runnable action) {
-    List<Executor> executors = new ArrayList<>();
-    loops.forEach(executors::add);
+  static void runExclusively(Set<Executor> executors, Runnable action) {
     CyclicBarrier barrier = new CyclicBarrier(executors.size() + 1, action);
     executors.forEach(executor -> executor.execute(() -> awaitBarrier(barrier)));
     if (!awaitBarrier(barrier)) {

@@ -31,6 +31,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -137,7 +138,9 @@ public final class NodeHost implements AutoCloseable {
             updated.routes(),
             commitAccess ->
                 LoopBarrier.runExclusively(
-                    httpLoops,
+                    getNodes().stream()
+                        .flatMap(NodeRuntime::listHandlerLoops)
+                        .collect(Collectors.toSet()),
                     () -> {
                       commitAccess.run();
                       commits.forEach(Runnable::run);

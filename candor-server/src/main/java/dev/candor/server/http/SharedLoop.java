@@ -70,6 +70,10 @@ public final class SharedLoop {
   }
 
   /** Returns how often a connection has moved here. */
+  public EventLoop getLoop() {
+    return loop;
+  }
+
   public long getMoveCount() {
     return moveCount.sum();
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.candor.server.transport.EventLoops;
 import io.netty.channel.EventLoopGroup;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -24,7 +25,10 @@ class LoopBarrierTest {
     CompletableFuture<Void> resumed = new CompletableFuture<>();
     loops.execute(resumed::join);
 
-    assertThatThrownBy(() -> LoopBarrier.runExclusively(loops, runCount::incrementAndGet))
+    assertThatThrownBy(
+            () ->
+                LoopBarrier.runExclusively(
+                    Set.of(loops.next(), loops.next()), runCount::incrementAndGet))
         .hasMessageContaining("an HTTP thread was busy");
     resumed.complete(null);
     loops.forEach(loop -> loop.submit(() -> {}).syncUninterruptibly());
