@@ -131,7 +131,14 @@ final class StatusText {
     return Stream.concat(
         report.unreachable().stream()
             .filter(node -> Objects.equals(node.shard(), shard))
-            .map(node -> List.of(shard, node.address(), "?", "no answer", "?")),
+            .map(
+                node ->
+                    List.of(
+                        shard,
+                        node.sinceMillis() == null ? node.address() : node.description(),
+                        "?",
+                        "no answer",
+                        "?")),
         report.origins().stream()
             .filter(origin -> origin.shard() == shard)
             .map(

@@ -86,7 +86,7 @@ class AdminPageIT {
         .until(() -> countMembers("edge-1-0") == 3 && countMembers("edge-2-3") == 1);
 
     openPage("edge-0-2");
-    browser.awaitText("#health", "Degraded: edges down in region-1, region-2");
+    browser.awaitText("#health", "Degraded: edges down in region-2, region-1");
     browser.awaitPattern("#unreachable", "edge-1-3 no answer " + SINCE);
     browser.awaitText("#regions", "region-2 edges down 1 up, 3 silent");
     browser.saveScreenshot("dead-edges");
@@ -116,7 +116,7 @@ class AdminPageIT {
     browser.saveScreenshot("dead-origin");
     assertThat(runStatus("edge-0-0"))
         .containsPattern("edge-0-0 +partly refusing +4 +1/2 +no lease")
-        .containsPattern("\n1 +127.0.0.1:\\d+ +\\? +no answer");
+        .containsPattern("\n1 +(origin-1|127.0.0.1:\\d+) +\\? +no answer");
     assertThat(Stream.of("", "?shard=0", "?shard=1", "?shard=2", "?shard=x"))
         .map(query -> cluster.getAdmin(cluster.getNode("edge-1-0"), "/readyz" + query).statusCode())
         .containsExactly(200, 200, 503, 400, 400);

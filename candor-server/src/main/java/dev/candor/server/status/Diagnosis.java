@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says in words what is wrong. A cause is listed without its consequences: a shard without a leader
@@ -40,8 +41,8 @@ final class Diagnosis {
       headlines.add(reporter.region() + " is cut off, or everything else is down");
       addFinding(
           Health.FAILING,
-          "%s reaches no origin and no other region. Ask a node outside %s for the rest of the cluster"
-              .formatted(reporter.name(), reporter.region()),
+          "%s reaches no origin and no other region%s. Ask a node outside %s for the rest of the cluster"
+              .formatted(reporter.name(), formatLeaseAge(reporter.edge()), reporter.region()),
           unreachable);
       return;
     }
@@ -251,6 +252,12 @@ final class Diagnosis {
   /** A replica's name is known only if it has answered this reporter before. */
   private static String getReplicaName(Unreachable replica) {
     return replica.sinceMillis() == null ? replica.address() : replica.description();
+  }
+
+  private static String formatLeaseAge(@Nullable Edge edge) {
+    return edge == null || edge.leaseAgeMillis() == null
+        ? ""
+        : "; its oldest lease was renewed %.0f s ago".formatted(edge.leaseAgeMillis() / 1e3);
   }
 
   private static String formatEdges(List<Edge> edges, Region region) {

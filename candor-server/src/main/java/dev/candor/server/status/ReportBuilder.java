@@ -50,6 +50,7 @@ public final class ReportBuilder {
             .sorted(
                 Comparator.comparing(Region::health, Comparator.reverseOrder())
                     .thenComparing(region -> !region.edges().isEmpty())
+                    .thenComparingInt(region -> -region.silentCount())
                     .thenComparing(Region::name, BY_NAME))
             .toList();
     List<Origin> origins =

@@ -19,6 +19,8 @@ const REPORT_TIMEOUT_MS = 12000;
 /** A report waits for silent nodes, so a separate request shows sooner that this node is silent. */
 const HEARTBEAT_TIMEOUT_MS = 2000;
 const HISTORY_MS = 120000;
+/** A longer time between two reports stays empty in the history. */
+const MAX_BAR_MS = 4000;
 const LEASE_MS = 900;
 const COLLAPSED_ROW_COUNT = 8;
 
@@ -137,14 +139,11 @@ function createHistory(regionName) {
   return plot;
 }
 
-/**
- * @param {Region[]} regions
- * @param {number} requestMs
- */
-function recordSample(regions, requestMs) {
+/** @param {Region[]} regions */
+function recordSample(regions) {
   const endMs = Date.now();
   const previousMs = samples.at(-1)?.endMs ?? 0;
-  const startMs = requestMs - previousMs < 2 * POLL_INTERVAL_MS ? previousMs : endMs - POLL_INTERVAL_MS;
+  const startMs = endMs - previousMs < MAX_BAR_MS ? previousMs : endMs - POLL_INTERVAL_MS;
   const bars = new Map();
   for (const { name, health, edges, lease_age_millis: ageMs } of regions) {
     // The square root keeps usual lease ages of a few milliseconds visible.
@@ -175,7 +174,7 @@ function formatEdgeCount(region) {
 function renderTables({ reporter, shard_count: shardCount, regions, shards, origins, unreachable }) {
   const memberCount = regions.reduce((sum, region) => sum + region.member_count, 0).toLocaleString("en");
   getElement("summary").textContent =
-    `Regions: ${regions.length} · Edges: ${memberCount} · Shards: ${shardCount} · Seen from ${reporter} at ${new Date(lastAnswerMs).toLocaleTimeString("en-GB", { timeZoneName: "short" })}`;
+    `Regions: ${regions.length} · Edges: ${memberCount} · Shards: ${shardCount} · Seen from ${reporter} at ${new Date(lastAnswerMs).toLocaleTimeString("en-GB", { timeStyle: "long" })}`;
   renderTable("regions", regions, (region) => ({
     health: region.health,
     cells: [
@@ -255,13 +254,12 @@ function renderPage() {
 }
 
 async function pollReport() {
-  const requestMs = Date.now();
   try {
     const answer = /** @type {ClusterReport} */ (await fetchJson("cluster"));
     report = answer;
     reportError = "";
     lastAnswerMs = Date.now();
-    recordSample(answer.regions, requestMs);
+    recordSample(answer.regions);
   } catch (failure) {
     isNodeSilent ||= !(failure instanceof ResponseError);
     reportError = `Cannot read the status: ${/** @type {Error} */ (failure).message}`;
