@@ -155,6 +155,11 @@ Milliseconds of CPU a second for three replicas at 3,900 writes a second, in sec
 The rest of the profile is flat: RocksDB's insert is 9%, TLS between replicas 7%, and no other part 5%. Peak
 performance after hours under these flags was not measured.
 
+Against `43a08f9` on one stand-in, one run each, seconds 10 to 40 of the load: 404 and 302 us of CPU a write over all three replicas, fills included, and a write p99 of 57.7 and 24.6 ms.
+
+All three origin machines lost power, and the replicas' memory files, at 23,400 writes a second. A separate writer had 11,447 keys acknowledged up to that instant, and read every one back
+after a restart of 20 s. Two earlier cuts under only that writer lost none of 35,180.
+
 ## The size of the Raft log
 
 Ratis 3.3.1 does purge, but we had told it to keep 1,024 entries behind each snapshot: 1 GiB of 1 MiB values. Keeping none would send a whole snapshot to a follower that lags

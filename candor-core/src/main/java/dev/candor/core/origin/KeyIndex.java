@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * keys beyond the memory limit, a miss is {@link #UNKNOWN}.
  */
 public final class KeyIndex {
-  /** The memory limit in an origin process. */
-  public static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 4;
-
   static final int ABSENT = -1;
   static final int UNKNOWN = -2;
 

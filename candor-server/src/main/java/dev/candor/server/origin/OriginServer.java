@@ -4,7 +4,6 @@ import dev.candor.core.fill.FillObserver;
 import dev.candor.core.fill.ShardReader;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.StateMachine;
-import dev.candor.core.origin.KeyIndex;
 import dev.candor.core.origin.OriginNode;
 import dev.candor.core.origin.OriginSettings;
 import dev.candor.core.origin.OriginStatus;
@@ -237,7 +236,7 @@ public final class OriginServer implements ManagedNode {
         (int) origin.tickInterval().toMillis(),
         Instant.now().minusNanos(context.clock().readNanos()).toEpochMilli(),
         origin.witnessWait().toNanos(),
-        KeyIndex.MAX_BYTES,
+        ShardStore.MAX_KEY_INDEX_BYTES,
         context.config().mesh().toBroadcastSettings());
   }
 

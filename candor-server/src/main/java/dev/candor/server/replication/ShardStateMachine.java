@@ -1,6 +1,5 @@
 package dev.candor.server.replication;
 
-import dev.candor.core.origin.KeyIndex;
 import dev.candor.core.origin.Mutations;
 import dev.candor.core.origin.ShardMetadata;
 import dev.candor.core.origin.StandbyKeyIndex;
@@ -10,6 +9,7 @@ import dev.candor.server.config.NodeConfig;
 import dev.candor.server.store.DamagedStoreException;
 import dev.candor.server.store.DataDirectory;
 import dev.candor.server.store.RocksStore;
+import dev.candor.server.store.ShardStore;
 import dev.candor.server.store.StorageThreads;
 import dev.candor.server.store.StoreFiles;
 import java.io.IOException;
@@ -70,7 +70,7 @@ final class ShardStateMachine extends BaseStateMachine {
   private final ExecutorService snapshotThread = StorageThreads.createPool("replica-snapshot", 1);
   private final AtomicBoolean isTakingSnapshot = new AtomicBoolean();
   private final StandbyKeyIndex standbyIndex =
-      new StandbyKeyIndex(new SecureRandom()::nextLong, KeyIndex.MAX_BYTES);
+      new StandbyKeyIndex(new SecureRandom()::nextLong, ShardStore.MAX_KEY_INDEX_BYTES);
   private ByteString pendingData = ByteString.EMPTY;
   private volatile @Nullable SnapshotDirectory snapshots;
   private volatile @Nullable RocksStore store;
