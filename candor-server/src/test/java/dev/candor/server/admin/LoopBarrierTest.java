@@ -24,11 +24,12 @@ class LoopBarrierTest {
     AtomicInteger runCount = new AtomicInteger();
     CompletableFuture<Void> resumed = new CompletableFuture<>();
     loops.execute(resumed::join);
+    var firstLoop = loops.next();
 
     assertThatThrownBy(
             () ->
                 LoopBarrier.runExclusively(
-                    Set.of(loops.next(), loops.next()), runCount::incrementAndGet))
+                    Set.of(firstLoop, loops.next()), runCount::incrementAndGet))
         .hasMessageContaining("an HTTP thread was busy");
     resumed.complete(null);
     loops.forEach(loop -> loop.submit(() -> {}).syncUninterruptibly());
