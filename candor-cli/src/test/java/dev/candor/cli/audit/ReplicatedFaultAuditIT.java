@@ -25,6 +25,7 @@ class ReplicatedFaultAuditIT {
         directory,
         "--regions 2 --edges-per-region 1 --shards 1 --replicas 3 --round-trip 40ms",
         List.of(List.of(KILL_LEADER, PAUSE_LEADER, ISOLATE_LEADER, EMPTY_DISK, KILL_ALL_REPLICAS)),
-        EnumSet.complementOf(EnumSet.of(Promise.NO_COORDINATOR, Promise.NO_BLIND_SERVING, Promise.COMMIT_ORDER)));
+        EnumSet.complementOf(
+            EnumSet.of(Promise.NO_COORDINATOR, Promise.NO_BLIND_SERVING, Promise.COMMIT_ORDER)));
   }
 }

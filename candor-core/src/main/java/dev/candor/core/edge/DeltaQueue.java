@@ -103,9 +103,14 @@ final class DeltaQueue implements DeltaSink {
                 delta.stampNanos()),
             nowNanos);
     if (outcome == Outcome.JOINED || outcome == Outcome.ADVANCED || outcome == Outcome.GAP) {
+      boolean isOlder = delta.toTick() < positions.getReceivedTick(delta.shard());
       addUpdate(
           applyNanos -> {
-            // Only a join depends on the time. A later join would leave a gap that nobody repairs.
+            // The target defers its join while it drops the shard. A join below the stream's tick
+            // would leave a gap that nobody repairs.
+            if (isOlder && target.getReceivedTick(delta.shard()) == 0) {
+              return;
+            }
             long acceptNanos = outcome == Outcome.JOINED ? nowNanos : applyNanos;
             if (target.acceptDelta(delta, acceptNanos) == Outcome.UNKNOWN_EPOCH) {
               divergedShards.set(delta.shard());

@@ -80,6 +80,27 @@ class DeltaQueueTest {
   }
 
   @Test
+  void cacheThatIsDroppingTheShardJoinsAtNoEarlierTickThanTheStream() {
+    for (int keyId = 0; keyId < 20_000; keyId++) {
+      var value = new Value(new Version(0, 1, 0), "text/plain", new byte[0]);
+      store.install(
+          "/" + keyId, new ShardReader.StoredVersion(keyId, value, 1), EntryStore.Source.QUERY, 0);
+    }
+    queue.acceptChain(0, new EpochChain(2, List.of(EPOCH)), 0);
+    LongStream.rangeClosed(1, 5).forEach(tick -> offerDelta(new Lineage(2, 8, tick), tick, 0));
+    queue.applyUpdates(0);
+    assertThat(store.isDropping(0)).isTrue();
+    while (store.isDropping(0)) {
+      store.runDropStep();
+    }
+
+    offerDelta(new Lineage(2, 8, 3), 3, 1);
+    offerDelta(new Lineage(2, 8, 6), 6, 1);
+    queue.applyUpdates(1);
+    assertThat(state.getStream(0).getReceivedTick()).isEqualTo(6);
+  }
+
+  @Test
   void fillThatRacesWithTheStreamNeverOutlivesItsInvalidation() {
     HitPath hitPath = new HitPath(state, cache);
     CompletableFuture<Void> stream =
