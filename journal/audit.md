@@ -332,3 +332,32 @@ Diffs of test sources were read, long ones in part, and rewritten protocol tests
 
 A page that joins several snapshots can show an effect without its cause. An application's `ETag` that ignores the body yields a stale 304. A PostgreSQL URL
 is verified only with `sslmode=verify-full`, and an asynchronous standby that is not in the URL can be promoted unnoticed. Replication connections outlive the removal of their CA.
+
+## The first complete runs of `make audit`
+
+A model that had written none of the product ran every part on one machine. It wrote the second fix in `DeltaQueue` below. The target had never run to its end:
+after a fresh build it found no test class and succeeded. It now fails unless a test ran.
+
+| Finding | Evidence | Fix |
+| --- | --- | --- |
+| An edge refused one shard for good, with no fault. Its two threads each decided when to join the stream, and the late one joined on an older duplicate | A cluster with 3 replicas never became ready. A heap dump showed two received ticks, 110 s apart | `a943514` |
+| The same after an accepted loss, because the cache defers its join while it drops the shard | 1,835 violations of convergence and no coordinator, on 2 of 9 edges | No older delta ends a deferred join |
+| A single copy with a damaged table began a new epoch every second, and failed writes to intact keys | 77 violations of one refetch; a write without an answer for 60 s | `b91fa6c` |
+| A handover that only spread leaders let the leases of a PostgreSQL shard lapse | 37 violations of convergence | `0e89dd7`, `3483bdb` |
+| A leader that stepped down without a fault lost its last answers | One repeated fill in each of two runs | `472910a` |
+| A staging directory made by copying a disk left production without a leader; an empty single copy answered 404 beside a shard that knew better; so did a deleted `store/` | Scripts against real processes | `b91fa6c` |
+
+The first guess for the first row was the repair path, which was fine. The scenario `FLIPPED_BIT` now replaces a single copy's damaged table after 0.6 to 2.6 s, as an
+operator must; before, the damage stayed for the rest of the run, where the checker expects no fault. The checker still counts a fill that an election without a recorded
+fault repeats, although the promise permits an answer that is lost with its origin.
+
+The flood of 30,000 misses a second is no overload for a warm edge, which served all 120,000 with a median of 21 to 619 ms in four runs. A cold edge on shared cores read
+about 7,000 requests a second, so the backlog was in its sockets, and it fetched misses that had waited 5 to 10 s. The audit reports unanswered reads without failing on
+them, because that depends on the machine. A version that did fail on them was tried and dropped.
+
+| Change to a test | Judgement |
+| --- | --- |
+| `69ae37f`: thread priorities; waiting for a standby's database | As strict |
+| `PageProxyIT`'s truncated page; `HotKeyRunTest`'s bound on bodies; `ReorderBufferTest`'s 20 s | Weaker. Replaced by two deterministic cases, a bound for each policy, and an 18 s gap in `DisseminationTest` |
+| A live delta no longer overtakes a repair of its own shard | The test went with the mechanism; pacing bounds the wait to 150 ms |
+| `SequencerTest` expects live leases 7.9 s into a stalled commit, not 11 s | The old assertion was the defect |
