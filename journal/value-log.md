@@ -124,3 +124,6 @@ loss it takes 2.4 Mbit/s, and TCP 0.55.
 - **Waiting for the grant after a crash** made 0.4% to 0.6% of reads under churn take three round trips. Readers now act on a refused connection.
 - **The code grew,** from 3,293 lines to 5,001. The log needs its own retransmission, parity and rate control, which TCP had provided.
 - **A deposed leader dropped its queued answers,** which the audit found as a repeated fill without a fault. It now sends them.
+- **A split of a large region.** A reader tried its relays, the candidates and the owner one after another, and timed out 10 s into the fault (2 of 30 seeds at 100 edges;
+  the default sweeps are too small for relays). An edge that finds three edges unreachable now pings all of its routes at once.
+- **Storms still cause takeovers.** On the reference fleet, three storms caused 162 grants among 256 slots, and 98.9% of reads were served.

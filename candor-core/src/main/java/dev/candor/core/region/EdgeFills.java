@@ -186,7 +186,12 @@ public final class EdgeFills implements StateMachine {
   private void checkPeers(long nowNanos) {
     boolean isReassigned = context.assignment().update(nowNanos);
     boolean isReporting = false;
+    boolean isSplitLikely = context.peers().isSplitLikely();
     for (int shard = 0; shard < slots.length; shard++) {
+      if (isSplitLikely && !context.assignment().getRelays(shard).isEmpty()) {
+        getSlot(shard).checkRoutes(nowNanos);
+      }
+
       if (isReassigned && context.assignment().getCandidates(shard).contains(context.self())) {
         getSlot(shard).scheduleDuties();
       }

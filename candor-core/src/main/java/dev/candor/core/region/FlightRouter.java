@@ -115,6 +115,7 @@ final class FlightRouter {
       if (!isDoubtful(relay)) {
         return relay;
       }
+      context.assignment().getRelays(slot.shard).forEach(context.peers()::watch);
     }
     return null;
   }

@@ -28,6 +28,7 @@ final class PeerMonitor {
   /** A longer time between two polls is this edge's own pause, not a peer's silence. */
   private static final long PING_INTERVAL_NANOS = 2 * Report.INTERVAL_NANOS;
 
+  private static final int MIN_SPLIT_PEER_COUNT = 3;
   private static final int MAX_WITNESS_COUNT = 8;
   private static final long ANSWERED = Long.MAX_VALUE;
 
@@ -101,6 +102,18 @@ final class PeerMonitor {
         || network.isRefusing(peer.address())
         || unacknowledgedNanos >= UNACKNOWLEDGED_GONE_NANOS
         || (unacknowledgedNanos >= LONG_SILENCE_NANOS && isSuspected(peer));
+  }
+
+  /** Returns whether several edges neither answer nor acknowledge, as when the region is split. */
+  boolean isSplitLikely() {
+    return probes.entrySet().stream()
+            .filter(
+                entry ->
+                    entry.getValue().unansweredSinceNanos != ANSWERED
+                        && runningNanos - entry.getValue().acknowledgedNanos >= Report.SILENCE_NANOS
+                        && !network.isRefusing(entry.getKey().address()))
+            .count()
+        >= MIN_SPLIT_PEER_COUNT;
   }
 
   /** Returns whether the membership suspects {@code peer}, or gives it no duties. */

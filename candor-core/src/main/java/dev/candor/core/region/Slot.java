@@ -66,6 +66,23 @@ final class Slot {
     return dutyDueNanos != Long.MAX_VALUE;
   }
 
+  /**
+   * Pings every edge that a read may ask, and learns the owner from the leader. A read that had to
+   * find them silent one after another would time out.
+   */
+  void checkRoutes(long nowNanos) {
+    context.assignment().getRelays(state.shard).forEach(context.peers()::watch);
+    state.getCandidates().forEach(context.peers()::watch);
+    Peer owner = getOwner();
+    if (owner != null) {
+      context.peers().watch(owner);
+    }
+    if (owner == null || context.peers().isGone(owner)) {
+      link.markActive(nowNanos);
+      scheduleDuties();
+    }
+  }
+
   void scheduleDuties() {
     dutyDueNanos = Stamps.NONE;
     dueNanos = Stamps.NONE;

@@ -41,6 +41,14 @@ class ScenarioRunTest {
     assertThat(report.failures()).as(report.formatText()).isEmpty();
   }
 
+  /** The region is large enough for relays, and one of its edges hears no other. */
+  @Test
+  void isolatedEdgeOfALargeRegionServes() {
+    ScenarioReport report =
+        ScenarioRun.runScenario(new Scenario(26, 100, 1, 4, null, null, false, false));
+    assertThat(report.failures()).as(report.formatText()).isEmpty();
+  }
+
   @Test
   void equalSeedsGiveEqualRuns() {
     ScenarioReport report = runScenario(Profile.MIXED, 2);
