@@ -115,6 +115,13 @@ longer measures a rate of zero, delay alone at most halves the rate, and a burst
 Beside a simulated Reno flow that fills the queue, the log yields down to its minimum: 0.6 Mbit/s against 2.4. With 1% of random
 loss it takes 2.4 Mbit/s, and TCP 0.55.
 
+## An hour of orders
+
+One run of `candor bench churn --processes --departures 60 --orders 3900 --writes 200 --reads 2000 --duration 60m`, with 3 edges and one shard on 4 cores
+that also ran builds and simulations. Repeat reads hit 100%, 46 of 6.1 million connected reads were refused, and no answer was wrong. Two guards
+failed: write p99 was 54 ms, and three refusals in one second violated convergence. Simulations were running on those cores then; the cause was not recorded.
+The run predates the changes to copies under "Overload and storms", except the first.
+
 ## Failures
 
 - **A request between two entries of one record.** The cursor already covered the record, but the request listed only
