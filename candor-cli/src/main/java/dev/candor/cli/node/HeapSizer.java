@@ -55,9 +55,12 @@ public final class HeapSizer {
         .sum();
   }
 
-  /** Returns twice {@code usedBytes}, within the initial and the maximum size of {@code heap}. */
+  /**
+   * Returns twice {@code usedBytes}, up to the maximum of {@code heap}. The minimum leaves a quarter
+   * of the initial heap, which is already touched, for allocations during a collection.
+   */
   static long computeLimit(long usedBytes, MemoryUsage heap) {
     return Math.min(
-        heap.getMax(), Math.max(2 * usedBytes, Math.max(MIN_LIMIT_BYTES, heap.getInit())));
+        heap.getMax(), Math.max(2 * usedBytes, Math.max(MIN_LIMIT_BYTES, heap.getInit() / 4 * 3)));
   }
 }
