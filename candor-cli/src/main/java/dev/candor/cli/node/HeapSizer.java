@@ -56,8 +56,8 @@ public final class HeapSizer {
   }
 
   /**
-   * Returns twice {@code usedBytes}, up to the maximum of {@code heap}. The minimum leaves a quarter
-   * of the initial heap, which is already touched, for allocations during a collection.
+   * Returns twice {@code usedBytes}, up to the maximum of {@code heap}. The minimum leaves a
+   * quarter of the initial heap, which is already touched, for allocations during a collection.
    */
   static long computeLimit(long usedBytes, MemoryUsage heap) {
     return Math.min(
