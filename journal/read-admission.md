@@ -15,9 +15,9 @@ The target: overload costs only the excess reads, refusals take at most 100 ms, 
 
 - **The majority, not the slowest.** One paused owner makes a minority late, and must not cause refusals for the other shards. A limit for each shard would have about 4 samples a window at 64 shards.
 - **The round trip is subtracted,** with the lease's age as its estimate. Otherwise a distant region would always count as overloaded.
-- **A slow onset.** A takeover or a storm makes every read late for some hundred milliseconds, and those reads must be served. Waiting 0.8 s let a flood build a 2 s backlog, so a backlog that is large and still growing starts the limit after 0.2 s.
+- **A slow onset.** A takeover or a storm makes every read late for some hundred milliseconds, and those reads must be served. Waiting even 0.8 s let a flood build a 2 s backlog, so a backlog that is large and still growing starts the limit after 0.2 s.
 - **The limit outlives the lateness.** CoDel leaves its dropping state at the first timely read, and a flood would then rebuild the queue. The limit ends after 1 s without a refusal.
-- **Two minimums.** A slow peer delays reads at any load, so remote delay never limits below 256 keys. That is above what a saturated 2-core edge has in progress, so local delay goes down to 32.
+- **A high minimum.** The first version began after 0.8 s and went down to 256 keys, or to 32 when the edge's own threads were late. On a fleet at only 260 reads/s an edge, 0.6% to 1.1% of the reads then failed during a pause and a storm, with thousands refused as `overloaded`: lateness alone does not show that refusing helps. The limit now begins after 2 s and stays at 1,024 keys or more. The table is from the first version, and the fleet has not run the second.
 
 ## What a refusal costs
 

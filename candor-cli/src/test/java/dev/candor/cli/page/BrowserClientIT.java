@@ -96,15 +96,22 @@ class BrowserClientIT {
   @Test
   void connectionThatMissesMovesToTheReadThread() {
     URI status = URI.create(pages.edges.getFirst().adminUrl() + "/status");
-    await()
-        .untilAsserted(
-            () -> {
-              for (int index = 0; index < 8; index++) {
-                assertThat(pages.get("/absent/" + UUID.randomUUID()).statusCode()).isEqualTo(404);
-              }
-              assertThat(pages.cluster.send("GET", status, "").body())
-                  .containsPattern("\"connection_moves\" ?: ?[1-9]");
-            });
+    // The cluster's shared client has connections that have served pages, and those never move.
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      await()
+          .untilAsserted(
+              () -> {
+                for (int index = 0; index < 8; index++) {
+                  HttpRequest request =
+                      HttpRequest.newBuilder(pages.getUrl("/absent/" + UUID.randomUUID())).build();
+                  assertThat(
+                          client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode())
+                      .isEqualTo(404);
+                }
+                assertThat(pages.cluster.send("GET", status, "").body())
+                    .containsPattern("\"connection_moves\" ?: ?[1-9]");
+              });
+    }
   }
 
   @Test

@@ -14,28 +14,19 @@ import java.util.concurrent.TimeUnit;
 final class ReadLimiter {
   static final int MAX_KEY_COUNT = 65_536;
   static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  static final int ONSET_WINDOW_COUNT = 8;
+  static final int ONSET_WINDOW_COUNT = 20;
 
   /** A late backlog of this size that still grows is a flood, which needs no such confirmation. */
   private static final int FLOOD_KEY_COUNT = 4_096;
 
-  /** Refusing fewer reads than this would not relieve the edge's own threads. */
-  private static final int MIN_LOCAL_KEY_COUNT = 32;
-
-  /** A slow peer or link delays reads at any load, and must not cause refusals at a low one. */
-  private static final int MIN_REMOTE_KEY_COUNT = 256;
+  /**
+   * A storm or a slow peer delays reads at any load. This covers 500 keys a second that wait until
+   * their timeout.
+   */
+  private static final int MIN_KEY_COUNT = 1_024;
 
   /** The limit ends after this many windows without a refusal. */
   private static final int RELEASE_WINDOW_COUNT = 10;
-
-  /** Where a read has waited too long. */
-  enum Delay {
-    NONE,
-    /** In the queues of this edge's threads. */
-    LOCAL,
-    /** For a fill or a stream. */
-    REMOTE
-  }
 
   private int keyCount;
   private int previousKeyCount;
@@ -43,7 +34,7 @@ final class ReadLimiter {
   private long windowEndNanos = Long.MIN_VALUE;
   private int finishedCount;
   private int finishedKeyCount;
-  private int localLateCount;
+
   private int lateCount;
   private int lateWindowCount;
   private int admittingWindowCount;
@@ -58,15 +49,14 @@ final class ReadLimiter {
     return true;
   }
 
-  synchronized void release(int readKeyCount, Delay delay, long nowNanos) {
+  synchronized void release(int readKeyCount, boolean isLate, long nowNanos) {
     if (nowNanos >= windowEndNanos) {
       endWindow(nowNanos);
     }
     keyCount -= readKeyCount;
     finishedCount++;
     finishedKeyCount += readKeyCount;
-    localLateCount += delay == Delay.LOCAL ? 1 : 0;
-    lateCount += delay == Delay.NONE ? 0 : 1;
+    lateCount += isLate ? 1 : 0;
   }
 
   private void endWindow(long nowNanos) {
@@ -74,20 +64,19 @@ final class ReadLimiter {
     boolean isLate = 2 * lateCount > finishedCount;
     lateWindowCount = isLate ? Math.min(lateWindowCount + 1, ONSET_WINDOW_COUNT) : 0;
     admittingWindowCount = Math.min(admittingWindowCount + 1, RELEASE_WINDOW_COUNT);
-    int minKeyCount =
-        2 * localLateCount > finishedCount ? MIN_LOCAL_KEY_COUNT : MIN_REMOTE_KEY_COUNT;
+
     if (keyLimit == MAX_KEY_COUNT) {
       boolean isFlood =
           lateWindowCount > 1 && keyCount > Math.max(FLOOD_KEY_COUNT, previousKeyCount);
       if (isFlood || lateWindowCount == ONSET_WINDOW_COUNT) {
         // By Little's law, this many keys in progress take one window each.
-        keyLimit = Math.clamp(finishedKeyCount, minKeyCount, MAX_KEY_COUNT - 1);
+        keyLimit = Math.clamp(finishedKeyCount, MIN_KEY_COUNT, MAX_KEY_COUNT - 1);
         admittingWindowCount = 0;
       }
     } else if (isLate) {
       // Reads from before the last decrease say nothing about the present limit.
       if (keyCount <= keyLimit + ReadRequest.MAX_KEY_COUNT) {
-        keyLimit = Math.max(minKeyCount, keyLimit - keyLimit / 4);
+        keyLimit = Math.max(MIN_KEY_COUNT, keyLimit - keyLimit / 4);
       }
     } else if (admittingWindowCount == RELEASE_WINDOW_COUNT) {
       keyLimit = MAX_KEY_COUNT;
@@ -98,7 +87,7 @@ final class ReadLimiter {
     previousKeyCount = keyCount;
     finishedCount = 0;
     finishedKeyCount = 0;
-    localLateCount = 0;
+
     lateCount = 0;
   }
 }

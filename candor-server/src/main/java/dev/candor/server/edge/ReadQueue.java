@@ -110,16 +110,15 @@ final class ReadQueue {
 
     private void deliver(ReadResult result, long remoteNanos) {
       long nowNanos = clock.getAsLong();
-      ReadLimiter.Delay delay =
+      boolean isLate =
           nowNanos - submittedNanos - remoteNanos > MAX_LOCAL_DELAY_NANOS
-              ? ReadLimiter.Delay.LOCAL
-              : isLate(result, remoteNanos) ? ReadLimiter.Delay.REMOTE : ReadLimiter.Delay.NONE;
-      limiter.release(request.keys().size(), delay, nowNanos);
+              || isFillLate(result, remoteNanos);
+      limiter.release(request.keys().size(), isLate, nowNanos);
       callback.accept(result);
     }
 
     /** A wait for an unreachable shard or a client's unknown version is no sign of overload. */
-    private boolean isLate(ReadResult result, long remoteNanos) {
+    private boolean isFillLate(ReadResult result, long remoteNanos) {
       return remoteNanos > MAX_REMOTE_DELAY_NANOS
           && !(result instanceof ReadResult.Refused refused
               && refused.cause() != ReadResult.Cause.TIMEOUT)

@@ -81,8 +81,17 @@ class ReadQueueTest implements ReadQueue.Backend {
 
   @Test
   void slowOwnerRefusesNoReadAtALowLoad() {
-    pathNanos = 200 * MILLISECOND;
+    pathNanos = 1_000 * MILLISECOND;
     assertThat(countAdmitted(1, 5_000)).isEqualTo(5_000);
+  }
+
+  @Test
+  void starvedThreadRefusesNoReadAtALowLoad() {
+    pathNanos = 500 * MILLISECOND;
+    for (int pause = 0; pause < 100; pause++) {
+      threadFreeNanos = nowNanos + 90 * MILLISECOND;
+      assertThat(countAdmitted(1, 100)).isEqualTo(100);
+    }
   }
 
   @Test
