@@ -53,12 +53,18 @@ final class StatusText {
     }
     return text
         + formatOmitted(report.findings().size())
-        + "\n\nRegions: %d  Edges: %d  Shards: %d  (seen from %s)"
+        + "\n\nRegions: %d  Edges: %s  Shards: %d  (seen from %s)"
             .formatted(
-                report.regions().size(),
-                report.regions().stream().mapToInt(ClusterReport.Region::memberCount).sum(),
-                report.shardCount(),
-                report.reporter());
+                report.regions().size(), formatEdgeCount(), report.shardCount(), report.reporter());
+  }
+
+  private String formatEdgeCount() {
+    int liveCount =
+        report.regions().stream()
+            .mapToInt(region -> region.isSample() ? region.memberCount() : region.edges().size())
+            .sum();
+    int silentCount = report.regions().stream().mapToInt(ClusterReport.Region::silentCount).sum();
+    return liveCount + (silentCount == 0 ? "" : " of " + (liveCount + silentCount));
   }
 
   private String formatRegions() {

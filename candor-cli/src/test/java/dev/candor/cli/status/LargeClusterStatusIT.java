@@ -69,6 +69,7 @@ class LargeClusterStatusIT {
       browser.awaitText("#edges tr:first-child", "edge-23-30");
       browser.awaitText("#sample", "from a sample of 928 of 38,686");
       browser.awaitText("#unnamed", "19 more edges");
+      browser.awaitText("#summary", "Edges: 38,686 of 38,707");
       browser.awaitElementCount("#regions tr", 8);
       browser.evaluateExpression("document.querySelector('#regions-more').click()");
       browser.awaitElementCount("#regions tr svg", REGION_COUNT);
@@ -99,6 +100,7 @@ class LargeClusterStatusIT {
             "(908 more; --all lists them)",
             "no answer from 20 edges: edge-8-911 and 19 more",
             "19 more edges are not listed",
+            "Edges: 38686 of 38707",
             "The edges are a sample");
     assertThat(Candor.run("status", "--all", "--url", url).stdout()).contains("edge-29-31");
   }

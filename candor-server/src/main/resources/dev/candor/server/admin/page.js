@@ -173,8 +173,11 @@ function formatEdgeCount(region) {
 /** @param {ClusterReport} report */
 function renderTables({ reporter, shard_count: shardCount, regions, shards, origins, unreachable }) {
   const memberCount = regions.reduce((sum, region) => sum + region.member_count, 0).toLocaleString("en");
+  const liveCount = regions.reduce((sum, region) => sum + (region.is_sample ? region.member_count : region.edges.length), 0);
+  const knownCount = regions.reduce((sum, region) => sum + region.silent_count, liveCount);
+  const edgeCount = knownCount > liveCount ? `${liveCount.toLocaleString("en")} of ${knownCount.toLocaleString("en")}` : memberCount;
   getElement("summary").textContent =
-    `Regions: ${regions.length} · Edges: ${memberCount} · Shards: ${shardCount} · Seen from ${reporter} at ${new Date(lastAnswerMs).toLocaleTimeString("en-GB", { timeStyle: "long" })}`;
+    `Regions: ${regions.length} · Edges: ${edgeCount} · Shards: ${shardCount} · Seen from ${reporter} at ${new Date(lastAnswerMs).toLocaleTimeString("en-GB", { timeStyle: "long" })}`;
   renderTable("regions", regions, (region) => ({
     health: region.health,
     cells: [
