@@ -86,7 +86,7 @@ public final class Disseminator implements StateMachine {
       case BroadcastMessage.Referral referral ->
           getStripe(referral.shard()).addContacts(referral.gateways(), nowNanos);
       case RepairMessage.Probe probe -> sendDigest(sender, probe, nowNanos);
-      case RepairMessage.Digest digest when !hasBacklog(nowNanos) ->
+      case RepairMessage.Digest digest when !hasBacklog(getStripe(digest.stripe()), nowNanos) ->
           getStripe(digest.stripe()).onDigest(sender, relay.isLocal(sender), digest, nowNanos);
       case BroadcastMessage.Subscribe subscribe -> {
         relay.onMessage(sender, subscribe, nowNanos);
@@ -168,8 +168,10 @@ public final class Disseminator implements StateMachine {
   @Override
   public long poll(long nowNanos) {
     lastPollNanos = nowNanos;
-    if (hasBacklog(nowNanos)) {
-      stripes.forEach(stripe -> stripe.selector.discardLeads());
+    for (Stripe stripe : stripes) {
+      if (hasBacklog(stripe, nowNanos)) {
+        stripe.selector.discardLeads();
+      }
     }
     if (nowNanos >= nextMaintenanceNanos) {
       nextMaintenanceNanos =
@@ -191,12 +193,17 @@ public final class Disseminator implements StateMachine {
     return Math.min(deadlineNanos, relay.poll(nowNanos));
   }
 
-  /** Returns whether this edge has just stalled. A second stream would then only slow it. */
-  private boolean hasBacklog(long nowNanos) {
+  /**
+   * Returns whether this edge has just stalled while the sources of {@code stripe} deliver. A second
+   * stream would then only slow it.
+   */
+  private boolean hasBacklog(Stripe stripe, long nowNanos) {
     if (nowNanos - nextMaintenanceNanos > context.settings().silenceNanos()) {
       stallEndNanos = nowNanos;
     }
-    return nowNanos - stallEndNanos < context.settings().renewNanos();
+    // A silent source leaves no backlog, and an edge that keeps stalling must still leave it.
+    boolean isSilent = nowNanos > stallEndNanos && stripe.hasLostSources(nowNanos);
+    return nowNanos - stallEndNanos < context.settings().renewNanos() && !isSilent;
   }
 
   private void runMaintenance(long nowNanos) {

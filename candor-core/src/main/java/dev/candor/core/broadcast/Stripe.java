@@ -81,6 +81,11 @@ final class Stripe {
     selector.setPosition(position, reserve.rank(), nowNanos);
   }
 
+  /** Returns whether the sources have been silent for a renewal interval beyond their timeout. */
+  boolean hasLostSources(long nowNanos) {
+    return hasReachedPeers && selector.getSilenceDeadlineNanos() < nowNanos - context.settings().renewNanos();
+  }
+
   boolean isRelay() {
     return position.isRelay() || isGateway();
   }

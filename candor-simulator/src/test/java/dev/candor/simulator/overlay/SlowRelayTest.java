@@ -98,6 +98,18 @@ class SlowRelayTest {
   }
 
   @Test
+  void edgeThatKeepsStallingStillLeavesItsPausedParent() {
+    List<OverlayEdge> parents = fleet.listTopEdges(0, 1);
+    OverlayEdge leaf = fleet.listLevel(0, 2).getLast();
+    parents.forEach(edge -> fleet.pauseRepeatedly(edge, 10 * SECOND, 10 * SECOND));
+    for (int round = 0; round < 25; round++) {
+      leaf.host.pauseFor(110 * MILLISECOND);
+      fleet.scheduler.runFor(190 * MILLISECOND);
+      assertThat(leaf.holdsEveryLease()).as("round %d", round).isTrue();
+    }
+  }
+
+  @Test
   void regionServesWhileBothGatewaysHaveABacklog() {
     for (OverlayEdge gateway : fleet.listTopEdges(0, 0)) {
       fleet.exclude(gateway);
