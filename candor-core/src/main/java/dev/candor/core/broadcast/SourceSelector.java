@@ -230,14 +230,19 @@ final class SourceSelector {
     if (originLead != null && !monitor.lacksTick(originLead.shard, originLead.tick, nowNanos)) {
       originLead = null;
     } else if (originLead != null && peerLead == null && nowNanos >= originLead.deadlineNanos) {
-      recordFailover(nowNanos);
-      originLead = null;
-      isActingReserve = !isRankedGateway;
-      followedLagNanos = nowNanos;
-      upstreams.requestUpdate();
+      actAsReserve(nowNanos);
     }
     Lead next = peerLead == null ? originLead : peerLead;
     return next == null ? Long.MAX_VALUE : next.deadlineNanos;
+  }
+
+  /** Subscribes to the origins, and to detours, until the parent or a peer keeps up. */
+  void actAsReserve(long nowNanos) {
+    recordFailover(nowNanos);
+    originLead = null;
+    isActingReserve = !isRankedGateway;
+    followedLagNanos = nowNanos;
+    upstreams.requestUpdate();
   }
 
   /** Drops the sources that are no longer needed. Runs before each sample of the monitor. */

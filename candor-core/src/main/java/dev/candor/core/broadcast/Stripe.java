@@ -51,14 +51,10 @@ final class Stripe {
   private int originProbeCount;
   private List<Peer> members = List.of();
 
-  private int probedCount;
+  
   private int answerCount;
 
-  /**
-   * Whether all connected peers have answered since the start. Until then, silence may be a dial.
-   */
-  private boolean hasReachedPeers;
-
+  /** The connected peers that have ever answered. */
   private final Set<Address> reachedPeers = new HashSet<>();
 
   Stripe(int index, EdgeContext context, List<ShardReceiver> receivers, Upstreams upstreams) {
@@ -83,7 +79,12 @@ final class Stripe {
 
   /** Returns whether the sources have been silent for a renewal interval beyond their timeout. */
   boolean hasLostSources(long nowNanos) {
-    return hasReachedPeers && selector.getSilenceDeadlineNanos() < nowNanos - context.settings().renewNanos();
+    return hasReachedPeers() && selector.getSilenceDeadlineNanos() < nowNanos - context.settings().renewNanos();
+  }
+
+  /** Until this holds, a peer's silence may only be the time of a dial. */
+  private boolean hasReachedPeers() {
+    return !connectedPeers.isEmpty() && reachedPeers.size() == connectedPeers.size();
   }
 
   boolean isRelay() {
@@ -125,11 +126,10 @@ final class Stripe {
       return;
     }
     if (isLocal) {
-      answerCount++;
-      if (!hasReachedPeers && connectedPeers.contains(sender.address())) {
-        reachedPeers.add(sender.address());
-        hasReachedPeers = reachedPeers.containsAll(connectedPeers);
-      }
+      if (connectedPeers.contains(sender.address())) {
+ answerCount++;
+ reachedPeers.add(sender.address());
+ }
       if (!digest.referrals().isEmpty()) {
         inheritedDetours = digest.referrals();
         inheritedImpairedShards = digest.impairedShards();
@@ -198,13 +198,16 @@ final class Stripe {
     if (renews) {
       sendRoutineProbes(current.peers(), !laggingShards.isEmpty());
     }
-    // The share of the last round of probes that was answered, this edge included.
+    // The share of the connected peers that answered the last probes, this edge included.
     double liveRatio =
-        hasReachedPeers && nowNanos - peerProbeNanos < context.settings().renewNanos()
-            ? Math.min(1, (answerCount + 1.0) / (probedCount + 1))
+        hasReachedPeers() && nowNanos - peerProbeNanos < context.settings().renewNanos()
+            ? Math.min(1, (answerCount + 1.0) / (connectedPeers.size() + 1))
             : 1;
     if (isUrgent) {
-      if (liveRatio < MIN_LIVE_RATIO) {
+      if (liveRatio < 1 && answerCount == 0 && hasLostSources(nowNanos)) {
+        // No peer answers. If the origin does not either, only a gateway's detour is left.
+        selector.actAsReserve(nowNanos);
+      } else if (liveRatio < MIN_LIVE_RATIO) {
         // The peers that still answer may be cut off together with this edge.
         Rendezvous.selectTop(members, nowNanos, 1)
             .forEach(member -> sendProbe(member.address(), Lane.DATAGRAM));
@@ -227,7 +230,8 @@ final class Stripe {
     roundCount++;
     List<Address> previous = connectedPeers;
     connectedPeers = peers.subList(0, Math.min(CONNECTED_PEER_COUNT, peers.size()));
-    for (Address peer : connectedPeers) {
+    reachedPeers.retainAll(connectedPeers);
+ for (Address peer : connectedPeers) {
       if (roundCount % KEEP_ALIVE_PERIOD == 0 || !previous.contains(peer)) {
         sendProbe(peer, Lane.LIVE);
       }
@@ -261,7 +265,7 @@ final class Stripe {
 
   private void probePeers(List<Address> peers, long nowNanos) {
     peerProbeNanos = nowNanos;
-    probedCount = peers.size();
+    
     answerCount = 0;
     peers.forEach(peer -> sendProbe(peer, Lane.DATAGRAM));
   }

@@ -49,6 +49,13 @@ class ScenarioRunTest {
     assertThat(report.failures()).as(report.formatText()).isEmpty();
   }
 
+  /** An edge hears neither its peers nor one origin, so it needs a detour of its own. */
+  @Test
+  void isolatedEdgeFindsADetour() {
+    ScenarioReport report = ScenarioRun.runScenario(new Scenario(6136, null, null, null, null, null, false, false));
+    assertThat(report.failures()).as(report.formatText()).isEmpty();
+  }
+
   @Test
   void equalSeedsGiveEqualRuns() {
     ScenarioReport report = runScenario(Profile.MIXED, 2);
