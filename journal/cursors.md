@@ -74,6 +74,55 @@ The standing request was meant to save a round trip at each level.
 Each fill message now changes threads once at each end, and is still encrypted on the stream thread. An edge's own lease advances only when its cache's
 thread runs. Neither cost has been measured, nor has the lease age below a gateway that is flooded with misses.
 
-## Not tried
+## The tail on real machines
 
-No bundling while idle, other collector and compiler settings, and a second eager parent.
+15 edges on 2-core machines in three regions, 16 shards of one replica, 32,000 writes/s, 260 reads/s an edge, 1% loss. A temporary
+trace recorded each delta at its origin, at the edge's socket and at its cache. One run each; both failed the write guard in some scenarios.
+
+Above each link's minimum, a delta took 3 ms to a gateway and 7 ms to a child at the median, and 0.1 ms more to the cache. Most pairs above
+40 ms coincided with a stall of the edge or its parent: G1 pauses of 30 to 140 ms, or ZGC touching new memory. We had suspected
+acknowledgements and timers, but a leaf got 200 of its 1,800 packets a second from the stream.
+
+| Excess p99, ms | G1, 10 ms bundles (one region in three had ZGC) | ZGC, 5 ms bundles, less inlining, warm-up |
+| --- | --- | --- |
+| From ready | 193 | 33 |
+| Warm | 162 | 20 |
+| Storm of 750,000 keys, by region | 916, 212, 836 | 35, 27; 261 in the region with default inlining, which also had a slow machine |
+
+Bundling alone, on the 24 local edges of [the baseline](baseline.md), one run each: excess p50 and p99 were 10.8 and 16.5 ms with 10 ms
+bundles, and 5.6 and 10.4 with 4 ms. From 10 to 5 ms, a leaf went from 12.4% to 13.5% of a core, and a gateway from 19% to 25%.
+A second eager parent was not built: a stalled parent is itself the last edge, so it would not lower the maximum.
+
+| Alternately, 24 local edges | `43a08f9` | `43ae447` |
+| --- | --- | --- |
+| Excess p99, ms (target 15) | 191\*, 37.3\*, 22.5 | 21.5\*, 11.9, 11.0 |
+| Excess p50, ms | 45, 15.3, 11.7 | 6.9, 6.5, 6.5 |
+| `bench stream`, side by side, one run: % of a core (target 5) | leaves 7.4, 7.5; gateway 18 | relays with one child 14.2, 15.3; gateway 26 |
+
+\* The write guard failed, and the virtual machine waited over 100 CPU seconds for its host.
+
+**Following the stream became dearer.** The second thread, ZGC and the shorter bundles all add to it, and we did not separate them.
+In a leaf's profile the residency filter has 22%, the encoding of its log 6%, and TLS 5%. [The roofline](mesh-tuning.md#roofline) is 5.4%.
+
+## Three failovers that did not happen
+
+| Case | How we found it | Fix |
+| --- | --- | --- |
+| With two thirds of a region paused, the next live reserve waited for its rank's turn, or a few edges knew only each other | The test passed by its seed. With random probes alone, 25 of 100 seeds lapsed a lease | The rank is scaled by the share of peers that answer, and a lagging edge probes random members. Counting dials as silence sent a starting region to the origins |
+| An edge that stalls often ignored every digest, and stayed with its paused parent | One saturated edge of 96 on the fleet; reproduced in the simulator | Digests count once the parent is silent |
+| An edge heard neither its peers nor one origin, so it never looked for a detour | 3 of 10,000 seeds | It acts as a reserve |
+
+## Floods and heals on real processes
+
+| Misses flood a gateway, 8 edges on 8 cores, two runs | `43a08f9` | `43ae447` |
+| --- | --- | --- |
+| Requests a second | 9,300; 9,000 | 18,600; 14,800 |
+| Rise of its children's lease age, p50 | 23; 23 ms | 3; 2 ms |
+| The same, p99 | 70; 49 ms | 6; 7 ms |
+| Failovers in the region in 10 s | 22; 18 | 2; 6 |
+
+64 shards, 80 million keys and 250,000 uniform writes a second, with 7 edges cut off for 104 s, which changes about 28% of the keys: the last
+edge served after 1.48 s, and the busiest received 14.1 MB of repairs (target 12). A 20-minute partition was not run.
+
+**A heal during storms failed.** Four storms of 3 million keys, 3 s apart, left 2,164 violations of convergence, and 60% of the connected
+reads served. The connected region had only two 2-core edges, so each was a gateway of both stripes. The logs were not kept.

@@ -98,3 +98,18 @@ An edge now also owns keys only once it holds its leases: see [joins.md](joins.m
 `cluster up` first gave each process an equal share of half the memory: 13 heaps of 4.8 GiB on a 125 GiB machine, so that two
 clusters could claim all of it. An idle node needs 115 to 140 MiB, and one under the load above about 520 MiB. Edges now get at most
 1 GiB and origins 4 GiB, and tests 512 MiB.
+
+## The first minute
+
+3 edges and 3 replicas on 6 cores, TLS, 4,000 writes and 3,900 reads a second, ZGC. The first measurement starts 5 s after the preload.
+Cells are two runs; warm, every variant had an excess p99 of 11 to 12 ms and 0.29 to 0.42 cores an edge.
+
+| Variant | Excess p99 from ready, ms | Read p99, ms | C2 seconds of an edge | Kept |
+| --- | --- | --- | --- | --- |
+| No warm-up | 28, unmeasured | 122, 10,000 | 13.6, 14.0 | |
+| A warm-up of 5 s on every node | 13.5, 15.6 | 18, 28 | 12.5, 12.9, its own included | On edges, for 3 s. With it on replicas too, the cluster was ready after 26 s instead of 9 |
+| `FreqInlineSize=100`, `InlineSmallCode=1000` | 12, 62 | 20, 972 | 5.9, 6.4 | Yes. Its effect on the hit rate of one core was not measured |
+| Compiler threads at nice 19 | 27, 37 | 90, 309 | 12.2, 12.0 | No |
+
+The warm-up now has two shards, dependencies, deletes and batches. JDK 25 stores no method profiles in a cache for ZGC, which cannot link
+classes ahead of time: the training recorded 9,776 methods, and the cache held none. So `node.aot` holds only classes.

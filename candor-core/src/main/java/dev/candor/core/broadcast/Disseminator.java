@@ -194,8 +194,8 @@ public final class Disseminator implements StateMachine {
   }
 
   /**
-   * Returns whether this edge has just stalled while the sources of {@code stripe} deliver. A second
-   * stream would then only slow it.
+   * Returns whether this edge has just stalled while the sources of {@code stripe} deliver. A
+   * second stream would then only slow it.
    */
   private boolean hasBacklog(Stripe stripe, long nowNanos) {
     if (nowNanos - nextMaintenanceNanos > context.settings().silenceNanos()) {

@@ -51,7 +51,6 @@ final class Stripe {
   private int originProbeCount;
   private List<Peer> members = List.of();
 
-  
   private int answerCount;
 
   /** The connected peers that have ever answered. */
@@ -79,7 +78,8 @@ final class Stripe {
 
   /** Returns whether the sources have been silent for a renewal interval beyond their timeout. */
   boolean hasLostSources(long nowNanos) {
-    return hasReachedPeers() && selector.getSilenceDeadlineNanos() < nowNanos - context.settings().renewNanos();
+    return hasReachedPeers()
+        && selector.getSilenceDeadlineNanos() < nowNanos - context.settings().renewNanos();
   }
 
   /** Until this holds, a peer's silence may only be the time of a dial. */
@@ -127,9 +127,9 @@ final class Stripe {
     }
     if (isLocal) {
       if (connectedPeers.contains(sender.address())) {
- answerCount++;
- reachedPeers.add(sender.address());
- }
+        answerCount++;
+        reachedPeers.add(sender.address());
+      }
       if (!digest.referrals().isEmpty()) {
         inheritedDetours = digest.referrals();
         inheritedImpairedShards = digest.impairedShards();
@@ -231,7 +231,7 @@ final class Stripe {
     List<Address> previous = connectedPeers;
     connectedPeers = peers.subList(0, Math.min(CONNECTED_PEER_COUNT, peers.size()));
     reachedPeers.retainAll(connectedPeers);
- for (Address peer : connectedPeers) {
+    for (Address peer : connectedPeers) {
       if (roundCount % KEEP_ALIVE_PERIOD == 0 || !previous.contains(peer)) {
         sendProbe(peer, Lane.LIVE);
       }
@@ -265,7 +265,7 @@ final class Stripe {
 
   private void probePeers(List<Address> peers, long nowNanos) {
     peerProbeNanos = nowNanos;
-    
+
     answerCount = 0;
     peers.forEach(peer -> sendProbe(peer, Lane.DATAGRAM));
   }

@@ -52,7 +52,8 @@ class ScenarioRunTest {
   /** An edge hears neither its peers nor one origin, so it needs a detour of its own. */
   @Test
   void isolatedEdgeFindsADetour() {
-    ScenarioReport report = ScenarioRun.runScenario(new Scenario(6136, null, null, null, null, null, false, false));
+    ScenarioReport report =
+        ScenarioRun.runScenario(new Scenario(6136, null, null, null, null, null, false, false));
     assertThat(report.failures()).as(report.formatText()).isEmpty();
   }
 
