@@ -25,3 +25,13 @@ Wrong guess: that a dropped publication always ends the stream. PostgreSQL 18 co
 It has 75 MB as changes. Timers on three busy cores showed two serial steps after the commit: 0.3 to 0.9 s to convert the first 64 MiB, then 0.6 to 1.5 s to store them. The lease covers 0.9 s of the sum. A spooled transaction's length is known, so one that will overflow is now stored from its first megabyte, in 3 MiB parts, and the steps overlap. The floor is the store's one thread, about 1 s of CPU, half of it in RocksDB's write.
 
 Beside a crash audit on the same disk, nine UPDATEs paused reads for 1.7 to 6.6 s before (median 3.9), and 0.7 to 4.3 s after (median 1.5).
+
+Alone on an idle virtual machine with 32 AMD EPYC cores, at `788e5f0`, three runs of `PostgresDdlBenchmark` with three UPDATEs each gave these longest pauses of reads, in ms. The target is 1 s.
+
+| UPDATE after the origin's start | The updated table | Another table |
+| --- | --- | --- |
+| First | 1,469, 1,260, 1,055 | 1,457, 1,255, 1,057 |
+| Second | 616, 839, 559 | 399, 839, 397 |
+| Third | 566, 525, 760 | 171, 12, 118 |
+
+The median is 760 ms, but the first UPDATE missed the target in every run. In those three and in one second UPDATE, reads of the other table were refused too. Code that is not yet compiled is the likely cause; it was not profiled.
