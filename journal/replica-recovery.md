@@ -48,3 +48,10 @@ The store of a replica has no write-ahead log, so a commit is synced once. A res
 from the last snapshot, at about 7 us a key. A snapshot per 256 MiB allowed about 10 s of replay, the whole
 convergence promise; the audit once saw 8 s, though its cause was not established. The limit is now 48 MiB.
 After a run at 20,000 writes a second, all three replicas replayed 1,012 commits in about 2 s.
+
+## A single copy waits for answers, not for a timer
+
+On a starved machine, a single copy on an old disk served for 0.7 s before an edge's position arrived. Its 1 s timer began at the first poll,
+before admission, and stalls consumed it. A longer timer would slow every start and keep the race. The origin now queries the seeds and the other
+origins, and waits for an answer or a refused connection from each. The 1 s remains as a minimum, for edges that are not seeds. The cost: one silent
+peer delays a start to 5 s. Answers are matched by query ID, because a seed's address may be an alias.

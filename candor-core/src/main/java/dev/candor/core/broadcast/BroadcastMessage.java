@@ -105,6 +105,31 @@ public sealed interface BroadcastMessage extends Message {
     }
   }
 
+  /** Asks an edge or another shard's origin what it has seen of a starting origin's shard. */
+  record PositionQuery(int shard, int queryId) implements BroadcastMessage {
+    private static final int TYPE = 6;
+
+    @Override
+    public void encode(WireWriter writer) {
+      writer.writeByte(TYPE);
+      writer.writeVarLong(shard);
+      writer.writeVarLong(queryId);
+    }
+  }
+
+  /** Answers a {@link PositionQuery}, even if {@code position} is unknown. */
+  record PositionAnswer(int shard, int queryId, Position position) implements BroadcastMessage {
+    private static final int TYPE = 7;
+
+    @Override
+    public void encode(WireWriter writer) {
+      writer.writeByte(TYPE);
+      writer.writeVarLong(shard);
+      writer.writeVarLong(queryId);
+      position.encode(writer);
+    }
+  }
+
   /** Tells a gateway about subscribers of {@code shard} in other regions. */
   record Referral(int shard, List<Address> gateways) implements BroadcastMessage {
     private static final int TYPE = 4;
@@ -152,7 +177,13 @@ public sealed interface BroadcastMessage extends Message {
       case SeenPosition.TYPE ->
           new SeenPosition(
               Topology.decodeShard(reader), Position.decode(reader), reader.readVarLong());
-
+      case PositionQuery.TYPE ->
+          new PositionQuery(Topology.decodeShard(reader), reader.readVarInt(Integer.MAX_VALUE));
+      case PositionAnswer.TYPE ->
+          new PositionAnswer(
+              Topology.decodeShard(reader),
+              reader.readVarInt(Integer.MAX_VALUE),
+              Position.decode(reader));
       case Referral.TYPE ->
           new Referral(Topology.decodeShard(reader), reader.readList(Address::decode));
       case Fragment.TYPE ->

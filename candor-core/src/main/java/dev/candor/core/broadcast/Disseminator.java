@@ -85,6 +85,13 @@ public final class Disseminator implements StateMachine {
       }
       case BroadcastMessage.Referral referral ->
           getStripe(referral.shard()).addContacts(referral.gateways(), nowNanos);
+      case BroadcastMessage.PositionQuery(int shard, int queryId) when shard < receivers.size() ->
+          context
+              .network()
+              .send(
+                  sender.address(),
+                  new BroadcastMessage.PositionAnswer(
+                      shard, queryId, context.sink().getSeenPosition(shard)));
       case RepairMessage.Probe probe -> sendDigest(sender, probe, nowNanos);
       case RepairMessage.Digest digest when !hasBacklog(getStripe(digest.stripe()), nowNanos) ->
           getStripe(digest.stripe()).onDigest(sender, relay.isLocal(sender), digest, nowNanos);

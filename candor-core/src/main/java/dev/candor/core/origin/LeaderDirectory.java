@@ -19,7 +19,6 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
  */
 final class LeaderDirectory {
   private static final long REPORT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final long START_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private final ShardContext context;
   private final AtomicIntegerArray leaderIndexes;
@@ -58,16 +57,8 @@ final class LeaderDirectory {
     }
   }
 
-  /** Makes the others send what they have seen before a single copy serves. */
-  long announceStart(long nowNanos) {
-    if (context.topology().origins().get(context.shard()).size() > 1) {
-      return Long.MAX_VALUE;
-    }
-    if (nowNanos >= nextReportNanos) {
-      nextReportNanos = nowNanos + START_INTERVAL_NANOS;
-      sendReport(Position.NONE);
-    }
-    return nextReportNanos;
+  Position getSeenPosition(int shard) {
+    return positions[shard];
   }
 
   void onSealed(Delta delta, long nowNanos) {

@@ -55,8 +55,8 @@ public sealed interface OriginMessage extends Message {
   }
 
   /**
-   * The position of the sender's shard, which is unknown while it starts, or the furthest one that
-   * the sender has seen of the receiver's.
+   * The position of the sender's shard, or the furthest one that the sender has seen of the
+   * receiver's.
    */
   record PositionReport(int shard, Position position) implements OriginMessage {
     @Override

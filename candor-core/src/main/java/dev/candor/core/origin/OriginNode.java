@@ -1,6 +1,7 @@
 package dev.candor.core.origin;
 
 import dev.candor.client.Version;
+import dev.candor.core.broadcast.BroadcastMessage;
 import dev.candor.core.broadcast.DeltaSource;
 import dev.candor.core.broadcast.Publisher;
 import dev.candor.core.causal.EpochChain;
@@ -46,9 +47,8 @@ public final class OriginNode implements StateMachine {
   private final FillService fillService;
   private final PeerPositions peerPositions = new PeerPositions();
   private final SealedShard sealedShard = new SealedShard();
+  private final StartupWait startupWait;
   private @Nullable Leadership leadership;
-
-  private long witnessDeadlineNanos = Stamps.NONE;
 
   /** The last time passed in, for calls that have none. An earlier stamp is always safe. */
   private long lastNanos = Stamps.NONE;
@@ -72,6 +72,7 @@ public final class OriginNode implements StateMachine {
             () -> new WriteIndexes(settings.shard(), random.nextLong(), settings.keyIndexBytes()),
             this::onSealed);
     leaders = new LeaderDirectory(context);
+    startupWait = new StartupWait(context, settings.witnessWaitNanos());
     peerClocks = new PeerClocks(self, network);
     fillService =
         new FillService(settings.shard(), network, sealedShard, sealedShard, fillObserver);
@@ -169,7 +170,7 @@ public final class OriginNode implements StateMachine {
     lastNanos = nowNanos;
     switch (message.protocol()) {
       case CLOCK -> peerClocks.onMessage(sender, message, nowNanos);
-      case BROADCAST, REPAIR -> publisher.onMessage(sender, message, nowNanos);
+      case BROADCAST, REPAIR -> onBroadcastMessage(sender, message, nowNanos);
       case FILL -> fillService.onMessage(sender, message, nowNanos);
       case PAGE -> onPageMessage(sender, message, nowNanos);
       default -> onOriginMessage(sender, message, nowNanos);
@@ -179,15 +180,9 @@ public final class OriginNode implements StateMachine {
   @Override
   public long poll(long nowNanos) {
     lastNanos = nowNanos;
-    if (witnessDeadlineNanos == Stamps.NONE) {
-      witnessDeadlineNanos = nowNanos + settings.witnessWaitNanos();
-    }
-    long deadlineNanos = Long.MAX_VALUE;
-    if (leadership != null) {
-      deadlineNanos =
-          nowNanos < witnessDeadlineNanos
-              ? Math.min(witnessDeadlineNanos, leaders.announceStart(nowNanos))
-              : leadership.poll(nowNanos);
+    long deadlineNanos = startupWait.poll(leadership != null, nowNanos);
+    if (leadership != null && startupWait.isFinished()) {
+      deadlineNanos = leadership.poll(nowNanos);
     }
     deadlineNanos = Math.min(deadlineNanos, publisher.poll(nowNanos));
     return Math.min(deadlineNanos, fillService.poll(nowNanos));
@@ -197,6 +192,25 @@ public final class OriginNode implements StateMachine {
     publisher.publish(delta, nowNanos);
     fillService.onSealed(delta, Objects.requireNonNull(getSequencer()).getSealedChanges());
     leaders.onSealed(delta, nowNanos);
+  }
+
+  private void onBroadcastMessage(Peer sender, Message message, long nowNanos) {
+    switch (message) {
+      case BroadcastMessage.PositionQuery(int shard, int queryId)
+          when shard < context.topology().shardCount() ->
+          context
+              .network()
+              .send(
+                  sender.address(),
+                  new BroadcastMessage.PositionAnswer(
+                      shard, queryId, leaders.getSeenPosition(shard)));
+      case BroadcastMessage.PositionAnswer(int shard, int queryId, Position position)
+          when shard == settings.shard() -> {
+        sealedShard.onSeenPosition(sender, position, 0, nowNanos);
+        startupWait.recordAnswer(queryId);
+      }
+      default -> publisher.onMessage(sender, message, nowNanos);
+    }
   }
 
   /** An edge repeats its purge until it is confirmed, so a failure needs no answer. */

@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
  *
  * @param tickMillis the interval between seals
  * @param wallMillisAtZero the wall-clock time at which the node's clock read zero
- * @param witnessWaitNanos how long a starting origin collects its peers' positions before it serves
+ * @param witnessWaitNanos the minimum duration of the {@link StartupWait}
  * @param keyIndexBytes the limit on the heap that maps keys to their IDs
  */
 public record OriginSettings(

@@ -49,6 +49,8 @@ class BroadcastMessageTest {
                 List.of(delta)),
             new BroadcastMessage.Subscribe(tick, tick + 1, true, List.of(cursor)),
             new BroadcastMessage.SeenPosition(shard, new Position(lineage, tick), tick + 3),
+            new BroadcastMessage.PositionQuery(shard, shard + 1),
+            new BroadcastMessage.PositionAnswer(shard, shard + 1, new Position(lineage, tick)),
             new BroadcastMessage.Referral(shard, addresses),
             new BroadcastMessage.Fragment(kind, tick, ErasureCode.encode(payload).getLast()),
             new RepairMessage.Probe(lane, shard, shard + 1),

@@ -35,11 +35,17 @@ class OriginNodeTest {
           key -> 0);
   private static final Peer EDGE = new Peer("edge", Role.EDGE, "r", new Address("edge", 9), 9);
 
+  private static final Address SEED_ALIAS = new Address("seed", 9);
+  private static final int SILENCE_TIMEOUT_MILLIS = 500;
+
   private final OriginNode[] nodes = new OriginNode[2];
   private final ManualStorage[] storages = new ManualStorage[2];
   private final Queue<Runnable> deliveries = new ArrayDeque<>();
   private final SplittableRandom random = new SplittableRandom(1);
   private boolean isPartitioned;
+  private boolean isRefusing;
+  private Topology topology = TOPOLOGY;
+  private final List<Message> seedMessages = new ArrayList<>();
   private long nowNanos;
 
   @BeforeEach
@@ -168,7 +174,7 @@ class OriginNodeTest {
     Position seenPosition = nodes[0].getStatus().position();
     isPartitioned = true;
     start(0, new MemoryStore());
-    advanceMillis(200);
+    advanceMillis(SILENCE_TIMEOUT_MILLIS + 10);
     write(0);
     write(0);
     assertThat(nodes[0].getStatus().state()).isEqualTo(State.SERVING);
@@ -176,6 +182,75 @@ class OriginNodeTest {
     reportSeenPosition(seenPosition);
     assertThat(nodes[0].getStatus().state()).isEqualTo(State.ROLLED_BACK);
     assertThat(nodes[0].getStatus().rollback().storedWriteCount()).isZero();
+  }
+
+  @Test
+  void emptyDiskWaitsForAnAnswerThatTakesLongerThanTheWitnessWait() {
+    write(0);
+    isPartitioned = true;
+    start(0, new MemoryStore());
+    assertNotServingForMillis(300);
+    isPartitioned = false;
+    assertNotServingForMillis(300);
+
+    assertThat(nodes[0].getStatus().state()).isEqualTo(State.ROLLED_BACK);
+  }
+
+  @Test
+  void stallConsumesNoTimeout() {
+    write(0);
+    isPartitioned = true;
+    start(0, new MemoryStore());
+    advanceMillis(1);
+    nowNanos += 60_000_000_000L;
+    assertNotServingForMillis(100);
+    isPartitioned = false;
+    assertNotServingForMillis(300);
+
+    assertThat(nodes[0].getStatus().state()).isEqualTo(State.ROLLED_BACK);
+  }
+
+  @Test
+  void timeoutStartsWithTheLeadership() {
+    write(0);
+    start(0, new MemoryStore());
+    nodes[0].stopLeading();
+    advanceMillis(2 * SILENCE_TIMEOUT_MILLIS);
+    nodes[0].startLeading(storages[0], StampAuthority.SINGLE_COPY);
+    assertNotServingForMillis(100);
+
+    assertThat(nodes[0].getStatus().state()).isEqualTo(State.ROLLED_BACK);
+  }
+
+  @Test
+  void refusedConnectionEndsTheWaitLikeAnAnswer() {
+    isPartitioned = true;
+    isRefusing = true;
+    start(0, storages[0].store);
+    assertNotServingForMillis(100);
+    advanceMillis(10);
+
+    assertThat(nodes[0].getStatus().state()).isEqualTo(State.SERVING);
+  }
+
+  @Test
+  void restartWaitsForASeedThatAnswersFromAnotherAddress() {
+    Position position = nodes[0].getStatus().position();
+    topology = new Topology(TOPOLOGY.origins(), List.of(SEED_ALIAS), TOPOLOGY.placement());
+    start(0, storages[0].store);
+    assertNotServingForMillis(300);
+    int queryId = ((BroadcastMessage.PositionQuery) seedMessages.getLast()).queryId();
+    nodes[0].onMessage(EDGE, new BroadcastMessage.PositionAnswer(0, queryId, position), nowNanos);
+    advanceMillis(10);
+
+    assertThat(nodes[0].getStatus().state()).isEqualTo(State.SERVING);
+  }
+
+  private void assertNotServingForMillis(int millis) {
+    for (int count = 0; count < millis; count++) {
+      advanceMillis(1);
+      assertThat(nodes[0].getStatus().state()).isNotEqualTo(State.SERVING);
+    }
   }
 
   private void restartWithSeenPosition(MemoryStore store, Position seenPosition) {
@@ -198,9 +273,16 @@ class OriginNodeTest {
         new Network() {
           @Override
           public void send(Address destination, Message message) {
-            if (!isPartitioned) {
+            if (destination.equals(SEED_ALIAS)) {
+              seedMessages.add(message);
+            } else if (!isPartitioned) {
               deliveries.add(() -> nodes[destination.port()].onMessage(self, message, nowNanos));
             }
+          }
+
+          @Override
+          public boolean isRefusing(Address destination) {
+            return isRefusing;
           }
 
           @Override
@@ -209,7 +291,7 @@ class OriginNodeTest {
           }
         };
     var settings = new OriginSettings(shard, 0, 10, 1_000_000 + shard * 60_000L, 100_000_000);
-    nodes[shard] = new OriginNode(self, settings, TOPOLOGY, network, (_, _, _, _, _) -> {}, random);
+    nodes[shard] = new OriginNode(self, settings, topology, network, (_, _, _, _, _) -> {}, random);
     storages[shard] = new ManualStorage(store);
     nodes[shard].startLeading(storages[shard], StampAuthority.SINGLE_COPY);
   }
