@@ -65,7 +65,7 @@ median excess is about 4 ms worse. That regression was not bisected. These links
 
 ## After the changes to heals, joins and owners
 
-`c38f313` against the baseline, in three sets of three alternating runs. The [third set](../docs/performance.md#against-the-baseline-commit) is published.
+`c38f313` against the baseline, in three sets of three alternating runs. The [third set](release-figures.md#against-the-baseline-commit) is published.
 In the first, the host withheld 250 to 670 CPU seconds from each run, and all six failed the write guard: the excess p99 was 114, 141 and
 233 ms for the baseline, and 82, 267 and 163 ms for the new commit. In the second, it withheld 3 to 181: the baseline had 170, 62 and 28 ms,
 all with a failed guard, and the new commit 33, 30 and 177 ms.

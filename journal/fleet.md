@@ -2,7 +2,7 @@
 
 The goal was 10,000 real edges on 1,000 small machines under the reference load, with no violated promise.
 **It was not reached.** 312 edges pass every guard, one region of 1,336 keeps the promises with a poor tail,
-and the run of 10,111 edges failed. [Performance](../docs/performance.md#real-fleets) has the figures.
+and the run of 10,111 edges failed. [Performance](release-figures.md#real-fleets) has the figures.
 
 ## The roofline on these machines
 

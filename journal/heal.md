@@ -37,7 +37,7 @@ before and 33 s with the first version of the change: no protocol replaces CPU h
 
 ## That fix was not enough
 
-The simulator and the 16-shard runs suggested that the promise held. At [full size on one machine](../docs/performance.md#full-size-on-one-machine)
+The simulator and the 16-shard runs suggested that the promise held. At [full size on one machine](release-figures.md#full-size-on-one-machine)
 the heal still took 16.5 s. The simulator charges per byte and assumes a 20 ms lookup at the origin, so it showed none of the
 three causes below. We found them by polling the gateways' `/status` and socket queues during a heal, and by profiling.
 

@@ -26,7 +26,7 @@ candor bench --data-dir d --keys 500000 --writes 30000 --warm-up 13s --duration 
 \* The write latency guard failed. In run 1 the virtual CPUs waited 347 s for their host, against 32 s and 4 s later.
 Safepoints include the start and the preload.
 
-**The default is G1 with a 10 ms goal.** The goal cuts the worst pause from 171 ms to 67 ms, well clear of
+**The first default was G1 with a 10 ms goal**, which [the fleet overturned](#the-collector-on-a-fleet). The goal cuts the worst pause from 171 ms to 67 ms, well clear of
 the 200 ms election timeout, for about 3% more CPU. Its effect on the excess is within the noise.
 
 ZGC has the best tail, and is the right override where memory and cores are spare. It is not the default
@@ -34,6 +34,37 @@ because its gain in excess p99 was 1 to 6 ms, while it used 2.3 times the memory
 references, which enlarges every cache entry, and cannot use the AOT cache. Shenandoah cost edges 30 to 45% more CPU.
 
 Not measured: heaps above 4 GiB, where ZGC should gain more, and single-core hosts.
+
+## The collector on a fleet
+
+On 24 edges with 2 cores each (16 shards, 62,500 writes/s, 260 reads/s an edge), the excess p50 was 15 ms but its p90 45 and its p99 74,
+where a program that only forwards had a p99 of 4.3. G1's pauses took 1.7% of an edge's time. The last of 24 edges is then often in one.
+
+One run gave each of eight option sets to three edges, on different sites. Cells list the three machines, whose speeds differ threefold,
+over 40 s. "Touched" is `-Xms1500m -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages`.
+
+| options | pauses | median pause, ms | excess p99 of that edge, ms | hit p99 at 1,300 reads/s, ms |
+| --- | --- | --- | --- | --- |
+| G1, 10 ms goal | 24, 23, 24 | 41, 32, 21 | 33, 33, 22 | 167, 404, 58 |
+| G1, touched | 11, 11, 10 | 32, 20, 26 | 20, 17, 34 | 71, 25, 653 |
+| the same, tenuring threshold 1 | 11, 10, 11 | 34, 22, 28 | 17, 17, 34 | 452, 30, 62 |
+| the same, threshold 0, 32 MiB young | 14, 20, 23 | 6, 24, 29 | 15, 18, 29 | 12, 44, 1,790 |
+| the same, threshold 1, 16 MiB young | 44, 33, 44 | 10, 15, 25 | 34, 24, 36 | 18, 98, 3,981 |
+| ZGC | 0, 5, 5 | under 0.5 | 21, 35, 26 | 45, 29, 114 |
+| ZGC, touched | 5, 5, 5 | under 0.3 | 21, 22, 21 | 280, 63, 140 |
+| Shenandoah, generational, touched | 4, 4, 4 | under 2 | 17, 32, 44 | 1,707, 4,338, 922 |
+
+The guess that a small young generation gives short pauses was wrong: most of a pause is a fixed cost, so their sum grew.
+ZGC without a touched heap stalled threads for 200 to 400 ms outside safepoints while its heap grew, because the first access to a page
+is expensive in these virtual machines. Origins had the same write p99 under G1 and ZGC (16 to 22 ms).
+
+The load generator was a second cause. Its serial collector paused once in 40 s for 30 to 140 ms on every machine, and a late poll counts as a stale edge.
+It also opened TLS connections whenever an edge was slow.
+
+**The default is ZGC with a touched initial heap**, and `HeapSizer` keeps the soft limit at twice the data in use, so that garbage does not
+make the heap grow. With that, and ZGC and open connections in the generator, the next run had an excess p50 of 16, p90 21 and p99 39 ms, and a hit p99 of 5 ms (before: 28).
+That run also had a day's other changes to the value log, so the collector's own share is the table above.
+The costs: no compressed references, no method profiles in the AOT cache, and up to a fifth of a core in overload.
 
 ## The AOT cache
 

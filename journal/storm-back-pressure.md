@@ -10,7 +10,7 @@ storm ended, so one bulk writer could stop the reads of every region.
 | Longer ticks while the mesh lags | Not built: it delays single writes too |
 | **Gateways report their lease's age, and an origin slows batches while most of them lag** | Built. A slow or partitioned minority slows no writer |
 
-A storm of 30 million keys at [full size on one machine](../docs/performance.md#full-size-on-one-machine), measured for 90 s. One run each; none violated a promise.
+A storm of 30 million keys at [full size on one machine](release-figures.md#full-size-on-one-machine), measured for 90 s. One run each; none violated a promise.
 
 | Build | Reads served | Storm acknowledged | Write p99 |
 | --- | --- | --- | --- |
