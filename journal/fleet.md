@@ -89,3 +89,36 @@ and nothing slows the writers meanwhile. A paused owner's misses are refused for
 A real run of 40,000 edges with a meaningful window needs about a third of a core and 200 MB of heap for each edge, as the
 312-edge run had: 12,000 cores. Each region's gateways should have processes of their own. The origins' stream cost follows
 the number of regions, not of edges, and was 0.6 core per shard at 30 regions.
+
+## The reference fleet
+
+Three runs of 96 edges and 64 shards of 3 replicas, on different machines each time, at 25,000 reads/s unless stated. All failed the write guard.
+
+| | `2ee6f7c` | gateways own no slots, 5 ms bundles, delay-based admission | `3bfbd63`: admission starts later; machines chosen by steal |
+| --- | --- | --- | --- |
+| excess p50; p99, ms | 135; not measurable | 36; 332 | 24; 77 and 69 |
+| recent read p99, ms | 430 | 80 | 70 and 57 |
+| served: steady; storm; 5% paused | 99.88%; 97.6%; over 99.9%, 3 violations of convergence | 100%; 98.9%; 99.43% | 100%; 99.77%; 99.74% |
+| 125,000 reads/s: served; hit p99 | 92%; 19 s | 78%; 1.2 s | 68%; 2.2 s |
+
+**A quarter fleet is not a stand-in.** It had an excess p99 of 39 ms on the day that the first column failed. Its load for each edge is the same in reads,
+but a quarter in stream. With 64 shards, the four gateways of a region each receive 5,800 packets a second where a leaf receives 1,850, and they also owned slots.
+On the slower machines they saturated, and every edge below them had a p99 of 45 to 50 ms.
+
+**The profile** of an edge's machine at 260 reads/s, in percent of one core, is flat inside each thread:
+
+| | read thread | stream thread | tunnel | load generator | compiler and collector | outside these threads |
+| --- | --- | --- | --- | --- | --- | --- |
+| median edge | 25 to 30 | 9 to 11 | 20 to 24 | 11 to 16 | 5 to 9 | about 25 |
+| gateway without slots | 17 to 20 | 22 | 29 | 15 to 20 | 2 to 6 | about 50 |
+
+The roofline is packets: at about 100 us each in the tunnel and kernel, a gateway's 8,300 a second take most of a core before any work.
+A region also receives 88,000 pushes a second for 6,250 reads, which is about 30% of the read threads' time.
+
+**Admission by delay bounds the queues but serves less.** At 125,000 reads/s it cut the hit p99 from 19 s to 2 s, and the served share from 92% to 68%.
+The machines differ between those runs, so neither figure is its effect alone. Time in socket buffers is invisible to it, and owners do not shed their peers' queries.
+
+**CPU steal decides much of the write guard.** In the second steady run of the last column, the 11 origin machines with under 1% steal had a write p99 of 16 to 28 ms, and the 7 with 10% or more had 33 to 88.
+Choosing machines by a 20 s test did not keep steal away. A quarter fleet of that commit had 33% to 47% on its worst machine, an excess p99 of 149 and 58 ms, and also failed the guard.
+
+Not tried: more gateways with fewer shards each, a repeat that shares the next tick's packet, and a takeover threshold that a storm does not trip (it caused 162 grants).
