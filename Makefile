@@ -27,7 +27,7 @@ run-unit-tests:
 run-integration-tests:
 	@$(MAVEN_PREBUILT) failsafe:integration-test failsafe:verify
 
-# The long fault audit (docs/checking.md). MAVEN_FLAGS takes its properties, such as -Daudit.seed=2.
+# The long fault audit (docs/contributing/checking.md). MAVEN_FLAGS takes its properties, such as -Daudit.seed=2.
 AUDIT_ROUNDS = 1
 AUDIT_CLUSTER = --shards 2
 RUN_AUDIT = $(MAVEN) --quiet -Dlint.skip -Dmaven.main.skip --projects candor-cli --also-make test-compile \

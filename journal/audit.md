@@ -1,7 +1,7 @@
 # The independent audit
 
 A model that wrote neither the core nor the server recorded what clients sent and received while
-nodes failed, and judged the record with `candor check`. [Checking](../docs/checking.md) has the
+nodes failed, and judged the record with `candor check`. [Checking](../docs/contributing/checking.md) has the
 commands. A second model, which wrote none of the product, made [the final audit](#the-final-audit), and a third
 [repeated it](#the-repeat-after-the-changes-for-overload) after later changes.
 

@@ -1,6 +1,6 @@
 # Measuring the window from outside
 
-The headline figure must not depend on what a node says about itself. [Benchmarking](../docs/benchmarking.md) describes the method.
+The headline figure must not depend on what a node says about itself. [Benchmarking](../docs/contributing/benchmarking.md) describes the method.
 
 | Question | Choice | Why not the alternative |
 | --- | --- | --- |

@@ -8,7 +8,7 @@ neighbours refused their misses.
 
 ## Decision
 
-The shard's leader grants each region's slot to one edge, and sends it values through one log ([docs](../docs/fills.md)).
+The shard's leader grants each region's slot to one edge, and sends it values through one log ([docs](../docs/contributing/fills.md)).
 The rules come from a model-checked protocol. `ValueLogTest` and `TakeoverTest` follow its counterexamples; the rules
 were not removed one by one from this code to confirm that each test then fails. These choices are outside the model:
 

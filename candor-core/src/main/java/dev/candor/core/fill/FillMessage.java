@@ -11,7 +11,7 @@ import dev.candor.core.wire.TrafficKind;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
 
-/** The messages that move values. docs/fills.md says why each exists. */
+/** The messages that move values. docs/contributing/fills.md says why each exists. */
 public sealed interface FillMessage extends Message permits LogMessage, RegionMessage {
   /** The first byte of each message. */
   enum Type {
