@@ -98,10 +98,10 @@ Three runs of 96 edges and 64 shards of 3 replicas, on different machines each t
 | --- | --- | --- | --- |
 | excess p50; p99, ms | 135; not measurable | 36; 332 | 24; 77 and 69 |
 | recent read p99, ms | 430 | 80 | 70 and 57 |
-| served: steady; storm; 5% paused | 99.88%; 97.6%; over 99.9%, 3 violations of convergence | 100%; 98.9%; 99.43% | 100%; 99.77%; 99.74% |
+| served: steady; storm; 5% paused | 99.88%; 97.6%; over 99.9%, 3 violations of convergence | 100%; 98.9%; 99.43% | over 99.99%; 99.77%; 99.74% |
 | 125,000 reads/s: served; hit p99 | 92%; 19 s | 78%; 1.2 s | 68%; 2.2 s |
 
-**A quarter fleet is not a stand-in.** It had an excess p99 of 39 ms on the day that the first column failed. Its load for each edge is the same in reads,
+**A quarter fleet is not a stand-in.** It had an excess p99 of 39 ms (write guard failed) a few commits before the first column. Its load for each edge is the same in reads,
 but a quarter in stream. With 64 shards, the four gateways of a region each receive 5,800 packets a second where a leaf receives 1,850, and they also owned slots.
 On the slower machines they saturated, and every edge below them had a p99 of 45 to 50 ms.
 
@@ -118,7 +118,7 @@ A region also receives 88,000 pushes a second for 6,250 reads, which is about 30
 **Admission by delay bounds the queues but serves less.** At 125,000 reads/s it cut the hit p99 from 19 s to 2 s, and the served share from 92% to 68%.
 The machines differ between those runs, so neither figure is its effect alone. Time in socket buffers is invisible to it, and owners do not shed their peers' queries.
 
-**CPU steal decides much of the write guard.** In the second steady run of the last column, the 11 origin machines with under 1% steal had a write p99 of 16 to 28 ms, and the 7 with 10% or more had 33 to 88.
+**CPU steal decides much of the write guard.** In the second steady run of the last column, the 11 origin machines with under 0.5% steal had a write p99 of 16 to 28 ms, and the 8 with 10% or more had 33 to 88.
 Choosing machines by a 20 s test did not keep steal away. A quarter fleet of that commit had 33% to 47% on its worst machine, an excess p99 of 149 and 58 ms, and also failed the guard.
 
 Not tried: more gateways with fewer shards each, a repeat that shares the next tick's packet, and a takeover threshold that a storm does not trip (it caused 162 grants).

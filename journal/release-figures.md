@@ -481,3 +481,22 @@ Both also had `--origin-heap 768MiB --edge-heap 512MiB`. Both miss 99.9%.
 A run of an earlier commit on ten machines added power loss and clock
 steps: 1,330,694 operations, 99.919% served, no violation. The
 [journal](audit.md#the-final-audit) lists every run with its commit, the failed ones included.
+
+## Many edges on small hosts
+
+Benchmark fleets put several edges on one core. One core carries 7 at 250,000 writes/s; 10 saturate it.
+These mesh settings trade latency for fewer packets:
+
+```yaml
+mesh:
+  broadcast:
+    group_by_host: true
+    fanout: 16
+    bundle_ms: 30
+    silence_ms: 250
+    renew_ms: 400
+    wan_repeats: 0
+```
+
+The JVM options `-XX:MaxInlineLevel=5 -XX:FreqInlineSize=100 -XX:InlineSmallCode=1000` shorten the time for
+which the compiler competes with the edges. Seeds with 70 MB of heap per edge failed.
