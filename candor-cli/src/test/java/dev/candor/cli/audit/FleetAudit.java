@@ -45,7 +45,8 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /**
- * The fault audit on the machines of {@code candor fleet up}; docs/contributing/checking.md has the steps.
+ * The fault audit on the machines of {@code candor fleet up}; docs/contributing/checking.md has the
+ * steps.
  *
  * <p>No machine commands another. Each derives the same schedule from {@code audit.seed} and the
  * start time, and injects the faults of its own nodes. In each round, one replica of every shard

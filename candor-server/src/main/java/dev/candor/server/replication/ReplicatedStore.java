@@ -155,8 +155,7 @@ public final class ReplicatedStore implements ShardStore {
           failure = null;
           reportLeadership(current, listener);
         } catch (IOException | RuntimeException e) {
-          failure = e.getMessage();
-          LOGGER.error("Restarting the replica in {} ms: {}", RESTART_DELAY_MILLIS, e.toString());
+          recordFailure(e);
         }
       } while (!closed.await(RESTART_DELAY_MILLIS, TimeUnit.MILLISECONDS));
     } catch (InterruptedException e) {

@@ -73,6 +73,10 @@ class ReplicaFaultTest extends ReplicaCluster {
         .atMost(TIMEOUT)
         .failFast("the replacement is damaged", () -> replaced.store.getFailure() != null)
         .until(replaced.store::isCurrent);
+    await("the rebuilt leader")
+        .atMost(TIMEOUT)
+        .until(() -> leader.store.getFailure() == null && leader.store.isCurrent());
+    leader.store.createCheckpoint(root.resolve("rebuilt"));
     replaced.store.createCheckpoint(root.resolve("checkpoint"));
     assertThat(StoreFiles.readKey(root.resolve("checkpoint"), createKey(1)))
         .asString(StandardCharsets.UTF_8)
