@@ -64,9 +64,9 @@ class ClusterLifecycleIT {
               () -> cluster.getAdmin(cluster.getNode("edge-0-0"), "/readyz").statusCode() == 200);
 
       assertThat(cluster.readLog("edge-0-0"))
-          .contains("scratch-2")
+          .contains("Warming up for")
           .containsPattern("The warm-up served [1-9]")
-          .doesNotContain("ended early");
+          .doesNotContain("ended early", "scratch-");
       assertThat(cluster.get(cluster.getNode("edge-0-0"), "/warm-up/0").statusCode())
           .isEqualTo(404);
     }
