@@ -72,7 +72,7 @@ public final class OriginNode implements StateMachine {
             () -> new WriteIndexes(settings.shard(), random.nextLong(), settings.keyIndexBytes()),
             this::onSealed);
     leaders = new LeaderDirectory(context);
-    startupWait = new StartupWait(context, settings.witnessWaitNanos());
+    startupWait = new StartupWait(context, settings.minStartupWaitNanos());
     peerClocks = new PeerClocks(self, network);
     fillService =
         new FillService(settings.shard(), network, sealedShard, sealedShard, fillObserver);

@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
  *
  * @param tickMillis the interval between seals
  * @param wallMillisAtZero the wall-clock time at which the node's clock read zero
- * @param witnessWaitNanos the minimum duration of the {@link StartupWait}
+ * @param minStartupWaitNanos the minimum duration of the {@link StartupWait}
  * @param keyIndexBytes the limit on the heap that maps keys to their IDs
  */
 public record OriginSettings(
@@ -16,21 +16,25 @@ public record OriginSettings(
     int replicaIndex,
     int tickMillis,
     long wallMillisAtZero,
-    long witnessWaitNanos,
+    long minStartupWaitNanos,
     long keyIndexBytes,
     BroadcastSettings broadcast) {
   public static final int DEFAULT_TICK_MILLIS = 10;
   public static final int MAX_TICK_MILLIS = 100;
-  public static final long DEFAULT_WITNESS_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  public static final long DEFAULT_MIN_STARTUP_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   public OriginSettings(
-      int shard, int replicaIndex, int tickMillis, long wallMillisAtZero, long witnessWaitNanos) {
+      int shard,
+      int replicaIndex,
+      int tickMillis,
+      long wallMillisAtZero,
+      long minStartupWaitNanos) {
     this(
         shard,
         replicaIndex,
         tickMillis,
         wallMillisAtZero,
-        witnessWaitNanos,
+        minStartupWaitNanos,
         Long.MAX_VALUE,
         BroadcastSettings.DEFAULT);
   }

@@ -12,13 +12,13 @@ import java.util.concurrent.TimeUnit;
 /**
  * Delays an origin's first epoch until its peers have reported their positions.
  *
- * <p>Edges that the configuration does not name get {@code witnessWaitNanos} to reconnect. A single
- * copy also queries the other origins and the seeds, and waits until each has answered or refused
- * the connection. Only a silent peer is left to the timeout. Both durations exclude the stalls of
- * this process, during which it could not have received an answer.
+ * <p>Edges that the configuration does not name get {@code minStartupWaitNanos} to reconnect. A
+ * single copy also queries the other origins and the seeds, and waits until each has answered or
+ * refused the connection. Only a silent peer is left to the timeout. Both durations exclude the
+ * stalls of this process, during which it could not have received an answer.
  */
 final class StartupWait {
-  /** The timeout for silent peers, as a multiple of {@code witnessWaitNanos}. */
+  /** The timeout for silent peers, as a multiple of {@code minStartupWaitNanos}. */
   static final int TIMEOUT_FACTOR = 5;
 
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -26,7 +26,7 @@ final class StartupWait {
   private static final long QUERY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private final ShardContext context;
-  private final long witnessWaitNanos;
+  private final long minStartupWaitNanos;
 
   /** A query's ID is an index here, since a seed's address may be an alias of the edge's own. */
   private final List<Address> peers = new ArrayList<>();
@@ -37,9 +37,9 @@ final class StartupWait {
   private long listeningNanos;
   private long queryingNanos;
 
-  StartupWait(ShardContext context, long witnessWaitNanos) {
+  StartupWait(ShardContext context, long minStartupWaitNanos) {
     this.context = context;
-    this.witnessWaitNanos = witnessWaitNanos;
+    this.minStartupWaitNanos = minStartupWaitNanos;
     Topology topology = context.topology();
     List<Address> replicas = topology.origins().get(context.shard());
     if (replicas.size() == 1) {
@@ -51,8 +51,8 @@ final class StartupWait {
   }
 
   boolean isFinished() {
-    return listeningNanos >= witnessWaitNanos
-        && (pendingQueryIds.isEmpty() || queryingNanos >= TIMEOUT_FACTOR * witnessWaitNanos);
+    return listeningNanos >= minStartupWaitNanos
+        && (pendingQueryIds.isEmpty() || queryingNanos >= TIMEOUT_FACTOR * minStartupWaitNanos);
   }
 
   void recordAnswer(int queryId) {
@@ -78,7 +78,7 @@ final class StartupWait {
       queryingNanos += nextQueryNanos == Stamps.NONE ? 0 : elapsedNanos;
       queryPeers(nowNanos);
     }
-    long remainingNanos = witnessWaitNanos - listeningNanos;
+    long remainingNanos = minStartupWaitNanos - listeningNanos;
     return nowNanos
         + (remainingNanos > 0
             ? Math.min(remainingNanos, POLL_INTERVAL_NANOS)

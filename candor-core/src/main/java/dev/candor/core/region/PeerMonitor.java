@@ -29,7 +29,7 @@ final class PeerMonitor {
   private static final long PING_INTERVAL_NANOS = 2 * Report.INTERVAL_NANOS;
 
   private static final int MIN_SPLIT_PEER_COUNT = 3;
-  private static final int MAX_WITNESS_COUNT = 8;
+  private static final int MAX_PROBED_PEER_COUNT = 8;
   private static final long ANSWERED = Long.MAX_VALUE;
 
   /** Times are readings of {@link #getRunningNanos}. */
@@ -126,14 +126,14 @@ final class PeerMonitor {
     List<Peer> peers = members.getMembers();
     int firstIndex = peers.indexOf(self) + 1;
     boolean hasPeer = false;
-    for (int offset = 0; offset < Math.min(MAX_WITNESS_COUNT, peers.size()); offset++) {
-      Peer witness = peers.get((firstIndex + offset) % peers.size());
-      if (!witness.address().equals(self.address())) {
-        watch(witness);
-        if (!hasPeer && offset == 0 && getSilenceNanos(witness) < Report.INTERVAL_NANOS) {
+    for (int offset = 0; offset < Math.min(MAX_PROBED_PEER_COUNT, peers.size()); offset++) {
+      Peer probedPeer = peers.get((firstIndex + offset) % peers.size());
+      if (!probedPeer.address().equals(self.address())) {
+        watch(probedPeer);
+        if (!hasPeer && offset == 0 && getSilenceNanos(probedPeer) < Report.INTERVAL_NANOS) {
           return true;
         }
-        hasPeer |= getSilenceNanos(witness) < Report.SILENCE_NANOS;
+        hasPeer |= getSilenceNanos(probedPeer) < Report.SILENCE_NANOS;
       }
     }
     return hasPeer;

@@ -185,7 +185,7 @@ class OriginNodeTest {
   }
 
   @Test
-  void emptyDiskWaitsForAnAnswerThatTakesLongerThanTheWitnessWait() {
+  void emptyDiskWaitsForAnAnswerThatTakesLongerThanTheMinimumStartupWait() {
     write(0);
     isPartitioned = true;
     start(0, new MemoryStore());

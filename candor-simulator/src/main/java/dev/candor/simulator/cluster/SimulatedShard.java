@@ -121,7 +121,7 @@ public final class SimulatedShard {
             hosts.indexOf(host),
             cluster.getSpec().origins().tickMillis(),
             host.getHostClock().readWallMillis(),
-            OriginSettings.DEFAULT_WITNESS_WAIT_NANOS);
+            OriginSettings.DEFAULT_MIN_STARTUP_WAIT_NANOS);
     Function<Network, OriginNode> factory =
         network ->
             new OriginNode(
