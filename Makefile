@@ -5,9 +5,14 @@ TEST_THREADS = $$(($$(nproc 2>/dev/null || sysctl -n hw.ncpu) >= 16 ? 3 : 1))
 # The compile phase does nothing here except let modules find each other's classes.
 MAVEN_PREBUILT = $(MAVEN) --threads $(TEST_THREADS) --fail-at-end -Dmaven.main.skip -Dmaven.resources.skip compile
 
+.DEFAULT_GOAL = build
 .PHONY: build demo test audit run-unit-tests run-integration-tests dist install-client format clean check-maven
 
-build: check-maven
+# A changed POM may replace a jar, and the launcher would load both versions.
+candor-cli/target/lib: $(wildcard pom.xml */pom.xml)
+	@rm -rf $@
+
+build: check-maven candor-cli/target/lib
 	@echo "Building Candor..." >&2
 	@$(MAVEN) --quiet --threads 4 -Dlint.skip -Dmaven.test.skip=true package
 	-@bin/candor aot-cache
@@ -55,10 +60,7 @@ audit-tools: check-maven
 	@$(MAVEN) --quiet -Dlint.skip -DskipTests --projects candor-cli --also-make package \
 	  dependency:copy-dependencies -DoutputDirectory=target/audit-lib
 
-# Removes the jars of earlier builds first, which may no longer be dependencies.
-dist:
-	@rm -rf candor-cli/target/lib
-	@$(MAKE) --no-print-directory build
+dist: build
 	@packaging/create-archive
 
 install-client: check-maven
