@@ -136,7 +136,21 @@ final class PeerMonitor {
         hasPeer |= getSilenceNanos(probedPeer) < Report.SILENCE_NANOS;
       }
     }
-    return hasPeer;
+    return hasPeer || checkHasLeavingPeer();
+  }
+
+  /**
+   * A leaver is no member, but still has this edge as its peer. Unless that is mutual, it outranks
+   * the last edge of a region, and cannot yield its slots to it.
+   */
+  private boolean checkHasLeavingPeer() {
+    List<Peer> leavers =
+        members.listLeavers(PAUSED_GONE_NANOS).stream()
+            .filter(leaver -> !isGone(leaver))
+            .limit(MAX_PROBED_PEER_COUNT)
+            .toList();
+    leavers.forEach(this::watch);
+    return leavers.stream().anyMatch(leaver -> getSilenceNanos(leaver) < Report.SILENCE_NANOS);
   }
 
   void onPing(Peer sender, RegionMessage.Ping ping) {

@@ -56,6 +56,7 @@ final class RegionFixture implements ShardReader, MemberView {
   final QueuedNetwork network = new QueuedNetwork();
   final List<Edge> edges = new ArrayList<>();
   final List<Peer> members = new ArrayList<>();
+  private final List<Peer> leavers = new ArrayList<>();
   final List<Address> detours = new ArrayList<>();
 
   /** The edges whose deltas are held back. */
@@ -157,6 +158,13 @@ final class RegionFixture implements ShardReader, MemberView {
     stoppedAddresses.remove(edge.peer.address());
   }
 
+  /** Starts a graceful departure. The edge keeps running. */
+  void startLeave(Edge edge) {
+    edge.fills.leave();
+    members.remove(edge.peer);
+    leavers.add(edge.peer);
+  }
+
   void crashEdge(Edge edge) {
     pauseEdge(edge);
     network.refusingAddresses.add(edge.peer.address());
@@ -245,6 +253,11 @@ final class RegionFixture implements ShardReader, MemberView {
   @Override
   public List<Peer> getMembers() {
     return members;
+  }
+
+  @Override
+  public List<Peer> listLeavers(long ageNanos) {
+    return leavers;
   }
 
   @Override

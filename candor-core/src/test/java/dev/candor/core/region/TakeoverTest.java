@@ -232,6 +232,20 @@ class TakeoverTest {
   }
 
   @Test
+  void leavingOwnerYieldsToTheLastEdgeOfItsRegion() {
+    RegionFixture pair = new RegionFixture(2);
+    RegionFixture.Edge leaver = pair.getOwner();
+    RegionFixture.Edge lastEdge = pair.getCandidate(1);
+    pair.assertReads(lastEdge, KEY, 100);
+
+    pair.startLeave(leaver);
+    pair.runMillis(500);
+
+    assertThat(pair.getOwner()).isEqualTo(lastEdge);
+    assertThat(leaver.fills().isHandoverComplete()).isTrue();
+  }
+
+  @Test
   void recoveredOwnerGetsItsSlotBackAfterAProbation() {
     region.pauseEdge(owner);
     region.runMillis(1_000);
