@@ -40,6 +40,7 @@ final class RecordWriter {
   private final Map<String, KeyRecord> uncommitted = new HashMap<>();
 
   private final Map<Integer, PurgeBucket> purgeBuckets = new HashMap<>();
+  private final Map<Integer, Version> versionsByAbsentSlot = new HashMap<>();
   private final IntArrayList changedIds = new IntArrayList();
   private final IntArrayList freedIds = new IntArrayList();
   private final List<Fill> changes = new ArrayList<>();
@@ -142,6 +143,8 @@ final class RecordWriter {
   /** Returns the applied changes that a reader may see, in order. */
   List<Fill> getChanges() {
     changes.removeIf(applied -> withheldKeys.isWithheld(applied.key()));
+    changes.replaceAll(
+        applied -> applied.stored().value().body() == null ? raiseDelete(applied) : applied);
     return changes;
   }
 
@@ -192,12 +195,31 @@ final class RecordWriter {
     int absentSlot = StoreKeys.computeAbsentSlot(recordKey);
     new KeyRecord(absentSlot, version.tick(), version.index()).encode(writer);
     mutations.put(StoreKeys.forAbsentSlot(absentSlot), writer);
+    versionsByAbsentSlot.put(absentSlot, version);
     changedIds.addInt(StoreKeys.toAbsentId(absentSlot));
     if (keyId != KeyIndex.ABSENT) {
       mutations.delete(recordKey);
       changedIds.addInt(keyId);
       freedIds.addInt(keyId);
     }
+  }
+
+  /**
+   * Returns {@code delete} with the version that a read of the store finds. That is the version of
+   * another key's delete, if a later one of this commit has the same absent slot.
+   */
+  private Fill raiseDelete(Fill delete) {
+    String key = delete.key();
+    Version version =
+        PurgeKeys.isPurgeKey(key)
+            ? Objects.requireNonNull(purgeBuckets.get(delete.stored().keyId()))
+                .getRecord(key)
+                .toVersion(shard, metadata.minimumTick)
+            : Objects.requireNonNull(
+                versionsByAbsentSlot.get(StoreKeys.computeAbsentSlot(StoreKeys.forRecord(key))));
+    return version.equals(delete.getVersion())
+        ? delete
+        : new Fill(key, delete.replaceValue(new Value(version, "", null)), false);
   }
 
   private int allocateKeyId() {
