@@ -41,6 +41,10 @@ final class OwnerRenders {
     while (!unstartedKeys.isEmpty()) {
       String variantKey = unstartedKeys.removeFirst();
       RenderFlight flight = Objects.requireNonNull(flights.get(variantKey));
+      if (!flight.removeCancelledWaiters()) {
+        flights.remove(variantKey);
+        continue;
+      }
       flight.render(
           SealedTicks.NONE,
           (outcome, nowNanos) -> {

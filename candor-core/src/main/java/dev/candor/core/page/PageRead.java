@@ -76,6 +76,7 @@ final class PageRead {
   private boolean isPathUnreachable;
   private boolean isWaitingForRender;
   private boolean isBypassing;
+  private boolean isCancelled;
   private int renderCount;
   private long retryNanos = Long.MIN_VALUE;
 
@@ -95,6 +96,14 @@ final class PageRead {
   /** Returns whether the read has had the outcome of an earlier render. */
   boolean hasWaitedBefore() {
     return renderCount > 0;
+  }
+
+  void markCancelled() {
+    isCancelled = true;
+  }
+
+  boolean isCancelled() {
+    return isCancelled;
   }
 
   boolean isWaitingForRender() {

@@ -52,6 +52,7 @@ final class PageScheduler implements PageRead.Driver {
 
   /** Ends {@code read} without a result. */
   void cancel(PageRead read) {
+    read.markCancelled();
     reads.remove(read);
   }
 

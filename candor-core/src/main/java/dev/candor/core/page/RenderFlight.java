@@ -56,6 +56,15 @@ final class RenderFlight {
     return removed;
   }
 
+  /**
+   * Returns whether any waiter is left. Call it before {@link #render}: the render of a cancelled
+   * read would never end, and would block every later read of the page.
+   */
+  boolean removeCancelledWaiters() {
+    waiters.removeIf(PageRead::isCancelled);
+    return !waiters.isEmpty();
+  }
+
   PageRead getLeader() {
     return waiters.getFirst();
   }
