@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import org.agrona.collections.MutableLong;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,7 @@ public final class Host {
   private LeaseClock leaseClock;
   private @Nullable StateMachine node;
   private Runnable batchListener = () -> {};
+  private ObjIntConsumer<Message> sendListener = (_, _) -> {};
   private int unreadDatagramBytes;
   private int pauseCount;
   private int slowdown = 1;
@@ -56,7 +58,7 @@ public final class Host {
   private long wakeUpNanos = Long.MAX_VALUE;
 
   private long cpuNanos;
-  private long sentFillBytes;
+
   private long receivedMessageCount;
 
   Host(Scheduler scheduler, Peer identity, int regionIndex, CpuCosts costs) {
@@ -105,8 +107,9 @@ public final class Host {
     return getByteCounter(kind).get();
   }
 
-  public long getSentFillBytes() {
-    return sentFillBytes;
+  /** Sets an action that gets each sent message, and its size with packet headers. */
+  public void setSendListener(ObjIntConsumer<Message> listener) {
+    sendListener = listener;
   }
 
   public long getReceivedMessageCount() {
@@ -274,7 +277,7 @@ public final class Host {
 
   /** A repair that this node did not receive as such is a merge, which decodes and encodes it. */
   void chargeSend(Message message, int byteCount) {
-    sentFillBytes += message.trafficKind() == TrafficKind.FILL ? byteCount : 0;
+    sendListener.accept(message, byteCount);
     chargeCpu(costs.messageNanos() + (long) (2 * costs.byteNanos() * recordMergedRanges(message)));
   }
 

@@ -9,6 +9,7 @@ import java.util.Locale;
  * @param recentReads of keys that the region has read in the last minute
  * @param leaseAges of every edge and shard each 10 ms, which rise if a delta is late
  * @param bodiesPerSecond sent by the origins to the region
+ * @param trafficTable the messages and bytes of fills, by type
  */
 public record HotKeyReport(
     Percentiles reads,
@@ -21,6 +22,7 @@ public record HotKeyReport(
     long maxCacheBytes,
     long bodiesPerSecond,
     long wanBytesPerSecond,
+    String trafficTable,
     double meanCpuPercent,
     double maxCpuPercent) {
   public String formatText() {
@@ -37,6 +39,7 @@ public record HotKeyReport(
         refused: %d of %,d misses
         largest cache: %,d bytes
         fills from origins: %,d bodies/s, %,d bytes/s
+        %s
         mesh thread: %.1f%% of a core on the mean edge, %.1f%% on the busiest""",
         Percentiles.HEADING,
         reads.formatRow("read"),
@@ -49,6 +52,7 @@ public record HotKeyReport(
         maxCacheBytes,
         bodiesPerSecond,
         wanBytesPerSecond,
+        trafficTable,
         meanCpuPercent,
         maxCpuPercent);
   }

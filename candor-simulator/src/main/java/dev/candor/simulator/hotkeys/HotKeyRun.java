@@ -101,7 +101,7 @@ public final class HotKeyRun {
     refusedCount = 0;
     missCount = 0;
     bodyCount = 0;
-    long initialBytes = sumOriginFillBytes();
+    FillTraffic traffic = new FillTraffic(cluster);
     Map<Host, Long> initialCpuNanos =
         cluster.getEdges().stream()
             .map(SimulatedEdge::getHost)
@@ -132,7 +132,8 @@ public final class HotKeyRun {
         missCount,
         readEdges.stream().mapToLong(SimulatedEdge::getCacheBytes).max().orElseThrow(),
         Math.round(bodyCount / seconds),
-        Math.round((sumOriginFillBytes() - initialBytes) / seconds),
+        Math.round(traffic.getOriginBytes() / seconds),
+        traffic.formatTable(seconds),
         100 * cpuNanos.getAverage() / durationNanos,
         100.0 * cpuNanos.getMax() / durationNanos);
   }
@@ -243,11 +244,5 @@ public final class HotKeyRun {
                     + lifetimeNanos / Math.min(HOT_SET_SIZE, options.keyCount) * rank)
                 / lifetimeNanos;
     return "/prices/" + rank + "-" + generation;
-  }
-
-  private long sumOriginFillBytes() {
-    return cluster.getShards().stream()
-        .mapToLong(shard -> shard.getHosts().getFirst().getSentFillBytes())
-        .sum();
   }
 }
