@@ -126,7 +126,11 @@ class FillCodecTest {
               1,
               new Copy.Progress(ownership, 2, true),
               position,
-              List.of(fill, fill),
+              3,
+              List.of(
+                  fill,
+                  new Fill("/k\uD83D\uDE00", fill.stored(), false),
+                  new Fill("/k\uD83D\uDE01", fill.stored(), false)),
               bits);
       case COPY_ACK -> new Copy.Ack(shard, random.nextLong(), 1, random.nextBoolean());
     };

@@ -12,6 +12,8 @@ import java.util.List;
  * copies of a session only in order.
  *
  * @param session the sender's time when it began to copy
+ * @param minRequestTick the receiver may lack versions that its region was sent, if they were
+ *     replaced at or before this tick, and so must not request them
  * @param evictedKeys the hashes of keys that the sender has evicted, once in a session
  */
 public record Copy(
@@ -20,9 +22,13 @@ public record Copy(
     long sequence,
     Progress progress,
     Position position,
+    long minRequestTick,
     List<Fill> fills,
     BitSet evictedKeys)
     implements RegionMessage {
+  /** The time for which an owner delays the copy of a frequently written key. */
+  public static final long MAX_DELAY_NANOS = 3 * Report.IDLE_INTERVAL_NANOS;
+
   /**
    * What the session contains up to this copy.
    *
@@ -64,13 +70,20 @@ public record Copy(
   }
 
   static Copy decode(int shard, WireReader reader) {
+    long session = reader.readSignedVarLong();
+    long sequence = reader.readVarLong();
+    var progress =
+        new Progress(Ownership.decode(reader), reader.readSignedVarLong(), reader.readBoolean());
+    Position position = Position.decode(reader);
     return new Copy(
         shard,
-        reader.readSignedVarLong(),
+        session,
+        sequence,
+        progress,
+        position,
         reader.readVarLong(),
-        new Progress(Ownership.decode(reader), reader.readSignedVarLong(), reader.readBoolean()),
-        Position.decode(reader),
-        reader.readList(in -> Fill.decode(shard, in)),
+        Fill.decodeAll(
+            shard, position.tick(), reader.readSlice(reader.readVarInt(Integer.MAX_VALUE))),
         BitSet.valueOf(reader.readBytes()));
   }
 
@@ -92,7 +105,11 @@ public record Copy(
     writer.writeSignedVarLong(progress.cursor);
     writer.writeBoolean(progress.isHandoverEnd);
     position.encode(writer);
-    writer.writeList(fills, Fill::encode);
+    writer.writeVarLong(minRequestTick);
+    WireWriter encoded = new WireWriter(fills.stream().mapToInt(Fill::estimateBytes).sum());
+    Fill.encodePrefix(fills, position.tick(), Integer.MAX_VALUE, encoded);
+    writer.writeVarLong(encoded.size());
+    writer.writeRawBytes(encoded.getBuffer(), 0, encoded.size());
     writer.writeBytes(evictedKeys.toByteArray());
   }
 }

@@ -1,6 +1,5 @@
 package dev.candor.core.fill;
 
-import dev.candor.core.causal.Position;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.Topology;
 import dev.candor.core.wire.Lane;
@@ -62,8 +61,7 @@ public sealed interface FillMessage extends Message permits LogMessage, RegionMe
       case SEGMENT -> LogMessage.Segment.decode(shard, reader);
       case DETOUR -> new LogMessage.Detour(Peer.decode(reader), decode(reader, false));
       case QUERY -> RegionMessage.Query.decode(shard, reader);
-      case ANSWER ->
-          new RegionMessage.Answer(shard, Position.decode(reader), Fill.decode(shard, reader));
+      case ANSWER -> RegionMessage.Answer.decode(shard, reader);
       case REFUSAL -> new RegionMessage.Refusal(shard, reader.readString());
       case INTEREST -> new RegionMessage.Interest(shard, reader.readString());
       case NOTICE ->

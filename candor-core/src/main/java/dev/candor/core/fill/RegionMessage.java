@@ -48,6 +48,11 @@ public sealed interface RegionMessage extends FillMessage
   record Answer(int shard, Position position, Fill fill) implements RegionMessage {
     private static final int HEADER_BYTES = 48;
 
+    static Answer decode(int shard, WireReader reader) {
+      Position position = Position.decode(reader);
+      return new Answer(shard, position, Fill.decode(shard, position.tick(), null, reader));
+    }
+
     @Override
     public Type type() {
       return Type.ANSWER;
@@ -63,7 +68,7 @@ public sealed interface RegionMessage extends FillMessage
     @Override
     public void encodeFields(WireWriter writer) {
       position.encode(writer);
-      fill.encode(writer);
+      fill.encode(position.tick(), null, writer);
     }
   }
 

@@ -19,6 +19,7 @@ import java.util.List;
  * entry that it receives. Nothing waits for it.
  */
 final class CopySender {
+  private static final long INTERVAL_NANOS = 2 * Report.INTERVAL_NANOS;
   private static final int MAX_COPY_BYTES = 64 << 10;
   private static final int MAX_UNACKNOWLEDGED_COUNT = 8;
 
@@ -29,12 +30,14 @@ final class CopySender {
   private static final int SCAN_PAUSE_FACTOR = 2;
 
   private final RegionContext context;
+  private final SlotState slot;
   private final int shard;
   private final Peer receiver;
   private final long session;
   private final long incarnation;
   private final ArrayDeque<Entry> queue = new ArrayDeque<>();
   private final ArrayDeque<Copy> unacknowledged = new ArrayDeque<>();
+  private final DelayedCopies delayed = new DelayedCopies(this::add);
   private long queuedBytes;
   private long nextSequence;
   private long progressNanos;
@@ -48,12 +51,13 @@ final class CopySender {
   private long scanResumeNanos = Stamps.NONE;
   private boolean isUrgent;
 
-  CopySender(RegionContext context, int shard, Peer receiver, long nowNanos) {
+  CopySender(RegionContext context, SlotState slot, Peer receiver, long nowNanos) {
     this.context = context;
-    this.shard = shard;
+    this.slot = slot;
+    shard = slot.shard;
     this.receiver = receiver;
     session = nowNanos;
-    incarnation = context.state().getStream(shard).getSeenPosition().lineage().incarnation();
+    incarnation = slot.stream.getSeenPosition().lineage().incarnation();
   }
 
   int getShard() {
@@ -96,6 +100,11 @@ final class CopySender {
     return !isBacklogged();
   }
 
+  /** Queues an entry of the log, at once unless its key is written frequently. */
+  void addLogEntry(Entry entry, long nowNanos) {
+    delayed.addEntry(entry, nowNanos);
+  }
+
   void onScanEnd() {
     isScanning = false;
     areEvictedKeysDue = true;
@@ -125,10 +134,14 @@ final class CopySender {
     }
   }
 
-  /** Sends the copies that are due. The one that empties the queue carries {@code progress}. */
-  void sendCopies(Copy.Progress progress, boolean isHandover, long nowNanos) {
+  /**
+   * Sends the copies that are due. Unless {@code isHandover}, their cursor trails the {@code
+   * current} one.
+   */
+  void sendCopies(Copy.Progress current, boolean isHandover, long nowNanos) {
     isUrgent = isHandover;
-    Position position = context.state().getStream(shard).getSeenPosition();
+    Copy.Progress progress = delayed.releaseEntries(current, isHandover, nowNanos);
+    Position position = slot.stream.getSeenPosition();
     if (position.lineage().incarnation() != incarnation) {
       // The new position must not vouch for values of a history that was given up.
       close();
@@ -157,7 +170,7 @@ final class CopySender {
         || (!isScanning && progress.isHandoverEnd() && hasNews)
         || nowNanos
             >= RegionContext.alignNanos(
-                sentNanos, hasNews ? Report.INTERVAL_NANOS : Report.IDLE_INTERVAL_NANOS);
+                sentNanos, hasNews ? INTERVAL_NANOS : Report.IDLE_INTERVAL_NANOS);
   }
 
   private void sendCopy(Position position, Copy.Progress progress, int maxBytes, long nowNanos) {
@@ -176,7 +189,15 @@ final class CopySender {
     sentNanos = nowNanos;
     progressNanos = unacknowledged.isEmpty() ? nowNanos : progressNanos;
     unacknowledged.add(
-        new Copy(shard, session, nextSequence++, sentProgress, position, fills, evictedKeys));
+        new Copy(
+            shard,
+            session,
+            nextSequence++,
+            sentProgress,
+            position,
+            Math.max(slot.getMinRequestTick(), delayed.getMinRequestTick()),
+            fills,
+            evictedKeys));
     context.send(receiver.address(), unacknowledged.getLast());
   }
 

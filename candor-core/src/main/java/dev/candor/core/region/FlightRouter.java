@@ -81,8 +81,9 @@ final class FlightRouter {
       slot.getCandidates().forEach(peers::watch);
     }
     if (owner != null && peers.isGone(owner)) {
+      // Unlike an owner, a silent candidate has no values that justify a wait until it is gone.
       return slot.getCandidates().stream()
-          .filter(peer -> !peers.isGone(peer))
+          .filter(peer -> !peers.isSilent(peer, Report.SILENCE_NANOS))
           .findFirst()
           .orElse(context.self());
     }
@@ -157,6 +158,11 @@ final class FlightRouter {
         return Step.AWAIT_STREAM;
       }
     }
+    long tick = Math.max(fetchRequest.tick(), slot.getMinRequestTick());
+    if (fetchRequest.isExact() && tick > fetchRequest.tick()) {
+      // The region may have had this version, so the snapshot has to start again at a later tick.
+      return Step.WAIT;
+    }
     if (link.isOverloaded() && !flight.isRequested()) {
       return Step.REFUSE;
     }
@@ -164,7 +170,7 @@ final class FlightRouter {
       requests.add(
           new FillQuery(
               fetchRequest.key(),
-              fetchRequest.tick(),
+              tick,
               fetchRequest.isExact(),
               held.stream().map(Entry::getVersion).toList(),
               getReason(flight, held)));

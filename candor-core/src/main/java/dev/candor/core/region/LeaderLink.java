@@ -9,6 +9,8 @@ import dev.candor.core.fill.log.RateController;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.Role;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -112,19 +114,18 @@ final class LeaderLink {
   }
 
   /**
-   * Passes the record that {@code segment} completes, if it is in the stream's history, to {@code
-   * installer}.
+   * Passes the records that {@code segment} completes to {@code installer}, if they are in the
+   * stream's history.
    */
-  void onSegment(LogMessage.Segment segment, Consumer<LogRecord> installer, long nowNanos) {
+  void onSegment(LogMessage.Segment segment, Consumer<List<LogRecord>> installer, long nowNanos) {
     if (grant == null || segment.logId() != getLogId()) {
       return;
     }
     markActive(nowNanos);
     rate.recordSegment(segment);
-    LogRecord record = log.addSegment(segment);
-    if (record != null && slot.stream.acceptPosition(record.position())) {
-      installer.accept(record);
-    }
+    List<LogRecord> records = new ArrayList<>(log.addSegment(segment));
+    records.removeIf(record -> !slot.stream.acceptPosition(record.position()));
+    installer.accept(records);
     if (!slot.mayRequest()) {
       slot.applyGrant(grant, getCursor());
     }

@@ -84,9 +84,9 @@ final class Replication {
   }
 
   /** Copies an entry that this edge has received in its log. */
-  void addEntry(Entry entry) {
+  void addEntry(Entry entry, long nowNanos) {
     if (sender != null) {
-      sender.add(entry);
+      sender.addLogEntry(entry, nowNanos);
     } else {
       hasUncopiedEntries = true;
     }
@@ -108,7 +108,7 @@ final class Replication {
     Peer predecessor = slot.takePredecessor();
     if (predecessor != null && sender == null && !hasUncopiedEntries) {
       probationStartNanos = getRunningNanos();
-      sender = new CopySender(context, slot.shard, predecessor, nowNanos);
+      sender = new CopySender(context, slot, predecessor, nowNanos);
       sender.onScanEnd();
     }
   }
@@ -132,7 +132,7 @@ final class Replication {
       session = new Session(session.id, session.nextSequence + 1);
       copy.fills().forEach(installer);
       context.evictedKeys().getBits(slot.shard).or(copy.evictedKeys());
-      slot.onCopied(peer, copy.progress());
+      slot.onCopied(peer, copy);
       receiveDutyNanos = getRunningNanos();
     }
     sessions.putLast(peer, session);
@@ -168,7 +168,7 @@ final class Replication {
       probationStartNanos = getRunningNanos();
     }
     if (sender == null) {
-      sender = new CopySender(context, slot.shard, receiver, nowNanos);
+      sender = new CopySender(context, slot, receiver, nowNanos);
       context.scans().add(sender);
       hasUncopiedEntries = false;
     }
@@ -177,7 +177,7 @@ final class Replication {
             slot.getOwnership(),
             slot.isOwner() && !slot.isAwaiting() ? link.getCursor() : Report.NO_CURSOR,
             isHandoverRequested() && link.isLogClosed()),
-        slot.isLeaving || !slot.isOwner(),
+        slot.isLeaving || !slot.isOwner() || getSuccessor() != null,
         nowNanos);
   }
 

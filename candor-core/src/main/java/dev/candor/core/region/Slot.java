@@ -121,7 +121,7 @@ final class Slot {
       case RegionMessage.Interest read -> recordRead(read.key(), nowNanos);
       case RegionMessage.Refusal refusal -> flights.onRefusal(sender, refusal.key(), nowNanos);
       case LogMessage.Segment segment ->
-          link.onSegment(segment, record -> installRecord(record, nowNanos), nowNanos);
+          link.onSegment(segment, records -> installRecords(records, nowNanos), nowNanos);
       default -> onControlMessage(sender, message, nowNanos);
     }
   }
@@ -202,12 +202,20 @@ final class Slot {
     }
   }
 
-  private void installRecord(LogRecord record, long nowNanos) {
+  private void installRecords(List<LogRecord> records, long nowNanos) {
+    List<Entry> entries = new ArrayList<>();
+    records.forEach(record -> installRecord(record, entries, nowNanos));
+    // The cursor includes the whole segment, so no request may list only a part of it as held.
+
+    entries.forEach(entry -> flights.onEntry(entry, nowNanos));
+  }
+
+  private void installRecord(LogRecord record, List<Entry> entries, long nowNanos) {
     boolean isPush = record.kind() == LogRecord.Kind.PUSH;
     if (isPush) {
       router.onPush(record.position().tick());
     }
-    List<Entry> entries = new ArrayList<>(record.fills().size());
+
     for (Fill fill : record.fills()) {
       ShardReader.StoredVersion stored = context.restoreVersion(fill);
       if (stored != null) {
@@ -219,14 +227,14 @@ final class Slot {
                     stored,
                     isPush ? EntryStore.Source.PUSH : EntryStore.Source.REQUEST,
                     nowNanos));
+        if (record.kind() != LogRecord.Kind.SUFFIX) {
+          replication.addEntry(entries.getLast(), nowNanos);
+        }
       } else if (record.kind() == LogRecord.Kind.SUFFIX
           || !state.getPlaceholders(fill.key()).isEmpty()) {
         state.addPlaceholder(fill);
       }
     }
-    // The cursor includes the whole record, so no request may list only a part of it as held.
-    entries.forEach(replication::addEntry);
-    entries.forEach(entry -> flights.onEntry(entry, nowNanos));
   }
 
   private void installFill(Peer sender, Fill fill, boolean isCopy, long nowNanos) {

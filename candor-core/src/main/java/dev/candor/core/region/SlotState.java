@@ -38,6 +38,7 @@ final class SlotState {
   private long grantedGeneration;
 
   private long standbyCursor = Report.NO_CURSOR;
+  private long minRequestTick;
   private boolean hasSuffix;
   private @Nullable Peer predecessor;
   private long nextRequestNanos;
@@ -63,6 +64,11 @@ final class SlotState {
 
   long getStandbyCursor() {
     return standbyCursor;
+  }
+
+  /** Returns the highest {@link Copy#minRequestTick} received. */
+  long getMinRequestTick() {
+    return minRequestTick;
   }
 
   /** Returns a number that changes whenever waiting fetches have to be routed again. */
@@ -135,7 +141,9 @@ final class SlotState {
   }
 
   /** Records how far a copy from {@code sender} has come. That counts only in its generation. */
-  void onCopied(Peer sender, Copy.Progress progress) {
+  void onCopied(Peer sender, Copy copy) {
+    minRequestTick = Math.max(minRequestTick, copy.minRequestTick());
+    Copy.Progress progress = copy.progress();
     if (progress.ownership().generation() == getGeneration()) {
       standbyCursor = Math.max(standbyCursor, progress.cursor());
       stopAwaiting(former -> progress.isHandoverEnd() && former.equals(sender));

@@ -84,6 +84,11 @@ public final class WireReader {
     return Arrays.copyOfRange(buffer, offset, offset + length);
   }
 
+  /** Returns a reader of the next {@code length} bytes, and skips them. */
+  public WireReader readSlice(int length) {
+    return new WireReader(buffer, advance(length), length);
+  }
+
   public String readString() {
     int length = readVarInt(getRemainingBytes());
     return new String(buffer, advance(length), length, StandardCharsets.UTF_8);

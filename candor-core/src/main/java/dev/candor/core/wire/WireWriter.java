@@ -116,6 +116,11 @@ public final class WireWriter {
     return Arrays.copyOf(buffer, size);
   }
 
+  /** Removes the bytes after the first {@code newSize}. */
+  public void truncate(int newSize) {
+    size = Math.min(size, newSize);
+  }
+
   public void clear() {
     size = 0;
   }

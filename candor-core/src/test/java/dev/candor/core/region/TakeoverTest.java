@@ -289,6 +289,43 @@ class TakeoverTest {
   }
 
   @Test
+  void standbyGetsOnlyTheLastingVersionsOfAFrequentlyWrittenKey() {
+    region.deliveredMessages.clear();
+    writeRepeatedly();
+    region.runMillis(2_000);
+    assertThat(listCopiedKeys()).hasSize(3);
+    region.pauseEdge(owner);
+    region.assertReads(reader, KEY, 700);
+    assertThat(region.fillLog).hasSize(301);
+  }
+
+  /** [MinRequestTick] */
+  @Test
+  void newOwnerRequestsNoVersionThatCopiesOmitted() {
+    writeRepeatedly();
+    long omittedTick = region.getSeal().tick() - 100;
+    owner.fills().leave();
+    region.runMillis(400);
+    assertThat(region.getOwner()).isEqualTo(standby);
+    region.startExactRead(reader, KEY, omittedTick);
+    region.assertReads(reader, KEY, 100);
+    assertThat(region.fillLog).hasSize(301);
+  }
+
+  @Test
+  void delayedVersionIsAPlaceholderUntilTheNextPush() {
+    writeRepeatedly();
+    region.runMillis(500);
+    region.pauseEdge(owner);
+    List<Object> read = region.startRead(reader, KEY);
+    region.runMillis(1_000);
+    assertThat(read).isEmpty();
+    region.writeKeys(KEY);
+    assertThat(read).containsExactly(region.getVersion(KEY));
+    assertThat(region.fillLog).hasSize(302);
+  }
+
+  @Test
   void pausedStandbyIsNotReplaced() {
     region.deliveredMessages.clear();
     region.pauseEdge(standby);
@@ -346,6 +383,12 @@ class TakeoverTest {
 
     assertThat(read).containsExactly(region.getVersion(key));
     assertThat(region.fillLog).noneMatch(line -> line.startsWith("VALUE"));
+  }
+
+  private void writeRepeatedly() {
+    for (int count = 0; count < 300; count++) {
+      region.writeKeys(KEY);
+    }
   }
 
   private List<String> listCopiedKeys() {

@@ -168,7 +168,7 @@ class ValueLogTest {
     region.isDelayed = matchType(LogMessage.Request.class);
     region.startRead(owner, KEY);
     region.writeKeys(KEY);
-    region.runMillis(3_000);
+    region.runMillis(5_000);
     region.isDelayed = _ -> false;
     region.runMillis(10);
 

@@ -48,13 +48,13 @@ public final class LogReceiver {
   }
 
   /**
-   * Returns the record that {@code segment} completes, or null.
+   * Returns the records that {@code segment} completes.
    *
    * @throws MalformedMessageException if the segment's payload is invalid
    */
-  public @Nullable LogRecord addSegment(LogMessage.Segment segment) {
+  public List<LogRecord> addSegment(LogMessage.Segment segment) {
     if (segment.logId() != logId) {
-      return null;
+      return List.of();
     }
     if (segment.parityCount() == 0) {
       return addPayload(segment.shard(), segment.index(), segment.payload());
@@ -71,23 +71,36 @@ public final class LogReceiver {
     }
     return known.size() == segment.parityCount()
         ? addPayload(segment.shard(), missingIndex, LogSender.computeParity(known))
-        : null;
+        : List.of();
   }
 
-  private @Nullable LogRecord addPayload(int shard, long index, byte[] payload) {
+  private List<LogRecord> addPayload(int shard, long index, byte[] payload) {
     if (index < cursor || index >= cursor + LogSender.WINDOW_SIZE || payloads.containsKey(index)) {
-      return null;
+      return List.of();
     }
     payloads.put(index, payload);
     while (payloads.containsKey(cursor)) {
       payloads.remove(cursor++ - LogMessage.Segment.MAX_PARITY_COUNT);
     }
+    List<LogRecord> records = new ArrayList<>(2);
     WireReader reader = new WireReader(payload);
+    // A payload that parity has restored is padded with zeros.
+    while (reader.getRemainingBytes() > 0
+        && payload[payload.length - reader.getRemainingBytes()] != 0) {
+      LogRecord record = addFragment(shard, index, reader);
+      if (record != null) {
+        records.add(record);
+      }
+    }
+    return records;
+  }
+
+  private @Nullable LogRecord addFragment(int shard, long index, WireReader reader) {
     int fragmentCount = reader.readVarInt(LogSender.WINDOW_SIZE);
     int fragmentIndex = reader.readVarInt(fragmentCount - 1);
     int length = reader.readVarInt(reader.getRemainingBytes());
     if (fragmentCount == 1) {
-      return LogRecord.decode(shard, reader);
+      return LogRecord.decode(shard, reader.readSlice(length));
     }
     TreeMap<Integer, byte[]> parts =
         fragments.computeIfAbsent(index - fragmentIndex, _ -> new TreeMap<>());

@@ -7,7 +7,7 @@ import dev.candor.core.wire.WireWriter;
 import java.util.List;
 
 /**
- * Entries of a value log that are decoded together. A record takes one segment, unless its only
+ * Entries of a value log that are decoded together. A record lies in one segment, unless its only
  * entry is larger than that.
  *
  * @param position a point of the history that the entries were read from, at or after all of them
@@ -24,15 +24,15 @@ public record LogRecord(Kind kind, Position position, List<Fill> fills) {
   private static final Kind[] KINDS = Kind.values();
 
   static LogRecord decode(int shard, WireReader reader) {
-    return new LogRecord(
-        reader.readEnum(KINDS),
-        Position.decode(reader),
-        reader.readList(in -> Fill.decode(shard, in)));
+    Kind kind = reader.readEnum(KINDS);
+    Position position = Position.decode(reader);
+    return new LogRecord(kind, position, Fill.decodeAll(shard, position.tick(), reader));
   }
 
-  void encode(WireWriter writer) {
+  /** Writes the first entry and as many more as fit {@code maxBytes}, and returns their number. */
+  int encodePrefix(int maxBytes, WireWriter writer) {
     writer.writeEnum(kind);
     position.encode(writer);
-    writer.writeList(fills, Fill::encode);
+    return Fill.encodePrefix(fills, position.tick(), maxBytes, writer);
   }
 }

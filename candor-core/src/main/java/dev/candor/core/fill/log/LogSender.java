@@ -27,10 +27,10 @@ public final class LogSender {
   public static final int MAX_FRAGMENT_BYTES = LogMessage.Segment.MAX_PAYLOAD_BYTES - 8;
 
   /** A group ends with the first send after this time, so that its parity needs no wake-up. */
-  private static final long GROUP_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+  private static final long GROUP_NANOS = TimeUnit.MILLISECONDS.toNanos(18);
 
-  /** Parity that is sent with a small segment would share its packet, and so its loss. */
-  private static final long PARITY_DELAY_NANOS = 3 * GROUP_NANOS / 2;
+  /** Parity and a partly filled segment wait this long for the next tick's pushes. */
+  private static final long FLUSH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(12);
 
   /** The sending time that an idle log accumulates: a tick, so that its pushes leave together. */
   private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -51,11 +51,16 @@ public final class LogSender {
   private final int shard;
   private final long logId;
   private final Consumer<LogMessage.Segment> output;
-  private final ArrayDeque<Pending> unsent = new ArrayDeque<>();
+  private final ArrayDeque<WireWriter> unsent = new ArrayDeque<>();
   private final ArrayDeque<Pending> unacknowledged = new ArrayDeque<>();
   private final ArrayDeque<Pending> lost = new ArrayDeque<>();
   private final List<LogMessage.Segment> group = new ArrayList<>();
   private long groupStartNanos;
+  private long flushNanos = Stamps.NONE;
+
+  /** Whether the last segment has only the remainder of a tick's pushes, after full segments. */
+  private boolean hasPushRemainder;
+
   private long end;
   private long cursor;
   private long sentCount;
@@ -86,24 +91,37 @@ public final class LogSender {
     return bytesPerSecond * durationNanos / TimeUnit.SECONDS.toNanos(1) - queuedBytes;
   }
 
-  /** Queues {@code record}, and returns the lowest cursor that includes it. */
-  public long append(LogRecord record) {
-    WireWriter encoded = new WireWriter(MAX_FRAGMENT_BYTES);
-    record.encode(encoded);
+  /**
+   * Queues as many of the first entries of {@code record} as fit one segment, and at least one.
+   * Returns their number.
+   */
+  public int append(LogRecord record) {
+    int spareBytes = MAX_FRAGMENT_BYTES - (unsent.isEmpty() ? 0 : unsent.getLast().size());
+    WireWriter encoded = new WireWriter(2 * MAX_FRAGMENT_BYTES);
+    int entryCount = record.encodePrefix(spareBytes, encoded);
+    boolean isOverflow = !unsent.isEmpty() && encoded.size() > spareBytes;
+    if (isOverflow && encoded.size() < MAX_FRAGMENT_BYTES) {
+      encoded.clear();
+      entryCount = record.encodePrefix(MAX_FRAGMENT_BYTES, encoded);
+    }
     int fragmentCount = Math.ceilDiv(encoded.size(), MAX_FRAGMENT_BYTES);
+    hasPushRemainder = isOverflow && fragmentCount == 1 && record.kind() == LogRecord.Kind.PUSH;
     for (int index = 0; index < fragmentCount; index++) {
+      if (unsent.isEmpty() || encoded.size() > spareBytes) {
+        unsent.add(new WireWriter(LogMessage.Segment.MAX_PAYLOAD_BYTES));
+        end++;
+      }
       int offset = index * MAX_FRAGMENT_BYTES;
       int length = Math.min(MAX_FRAGMENT_BYTES, encoded.size() - offset);
-      WireWriter payload = new WireWriter(length + 16);
+      WireWriter payload = unsent.getLast();
+      queuedBytes -= payload.size();
       payload.writeVarLong(fragmentCount);
       payload.writeVarLong(index);
       payload.writeVarLong(length);
       payload.writeRawBytes(encoded.getBuffer(), offset, length);
-      enqueue(
-          unsent,
-          new Pending(new LogMessage.Segment(shard, logId, end++, 0, payload.toByteArray())));
+      queuedBytes += payload.size();
     }
-    return end;
+    return entryCount;
   }
 
   public void onReceipt(Report.Receipt receipt) {
@@ -113,10 +131,11 @@ public final class LogSender {
       unacknowledged.removeFirst();
     }
     for (Pending pending : unacknowledged) {
-      if (pending.sentNanos < receipt.echoNanos() - PARITY_DELAY_NANOS
+      if (pending.sentNanos < receipt.echoNanos() - GROUP_NANOS - FLUSH_DELAY_NANOS
           && !receipt.receivedOffsets().get((int) (pending.segment.index() - receipt.cursor()))) {
         pending.sentNanos = Long.MAX_VALUE;
-        enqueue(lost, pending);
+        lost.add(pending);
+        queuedBytes += pending.segment.payload().length;
       }
     }
   }
@@ -124,7 +143,7 @@ public final class LogSender {
   /** Sends what the rate allows, and returns the time of the next call. */
   public long poll(long nowNanos) {
     nextSendNanos = Math.max(nextSendNanos, nowNanos - BURST_NANOS);
-    while (hasSendableSegment() && nextSendNanos <= nowNanos) {
+    while (hasSendableSegment(nowNanos) && nextSendNanos <= nowNanos) {
       Pending pending = lost.isEmpty() ? takeUnsent(nowNanos) : lost.removeFirst();
       queuedBytes -= pending.segment.payload().length;
       pending.sentNanos = nowNanos;
@@ -132,22 +151,20 @@ public final class LogSender {
         sendSegment(pending.segment);
       }
     }
-    if (hasSendableSegment()) {
+    if (hasSendableSegment(nowNanos)) {
       return nextSendNanos + BURST_NANOS / 2;
     }
-    if (!group.isEmpty() && nowNanos - groupStartNanos >= PARITY_DELAY_NANOS) {
+    if (!group.isEmpty() && nowNanos >= flushNanos) {
       sendParity();
     }
-    return group.isEmpty() ? Long.MAX_VALUE : groupStartNanos + PARITY_DELAY_NANOS;
+    return nowNanos >= flushNanos || (group.isEmpty() && unsent.isEmpty())
+        ? Long.MAX_VALUE
+        : flushNanos;
   }
 
-  private boolean hasSendableSegment() {
-    return !lost.isEmpty() || (!unsent.isEmpty() && unacknowledged.size() < WINDOW_SIZE);
-  }
-
-  private void enqueue(ArrayDeque<Pending> queue, Pending pending) {
-    queue.add(pending);
-    queuedBytes += pending.segment.payload().length;
+  private boolean hasSendableSegment(long nowNanos) {
+    int delayedCount = hasPushRemainder && nowNanos < flushNanos ? 1 : 0;
+    return !lost.isEmpty() || (unsent.size() > delayedCount && unacknowledged.size() < WINDOW_SIZE);
   }
 
   private Pending takeUnsent(long nowNanos) {
@@ -160,7 +177,11 @@ public final class LogSender {
     if (group.isEmpty()) {
       groupStartNanos = nowNanos;
     }
-    Pending pending = unsent.removeFirst();
+    flushNanos = nowNanos + FLUSH_DELAY_NANOS;
+    long index = end - unsent.size();
+    var pending =
+        new Pending(
+            new LogMessage.Segment(shard, logId, index, 0, unsent.removeFirst().toByteArray()));
     group.add(pending.segment);
     unacknowledged.add(pending);
     return pending;

@@ -21,13 +21,12 @@ public final class RateController {
   private static final double HEAVY_LOSS_RATIO = 0.2;
   private static final int MIN_HEAVY_LOSS_COUNT = 8;
   private static final double DECREASE_FACTOR = 0.8;
-  private static final double INCREASE_FACTOR = 1.1;
 
-  /** After this many intervals without congestion, the limit doubles in each. */
-  private static final int CAUTIOUS_INTERVAL_COUNT = 8;
+  /** The increase grows with each interval without congestion, to a doubling after this many. */
+  private static final int DOUBLING_INTERVAL_COUNT = 32;
 
   private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
-  private long clearIntervalCount = CAUTIOUS_INTERVAL_COUNT;
+  private long clearIntervalCount = DOUBLING_INTERVAL_COUNT;
   private long baseNanos = Long.MAX_VALUE;
   private long previousBaseNanos = Long.MAX_VALUE;
   private long basePeriodStartNanos = Stamps.NONE;
@@ -96,7 +95,7 @@ public final class RateController {
               hasHeavyLoss ? 0 : bytesPerSecond / 2,
               bytesPerSecond);
     } else if (bytesPerSecond < Math.max(INITIAL_BYTES_PER_SECOND, 2 * deliveredBytesPerSecond)) {
-      bytesPerSecond *= clearIntervalCount > CAUTIOUS_INTERVAL_COUNT ? 2 : INCREASE_FACTOR;
+      bytesPerSecond *= 1 + Math.min(1, (double) clearIntervalCount / DOUBLING_INTERVAL_COUNT);
     }
   }
 }

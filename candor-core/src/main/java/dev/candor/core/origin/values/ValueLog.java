@@ -1,24 +1,24 @@
 package dev.candor.core.origin.values;
 
 import dev.candor.core.causal.Position;
+import dev.candor.core.fill.Copy;
 import dev.candor.core.fill.Fill;
+import dev.candor.core.fill.Report;
 import dev.candor.core.fill.log.LogRecord;
 import dev.candor.core.fill.log.LogSender;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.ObjLongConsumer;
 
 /**
- * The entries that a leader has sent to one edge, until they are acknowledged and for at least 2 s.
+ * The entries that a leader has sent to one edge, until they are acknowledged and for at least 4 s.
  * They show whether a requested version is already in transit, and what a standby may lack.
  */
 final class ValueLog {
-  private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final int MAX_RECORD_FILL_BYTES = LogSender.MAX_FRAGMENT_BYTES - 32;
+  private static final long RETENTION_NANOS = Copy.MAX_DELAY_NANOS + 5 * Report.IDLE_INTERVAL_NANOS;
 
-  /** A record without its bodies. Cursors from {@code end} include it. */
+  /** The entries of a record. Cursors from {@code end} include it. */
   private record Appended(List<Fill> fills, long end, long appendNanos) {}
 
   private final LogSender sender;
@@ -35,17 +35,13 @@ final class ValueLog {
   }
 
   void append(LogRecord.Kind kind, Position position, List<Fill> fills, long nowNanos) {
-    for (int first = 0, next = 0; first < fills.size(); first = next) {
-      List<Fill> placeholders = new ArrayList<>();
-      int byteCount = 0;
-      do {
-        byteCount += fills.get(next).estimateBytes();
-        placeholders.add(fills.get(next++).omitBody());
-      } while (next < fills.size()
-          && byteCount + fills.get(next).estimateBytes() <= MAX_RECORD_FILL_BYTES);
-      long end = sender.append(new LogRecord(kind, position, fills.subList(first, next)));
+    for (int first = 0, next; first < fills.size(); first = next) {
+      next =
+          first + sender.append(new LogRecord(kind, position, fills.subList(first, fills.size())));
       if (kind != LogRecord.Kind.SUFFIX) {
-        records.add(new Appended(placeholders, end, nowNanos));
+        List<Fill> appended = new ArrayList<>(fills.subList(first, next));
+        appended.replaceAll(Fill::omitBody);
+        records.add(new Appended(appended, sender.getState().end(), nowNanos));
       }
     }
   }

@@ -69,6 +69,26 @@ class LogTransportTest {
   }
 
   @Test
+  void steadyPushesFillTheirSegmentsAndParityGroups() {
+    var stored =
+        new ShardReader.StoredVersion(1, new Value(new Version(0, 1, 0), "", new byte[150]), 1);
+    List<LogMessage.Segment> segments = new ArrayList<>();
+    LogSender steadySender = new LogSender(0, 1, segments::add);
+    for (int tick = 0; tick < 100; tick++) {
+      for (int remaining = 15; remaining > 0; ) {
+        List<Fill> fills = Collections.nCopies(remaining, new Fill("/key", stored, false));
+        remaining -= steadySender.append(new LogRecord(LogRecord.Kind.PUSH, Position.NONE, fills));
+      }
+      nowNanos = steadySender.poll(tick * 10L * MILLISECOND);
+    }
+    steadySender.poll(nowNanos);
+    // Seven entries fit a segment, and two ticks share a parity segment.
+    assertThat(segments).filteredOn(segment -> segment.parityCount() == 0).hasSize(215);
+    assertThat(segments).hasSize(215 + 50);
+    assertThat(segments).flatMap(receiver::addSegment).flatMap(LogRecord::fills).hasSize(1_500);
+  }
+
+  @Test
   void nothingIsRetransmittedToASilentReceiver() {
     lossRatio = 1;
     runSeconds(1, true);
@@ -213,8 +233,7 @@ class LogTransportTest {
         segment.payload().length + 72,
         () -> {
           rate.recordSegment(segment);
-          LogRecord record = receiver.addSegment(segment);
-          if (record != null) {
+          for (LogRecord record : receiver.addSegment(segment)) {
             excessMillis.add(
                 (nowNanos - record.fills().getFirst().stored().currentThrough() - DELAY_NANOS)
                     / MILLISECOND);
