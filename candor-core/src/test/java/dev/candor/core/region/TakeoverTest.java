@@ -246,6 +246,31 @@ class TakeoverTest {
   }
 
   @Test
+  void newCandidateOnTheOtherSideOfASplitBlocksNoRead() {
+    RegionFixture split = new RegionFixture(5);
+    RegionFixture.Edge oldOwner = split.getOwner();
+    split.members.remove(oldOwner.peer());
+    List<RegionFixture.Edge> nextCandidates =
+        IntStream.range(0, 3).mapToObj(split::getCandidate).toList();
+    split.members.add(oldOwner.peer());
+    RegionFixture.Edge isolated =
+        split.edges.stream()
+            .filter(edge -> !edge.equals(oldOwner) && !nextCandidates.contains(edge))
+            .findFirst()
+            .orElseThrow();
+    split.assertReads(isolated, KEY, 100);
+    split.isLost =
+        matchType(RegionMessage.class).and(envelope -> envelope.sender().equals(isolated.peer()));
+    split.network.acknowledgingAddresses.clear();
+    split.assertReads(isolated, OTHER_KEY, 7_000);
+
+    split.members.remove(oldOwner.peer());
+    split.runMillis(100);
+
+    split.assertReads(isolated, "/unread", 700);
+  }
+
+  @Test
   void recoveredOwnerGetsItsSlotBackAfterAProbation() {
     region.pauseEdge(owner);
     region.runMillis(1_000);
