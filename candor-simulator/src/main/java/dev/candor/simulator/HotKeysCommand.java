@@ -2,12 +2,14 @@ package dev.candor.simulator;
 
 import static dev.candor.simulator.CommonOptions.requireRange;
 
+import dev.candor.checker.CheckReport;
 import dev.candor.core.node.Topology;
 import dev.candor.simulator.hotkeys.HotKeyOptions;
 import dev.candor.simulator.hotkeys.HotKeyReport;
 import dev.candor.simulator.hotkeys.HotKeyRun;
 import dev.candor.simulator.hotkeys.OwnerFault;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -36,8 +38,11 @@ final class HotKeysCommand implements Callable<Integer> {
     requireRange("--key-lifetime in ms", options.keyLifetime.toMillis(), 0, 3_600_000);
     requireRange("--duration in ms", options.duration.toMillis(), 1, 3_600_000);
     requireRange("--loss-percent", options.lossPercent, 0, 50);
-    HotKeyReport report = new HotKeyRun(options, new SplittableRandom(common.seed)).measureReads();
+    HotKeyRun run = new HotKeyRun(options, new SplittableRandom(common.seed));
+    HotKeyReport report = run.measureReads();
     common.printReport(report, report.formatText());
-    return 0;
+    Optional<CheckReport> verdict = run.checkHistory();
+    verdict.map(CheckReport::format).ifPresent(System.err::println);
+    return verdict.map(CheckReport::isValid).orElse(true) ? 0 : 1;
   }
 }

@@ -72,4 +72,10 @@ public final class HotKeyOptions {
       paramLabel = "N",
       description = "Keys that are rewritten in the first second of the measurement.")
   public int stormKeyCount;
+
+  @Option(
+      names = "--check",
+      description =
+          "Also check the promises, with no fault as an excuse. A violation exits with 1.")
+  public boolean isChecked;
 }

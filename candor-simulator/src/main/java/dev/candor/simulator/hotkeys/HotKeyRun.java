@@ -3,6 +3,7 @@ package dev.candor.simulator.hotkeys;
 import static dev.candor.simulator.engine.Scheduler.MILLISECOND;
 import static dev.candor.simulator.engine.Scheduler.SECOND;
 
+import dev.candor.checker.CheckReport;
 import dev.candor.client.Version;
 import dev.candor.core.broadcast.BroadcastSettings;
 import dev.candor.core.edge.EdgeSettings;
@@ -21,6 +22,8 @@ import dev.candor.simulator.engine.Geography;
 import dev.candor.simulator.engine.Host;
 import dev.candor.simulator.engine.Percentiles;
 import dev.candor.simulator.engine.Scheduler;
+import dev.candor.simulator.scenario.CheckedClient;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -28,11 +31,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /** Times reads of keys that change all the time, on real edges and origins. */
 public final class HotKeyRun {
@@ -59,6 +65,8 @@ public final class HotKeyRun {
   private final Map<String, Long> readNanosByKey = new HashMap<>();
   private List<Version> latestWrite = List.of();
   private final List<SimulatedEdge> readEdges = new ArrayList<>();
+  private @Nullable CheckedClient checkedClient;
+  private long writeCount;
   private long missCount;
   private long refusedCount;
   private long bodyCount;
@@ -80,12 +88,12 @@ public final class HotKeyRun {
   }
 
   public HotKeyReport measureReads() {
-    cluster.setFillObserver(
+    FillObserver bodyCounter =
         (_, _, _, result, _) ->
             bodyCount +=
-                result == FillObserver.Result.VALUE || result == FillObserver.Result.PUSHED
-                    ? 1
-                    : 0);
+                result == FillObserver.Result.VALUE || result == FillObserver.Result.PUSHED ? 1 : 0;
+    cluster.setFillObserver(bodyCounter);
+    checkedClient = options.isChecked ? new CheckedClient(cluster, bodyCounter) : null;
     cluster.setPushPolicy(options.pushPolicy);
     cluster.startOrigins();
     cluster.startEdges();
@@ -138,6 +146,11 @@ public final class HotKeyRun {
         100.0 * cpuNanos.getMax() / durationNanos);
   }
 
+  /** Returns the verdict on the measured run, if the options ask for one. */
+  public Optional<CheckReport> checkHistory() {
+    return Optional.ofNullable(checkedClient).map(CheckedClient::checkHistory);
+  }
+
   private void startArrivals(int ratePerSecond, Runnable operation) {
     scheduler.scheduleRepeatedly(
         () -> (long) (random.nextExponential() * SECOND / ratePerSecond), operation);
@@ -155,11 +168,7 @@ public final class HotKeyRun {
                   .collect(
                       Collectors.groupingBy(change -> cluster.getTopology().getShard(change.key())))
                   .forEach(
-                      (shard, changes) ->
-                          cluster
-                              .getShards()
-                              .get(shard)
-                              .writeKeys(new WriteRequest(changes, List.of()), _ -> {})));
+                      (_, changes) -> sendWrite(new WriteRequest(changes, List.of()), _ -> {})));
     }
   }
 
@@ -177,15 +186,38 @@ public final class HotKeyRun {
   private void writeKey() {
     String key = drawKey();
     List<Version> after = random.nextDouble() < DEPENDENT_SHARE ? latestWrite : List.of();
+    byte[] body = drawBody();
+    if (checkedClient != null) {
+      // Only distinct bodies test integrity.
+      body = ByteBuffer.allocate(body.length).putLong(++writeCount).array();
+    }
+    sendWrite(
+        new WriteRequest(List.of(new Change(key, "", body)), after),
+        version -> latestWrite = List.of(version));
+  }
+
+  private void sendWrite(WriteRequest request, Consumer<Version> onAcknowledged) {
+    if (checkedClient != null) {
+      checkedClient.writeKeys(request, onAcknowledged);
+      return;
+    }
     cluster
-        .getShardOf(key)
+        .getShardOf(request.changes().getFirst().key())
         .writeKeys(
-            new WriteRequest(List.of(new Change(key, "", drawBody())), after),
+            request,
             result -> {
               if (result instanceof WriteResult.Written(Version version)) {
-                latestWrite = List.of(version);
+                onAcknowledged.accept(version);
               }
             });
+  }
+
+  private void sendRead(SimulatedEdge edge, ReadRequest request, Consumer<ReadResult> callback) {
+    if (checkedClient != null) {
+      checkedClient.readKeys(edge, request, callback);
+    } else {
+      edge.readKeys(request, callback);
+    }
   }
 
   private byte[] drawBody() {
@@ -200,7 +232,8 @@ public final class HotKeyRun {
     SimulatedEdge edge = readEdges.get(random.nextInt(readEdges.size()));
     long startNanos = scheduler.getNowNanos();
     boolean isRecent = recordReads(keys, startNanos);
-    edge.readKeys(
+    sendRead(
+        edge,
         new ReadRequest(keys, List.of()),
         result -> {
           (keyCount == 1 ? readLatencies : snapshotLatencies)

@@ -2,11 +2,13 @@ package dev.candor.simulator.scenario;
 
 import dev.candor.checker.Event;
 import dev.candor.checker.Item;
+import dev.candor.checker.Node;
 import dev.candor.checker.Read;
 import dev.candor.checker.Write;
 import dev.candor.client.Version;
 import dev.candor.core.fill.ShardReader;
 import dev.candor.core.fill.Value;
+import dev.candor.core.node.Role;
 import dev.candor.core.origin.Change;
 import dev.candor.core.origin.WriteRequest;
 import dev.candor.core.origin.WriteResult;
@@ -134,10 +136,29 @@ final class RecordingClient {
     return timeouts.values().stream().allMatch(invokedNanos -> invokedNanos < availableFromNanos);
   }
 
-  /** Records each unanswered operation as timed out. */
-  void recordTimeouts() {
+  /** Records each unanswered operation as timed out, and declares the nodes. */
+  void completeHistory() {
     availableFromNanos = Long.MAX_VALUE;
     timeouts.keySet().forEach(Runnable::run);
+    declareNodes();
+  }
+
+  FillRecorder getFillRecorder() {
+    return fills;
+  }
+
+  private void declareNodes() {
+    for (SimulatedShard shard : cluster.getShards()) {
+      for (Host host : shard.getHosts()) {
+        history.accept(
+            Node.createOrigin(host.getName(), host.getPeer().region(), shard.getIndex()));
+      }
+    }
+    for (Host host : cluster.getNetwork().listHosts()) {
+      if (host.getPeer().role() == Role.EDGE) {
+        history.accept(Node.createEdge(host.getName(), host.getPeer().region()));
+      }
+    }
   }
 
   private void recordWrite(WriteRequest request, long invokedNanos, WriteResult result) {

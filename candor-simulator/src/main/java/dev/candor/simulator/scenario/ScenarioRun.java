@@ -5,14 +5,11 @@ import static dev.candor.simulator.engine.Scheduler.SECOND;
 import dev.candor.checker.CheckReport;
 import dev.candor.checker.Event;
 import dev.candor.checker.HistoryChecker;
-import dev.candor.checker.Node;
 import dev.candor.checker.Promise;
 import dev.candor.checker.Violation;
 import dev.candor.core.fill.PushPolicy;
-import dev.candor.core.node.Role;
 import dev.candor.simulator.cluster.Cluster;
 import dev.candor.simulator.cluster.Invariant;
-import dev.candor.simulator.cluster.SimulatedShard;
 import dev.candor.simulator.engine.Host;
 import dev.candor.simulator.engine.Scheduler;
 import java.io.PrintStream;
@@ -67,8 +64,7 @@ public final class ScenarioRun {
   private ScenarioReport runAndCheck() {
     List<String> failures = new ArrayList<>();
     catchFailure(this::runPhases).ifPresent(failures::add);
-    client.recordTimeouts();
-    declareNodes();
+    client.completeHistory();
     CheckReport report = checker.check();
     for (Violation violation : report.violations()) {
       failures.add(violation.promise().getLabel() + ": " + violation.description());
@@ -156,20 +152,6 @@ public final class ScenarioRun {
                   + Stream.of(failure.getStackTrace()).limit(6).toList();
       return Optional.of(
           description + " at " + scheduler.getNowNanos() / Scheduler.MILLISECOND + " ms");
-    }
-  }
-
-  private void declareNodes() {
-    for (SimulatedShard shard : cluster.getShards()) {
-      for (Host host : shard.getHosts()) {
-        history.accept(
-            Node.createOrigin(host.getName(), host.getPeer().region(), shard.getIndex()));
-      }
-    }
-    for (Host host : cluster.getNetwork().listHosts()) {
-      if (host.getPeer().role() == Role.EDGE) {
-        history.accept(Node.createEdge(host.getName(), host.getPeer().region()));
-      }
     }
   }
 }

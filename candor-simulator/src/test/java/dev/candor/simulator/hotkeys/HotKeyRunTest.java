@@ -2,6 +2,8 @@ package dev.candor.simulator.hotkeys;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.candor.checker.CheckReport;
+import dev.candor.checker.Promise;
 import dev.candor.core.fill.PushPolicy;
 import dev.candor.core.origin.OriginSettings;
 import java.time.Duration;
@@ -83,6 +85,24 @@ class HotKeyRunTest {
     assertThat(150 * pushed.bodiesPerSecond()).isBetween(1L << 20, 10L << 20);
     assertThat(pushed.leaseAges().p99()).isLessThan(requested.leaseAges().p99() + 5);
     assertThat(pushed.reads().p99()).isLessThan(20);
+  }
+
+  @Test
+  void regionWithRelaysKeepsEveryPromiseUnderChurn() {
+    HotKeyOptions options = new HotKeyOptions();
+    options.edgeCount = 70;
+    options.shardCount = 2;
+    options.writesPerSecond = 500;
+    options.readsPerSecond = 2_000;
+    options.fault = OwnerFault.CHURN;
+    options.isChecked = true;
+    HotKeyRun run = new HotKeyRun(options, new SplittableRandom(1));
+
+    assertThat(run.measureReads().refusedCount()).isZero();
+    CheckReport verdict = run.checkHistory().orElseThrow();
+    assertThat(verdict.violations()).isEmpty();
+    assertThat(verdict.getCheckedCount(Promise.ONE_REFETCH)).isPositive();
+    assertThat(verdict.getCheckedCount(Promise.CAUSAL_ORDER)).isPositive();
   }
 
   @ParameterizedTest
