@@ -29,13 +29,18 @@ import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
  */
 final class CallHandler implements ReplicaLinks.Handler {
   private final RecoveryGate gate;
+  private final ElectionTimer electionTimer;
   private final Supplier<RaftServerProtocol> raftServer;
   private final Supplier<LogBounds> disk;
   private final Lock callLock = new ReentrantLock(true);
 
   CallHandler(
-      RecoveryGate gate, Supplier<RaftServerProtocol> raftServer, Supplier<LogBounds> disk) {
+      RecoveryGate gate,
+      ElectionTimer electionTimer,
+      Supplier<RaftServerProtocol> raftServer,
+      Supplier<LogBounds> disk) {
     this.gate = gate;
+    this.electionTimer = electionTimer;
     this.raftServer = raftServer;
     this.disk = disk;
   }
@@ -43,7 +48,9 @@ final class CallHandler implements ReplicaLinks.Handler {
   @Override
   public byte[] handle(int type, byte[] payload) throws IOException {
     if (type == RaftTransport.PROBE) {
-      return gate.answerProbe(ReplicaProbe.decode(payload), disk).encode();
+      ReplicaProbe probe = ReplicaProbe.decode(payload);
+      electionTimer.recordView(probe.leaderView());
+      return gate.answerProbe(probe, disk, electionTimer.getView()).encode();
     }
     callLock.lock();
     try {

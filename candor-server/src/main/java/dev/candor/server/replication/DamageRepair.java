@@ -39,7 +39,8 @@ final class DamageRepair {
       for (int peerIndex : group.getPeerIndexes()) {
         try {
           reports.add(
-              QuorumProber.callPeer(links, peerIndex, gate.createProbe(group.getOwnIndex())));
+              QuorumProber.callPeer(
+                  links, peerIndex, gate.createProbe(group.getOwnIndex(), LeaderView.NONE)));
         } catch (IOException | MalformedMessageException e) {
           LOGGER.debug("Replica {} gave no report", peerIndex, e);
         }

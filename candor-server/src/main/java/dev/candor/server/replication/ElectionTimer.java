@@ -1,111 +1,120 @@
 package dev.candor.server.replication;
 
-import java.io.IOException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
-import org.apache.ratis.proto.RaftProtos.FollowerInfoProto;
-import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
-import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
-import org.apache.ratis.protocol.RaftPeerId;
-import org.apache.ratis.server.RaftServer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntUnaryOperator;
+import java.util.function.LongSupplier;
+import org.apache.ratis.server.protocol.TermIndex;
 
 /**
- * Starts an election as soon as the leader has been silent for the timeout. Ratis checks only once
- * in each of its timeouts, which can double the delay, and remains the fallback.
+ * Detects the loss of the leader from the probes, and selects one candidate. Thread-safe.
  *
- * <p>Followers wait for different times, so they do not split the vote. A majority must first grant
- * a pre-vote, so a follower that alone is cut off or paused deposes nobody.
+ * <p>Raft's own timer cannot tell a slow election from a failed one, so on busy machines each
+ * election interrupts the previous one (journal/failover.md). Three rules prevent that:
+ *
+ * <ul>
+ *   <li>A leader or candidate counts as alive while it probes, which needs no disk.
+ *   <li>The second half of the timeout is counted in polls, so a stall of this process expires
+ *       nothing.
+ *   <li>Once a majority reports no leader, only the member with the longest log is a candidate, and
+ *       among equal logs the one with the lowest rank. No vote is split or refused.
+ * </ul>
+ *
+ * <p>Safety does not depend on this class. Where it selects nobody, as with one-way links or a
+ * replica that is catching up, Ratis's longer timer starts the election.
  */
-final class ElectionTimer implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ElectionTimer.class);
-  private static final long RETRY_MILLIS = 25;
+final class ElectionTimer {
+  private static final int POLLS_PER_TIMEOUT = 20;
 
-  private final ReplicaGroup group;
-  private final RaftServer.Division division;
-  private final LeaderPreference preference;
-  private volatile boolean isClosed;
+  /** Half of the timeout, and a fifth for the time since the leader's last probe. */
+  private static final int EXPIRY_POLL_COUNT = 14;
 
-  ElectionTimer(ReplicaGroup group, RaftServer.Division division, LeaderPreference preference) {
-    this.group = group;
-    this.division = division;
-    this.preference = preference;
-    Thread.ofPlatform().name("replica-election").daemon().start(this::watchLeader);
+  private record LeaderlessPeer(TermIndex lastEntry, long reportNanos) {}
+
+  private final long timeoutNanos;
+  private final LongSupplier clock;
+  private final BooleanSupplier claimsLeadership;
+  private final Map<Integer, LeaderlessPeer> leaderlessPeers = new HashMap<>();
+  private long contactNanos;
+  private volatile int silentPollCount;
+
+  ElectionTimer(long timeoutNanos, LongSupplier clock, BooleanSupplier claimsLeadership) {
+    this.timeoutNanos = timeoutNanos;
+    this.clock = clock;
+    this.claimsLeadership = claimsLeadership;
+    contactNanos = clock.getAsLong();
   }
 
-  @Override
-  public void close() {
-    isClosed = true;
+  LeaderView getView() {
+    if (claimsLeadership.getAsBoolean()) {
+      return LeaderView.SELF;
+    }
+    return isExpired() ? LeaderView.NONE : LeaderView.OTHER;
   }
 
-  private void watchLeader() {
-    while (!isClosed) {
-      long delayMillis = RETRY_MILLIS;
-      try {
-        delayMillis = checkLeader();
-      } catch (IOException | RuntimeException e) {
-        LOGGER.debug("No election was started", e);
+  /** Returns whether the leader is late, so that each poll needs new reports. */
+  boolean isLeaderSuspected() {
+    return silentPollCount > 0;
+  }
+
+  boolean isExpired() {
+    return silentPollCount > EXPIRY_POLL_COUNT;
+  }
+
+  synchronized void recordView(LeaderView view) {
+    if (view == LeaderView.SELF) {
+      contactNanos = clock.getAsLong();
+      silentPollCount = 0;
+      leaderlessPeers.clear();
+    }
+  }
+
+  synchronized void recordReport(int peerIndex, ReplicaReport report) {
+    recordView(report.leaderView());
+    if (report.leaderView() == LeaderView.NONE && report.state() == RecoveryGate.State.CURRENT) {
+      leaderlessPeers.put(
+          peerIndex, new LeaderlessPeer(report.bounds().lastEntry(), clock.getAsLong()));
+    } else {
+      leaderlessPeers.remove(peerIndex);
+    }
+  }
+
+  /** Returns the nanoseconds until the next poll. */
+  long poll() {
+    recordView(getView());
+    synchronized (this) {
+      long remainingNanos = contactNanos + timeoutNanos / 2 - clock.getAsLong();
+      if (remainingNanos > 0) {
+        return remainingNanos;
       }
-      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(delayMillis));
+      silentPollCount = Math.min(silentPollCount, EXPIRY_POLL_COUNT) + 1;
+      return timeoutNanos / POLLS_PER_TIMEOUT;
     }
   }
 
-  /** Returns the milliseconds until the next check. */
-  private long checkLeader() throws IOException {
-    long timeoutMillis = group.config().replication().electionTimeout().toMillis();
-    RaftPeerId leaderId = division.getInfo().getLeaderId();
-    if (leaderId == null || !division.getInfo().isFollower()) {
-      return timeoutMillis;
-    }
-    FollowerInfoProto follower = division.getInfo().getRoleInfoProto().getFollowerInfo();
-    int rank = preference.getDistance(ReplicaGroup.toIndex(leaderId), group.getOwnIndex()) - 1;
-    double factor = 1.1 + 0.3 * rank / (group.getReplicaCount() - 2);
-    long remainingMillis =
-        (long) (factor * timeoutMillis) - follower.getLeaderInfo().getLastRpcElapsedTimeMs();
-    if (remainingMillis <= 0 && follower.getOutstandingOp() == 0) {
-      tryElection(leaderId);
-    }
-    return remainingMillis > 0 ? remainingMillis : RETRY_MILLIS;
-  }
-
-  private void tryElection(RaftPeerId leaderId) throws IOException {
-    var lastEntry = division.getRaftLog().getLastEntryTermIndex();
-    if (lastEntry == null) {
-      return;
-    }
-    int voteCount = 1;
-    for (int peerIndex : group.getPeerIndexes()) {
-      RaftPeerId peerId = ReplicaGroup.toPeerId(peerIndex);
-      RequestVoteRequestProto preVote =
-          RequestVoteRequestProto.newBuilder()
-              .setServerRequest(createHeader(division.getId(), peerId))
-              .setPreVote(true)
-              .setCandidateTerm(division.getInfo().getCurrentTerm())
-              .setCandidateLastEntry(lastEntry.toProto())
-              .build();
-      RaftServer server = division.getRaftServer();
-      if (!peerId.equals(leaderId)
-          && server.getServerRpc().requestVote(preVote).getServerReply().getSuccess()
-          && ++voteCount > group.getReplicaCount() / 2) {
-        // Ratis ignores this if the term is no longer that of lastEntry.
-        server.startLeaderElection(
-            StartLeaderElectionRequestProto.newBuilder()
-                .setServerRequest(createHeader(leaderId, division.getId()))
-                .setLeaderLastEntry(lastEntry.toProto())
-                .build());
-        return;
-      }
-    }
-  }
-
-  private RaftRpcRequestProto.Builder createHeader(RaftPeerId sender, RaftPeerId receiver) {
-    RaftRpcRequestProto.Builder header =
-        RaftRpcRequestProto.newBuilder()
-            .setRequestorId(sender.toByteString())
-            .setReplyId(receiver.toByteString());
-    header.getRaftGroupIdBuilder().setId(group.getGroupId().toByteString());
-    return header;
+  /**
+   * Returns whether replica {@code ownIndex}, whose log ends with {@code lastEntry}, should start
+   * an election.
+   *
+   * @param ranks returns the rank of a replica index, and is the same on every replica
+   */
+  synchronized boolean isCandidate(
+      int ownIndex, TermIndex lastEntry, int replicaCount, IntUnaryOperator ranks) {
+    long nowNanos = clock.getAsLong();
+    Map<Integer, TermIndex> logs = new HashMap<>(Map.of(ownIndex, lastEntry));
+    leaderlessPeers.forEach(
+        (index, peer) -> {
+          if (nowNanos - peer.reportNanos < timeoutNanos) {
+            logs.put(index, peer.lastEntry);
+          }
+        });
+    Comparator<Map.Entry<Integer, TermIndex>> order =
+        Map.Entry.<Integer, TermIndex>comparingByValue()
+            .thenComparingInt(log -> -ranks.applyAsInt(log.getKey()));
+    return isExpired()
+        && logs.size() > replicaCount / 2
+        && logs.entrySet().stream().max(order).orElseThrow().getKey() == ownIndex;
   }
 }

@@ -32,6 +32,7 @@ import org.slf4j.LoggerFactory;
 final class FollowerAppender extends LogAppenderBase {
   private static final Logger LOGGER = LoggerFactory.getLogger(FollowerAppender.class);
   private static final long RETRY_DELAY_MILLIS = 25;
+  private static final long HEARTBEAT_INTERVAL_MILLIS = 100;
   private static final long APPLY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final ShardStateMachine stateMachine;
@@ -94,6 +95,12 @@ final class FollowerAppender extends LogAppenderBase {
   public CompletableFuture<LifeCycle.State> stopAsync() {
     var _ = super.stopAsync();
     return CompletableFuture.completedFuture(LifeCycle.State.CLOSED);
+  }
+
+  /** A heartbeat carries the commit index, so it is more frequent than Ratis's timeout needs. */
+  @Override
+  public long getHeartbeatWaitTimeMs() {
+    return HEARTBEAT_INTERVAL_MILLIS - getFollower().getLastRpcResponseTime().elapsedTimeMs();
   }
 
   @Override

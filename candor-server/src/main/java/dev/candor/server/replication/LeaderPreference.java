@@ -99,13 +99,13 @@ final class LeaderPreference {
             (Integer index) -> index != preferredIndex || !isPreferredReady(nowNanos))
         .thenComparingLong(
             index -> Math.max(nowNanos - WARM_UP_NANOS, eligibleSinceNanos.applyAsLong(index)))
-        .thenComparingInt(index -> getDistance(preferredIndex, index));
+        .thenComparingInt(this::getRank);
   }
 
-  /** Counts the steps between two replicas, in a direction that differs among a host's leaders. */
-  int getDistance(int fromIndex, int toIndex) {
+  /** Counts the steps from the preferred replica, in a direction that differs among its shards. */
+  int getRank(int index) {
     int direction = shard / replicaCount % 2 == 0 ? 1 : -1;
-    return Math.floorMod(direction * (toIndex - fromIndex), replicaCount);
+    return Math.floorMod(direction * (index - preferredIndex), replicaCount);
   }
 
   private boolean isPreferredReady(long nowNanos) {

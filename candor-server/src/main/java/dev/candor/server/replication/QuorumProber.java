@@ -21,10 +21,11 @@ import org.slf4j.LoggerFactory;
 /**
  * Asks every other replica for its term and last entry, on one thread each.
  *
- * <p>The reports feed the {@link RecoveryGate}, and they are the leader's quorum rounds: if a
- * majority reports no later term in answer to probes sent after an instant, no successor had been
- * elected at that instant. Ratis's read index cannot prove this, because it skips the round when
- * the commit index has not changed. A probe touches no disk, so a slow disk lapses no lease.
+ * <p>The reports feed the {@link RecoveryGate} and the {@link ElectionTimer}, and they are the
+ * leader's quorum rounds: if a majority reports no later term in answer to probes sent after an
+ * instant, no successor had been elected at that instant. Ratis's read index cannot prove this,
+ * because it skips the round when the commit index has not changed. A probe touches no disk, so a
+ * slow disk lapses no lease.
  */
 final class QuorumProber implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(QuorumProber.class);
@@ -39,6 +40,7 @@ final class QuorumProber implements AutoCloseable {
   record Parts(
       ReplicaLinks links,
       RecoveryGate gate,
+      ElectionTimer electionTimer,
       ShardStateMachine stateMachine,
       RaftTransport transport,
       ReplicationLag lag) {}
@@ -145,8 +147,10 @@ final class QuorumProber implements AutoCloseable {
 
   private @Nullable ReplicaReport fetchReport(int peerIndex) {
     try {
-      ReplicaReport report =
-          callPeer(parts.links, peerIndex, parts.gate.createProbe(group.getOwnIndex()));
+      ReplicaProbe probe =
+          parts.gate.createProbe(group.getOwnIndex(), parts.electionTimer.getView());
+      ReplicaReport report = callPeer(parts.links, peerIndex, probe);
+      parts.electionTimer.recordReport(peerIndex, report);
       if (unreachableIndexes.remove(peerIndex)) {
         LOGGER.info("Replica {} answers", peerIndex);
       }

@@ -7,7 +7,6 @@ import dev.candor.server.store.DamagedStoreException;
 import dev.candor.server.store.DataDirectory;
 import dev.candor.server.store.ShardStore;
 import java.io.IOException;
-import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -22,10 +21,9 @@ import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
-import org.apache.ratis.util.AwaitToRun;
 import org.apache.ratis.util.JavaUtils;
 import org.apache.ratis.util.Timestamp;
 import org.slf4j.Logger;
@@ -55,6 +53,7 @@ final class RaftReplica implements AutoCloseable {
   private final ElectionTimer electionTimer;
   private final ClientId clientId = ClientId.randomId();
   private volatile boolean isCaughtUp;
+  private volatile boolean isRunning;
 
   RaftReplica(
       ReplicaGroup group, DataDirectory directory, LeaseClock clock, Runnable changeListener)
@@ -68,11 +67,16 @@ final class RaftReplica implements AutoCloseable {
             group.getReplicaCount(), VolatileReplicaState.openInTmpfs(group.getMemoryFile()));
     stateMachine = new ShardStateMachine(group.config(), directory, changeListener);
     links = new ReplicaLinks(group);
-    transport = new RaftTransport(group.getReplicaCount(), links, gate, stateMachine);
+    electionTimer =
+        new ElectionTimer(getElectionTimeoutNanos(), clock::readNanos, this::claimsLeadership);
+    transport =
+        new RaftTransport(group.getReplicaCount(), links, gate, electionTimer, stateMachine);
     lag = new ReplicationLag(group.getReplicaCount(), stateMachine::getLastAppliedTermIndex);
     prober =
         new QuorumProber(
-            group, new QuorumProber.Parts(links, gate, stateMachine, transport, lag), clock);
+            group,
+            new QuorumProber.Parts(links, gate, electionTimer, stateMachine, transport, lag),
+            clock);
     preference =
         new LeaderPreference(
             group.config().shards(),
@@ -102,8 +106,60 @@ final class RaftReplica implements AutoCloseable {
           "cannot start the replica in " + directory.getRoot() + ": " + cause.getMessage(), e);
     }
     division = stateMachine.getDivision();
+    isRunning = true;
     prober.start();
-    electionTimer = new ElectionTimer(group, division, preference);
+    Thread.ofPlatform().name("replica-election").daemon().start(this::runElectionTimer);
+  }
+
+  private long getElectionTimeoutNanos() {
+    return group.config().replication().electionTimeout().toNanos();
+  }
+
+  /** See {@link LeaderView#SELF}. A candidate that has not voted is only asking for pre-votes. */
+  private boolean claimsLeadership() {
+    if (!isRunning) {
+      return false;
+    }
+    DivisionInfo info = division.getInfo();
+    return (info.isLeader()
+            || (info.isCandidate() && gate.hasVotedFor(info.getCurrentTerm(), group.getOwnIndex())))
+        && prober.getUnreachableIndexes().size() <= group.getReplicaCount() / 2;
+  }
+
+  private void runElectionTimer() {
+    while (isRunning) {
+      long delayNanos = electionTimer.poll();
+      try {
+        if (electionTimer.isExpired() && tryStartElection()) {
+          delayNanos = getElectionTimeoutNanos() / 2;
+        }
+      } catch (RuntimeException e) {
+        LOGGER.debug("No election was started", e);
+      }
+      if (electionTimer.isLeaderSuspected() && prober.hasQuorum()) {
+        prober.startRound();
+      }
+      LockSupport.parkNanos(delayNanos);
+    }
+  }
+
+  private boolean tryStartElection() {
+    synchronized (division) {
+      LogBounds disk = stateMachine.getBounds();
+      if (!division.getInfo().isFollower()
+          || !division.getInfo().isAlive()
+          || gate.getState() != RecoveryGate.State.CURRENT
+          || !electionTimer.isCandidate(
+              group.getOwnIndex(),
+              disk.lastEntry(),
+              group.getReplicaCount(),
+              preference::getRank)) {
+        return false;
+      }
+      LOGGER.info("Starting an election, because a majority has no leader in term {}", disk.term());
+      RatisInternals.startElection(division);
+      return true;
+    }
   }
 
   /** Returns the term that this replica leads, having applied all earlier ones; otherwise 0. */
@@ -117,7 +173,10 @@ final class RaftReplica implements AutoCloseable {
 
   int getLeaderIndex() {
     RaftPeerId leaderId = division.getInfo().getLeaderId();
-    return leaderId == null || !isCaughtUp ? ShardStore.NO_LEADER : ReplicaGroup.toIndex(leaderId);
+    boolean isSilent = electionTimer.isExpired() && !division.getInfo().isLeader();
+    return leaderId == null || !isCaughtUp || isSilent
+        ? ShardStore.NO_LEADER
+        : ReplicaGroup.toIndex(leaderId);
   }
 
   /** Records that the replica has caught up, and throws if it has failed. */
@@ -258,26 +317,12 @@ final class RaftReplica implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    electionTimer.close();
+    isRunning = false;
     prober.close();
     links.close();
-    stopCacheEviction(division.getRaftLog());
+    RatisInternals.stopCacheEviction(division.getRaftLog());
     server.close();
     stateMachine.close();
-  }
-
-  /**
-   * Ratis joins this thread under the log's lock, for which the thread may be waiting (RATIS-2719).
-   * Only its private field can stop it earlier.
-   */
-  private static void stopCacheEviction(RaftLog log) {
-    try {
-      Field field = log.getClass().getDeclaredField("cacheEviction");
-      field.setAccessible(true);
-      ((AwaitToRun) field.get(log)).close();
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("this version of Ratis has no field cacheEviction", e);
-    }
   }
 
   /** Returns true once a majority has {@code proposal}; otherwise its outcome may be unknown. */

@@ -75,12 +75,18 @@ public final class RaftTransport implements RaftServerRpc, ServerFactory {
   private final AtomicIntegerArray runningCallCounts;
 
   RaftTransport(
-      int replicaCount, ReplicaLinks links, RecoveryGate gate, ShardStateMachine stateMachine) {
+      int replicaCount,
+      ReplicaLinks links,
+      RecoveryGate gate,
+      ElectionTimer electionTimer,
+      ShardStateMachine stateMachine) {
     this.runningCallCounts = new AtomicIntegerArray(replicaCount);
     this.links = links;
     this.gate = gate;
     this.stateMachine = stateMachine;
-    handler = new CallHandler(gate, () -> stateMachine.getServer().join(), stateMachine::getBounds);
+    handler =
+        new CallHandler(
+            gate, electionTimer, () -> stateMachine.getServer().join(), stateMachine::getBounds);
   }
 
   Parameters toParameters() {

@@ -47,11 +47,12 @@ final class RecoveryGate {
     this.memory = memory;
   }
 
-  synchronized ReplicaProbe createProbe(int ownIndex) {
-    return new ReplicaProbe(ownIndex, memory.getId(), bounds != null || memory.getBounds() == null);
+  synchronized ReplicaProbe createProbe(int ownIndex, LeaderView leaderView) {
+    return new ReplicaProbe(
+        ownIndex, memory.getId(), bounds != null || memory.getBounds() == null, leaderView);
   }
 
-  ReplicaReport answerProbe(ReplicaProbe probe, Supplier<LogBounds> disk) {
+  ReplicaReport answerProbe(ReplicaProbe probe, Supplier<LogBounds> disk, LeaderView leaderView) {
     // The disk is read after the state that it must justify.
     State state = getState();
     LogBounds stored = disk.get();
@@ -60,7 +61,8 @@ final class RecoveryGate {
         memory.setPeerId(probe.senderIndex(), probe.memoryId());
       }
       LogBounds reported = new LogBounds(Math.max(stored.term(), getTerm()), stored.lastEntry());
-      return new ReplicaReport(state, reported, memory.getPeerId(probe.senderIndex()), isLeaving);
+      return new ReplicaReport(
+          state, reported, memory.getPeerId(probe.senderIndex()), isLeaving, leaderView);
     }
   }
 
@@ -126,6 +128,10 @@ final class RecoveryGate {
       votedTerm = term;
       votedIndex = candidateIndex;
     }
+    return hasVotedFor(term, candidateIndex);
+  }
+
+  synchronized boolean hasVotedFor(long term, int candidateIndex) {
     return term == votedTerm && candidateIndex == votedIndex;
   }
 

@@ -105,11 +105,12 @@ public record ReplicaGroup(
     TimeDuration timeout =
         TimeDuration.valueOf(
             config.replication().electionTimeout().toMillis(), TimeUnit.MILLISECONDS);
-    RaftServerConfigKeys.Rpc.setTimeoutMin(properties, timeout);
-    RaftServerConfigKeys.Rpc.setTimeoutMax(properties, timeout.multiply(1.5));
+    // ElectionTimer starts the elections. These timeouts end a stuck election or leadership.
+    RaftServerConfigKeys.Rpc.setTimeoutMin(properties, timeout.multiply(5));
+    RaftServerConfigKeys.Rpc.setTimeoutMax(properties, timeout.multiply(6));
     // By default a leader that lost its majority is no candidate for 10 s, though its log may be
-    // the only one that can win.
-    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, timeout.multiply(3));
+    // the only one that can win. A leader also steps down after a pause of this length.
+    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, timeout.multiply(10));
     RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.ONE_DAY);
 
     SizeInBytes appendBytes = SizeInBytes.valueOf(2L * CommitFragment.MAX_DATA_BYTES);

@@ -9,13 +9,14 @@ import dev.candor.core.wire.WireWriter;
  * @param memoryId identifies the sender's {@link VolatileReplicaState}
  * @param isRegistration false while the sender asks whether that memory is still its latest
  */
-record ReplicaProbe(int senderIndex, long memoryId, boolean isRegistration) {
+record ReplicaProbe(int senderIndex, long memoryId, boolean isRegistration, LeaderView leaderView) {
   static ReplicaProbe decode(byte[] encoded) {
     WireReader reader = new WireReader(encoded);
     return new ReplicaProbe(
         reader.readVarInt(VolatileReplicaState.MAX_REPLICA_COUNT - 1),
         reader.readLong(),
-        reader.readBoolean());
+        reader.readBoolean(),
+        reader.readEnum(LeaderView.values()));
   }
 
   byte[] encode() {
@@ -23,6 +24,7 @@ record ReplicaProbe(int senderIndex, long memoryId, boolean isRegistration) {
     writer.writeVarLong(senderIndex);
     writer.writeLong(memoryId);
     writer.writeBoolean(isRegistration);
+    writer.writeEnum(leaderView);
     return writer.toByteArray();
   }
 }

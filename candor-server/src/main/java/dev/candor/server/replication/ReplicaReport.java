@@ -12,7 +12,11 @@ import org.apache.ratis.server.protocol.TermIndex;
  * @param isLeaving whether the replica is about to stop
  */
 record ReplicaReport(
-    RecoveryGate.State state, LogBounds bounds, long registeredMemoryId, boolean isLeaving) {
+    RecoveryGate.State state,
+    LogBounds bounds,
+    long registeredMemoryId,
+    boolean isLeaving,
+    LeaderView leaderView) {
   static ReplicaReport decode(byte[] encoded) {
     WireReader reader = new WireReader(encoded);
     return new ReplicaReport(
@@ -20,7 +24,8 @@ record ReplicaReport(
         new LogBounds(
             reader.readVarLong(), TermIndex.valueOf(reader.readVarLong(), reader.readVarLong())),
         reader.readLong(),
-        reader.readBoolean());
+        reader.readBoolean(),
+        reader.readEnum(LeaderView.values()));
   }
 
   byte[] encode() {
@@ -31,6 +36,7 @@ record ReplicaReport(
     writer.writeVarLong(bounds.lastEntry().getIndex());
     writer.writeLong(registeredMemoryId);
     writer.writeBoolean(isLeaving);
+    writer.writeEnum(leaderView);
     return writer.toByteArray();
   }
 }

@@ -72,10 +72,14 @@ class CallHandlerTest {
   @BeforeEach
   void createHandler(@TempDir Path directory) throws IOException {
     RecoveryGate gate = new RecoveryGate(3, VolatileReplicaState.open(directory.resolve("memory")));
-    var report = new ReplicaReport(RecoveryGate.State.CURRENT, follower.getBounds(), 0, false);
+    var report =
+        new ReplicaReport(
+            RecoveryGate.State.CURRENT, follower.getBounds(), 0, false, LeaderView.NONE);
     gate.update(1, report, follower.getBounds());
     gate.update(2, report, follower.getBounds());
-    handler = new CallHandler(gate, () -> follower, follower::getBounds);
+    handler =
+        new CallHandler(
+            gate, new ElectionTimer(1, () -> 0, () -> false), () -> follower, follower::getBounds);
   }
 
   @Test

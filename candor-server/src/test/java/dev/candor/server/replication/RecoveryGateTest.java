@@ -31,7 +31,10 @@ class RecoveryGateTest {
     State probePeers(Run... peers) {
       for (Run peer : peers) {
         gate.update(
-            peer.index, peer.gate.answerProbe(gate.createProbe(index), () -> peer.disk), disk);
+            peer.index,
+            peer.gate.answerProbe(
+                gate.createProbe(index, LeaderView.NONE), () -> peer.disk, LeaderView.NONE),
+            disk);
       }
       return gate.getState();
     }

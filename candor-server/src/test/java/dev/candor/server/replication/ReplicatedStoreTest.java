@@ -17,6 +17,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.apache.ratis.thirdparty.com.google.common.util.concurrent.Uninterruptibles;
+import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,6 +37,26 @@ class ReplicatedStoreTest extends ReplicaCluster {
     replicas.getFirst().start();
 
     await().atMost(TIMEOUT).until(() -> replicas.getFirst().log != null);
+  }
+
+  @Test
+  void electionEndsAlthoughEachVoteTakesTwoElectionTimeouts() throws Exception {
+    Replica leader = write(1, 10);
+    waitUntilApplied();
+    String injectionPoint = "RaftServerImpl.requestVote";
+    CodeInjectionForTesting.put(
+        injectionPoint,
+        (_, _, _) -> {
+          Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(400));
+          return true;
+        });
+    try {
+      leader.stop();
+
+      assertThat(read(1)).hasSize(10);
+    } finally {
+      CodeInjectionForTesting.remove(injectionPoint);
+    }
   }
 
   @Test

@@ -49,14 +49,16 @@ class ReplicationCodecTest {
       @ForAll RecoveryGate.State state,
       @ForAll @LongRange(max = 1L << 60) long term,
       @ForAll @LongRange(max = 1L << 60) long index,
+      @ForAll LeaderView leaderView,
       @ForAll long memoryId) {
     var report =
         new ReplicaReport(
             state,
             new LogBounds(term + 1, TermIndex.valueOf(term, index)),
             memoryId,
-            index % 2 == 0);
-    var probe = new ReplicaProbe((int) (index % 5), memoryId, term % 2 == 0);
+            index % 2 == 0,
+            leaderView);
+    var probe = new ReplicaProbe((int) (index % 5), memoryId, term % 2 == 0, leaderView);
 
     assertThat(ReplicaProbe.decode(probe.encode())).isEqualTo(probe);
     assertThat(ReplicaReport.decode(report.encode())).isEqualTo(report);

@@ -1,0 +1,46 @@
+package dev.candor.server.replication;
+
+import java.lang.reflect.Field;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.util.AwaitToRun;
+
+/** The members of Ratis that have no public equivalent (journal/ratis-faults.md). */
+final class RatisInternals {
+  private RatisInternals() {}
+
+  /**
+   * Makes a follower ask for votes in the next term. The public method refuses a log that has no
+   * entry of the current term, as after a failed election. The caller holds the division's lock.
+   */
+  static void startElection(RaftServer.Division division) {
+    try {
+      Method method = division.getClass().getDeclaredMethod("changeToCandidate", boolean.class);
+      method.setAccessible(true);
+      method.invoke(division, true);
+    } catch (InvocationTargetException e) {
+      throw new IllegalStateException("the election did not start", e);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this version of Ratis has no method changeToCandidate", e);
+    }
+  }
+
+  /**
+   * Ratis joins this thread under the log's lock, for which the thread may be waiting (RATIS-2719).
+   */
+  static void stopCacheEviction(RaftLog log) {
+    try {
+      ((AwaitToRun) findField(log, "cacheEviction").get(log)).close();
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this version of Ratis has no field cacheEviction", e);
+    }
+  }
+
+  private static Field findField(Object owner, String name) throws NoSuchFieldException {
+    Field field = owner.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return field;
+  }
+}
