@@ -5,9 +5,11 @@ import dev.candor.core.delta.Delta;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
 import dev.candor.core.origin.OriginMessage.PositionReport;
-import dev.candor.core.wire.Message;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 
@@ -16,21 +18,41 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
  * is a hint for redirects, and a shard that begins an epoch is told its earlier position, which
  * reveals an old or empty disk. The report at the start of an epoch also spreads the jump of its
  * ticks.
+ *
+ * <p>A round reaches each shard's leader and a few followers, and is spread over its interval. A
+ * burst would delay the commits, and a new leader would need a TLS handshake with every follower
+ * (journal/failover.md). The receiver of a new epoch relays it within its own shard.
  */
 final class LeaderDirectory {
   private static final long REPORT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private static final int FOLLOWERS_PER_ROUND = 8;
+
+  /** After this many reports without one from a shard, all its replicas get them. */
+  private static final int MAX_UNANSWERED_COUNT = 2;
+
   private final ShardContext context;
+  private final Address ownAddress;
   private final AtomicIntegerArray leaderIndexes;
   private final Position[] positions;
+  private final int[] unansweredCounts;
+  private final List<Address> otherReplicas = new ArrayList<>();
+  private List<Address> round = List.of();
+  private int sentCount;
+  private int rotationIndex;
   private long reportedEpoch;
-  private long nextReportNanos = Long.MIN_VALUE;
+  private long roundStartNanos;
 
-  LeaderDirectory(ShardContext context) {
+  LeaderDirectory(Address ownAddress, ShardContext context) {
+    this.ownAddress = ownAddress;
     this.context = context;
     leaderIndexes = new AtomicIntegerArray(context.topology().shardCount());
     positions = new Position[context.topology().shardCount()];
     Arrays.fill(positions, Position.NONE);
+    unansweredCounts = new int[positions.length];
+    for (int offset = 1; offset < positions.length; offset++) {
+      otherReplicas.addAll(getReplicas((context.shard() + offset) % positions.length));
+    }
   }
 
   int getLeaderIndex(int shard) {
@@ -39,16 +61,18 @@ final class LeaderDirectory {
 
   void onReport(Peer sender, PositionReport report) {
     int shard = report.shard();
-    int replicaIndex = context.topology().origins().get(shard).indexOf(sender.address());
-    if (replicaIndex < 0) {
-      return;
-    }
     Position known = positions[shard];
     Position reported = report.position();
-    if (known.isKnown() && reported.lineage().epoch() != known.lineage().epoch()) {
-      context.network().send(sender.address(), new PositionReport(shard, known));
+    int replicaIndex = getReplicas(shard).indexOf(sender.address());
+    if (replicaIndex >= 0) {
+      unansweredCounts[shard] = 0;
+      if (reported.lineage().epoch() != known.lineage().epoch()) {
+        onNewEpoch(sender.address(), report, known);
+      }
+    } else if (getReplicas(context.shard()).contains(sender.address())) {
+      replicaIndex = reported.lineage().replicaIndex() % getReplicas(shard).size();
     }
-    if (reported.tick() > known.tick()) {
+    if (replicaIndex >= 0 && reported.tick() > known.tick()) {
       leaderIndexes.set(shard, replicaIndex);
       if (reported.lineage().writeCount() >= known.lineage().writeCount()
           || reported.lineage().incarnation() > known.lineage().incarnation()) {
@@ -62,20 +86,53 @@ final class LeaderDirectory {
   }
 
   void onSealed(Delta delta, long nowNanos) {
-    if (delta.lineage().epoch() != reportedEpoch || nowNanos >= nextReportNanos) {
+    boolean isNewEpoch = delta.lineage().epoch() != reportedEpoch;
+    if (isNewEpoch
+        || (sentCount == round.size() && nowNanos - roundStartNanos >= REPORT_INTERVAL_NANOS)) {
       reportedEpoch = delta.lineage().epoch();
-      nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
-      sendReport(new Position(delta.lineage(), delta.toTick()));
+      roundStartNanos = nowNanos;
+      round = selectReceivers();
+      sentCount = 0;
+    }
+    while (sentCount < round.size()
+        && (isNewEpoch
+            || nowNanos - roundStartNanos >= REPORT_INTERVAL_NANOS * sentCount / round.size())) {
+      Position position = new Position(delta.lineage(), delta.toTick());
+      context.network().send(round.get(sentCount++), new PositionReport(context.shard(), position));
     }
   }
 
-  private void sendReport(Position position) {
-    List<List<Address>> origins = context.topology().origins();
-    Message report = new PositionReport(context.shard(), position);
-    for (int shard = 0; shard < origins.size(); shard++) {
-      if (shard != context.shard()) {
-        origins.get(shard).forEach(replica -> context.network().send(replica, report));
+  private void onNewEpoch(Address leader, PositionReport report, Position known) {
+    if (known.isKnown()) {
+      context.network().send(leader, new PositionReport(report.shard(), known));
+    }
+    for (Address replica : getReplicas(context.shard())) {
+      if (!replica.equals(ownAddress)) {
+        context.network().send(replica, report);
       }
     }
+  }
+
+  private List<Address> selectReceivers() {
+    Set<Address> receivers = new LinkedHashSet<>();
+    for (int offset = 1; offset < positions.length; offset++) {
+      int shard = (context.shard() + offset) % positions.length;
+      if (unansweredCounts[shard] < MAX_UNANSWERED_COUNT) {
+        unansweredCounts[shard]++;
+        receivers.add(getReplicas(shard).get(leaderIndexes.get(shard)));
+      } else {
+        receivers.addAll(getReplicas(shard));
+      }
+    }
+    int receiverCount = Math.min(receivers.size() + FOLLOWERS_PER_ROUND, otherReplicas.size());
+    while (receivers.size() < receiverCount) {
+      receivers.add(otherReplicas.get(rotationIndex));
+      rotationIndex = (rotationIndex + 1) % otherReplicas.size();
+    }
+    return List.copyOf(receivers);
+  }
+
+  private List<Address> getReplicas(int shard) {
+    return context.topology().origins().get(shard);
   }
 }

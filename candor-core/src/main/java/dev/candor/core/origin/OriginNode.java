@@ -71,7 +71,7 @@ public final class OriginNode implements StateMachine {
             new TickClock(settings),
             () -> new WriteIndexes(settings.shard(), random.nextLong(), settings.keyIndexBytes()),
             this::onSealed);
-    leaders = new LeaderDirectory(context);
+    leaders = new LeaderDirectory(self.address(), context);
     startupWait = new StartupWait(context, settings.minStartupWaitNanos());
     peerClocks = new PeerClocks(self, network);
     fillService =
