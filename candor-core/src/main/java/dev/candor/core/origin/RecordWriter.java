@@ -10,6 +10,7 @@ import dev.candor.core.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts the changes of one commit to records, and assigns and frees their key IDs. */
 final class RecordWriter {
-  private static final KeyRecord DELETED = new KeyRecord(-1, 0, 0);
 
   /** Bounds a commit's search for the keys of a withheld pattern to about 20 ms. */
   private static final int MAX_SCAN_WEIGHT = 16 << 20;
@@ -30,6 +30,9 @@ final class RecordWriter {
 
   private static final int TAG_DELETES_PER_COMMIT = 256;
 
+  /** The last change of a key. {@code header} is null for a delete. */
+  private record LastChange(byte[] recordKey, @Nullable KeyRecord header, Change change) {}
+
   private final int shard;
   private final StoreView view;
   private final KeyIndex keyIndex;
@@ -37,7 +40,7 @@ final class RecordWriter {
   private final Mutations mutations;
 
   /** The changes of this commit, which {@link #view} does not show. */
-  private final Map<String, KeyRecord> uncommitted = new HashMap<>();
+  private final Map<String, LastChange> uncommitted = new LinkedHashMap<>();
 
   private final Map<Integer, PurgeBucket> purgeBuckets = new HashMap<>();
   private final Map<Integer, Version> versionsByAbsentSlot = new HashMap<>();
@@ -114,10 +117,8 @@ final class RecordWriter {
       KeyRecord previous = findRecord(change.key(), recordKey);
       keyId = previous == null ? KeyIndex.ABSENT : previous.keyId();
     }
-    byte[] body = change.body();
-    writer.clear();
-    if (body == null) {
-      uncommitted.put(change.key(), DELETED);
+    if (change.body() == null) {
+      uncommitted.put(change.key(), new LastChange(recordKey, null, change));
       keyIndex.remove(slot);
       deleteRecord(recordKey, keyId, version);
       changes.add(createFill(change, StoreKeys.computeAbsentId(change.key()), version));
@@ -131,11 +132,7 @@ final class RecordWriter {
     }
     keyIndex.put(slot, keyId);
     KeyRecord header = new KeyRecord(keyId, version.tick(), version.index());
-    header.encode(writer);
-    writer.writeString(change.contentType());
-    writer.writeRawBytes(body, 0, body.length);
-    mutations.put(recordKey, writer);
-    uncommitted.put(change.key(), header);
+    uncommitted.put(change.key(), new LastChange(recordKey, header, change));
     changes.add(createFill(change, keyId, version));
     changedIds.addInt(keyId);
   }
@@ -148,8 +145,12 @@ final class RecordWriter {
     return changes;
   }
 
-  /** Stores the freed IDs, and returns the changed ones, unsorted and with repetitions. */
+  /**
+   * Stores the records and the freed IDs, and returns the changed IDs, unsorted and with
+   * repetitions.
+   */
   int[] finish() {
+    uncommitted.values().forEach(this::putRecord);
     purgeBuckets.values().forEach(bucket -> bucket.save(mutations));
     for (int index = 0; index < freedIds.size(); index++) {
       writer.clear();
@@ -157,6 +158,18 @@ final class RecordWriter {
       mutations.put(StoreKeys.forFreeId(metadata.freeIdCount++), writer);
     }
     return changedIds.toIntArray();
+  }
+
+  /** Only a key's last value of a tick is ever read, so a hot key costs one record a commit. */
+  private void putRecord(LastChange last) {
+    if (last.header != null) {
+      byte[] body = Objects.requireNonNull(last.change.body());
+      writer.clear();
+      last.header.encode(writer);
+      writer.writeString(last.change.contentType());
+      writer.writeRawBytes(body, 0, body.length);
+      mutations.put(last.recordKey, writer);
+    }
   }
 
   /** Markers are cached under the absent-key IDs, like the 404s that they replace. */
@@ -193,6 +206,7 @@ final class RecordWriter {
 
   private void deleteRecord(byte[] recordKey, int keyId, Version version) {
     int absentSlot = StoreKeys.computeAbsentSlot(recordKey);
+    writer.clear();
     new KeyRecord(absentSlot, version.tick(), version.index()).encode(writer);
     mutations.put(StoreKeys.forAbsentSlot(absentSlot), writer);
     versionsByAbsentSlot.put(absentSlot, version);
@@ -234,9 +248,9 @@ final class RecordWriter {
   }
 
   private @Nullable KeyRecord findRecord(String key, byte[] recordKey) {
-    KeyRecord header = uncommitted.get(key);
-    if (header != null) {
-      return header.equals(DELETED) ? null : header;
+    LastChange last = uncommitted.get(key);
+    if (last != null) {
+      return last.header;
     }
     byte[] encoded = view.get(recordKey);
     return encoded == null ? null : KeyRecord.decode(new WireReader(encoded));

@@ -6,11 +6,15 @@ import dev.candor.client.Version;
 import dev.candor.core.fill.Fill;
 import dev.candor.core.fill.ShardReader;
 import dev.candor.core.page.PurgeKeys;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A key has one version at a tick, whether a region is pushed it or requests it. */
 class RecordWriterTest {
@@ -30,6 +34,36 @@ class RecordWriterTest {
             index -> PurgeKeys.forTag("tag-" + index),
             StoreKeys::computeAbsentId,
             PurgeBucket.MAX_PURGE_COUNT + 2));
+  }
+
+  /** In {@code changes}, a digit is a put of that many bytes, and a hyphen is a delete. */
+  @ParameterizedTest
+  @CsvSource({"123, 3", "1-2, 2", "12-,", "1-2-,"})
+  void commitStoresOnlyTheLastValueOfAKey(String changes, Integer expectedLength) {
+    MemoryStore store = new MemoryStore();
+    Mutations mutations = new Mutations();
+    var records =
+        new RecordWriter(
+            0, store.openSnapshot(), new KeyIndex(1, 1 << 17), new ShardMetadata(), mutations);
+    for (int index = 0; index < changes.length(); index++) {
+      byte[] body = changes.charAt(index) == '-' ? null : new byte[changes.charAt(index) - '0'];
+      records.apply(new Change("/key", "", body), new Version(0, TICK, index));
+    }
+    records.finish();
+    store.apply(mutations);
+
+    List<byte[]> storedValues = new ArrayList<>();
+    mutations.forEach((key, value) -> storedValues.add(StoreKeys.isRecord(key) ? value : null));
+    assertThat(storedValues).filteredOn(Objects::nonNull).hasSize(expectedLength == null ? 0 : 1);
+    byte[] body =
+        new VersionReader(
+                0, 0, TICK, List.of(new SnapshotHistory.Entry(TICK, store.openSnapshot())))
+            .readPrefix(List.of(new ShardReader.Lookup("/key", TICK)))
+            .getFirst()
+            .getLast()
+            .value()
+            .body();
+    assertThat(body == null ? null : body.length).isEqualTo(expectedLength);
   }
 
   private static List<String> listCollidingKeys(
