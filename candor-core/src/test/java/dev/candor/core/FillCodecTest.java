@@ -100,6 +100,7 @@ class FillCodecTest {
       case GRANT ->
           new Grant(
               shard,
+              8,
               random.nextLong(),
               random.nextLong(),
               random.nextLong(),

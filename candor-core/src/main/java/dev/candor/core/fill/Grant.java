@@ -8,6 +8,7 @@ import java.util.List;
 /**
  * The leader's view of a slot, for an edge that reports on it.
  *
+ * @param epoch the leader's; an edge applies the grant of a new log once its stream has that epoch
  * @param bootId the run of the edge that this is meant for
  * @param sentNanos the leader's time, which reports echo
  * @param echoNanos {@link Report#sentNanos} of the report that this answers, or {@code Stamps.NONE}
@@ -19,6 +20,7 @@ import java.util.List;
  */
 public record Grant(
     int shard,
+    long epoch,
     long bootId,
     long sentNanos,
     long echoNanos,
@@ -41,6 +43,7 @@ public record Grant(
   static Grant decode(int shard, WireReader reader) {
     return new Grant(
         shard,
+        reader.readVarLong(),
         reader.readLong(),
         reader.readSignedVarLong(),
         reader.readSignedVarLong(),
@@ -59,6 +62,7 @@ public record Grant(
 
   @Override
   public void encodeFields(WireWriter writer) {
+    writer.writeVarLong(epoch);
     writer.writeLong(bootId);
     writer.writeSignedVarLong(sentNanos);
     writer.writeSignedVarLong(echoNanos);

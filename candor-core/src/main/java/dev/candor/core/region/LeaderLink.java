@@ -34,6 +34,10 @@ final class LeaderLink {
   private LogReceiver log = new LogReceiver(0);
   private RateController rate = new RateController();
   private @Nullable Grant grant;
+
+  /** The grant of a new leader that has overtaken its first delta. */
+  private @Nullable Grant earlyGrant;
+
   private long reportedEpoch;
   private long reportNanos = Stamps.NONE;
   private long activityNanos = Stamps.NONE;
@@ -90,6 +94,25 @@ final class LeaderLink {
     if (sender.role() == Role.ORIGIN && Stamps.isFresh(received.echoNanos(), nowNanos)) {
       route.onDirectGrant();
     }
+    if (received.log().id() > getLogId() && received.epoch() != getEpoch()) {
+      earlyGrant = received;
+    } else {
+      applyGrant(received, nowNanos);
+    }
+  }
+
+  /** Applies an early grant once the stream has its epoch, and returns whether it did. */
+  boolean tryApplyEarlyGrant(long nowNanos) {
+    Grant received = earlyGrant;
+    if (received == null || received.log().id() <= getLogId() || received.epoch() != getEpoch()) {
+      return false;
+    }
+    earlyGrant = null;
+    applyGrant(received, nowNanos);
+    return true;
+  }
+
+  private void applyGrant(Grant received, long nowNanos) {
     if (received.log().id() > getLogId()) {
       log = new LogReceiver(received.log().id());
       rate = new RateController();
@@ -106,6 +129,7 @@ final class LeaderLink {
       roundTripNanos = Math.clamp(nowNanos - received.echoNanos(), 0, Stamps.LEASE_NANOS);
       rate.recordRoundTrip(
           nowNanos - received.echoNanos(),
+          context.peers().getRoundTripNanos(),
           received.log().sentCount(),
           MIN_EDGE_BYTES_PER_SECOND / context.assignment().getMaxSlotCount(),
           nowNanos);

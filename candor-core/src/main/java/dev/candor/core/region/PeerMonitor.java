@@ -49,6 +49,7 @@ final class PeerMonitor {
   private final Map<Peer, Probe> probes = new LinkedHashMap<>();
   private long pollNanos = Stamps.NONE;
   private long runningNanos;
+  private long roundTripNanos;
 
   PeerMonitor(Peer self, Network network, MemberView members) {
     this.self = self;
@@ -61,6 +62,11 @@ final class PeerMonitor {
   /** Reads a clock that stops while this edge is paused, and so receives nothing. */
   long getRunningNanos() {
     return runningNanos;
+  }
+
+  /** Returns the round trip of the last answered ping, which includes this edge's backlog. */
+  long getRoundTripNanos() {
+    return roundTripNanos;
   }
 
   /** Pings {@code peer} until it answers, or has not been needed for 8 s. */
@@ -164,6 +170,7 @@ final class PeerMonitor {
           if (peer.address().equals(sender.address())
               && ping.sentNanos() >= probe.unansweredSinceNanos
               && ping.sentNanos() <= runningNanos) {
+            roundTripNanos = runningNanos - ping.sentNanos();
             probe.isReplaced = peer.bootId() != sender.bootId();
             probe.unansweredSinceNanos = probe.isReplaced ? probe.unansweredSinceNanos : ANSWERED;
           }

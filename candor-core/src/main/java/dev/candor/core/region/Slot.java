@@ -128,6 +128,9 @@ final class Slot {
 
   /** Returns the time by which it must be called again. */
   long poll(boolean hasPeer, boolean hasScanned, long nowNanos) {
+    if (link.tryApplyEarlyGrant(nowNanos)) {
+      scheduleDuties();
+    }
     if (nowNanos < dueNanos && !hasScanned && !flights.hasStreamAdvanced()) {
       return dueNanos;
     }

@@ -70,6 +70,7 @@ final class RegionFixture implements ShardReader, MemberView {
   Predicate<QueuedNetwork.Envelope> isDelayed = _ -> false;
   Predicate<QueuedNetwork.Envelope> isLost = _ -> false;
   PushPolicy pushPolicy = PushPolicy.RECENT;
+  boolean isLeading = true;
 
   private final List<Address> stoppedAddresses = new ArrayList<>();
   final FillService service;
@@ -235,7 +236,9 @@ final class RegionFixture implements ShardReader, MemberView {
 
   @Override
   public ShardReader.Seal getSeal() {
-    return new ShardReader.Seal(new Lineage(0, epochs.getLast().epoch(), 0), tick, getNowNanos());
+    return !isLeading
+        ? null
+        : new ShardReader.Seal(new Lineage(0, epochs.getLast().epoch(), 0), tick, getNowNanos());
   }
 
   @Override

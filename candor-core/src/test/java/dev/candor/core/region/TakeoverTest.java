@@ -151,6 +151,26 @@ class TakeoverTest {
     assertReadAwaits(owner, OTHER_KEY);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 50})
+  void newLeaderAnswersBeforeAReportOfItsEpoch(int streamDelayMillis) {
+    Report keepAlive =
+        (Report)
+            region.deliveredMessages.stream().filter(Report.class::isInstance).toList().getFirst();
+    region.isLost = matchType(Report.class);
+    region.isLeading = false;
+    region.service.onMessage(owner.peer(), keepAlive, 0);
+    region.isLeading = true;
+    region.changeLeader();
+    region.laggingEdges.add(owner);
+    List<Object> read = region.startRead(reader, OTHER_KEY);
+    region.runMillis(streamDelayMillis);
+    region.laggingEdges.clear();
+    region.runMillis(30);
+    assertThat(read).containsExactly(region.getVersion(OTHER_KEY));
+    assertThat(region.fillLog).hasSize(2);
+  }
+
   @Test
   void deposedLeaderSendsWhatItHasAnswered() {
     region.isLost = matchType(Report.class);

@@ -7,8 +7,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Chooses the rate that a receiver grants to its log. It backs off to below the delivered rate when
- * a queue stands on the path or the loss is heavy, and ignores light random loss. The round trip
- * includes the receiver's own backlog, so an overloaded owner also gets fewer pushes.
+ * a queue stands on the path or the loss is heavy, and ignores light random loss. Delay in the
+ * receiver is no reason: a request costs it more than the pushes that it replaces.
  */
 public final class RateController {
   static final int INITIAL_BYTES_PER_SECOND = 8 << 20;
@@ -48,9 +48,14 @@ public final class RateController {
 
   /**
    * Records the round trip of a report, at whose answer {@code sentCount} segments had been sent.
+   * The receiver itself may have caused {@code localDelayNanos} of it.
    */
   public void recordRoundTrip(
-      long roundTripNanos, long sentCount, int minBytesPerSecond, long nowNanos) {
+      long roundTripNanos,
+      long localDelayNanos,
+      long sentCount,
+      int minBytesPerSecond,
+      long nowNanos) {
     if (nowNanos - basePeriodStartNanos > BASE_PERIOD_NANOS) {
       basePeriodStartNanos = nowNanos;
       previousBaseNanos = baseNanos;
@@ -60,7 +65,7 @@ public final class RateController {
       intervalStartNanos = nowNanos - roundTripNanos;
     }
     baseNanos = Math.min(baseNanos, roundTripNanos);
-    intervalMinNanos = Math.min(intervalMinNanos, roundTripNanos);
+    intervalMinNanos = Math.min(intervalMinNanos, roundTripNanos - localDelayNanos);
     long pathNanos = Math.min(baseNanos, previousBaseNanos);
     long elapsedNanos = nowNanos - intervalStartNanos;
     // One late sample is a pause of either node, not a standing queue.

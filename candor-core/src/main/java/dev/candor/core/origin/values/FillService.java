@@ -30,6 +30,8 @@ public final class FillService implements StateMachine {
 
   private record SealedTick(Position position, List<Fill> changes) {}
 
+  private record ReceivedReport(Peer edge, Report report, @Nullable Address detour) {}
+
   private final LeaderContext context;
   private final Map<String, RegionSlot> slots = new LinkedHashMap<>();
 
@@ -38,6 +40,12 @@ public final class FillService implements StateMachine {
    * again.
    */
   private final List<RegionSlot> drainingSlots = new ArrayList<>();
+
+  /**
+   * The last report of each region without a slot. Owners also report to followers, so a new leader
+   * sends their grants with its first delta, which saves a round trip.
+   */
+  private final Map<String, ReceivedReport> unansweredReports = new LinkedHashMap<>();
 
   private final Set<String> loadingRegions = new HashSet<>();
   private final List<SealedTick> unpushedTicks = new ArrayList<>();
@@ -82,7 +90,7 @@ public final class FillService implements StateMachine {
 
   @Override
   public void onMessage(Peer sender, Message message, long nowNanos) {
-    if (message instanceof FillMessage fill && fill.shard() == context.shard() && isServing()) {
+    if (message instanceof FillMessage fill && fill.shard() == context.shard()) {
       if (fill instanceof LogMessage.Detour(Peer edge, FillMessage relayed)) {
         dispatchMessage(edge, relayed, sender.address(), nowNanos);
       } else {
@@ -103,6 +111,7 @@ public final class FillService implements StateMachine {
       hasUnflushedDelta = false;
       return nowNanos;
     }
+    answerReports(nowNanos);
     for (SealedTick tick : unpushedTicks) {
       List<PushFilter.Offer> offers = listOffers(tick.changes, nowNanos);
       slots.values().forEach(slot -> slot.pushValues(tick.position, offers, nowNanos));
@@ -129,26 +138,44 @@ public final class FillService implements StateMachine {
 
   private void dispatchMessage(
       Peer edge, FillMessage message, @Nullable Address detour, long nowNanos) {
-    RegionSlot slot = slots.get(edge.region());
-    if (message instanceof Report report && report.epoch() == epoch) {
-      if (slot == null) {
-        loadSlot(edge.region(), nowNanos);
-      } else {
+    RegionSlot slot = isServing() ? slots.get(edge.region()) : null;
+    if (message instanceof Report report) {
+      if (slot != null && report.epoch() == epoch) {
         slot.onReport(edge, report, detour, nowNanos);
+      } else if (slot == null && unansweredReports.size() < MAX_REGION_COUNT) {
+        unansweredReports.put(edge.region(), new ReceivedReport(edge, report, detour));
       }
     } else if (message instanceof LogMessage.Request request && slot != null) {
       slot.onRequest(edge, request, nowNanos);
     }
   }
 
+  private void answerReports(long nowNanos) {
+    for (ReceivedReport received : List.copyOf(unansweredReports.values())) {
+      String region = received.edge.region();
+      RegionSlot slot = slots.get(region);
+      if (slot == null) {
+        loadSlot(region, nowNanos);
+      } else {
+        unansweredReports.remove(region);
+        slot.onReport(received.edge, received.report, received.detour, nowNanos);
+      }
+    }
+  }
+
   private void loadSlot(String region, long nowNanos) {
     long loadEpoch = epoch;
-    if (slots.size() + loadingRegions.size() < MAX_REGION_COUNT && loadingRegions.add(region)) {
+    if (epoch != 0
+        && slots.size() + loadingRegions.size() < MAX_REGION_COUNT
+        && loadingRegions.add(region)) {
       context
           .grants()
           .loadGrant(
               region,
               stored -> {
+                if (stored == null) {
+                  unansweredReports.remove(region);
+                }
                 if (epoch == loadEpoch
                     && loadingRegions.remove(region)
                     && stored != null

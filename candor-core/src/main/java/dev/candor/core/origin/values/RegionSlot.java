@@ -74,7 +74,8 @@ final class RegionSlot {
       if (election.isContested() || getOwner() == null) {
         runElection(nowNanos);
       }
-      sendGrant(reporter, report.sentNanos(), detour, nowNanos);
+      boolean isCurrent = report.epoch() == context.getPosition().lineage().epoch();
+      sendGrant(reporter, isCurrent ? report.sentNanos() : Stamps.NONE, detour, nowNanos);
     }
   }
 
@@ -103,6 +104,7 @@ final class RegionSlot {
     int skippedCount = fills.size();
     Reporter owner = getOwner();
     if (owner != null
+        && owner.echoNanos != Stamps.NONE
         && owner.getOverdueNanos(nowNanos) < MAX_PUSH_OVERDUE_NANOS
         && owner.report.candidacy().roundTripNanos() < Stamps.LEASE_NANOS) {
       fills =
@@ -228,6 +230,7 @@ final class RegionSlot {
     reporter.send(
         new Grant(
             context.shard(),
+            context.getPosition().lineage().epoch(),
             reporter.peer.bootId(),
             nowNanos,
             echoNanos,

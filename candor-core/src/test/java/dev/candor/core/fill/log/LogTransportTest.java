@@ -44,6 +44,7 @@ class LogTransportTest {
   private double lossRatio;
   private long nowNanos;
   private long echoNanos;
+  private long localDelayNanos;
   private long linkFreeNanos;
   private long sentBytes;
 
@@ -53,6 +54,14 @@ class LogTransportTest {
     runSeconds(20, true);
 
     assertThat(getExcessMillis(0.995)).isLessThan(20);
+    assertThat(rate.getBytesPerSecond()).isEqualTo(RateController.INITIAL_BYTES_PER_SECOND);
+  }
+
+  @Test
+  void slowReceiverKeepsItsRate() {
+    runSeconds(1, true);
+    localDelayNanos = 200 * MILLISECOND;
+    runSeconds(3, true);
     assertThat(rate.getBytesPerSecond()).isEqualTo(RateController.INITIAL_BYTES_PER_SECOND);
   }
 
@@ -222,7 +231,12 @@ class LogTransportTest {
                   100,
                   () -> {
                     echoNanos = grantNanos;
-                    rate.recordRoundTrip(nowNanos - reportNanos, sentCount, 64 << 10, nowNanos);
+                    rate.recordRoundTrip(
+                        nowNanos - reportNanos + localDelayNanos,
+                        localDelayNanos,
+                        sentCount,
+                        64 << 10,
+                        nowNanos);
                   });
             }));
   }
