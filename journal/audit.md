@@ -361,3 +361,15 @@ them, because that depends on the machine. A version that did fail on them was t
 | `PageProxyIT`'s truncated page; `HotKeyRunTest`'s bound on bodies; `ReorderBufferTest`'s 20 s | Weaker. Replaced by two deterministic cases, a bound for each policy, and an 18 s gap in `DisseminationTest` |
 | A live delta no longer overtakes a repair of its own shard | The test went with the mechanism; pacing bounds the wait to 150 ms |
 | `SequencerTest` expects live leases 7.9 s into a stalled commit, not 11 s | The old assertion was the defect |
+
+## The audit on separate machines
+
+A model that wrote none of the product ran both audits at `7728ee8`. `make audit` passed on 6 cores: 560 s with replicas, 419 s with single copies, 86 s for addresses and
+289 s for PostgreSQL. The first run of `candor-cli/fleet-audit` recorded 14.0 million operations, and **failed**. Its history and its counts of cases were not kept.
+
+| Promise | Finding at `7728ee8` |
+| --- | --- |
+| integrity | Two empty replicas adopted the history of the third, whose directory came from another cluster |
+| convergence | A shard took 14 to 17 s to resume after a power loss of all three replicas |
+| commit order | 61 violations after an origin's wall clock stepped by a day. `docs/postgres.md` documented a fallback for that, but the promises did not |
+| no resurrection | 2 violations, which match the defect that `ee59856` fixed |

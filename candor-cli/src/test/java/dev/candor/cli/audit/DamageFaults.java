@@ -87,7 +87,7 @@ final class DamageFaults {
    * Kills all replicas of a shard, and ends each Raft log with half an entry, as a power loss can.
    */
   static void tearLogs(FaultContext context) throws Exception {
-    List<ClusterManifest.Node> replicas = context.listReplicas(context.drawLeader().shard());
+    List<ClusterManifest.Node> replicas = context.drawReplicas();
     List<Path> segments = new ArrayList<>();
     context.killNodes(
         replicas.stream().map(ClusterManifest.Node::name).toList(),

@@ -13,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import org.awaitility.core.ConditionTimeoutException;
 
@@ -26,10 +27,29 @@ final class DiskFaults {
     context.recordDegradation(
         origin.name(),
         () -> {
-          runCommand("prlimit", "--pid", Long.toString(origin.pid()), "--fsize=0:");
+          runCommand("prlimit", "--pid", Long.toString(getPid(context, origin)), "--fsize=0:");
           context.holdFault();
           context.killNodes(List.of(origin.name()), () -> {});
         });
+  }
+
+  /** A fleet's manifest has no process IDs; its origins are children of {@code fleet up}. */
+  private static long getPid(FaultContext context, ClusterManifest.Node origin) throws IOException {
+    if (origin.pid() != 0) {
+      return origin.pid();
+    }
+    String launcherPid = Files.readString(context.cluster().getDataDirectory().resolve("up.pid"));
+    return ProcessHandle.of(Long.parseLong(launcherPid.strip()))
+        .orElseThrow()
+        .children()
+        .filter(
+            child ->
+                child.info().arguments().stream()
+                    .flatMap(Arrays::stream)
+                    .anyMatch(("--name=" + origin.name())::equals))
+        .findAny()
+        .orElseThrow()
+        .pid();
   }
 
   /** Delays each fsync of the leader by up to twice a lease. */
@@ -66,11 +86,7 @@ final class DiskFaults {
 
   /** Empties the disk of each replica of one shard in turn. */
   static void wipeDisks(FaultContext context) throws Exception {
-    List<ClusterManifest.Node> replicas =
-        context.victim() == null
-            ? context.listReplicas(context.drawLeader().shard())
-            : List.of(context.victim());
-    for (ClusterManifest.Node origin : replicas) {
+    for (ClusterManifest.Node origin : context.drawReplicas()) {
       replaceDisk(context, origin, Files.createDirectory(createScratchPath(context)));
     }
   }

@@ -113,7 +113,6 @@ record FaultContext(
   }
 
   static ClusterManifest.Node findLeader(LocalCluster cluster, int shard) {
-    String key = cluster.findKey("/leader-probe/", shard);
     return await("a leader of shard " + shard)
         .atMost(Duration.ofNanos(Promise.CONVERGENCE_NANOS))
         .until(
@@ -123,14 +122,24 @@ record FaultContext(
                         node ->
                             node.shard() == shard
                                 && node.state().equals("running")
-                                && cluster.get(node, key).statusCode() == 404)
+                                && isLeader(cluster, node))
                     .findFirst(),
             Optional::isPresent)
         .orElseThrow();
   }
 
+  static boolean isLeader(LocalCluster cluster, ClusterManifest.Node origin) {
+    return cluster.get(origin, cluster.findKey("/leader-probe/", origin.shard())).statusCode()
+        == 404;
+  }
+
   List<ClusterManifest.Node> listReplicas(int shard) {
     return cluster.getOrigins().stream().filter(origin -> origin.shard() == shard).toList();
+  }
+
+  /** Returns the replicas of a random shard, or only the victim. */
+  List<ClusterManifest.Node> drawReplicas() {
+    return victim != null ? List.of(victim) : listReplicas(drawLeader().shard());
   }
 
   List<String> listNames(Predicate<ClusterManifest.Node> condition) {

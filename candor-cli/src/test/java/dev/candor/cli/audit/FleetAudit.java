@@ -3,6 +3,7 @@ package dev.candor.cli.audit;
 import static dev.candor.cli.audit.FaultScenario.EMPTY_DISK;
 import static dev.candor.cli.audit.FaultScenario.FLIPPED_BIT;
 import static dev.candor.cli.audit.FaultScenario.FOREIGN_DIRECTORY;
+import static dev.candor.cli.audit.FaultScenario.FULL_DISK;
 import static dev.candor.cli.audit.FaultScenario.KILL_EDGE;
 import static dev.candor.cli.audit.FaultScenario.KILL_LEADER;
 import static dev.candor.cli.audit.FaultScenario.LATE_WRITE_AT_LEADER;
@@ -15,11 +16,13 @@ import static dev.candor.cli.audit.FaultScenario.PAUSE_LEADER;
 import static dev.candor.cli.audit.FaultScenario.PAUSE_LEADER_INTERMITTENTLY;
 import static dev.candor.cli.audit.FaultScenario.STOP_EDGE;
 import static dev.candor.cli.audit.FaultScenario.STOP_LEADER;
+import static dev.candor.cli.audit.FaultScenario.TORN_LOGS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.candor.bench.clock.RunClock;
 import dev.candor.bench.cluster.Cluster;
+import dev.candor.checker.Event;
 import dev.candor.checker.HistoryWriter;
 import dev.candor.cli.LocalCluster;
 import dev.candor.cli.audit.AuditTraffic.Backends;
@@ -27,19 +30,24 @@ import dev.candor.cli.cluster.ClusterManifest;
 import dev.candor.cli.cluster.ClusterManifest.Node;
 import dev.candor.server.security.CredentialFiles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -56,6 +64,8 @@ import picocli.CommandLine.Option;
 final class FleetAudit {
   private static final Duration ROUND = Duration.ofSeconds(60);
   private static final Duration MAX_FAULT_DELAY = Duration.ofSeconds(8);
+  private static final Duration LEADER_CHECK_ADVANCE = Duration.ofSeconds(3);
+  private static final Duration CLOCK_ERROR = Duration.ofMillis(100);
   private static final Duration START_TIMEOUT = Duration.ofMinutes(10);
 
   /** The scenarios that need only their victim's machine. */
@@ -69,13 +79,26 @@ final class FleetAudit {
           EMPTY_DISK,
           FLIPPED_BIT,
           FOREIGN_DIRECTORY,
-          LATE_WRITE_AT_LEADER);
+          LATE_WRITE_AT_LEADER,
+          FULL_DISK,
+          TORN_LOGS);
+
+  /** These hit whichever replica leads. None loses data, so two replicas may both take one. */
+  private static final Set<FaultScenario> LEADER_SCENARIOS =
+      Set.of(
+          KILL_LEADER,
+          STOP_LEADER,
+          PAUSE_LEADER,
+          PAUSE_LEADER_INTERMITTENTLY,
+          LATE_WRITE_AT_LEADER,
+          FULL_DISK);
 
   private static final List<FaultScenario> EDGE_SCENARIOS =
       List.of(
           KILL_EDGE, STOP_EDGE, PAUSE_EDGE, PAUSE_EDGE_LONG, PAUSE_EDGE_INTERMITTENTLY, OVERLOAD);
 
-  private record ScheduledFault(long delayNanos, FaultScenario scenario, Node victim, long seed) {}
+  private record ScheduledFault(
+      int round, long delayNanos, FaultScenario scenario, Node victim, long seed) {}
 
   /** The flags that describe the application and the databases on the collector. */
   static final class BackendOptions {
@@ -107,6 +130,14 @@ final class FleetAudit {
   @Command(name = "config", description = "Print the settings for 'fleet up --config'.")
   void printConfig(@CommandLine.Mixin BackendOptions options) throws IOException {
     System.out.print(options.createBackends().formatConfig());
+  }
+
+  @Command(name = "foreign", description = "Create the data directories of a second cluster.")
+  void createForeignCluster(
+      @Option(names = "--data-dir", required = true) Path dataDirectory,
+      @Option(names = "--shards", required = true) int shardCount)
+      throws IOException {
+    ForeignFaults.startCluster(dataDirectory, shardCount, 3).close();
   }
 
   @Command(name = "load", description = "Run the backends, and the clients once the fleet is up.")
@@ -144,37 +175,36 @@ final class FleetAudit {
   @Command(name = "faults", description = "Inject and record the faults of this machine's nodes.")
   void runFaults(
       @Option(names = "--data-dir", required = true) Path dataDirectory,
-      @Option(names = "--history-file", required = true) Path historyFile,
+      @Option(names = "--history-dir", required = true) Path historyDirectory,
       @Option(names = "--start", required = true, description = "In seconds since the Unix epoch.")
           long startSeconds,
-      @Option(names = "--rounds", required = true) int roundCount)
+      @Option(names = "--rounds", required = true) int roundCount,
+      @Option(names = "--skip", split = ",", defaultValue = "", paramLabel = "HOST:ROUND")
+          Set<String> skippedRounds)
       throws Exception {
     Cluster.Fleet fleet = Cluster.read(dataDirectory).fleet();
     RunClock clock = RunClock.createSystemClock();
-    Guarantees guarantees = new Guarantees();
     try (LocalCluster cluster = attachFleet(dataDirectory);
-        var history = new HistoryWriter(historyFile);
         var threads = Executors.newCachedThreadPool()) {
       List<Callable<Void>> tasks = new ArrayList<>();
       for (ScheduledFault fault : createSchedule(cluster.getManifest(), roundCount)) {
         String host =
             fault.scenario == OVERLOAD ? fleet.hosts().getFirst() : fault.victim.url().getHost();
-        if (host.equals(fleet.ownHost())) {
+        long roundNanos = TimeUnit.SECONDS.toNanos(startSeconds) + fault.round * ROUND.toNanos();
+        if (host.equals(fleet.ownHost())
+            && roundNanos > clock.getNanos()
+            && !isSkipped(fault, cluster.getOrigins(), skippedRounds)) {
           var context =
               new FaultContext(
                   cluster,
                   clock,
-                  history,
+                  event -> writeEvent(historyDirectory, event),
                   new SplittableRandom(fault.seed),
-                  guarantees,
+                  new Guarantees(),
                   fault.victim);
           tasks.add(
               () -> {
-                clock.sleepUntil(TimeUnit.SECONDS.toNanos(startSeconds) + fault.delayNanos);
-                synchronized (fault.victim) {
-                  System.out.println(fault.scenario + " of " + fault.victim.name());
-                  fault.scenario.run(context);
-                }
+                runFault(fault, context, roundNanos);
                 return null;
               });
         }
@@ -182,10 +212,54 @@ final class FleetAudit {
       for (Future<Void> result : threads.invokeAll(tasks)) {
         result.get();
       }
-    } finally {
-      System.out.println(guarantees.formatTable());
     }
-    assertThat(guarantees.getExamples()).isEmpty();
+  }
+
+  /** An overloaded edge must serve some misses, so that scenario also needs a running origin. */
+  private static boolean isSkipped(
+      ScheduledFault fault, List<Node> origins, Set<String> skippedRounds) {
+    Predicate<Node> isDown =
+        node -> skippedRounds.contains(node.url().getHost() + ":" + fault.round);
+    return isDown.test(fault.victim)
+        || (fault.scenario == OVERLOAD && origins.stream().allMatch(isDown));
+  }
+
+  /** Prints its results at once, because a power loss may end this process. */
+  private static void runFault(ScheduledFault fault, FaultContext context, long roundNanos)
+      throws InterruptedException {
+    context.clock().sleepUntil(roundNanos - LEADER_CHECK_ADVANCE.toNanos());
+    String label = fault.scenario + " of " + fault.victim.name() + " in round " + fault.round;
+    try {
+      if (LEADER_SCENARIOS.contains(fault.scenario)
+          && !FaultContext.isLeader(context.cluster(), fault.victim)) {
+        return;
+      }
+      context.clock().sleepUntil(roundNanos + fault.delayNanos);
+      synchronized (fault.victim) {
+        System.out.println(Instant.EPOCH.plusNanos(context.clock().getNanos()) + " " + label);
+        fault.scenario.run(context);
+        if (Set.of(OLD_DISK, FLIPPED_BIT).contains(fault.scenario)) {
+          // A later power loss must not truncate the files that the audit wrote.
+          DiskFaults.runCommand("sync", "--file-system", fault.victim.dataDir());
+        }
+      }
+    } catch (Exception | AssertionError e) {
+      System.out.println("failed scenario: " + label);
+      e.printStackTrace(System.out);
+    }
+    if (!context.guarantees().getCheckedGuarantees().isEmpty()) {
+      System.out.println(context.guarantees().formatTable());
+    }
+  }
+
+  /** Each event gets a file, because a power loss would drop a writer's buffer. */
+  private static void writeEvent(Path historyDirectory, Event event) {
+    Path file = historyDirectory.resolve("fault-" + UUID.randomUUID() + ".jsonl");
+    try (var history = new HistoryWriter(file, 0, CLOCK_ERROR.toNanos())) {
+      history.accept(event);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Takes the scenarios in turn, so that a few rounds cover them all. */
@@ -201,17 +275,26 @@ final class FleetAudit {
       }
       List<Node> replicas =
           manifest.origins().stream().filter(origin -> origin.shard() == shard).toList();
-      long roundNanos = index / shardCount * ROUND.toNanos();
-      faults.add(
-          new ScheduledFault(
-              roundNanos + random.nextLong(MAX_FAULT_DELAY.toNanos()),
-              ORIGIN_SCENARIOS.get(index % ORIGIN_SCENARIOS.size()),
-              replicas.get(random.nextInt(replicas.size())),
-              random.nextLong()));
+      int round = index / shardCount;
+      FaultScenario scenario = ORIGIN_SCENARIOS.get(index % ORIGIN_SCENARIOS.size());
+      List<Node> victims =
+          LEADER_SCENARIOS.contains(scenario)
+              ? replicas
+              : List.of(replicas.get(random.nextInt(replicas.size())));
+      for (Node victim : victims) {
+        faults.add(
+            new ScheduledFault(
+                round,
+                random.nextLong(MAX_FAULT_DELAY.toNanos()),
+                scenario,
+                victim,
+                random.nextLong()));
+      }
       if (shard < edges.size()) {
         faults.add(
             new ScheduledFault(
-                roundNanos + random.nextLong(MAX_FAULT_DELAY.toNanos()),
+                round,
+                random.nextLong(MAX_FAULT_DELAY.toNanos()),
                 EDGE_SCENARIOS.get(index % EDGE_SCENARIOS.size()),
                 edges.get(shard),
                 random.nextLong()));

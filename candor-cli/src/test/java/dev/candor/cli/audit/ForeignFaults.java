@@ -21,6 +21,9 @@ import java.util.regex.Pattern;
 final class ForeignFaults {
   private static final int KEY_COUNT = 50;
 
+  /** A stopped second cluster, for machines that cannot start one under load; otherwise null. */
+  private static final String PREPARED_DIRECTORY = System.getProperty("audit.foreign-dir");
+
   private ForeignFaults() {}
 
   /** Starts the leader on the directory of the other cluster's replica, and then on its own. */
@@ -31,10 +34,7 @@ final class ForeignFaults {
     context.killNodes(
         List.of(origin.name()),
         () -> {
-          Path foreignDirectory;
-          try (LocalCluster foreign = startForeignCluster(context)) {
-            foreignDirectory = Path.of(foreign.getNode(origin.name()).dataDir());
-          }
+          Path foreignDirectory = createForeignDirectory(context, origin.name());
           Path ownDirectory =
               Files.move(Path.of(origin.dataDir()), DiskFaults.createScratchPath(context));
           Files.move(foreignDirectory, Path.of(origin.dataDir()));
@@ -105,16 +105,10 @@ final class ForeignFaults {
   private static LocalCluster startForeignCluster(FaultContext context) throws IOException {
     long startNanos = context.clock().getNanos();
     LocalCluster foreign =
-        LocalCluster.start(
+        startCluster(
             DiskFaults.createScratchPath(context),
-            "--regions=1",
-            "--edges-per-region=1",
-            "--shards=" + context.cluster().getShardCount(),
-            "--replicas=" + context.listReplicas(0).size());
-    for (int index = 0; index < KEY_COUNT; index++) {
-      String key = AuditWorkload.formatKey(index);
-      await().pollDelay(Duration.ZERO).until(() -> foreign.put(key, "foreign").statusCode() == 204);
-    }
+            context.cluster().getShardCount(),
+            context.listReplicas(0).size());
     context
         .schedule()
         .accept(
@@ -125,5 +119,33 @@ final class ForeignFaults {
                 startNanos,
                 context.clock().getNanos()));
     return foreign;
+  }
+
+  static LocalCluster startCluster(Path directory, int shardCount, int replicaCount)
+      throws IOException {
+    LocalCluster foreign =
+        LocalCluster.start(
+            directory,
+            "--regions=1",
+            "--edges-per-region=1",
+            "--shards=" + shardCount,
+            "--replicas=" + replicaCount);
+    for (int index = 0; index < KEY_COUNT; index++) {
+      String key = AuditWorkload.formatKey(index);
+      await().pollDelay(Duration.ZERO).until(() -> foreign.put(key, "foreign").statusCode() == 204);
+    }
+    return foreign;
+  }
+
+  private static Path createForeignDirectory(FaultContext context, String originName)
+      throws IOException {
+    if (PREPARED_DIRECTORY != null) {
+      Path copy = DiskFaults.createScratchPath(context);
+      DiskFaults.runCommand("cp", "-R", PREPARED_DIRECTORY + "/" + originName, copy.toString());
+      return copy;
+    }
+    try (LocalCluster foreign = startForeignCluster(context)) {
+      return Path.of(foreign.getNode(originName).dataDir());
+    }
   }
 }

@@ -109,13 +109,13 @@ final class PartialFaults {
         });
   }
 
-  /** Floods one edge with misses. All nodes share its processors, so all count as degraded. */
+  /** Floods one edge with misses. The nodes that share its processors count as degraded. */
   static void overloadEdge(FaultContext context) throws Exception {
     ClusterManifest.Node edge = context.drawEdge();
     Map<Integer, Histogram> millisByStatus = new ConcurrentSkipListMap<>();
     context.recordFault(
         Fault.Kind.DEGRADE,
-        listOtherRegions(context, ""),
+        context.victim() == null ? listOtherRegions(context, "") : List.of(edge.name()),
         List.of(),
         () -> {},
         () -> sendMisses(context, edge, millisByStatus),
