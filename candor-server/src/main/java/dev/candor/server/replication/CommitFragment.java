@@ -31,6 +31,8 @@ record CommitFragment(
   /** Loads Zstandard's native library through {@code directory}, since /tmp may be noexec. */
   static void loadLibrary(DataDirectory directory) {
     Native.load(directory.getRoot().toFile());
+    // The first call links its functions, which would delay a commit by over 100 ms.
+    var _ = Zstd.decompress(Zstd.compress(new byte[1], 1));
   }
 
   static List<CommitFragment> split(long term, Mutations mutations) {

@@ -23,6 +23,7 @@ import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.util.JavaUtils;
 import org.apache.ratis.util.Timestamp;
@@ -95,6 +96,7 @@ final class RaftReplica implements AutoCloseable {
             .build();
     try {
       server.start();
+      replayLog(stateMachine);
     } catch (IOException | RuntimeException e) {
       server.close();
       stateMachine.close();
@@ -109,6 +111,32 @@ final class RaftReplica implements AutoCloseable {
     isRunning = true;
     prober.start();
     Thread.ofPlatform().name("replica-election").daemon().start(this::runElectionTimer);
+  }
+
+  /**
+   * Applies the log before the node takes requests. Ratis would wait for an election, and so replay
+   * it while the clients' retries take the CPU.
+   *
+   * <p>A leader submits an entry only once the previous one is committed. The exception is an entry
+   * that it built in an earlier term, and no two of those are adjacent.
+   */
+  private static void replayLog(ShardStateMachine stateMachine) throws IOException {
+    RaftServer.Division division = stateMachine.getDivision();
+    RaftLog log = division.getRaftLog();
+    Timestamp start = Timestamp.currentTime();
+    for (long index = log.getNextIndex() - 1; index - 2 > log.getLastCommittedIndex(); index--) {
+      if (log.get(index).hasStateMachineLogEntry()) {
+        log.updateCommitIndex(index - 2, division.getInfo().getCurrentTerm(), false);
+      }
+    }
+    while (division.getInfo().isAlive()
+        && division.getInfo().getLastAppliedIndex() < log.getLastCommittedIndex()) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+    }
+    LOGGER.info(
+        "Replayed the log up to index {} in {} ms",
+        log.getLastCommittedIndex(),
+        start.elapsedTimeMs());
   }
 
   private long getElectionTimeoutNanos() {

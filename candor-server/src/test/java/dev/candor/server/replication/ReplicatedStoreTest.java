@@ -7,6 +7,7 @@ import dev.candor.core.origin.Mutations;
 import dev.candor.core.origin.StampAuthority;
 import dev.candor.core.origin.StoreSnapshot;
 import dev.candor.server.store.CommitLog;
+import dev.candor.server.store.StoreFiles;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -57,6 +58,41 @@ class ReplicatedStoreTest extends ReplicaCluster {
     } finally {
       CodeInjectionForTesting.remove(injectionPoint);
     }
+  }
+
+  @Test
+  void restartedReplicaReplaysItsLogWithoutPeers() throws Exception {
+    for (int key = 0; key < 8; key++) {
+      write(key, 10);
+    }
+    waitUntilApplied();
+    Replica restarted = replicas.getFirst();
+    long appliedIndex = (long) restarted.store.getDetails().get("applied_index");
+    for (Replica replica : replicas) {
+      replica.stop();
+    }
+
+    restarted.start();
+
+    assertThat((long) restarted.store.getDetails().get("applied_index"))
+        .isGreaterThanOrEqualTo(appliedIndex - 2);
+  }
+
+  @Test
+  void restartedLeaderReplaysNoEntryThatOnlyItHas() throws Exception {
+    Replica leader = write(1, 10);
+    CommitLog log = leader.log;
+    isolate(leader);
+    assertThat(log.append(createPut(1, new byte[20]))).isFalse();
+    leader.stop();
+    write(2, 10);
+
+    leader.start();
+    isolate(null);
+    await().atMost(TIMEOUT).until(leader.store::isCurrent);
+
+    leader.store.createCheckpoint(root.resolve("copy"));
+    assertThat(StoreFiles.readKey(root.resolve("copy"), createKey(1))).hasSize(10);
   }
 
   @Test
