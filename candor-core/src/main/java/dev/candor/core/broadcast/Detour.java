@@ -14,6 +14,7 @@ final class Detour {
 
   private @Nullable Address address;
   private long directNanos = Stamps.NONE;
+  private long lateNanos = Stamps.NONE;
   private long impairedNanos = Stamps.NONE;
   private long trialEndNanos = Stamps.NONE;
   private long firstOfferNanos = Stamps.NONE;
@@ -48,6 +49,12 @@ final class Detour {
     impairedNanos = nowNanos;
     trialEndNanos = nowNanos + TRIAL_NANOS;
     return true;
+  }
+
+  /** Returns whether the direct path has not been late for the time of a trial. */
+  boolean checkDirectPath(boolean isLate, long nowNanos) {
+    lateNanos = isLate ? nowNanos : lateNanos;
+    return nowNanos - lateNanos >= TRIAL_NANOS;
   }
 
   /** Ends the detour once the direct path has held, and returns whether it did. */

@@ -136,9 +136,7 @@ public final class Disseminator implements StateMachine {
       }
       receivers.get(shard).acceptDelta(delta, upstream, stripe, nowNanos);
     }
-    if (upstream.isAcknowledgementDue) {
-      upstreams.sendSubscribe(upstream, upstream.shards, stripes, nowNanos);
-    }
+    upstreams.sendDueAcknowledgements(stripes, nowNanos);
   }
 
   private void sendDigest(Peer prober, RepairMessage.Probe probe, long nowNanos) {

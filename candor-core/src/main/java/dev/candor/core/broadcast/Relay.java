@@ -147,9 +147,9 @@ final class Relay implements StateMachine {
       }
       subscriber = new Subscriber(this, sender, createChannel(sender));
       subscribers.put(sender.address(), subscriber);
-      channelDeadlineNanos = nowNanos;
     }
     subscriber.applySubscribe(subscribe, nowNanos);
+    channelDeadlineNanos = nowNanos;
     if (subscriber.getShardCount() == 0) {
       subscribers.remove(sender.address());
     } else if (subscriber.isWindowFull()) {
@@ -220,11 +220,11 @@ final class Relay implements StateMachine {
     long heartbeatNanos = settings.getHeartbeatNanos();
     for (Subscriber subscriber : subscribers.values()) {
       // Heartbeats that are nearly due share this wake-up.
-      if (subscriber.isLocal && nowNanos - subscriber.lastPushNanos >= heartbeatNanos * 3 / 4) {
+      if (subscriber.needsHeartbeats && nowNanos - subscriber.lastPushNanos >= heartbeatNanos * 3 / 4) {
         subscriber.sendHeartbeat(nowNanos);
       }
       long timerNanos =
-          subscriber.isLocal
+          subscriber.needsHeartbeats
               ? subscriber.lastPushNanos + heartbeatNanos
               : subscriber.renewedNanos + EXPIRY_NANOS;
       channelDeadlineNanos =

@@ -50,7 +50,9 @@ final class ShardReceiver {
   void acceptChain(EpochChain chain, Upstream upstream, long nowNanos) {
     EpochChain previous = sink.getChain(shard);
     if (sink.acceptChain(shard, chain, nowNanos)) {
-      upstream.isAcknowledgementDue |= !chain.equals(previous);
+if (!chain.equals(previous)) {
+upstream.scheduleAcknowledgement();
+}
     } else if (nowNanos >= nextSeenPositionNanos) {
       nextSeenPositionNanos = nowNanos + Stamps.LEASE_NANOS / 2;
       context.sendToOrigins(
@@ -70,7 +72,7 @@ final class ShardReceiver {
       // Applying it would invalidate entries that this edge has cached since.
       relay.addBackfill(delta);
       updateBackfillTick();
-      upstream.isAcknowledgementDue = true;
+upstream.scheduleAcknowledgement();
       return;
     }
     offerDelta(delta, stripe, nowNanos);
@@ -81,7 +83,9 @@ final class ShardReceiver {
     if (reorderBuffer.isEmpty() && backfillTick == 0) {
       repairSource = null;
     } else if (!isRequestPending(nowNanos)) {
-      if (upstream.isLocal || !isLongGap(nowNanos) || stripe.admitsLongGap(nowNanos)) {
+      if (repairSource == null && !upstream.isLocal && !isLongGap(nowNanos)) {
+        requestRepair(Objects.requireNonNullElse(stripe.findOtherGateway(), upstream), nowNanos);
+      } else if (upstream.isLocal || !isLongGap(nowNanos) || stripe.admitsLongGap(nowNanos)) {
         requestRepair(upstream, nowNanos);
       }
     } else if (upstream.equals(repairSource)
@@ -96,7 +100,7 @@ final class ShardReceiver {
     repairSource = upstream;
     requestNanos = nowNanos;
     requestCount++;
-    upstream.isAcknowledgementDue = true;
+    upstream.scheduleAcknowledgement();
   }
 
   /** Finds what subscribers need from before the log. The next upstream that delivers is asked. */
@@ -104,7 +108,7 @@ final class ShardReceiver {
     backfillTick = relay.findMissingTick(shard);
   }
 
-  Cursor createCursor(Upstream upstream) {
+  Cursor createCursor(Upstream upstream, boolean isStandby) {
     long tick = sink.getReceivedTick(shard);
     if (backfillTick > 0) {
       updateBackfillTick();
@@ -114,7 +118,7 @@ final class ShardReceiver {
         shard,
         Feed.getEpoch(sink.getChain(shard)),
         tick,
-        upstream.equals(repairSource) ? missingTick : 0);
+        upstream.equals(repairSource) ? missingTick : 0, isStandby);
   }
 
   /** Returns whether a long gap is on its way from another region. */

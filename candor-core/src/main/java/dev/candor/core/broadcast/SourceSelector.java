@@ -124,6 +124,11 @@ final class SourceSelector {
     return Stream.concat(parents.stream(), Stream.ofNullable(followed)).toList();
   }
 
+  /** Lists the stripe's other gateways, or none unless this edge is a ranked gateway. */
+  List<Address> listOtherGateways() {
+    return isRankedGateway ? parents : List.of();
+  }
+
   long getFailoverCount() {
     return failoverCount;
   }

@@ -1,5 +1,6 @@
 package dev.candor.core.broadcast;
 
+import java.util.BitSet;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
@@ -40,6 +41,10 @@ final class Stripe {
   private final StreamMonitor monitor;
   private final List<Detour> detours;
   private final RemoteContacts contacts = new RemoteContacts();
+
+  /** The shards whose origins alone keep this gateway current. */
+  private final BitSet directShards = new BitSet();
+
   private TreePosition position = new TreePosition(0, 1, false, List.of(), List.of());
   private @Nullable ReservePosition reserve;
   private List<Address> connectedPeers = List.of();
@@ -103,6 +108,17 @@ final class Stripe {
       Optional.ofNullable(getDetour(shard).getAddress()).ifPresent(sources::add);
     }
     return sources;
+  }
+
+  /** Returns whether {@code source} is another gateway whose copy of the shard is not needed. */
+  boolean isStandby(Address source, int shard) {
+    return directShards.get(shard) && selector.listOtherGateways().contains(source);
+  }
+
+  /** Returns a gateway that can repair a gap without a round trip to the origin. */
+  @Nullable Upstream findOtherGateway() {
+    List<Address> gateways = selector.listOtherGateways();
+    return gateways.isEmpty() ? null : upstreams.find(gateways.getFirst());
   }
 
   boolean admitsLongGap(long nowNanos) {
@@ -177,13 +193,15 @@ final class Stripe {
     selector.checkReturn(nowNanos);
     for (int shard : shards) {
       Detour detour = getDetour(shard);
-      if (detour.getAddress() != null
-          && detour.checkReturn(
-              isGateway()
-                  && (detour.isDirectPathSilent(context.settings(), nowNanos)
-                      || !selector.isOriginCurrent(shard)),
-              nowNanos)) {
+      boolean isImpaired =
+          isGateway()
+              && (detour.isDirectPathSilent(context.settings(), nowNanos)
+                  || !selector.isOriginCurrent(shard));
+      if (detour.getAddress() != null && detour.checkReturn(isImpaired, nowNanos)) {
         upstreams.requestUpdate();
+      }
+      if (isGateway()) {
+        updateDirectShard(shard, isImpaired || monitor.isLagging(shard, nowNanos), nowNanos);
       }
     }
     monitor.takeSample(nowNanos);
@@ -223,6 +241,17 @@ final class Stripe {
       probeNext(context.topology().seeds());
     } else if (renews) {
       probeNext(contacts.listAll());
+    }
+  }
+
+  /** A loss stalls a TCP path for a round trip, so the other gateway's copy is always needed. */
+  private void updateDirectShard(int shard, boolean isLate, long nowNanos) {
+    boolean isDirect =
+        getDetour(shard).checkDirectPath(isLate, nowNanos)
+            && context.settings().wanPath() == BroadcastSettings.WanPath.DATAGRAM;
+    if (isDirect != directShards.get(shard)) {
+      directShards.set(shard, isDirect);
+      upstreams.requestUpdate();
     }
   }
 

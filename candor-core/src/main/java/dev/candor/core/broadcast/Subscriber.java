@@ -29,7 +29,10 @@ final class Subscriber {
 
   final Peer peer;
   final PushChannel channel;
-  final boolean isLocal;
+
+  /** Whether this edge is the subscriber's source of live deltas inside its region. */
+  boolean needsHeartbeats;
+
   boolean isReserve;
   long renewedNanos;
   long lastPushNanos = Stamps.NONE;
@@ -46,7 +49,6 @@ final class Subscriber {
     this.relay = relay;
     this.peer = peer;
     this.channel = channel;
-    this.isLocal = relay.isLocal(peer);
   }
 
   /** Applies {@code message} unless a later one has overtaken it. */
@@ -74,6 +76,8 @@ final class Subscriber {
     }
     subscriptions = List.copyOf(subscriptionsByShard.values());
     subscriptions.forEach(subscription -> subscription.feed.subscriberCount++);
+    needsHeartbeats =
+        relay.isLocal(peer) && !message.cursors().stream().allMatch(Cursor::isStandby);
   }
 
   void unsubscribeAll() {

@@ -20,6 +20,8 @@ final class Subscription {
   /** How many answers to the same request were lost. */
   int lostAnswerCount;
 
+  boolean isStandby;
+
   private long sentTick;
   private long answeredTick;
   private long answerSequence;
@@ -37,7 +39,9 @@ final class Subscription {
    */
   void acknowledge(Cursor cursor, long sequence, boolean isOnOrigin) {
     epoch = cursor.epoch();
-    sentTick = Math.min(Math.max(sentTick, cursor.tick()), feed.flushedTick);
+    sentTick =
+        isStandby ? feed.flushedTick : Math.min(Math.max(sentTick, cursor.tick()), feed.flushedTick);
+    isStandby = cursor.isStandby();
     if (feed.chain == null && isOnOrigin) {
       // A replica that does not serve tracks the cursor, to continue from it once it leads.
       missingTick = cursor.tick();
@@ -47,7 +51,7 @@ final class Subscription {
   }
 
   boolean isBehind() {
-    return sentTick < feed.flushedTick;
+    return !isStandby && sentTick < feed.flushedTick;
   }
 
   /** Returns the answer to the open request, or else what a full window has held back. */
@@ -70,7 +74,7 @@ final class Subscription {
 
   /** Returns the unflushed deltas that continue what was sent. */
   List<Delta> takeLiveDeltas() {
-    return sentTick == feed.flushedTick || feed.flushedTick == 0
+    return !isStandby && (sentTick == feed.flushedTick || feed.flushedTick == 0)
         ? recordSent(feed.unflushedDeltas)
         : List.of();
   }

@@ -100,7 +100,7 @@ record TreePosition(
     for (; rank >= levelEnd; depth++) {
       parentStart = levelStart;
       levelStart = levelEnd;
-      levelEnd = Math.min(levelEnd + (levelStart - parentStart) * settings.fanout(), ranked.size());
+      levelEnd += countChildren(parentStart, levelStart, ranked.size(), settings.fanout());
     }
     Stream<Address> parents = gateways.stream();
     if (depth > 0) {
@@ -109,17 +109,30 @@ record TreePosition(
                   selfMember,
                   ranked.subList(parentStart, levelStart),
                   ranked.subList(levelStart, levelEnd),
+                  depth == 1 ? 0 : 1,
                   settings)
               .map(Member::address);
     }
-    int childCount =
-        Math.min((levelEnd - levelStart) * settings.fanout(), ranked.size() - levelEnd);
+    int childCount = countChildren(levelStart, levelEnd, ranked.size(), settings.fanout());
     return new TreePosition(
         rank,
         depth,
         depth == 0 || rank - levelStart < countRelays(childCount, settings),
         gateways,
         parents.filter(address -> !address.equals(selfMember.address())).distinct().toList());
+  }
+
+  /**
+   * Returns the size of the level below the ranks {@code [levelStart, levelEnd)}. Gateways also
+   * receive a packet for each shard and tick, so they get only as many children as two levels need.
+   */
+  private static int countChildren(int levelStart, int levelEnd, int memberCount, int fanout) {
+    int descendantCount = memberCount - levelEnd;
+    int maxCount = (levelEnd - levelStart) * fanout;
+    if (levelStart > 0 || descendantCount <= maxCount) {
+      return Math.min(maxCount, descendantCount);
+    }
+    return levelEnd * Math.clamp(Math.ceilDiv(descendantCount, levelEnd * (1 + fanout)), 2, fanout);
   }
 
   private static Member createMember(Address address, int stripe, int stripeCount) {
@@ -138,7 +151,7 @@ record TreePosition(
 
   /** Returns the parent of {@code self}, then that parent's successors on the ring. */
   private static Stream<Member> selectParents(
-      Member self, List<Member> parents, List<Member> children, BroadcastSettings settings) {
+      Member self, List<Member> parents, List<Member> children, int spareCapacity, BroadcastSettings settings) {
     List<Member> ring =
         parents.stream()
             .limit(countRelays(children.size(), settings))
@@ -146,7 +159,7 @@ record TreePosition(
             .toList();
     int[] ringPoints = ring.stream().mapToInt(Member::getRingPoint).toArray();
     int[] childCounts = new int[ring.size()];
-    int capacity = Math.ceilDiv(children.size(), ring.size()) + 1;
+    int capacity = Math.ceilDiv(children.size(), ring.size()) + spareCapacity;
     int index = 0;
     for (Member child : children.subList(0, children.indexOf(self) + 1)) {
       int searchResult = Arrays.binarySearch(ringPoints, child.getRingPoint());

@@ -17,6 +17,10 @@ final class Upstream {
   final long[] deliveredTicks;
 
   BitSet shards = new BitSet();
+
+  /** The subset of {@link #shards} of which this upstream sends every delta unrequested. */
+  BitSet liveShards = new BitSet();
+
   boolean isAcknowledgementDue;
   boolean isLocal;
 
@@ -26,12 +30,14 @@ final class Upstream {
   /** When the last repair of any shard arrived. */
   long repairNanos = Stamps.NONE;
 
+  private final List<Upstream> dueUpstreams;
   private List<Integer> sourceRanks = List.of();
   private long bootId;
   private long sequence;
   private int unacknowledgedBytes;
 
-  Upstream(Address address, int shardCount, long nowNanos) {
+  Upstream(Address address, int shardCount, List<Upstream> dueUpstreams, long nowNanos) {
+    this.dueUpstreams = dueUpstreams;
     this.address = address;
     this.deliveredTicks = new long[shardCount];
     this.activeNanos = nowNanos;
@@ -47,7 +53,9 @@ final class Upstream {
     }
     int byteCount = push.estimateBytes();
     unacknowledgedBytes += byteCount;
-    isAcknowledgementDue |= unacknowledgedBytes >= Subscriber.WINDOW_BYTES / 2;
+    if (unacknowledgedBytes >= Subscriber.WINDOW_BYTES / 2) {
+ scheduleAcknowledgement();
+}
     if (push.trafficKind() == TrafficKind.REPAIR) {
       repairNanos = nowNanos;
     }
@@ -55,6 +63,11 @@ final class Upstream {
         TimeUnit.SECONDS.toNanos((long) Byte.SIZE * byteCount) / settings.wanBitsPerSecond();
     activeNanos = Math.max(activeNanos, nowNanos + Math.min(transferNanos, settings.renewNanos()));
     return transferNanos;
+  }
+
+  void scheduleAcknowledgement() {
+    isAcknowledgementDue = true;
+    dueUpstreams.add(this);
   }
 
   int getSourceRank(int stripe) {

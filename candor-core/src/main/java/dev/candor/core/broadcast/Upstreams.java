@@ -12,10 +12,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The nodes to which an edge subscribes, and its acknowledgements to them. */
 final class Upstreams {
+  /** A replica that does not lead is renewed in one round of this many. */
+  private static final int IDLE_RENEWAL_PERIOD = 3;
+
   private final EdgeContext context;
   private final List<ShardReceiver> receivers;
   private final Map<Address, Upstream> upstreams = new LinkedHashMap<>();
+  private final List<Upstream> dueUpstreams = new ArrayList<>();
   private boolean isUpdateDue;
+  private int roundCount;
   private long messageCount;
 
   Upstreams(EdgeContext context, List<ShardReceiver> receivers) {
@@ -43,17 +48,22 @@ final class Upstreams {
     for (int shard = 0; shard < receivers.size(); shard++) {
       for (Address address : stripes.get(shard % stripes.size()).listSources(shard)) {
         shardsByAddress.computeIfAbsent(address, _ -> new BitSet()).set(shard);
-        upstreams.computeIfAbsent(address, _ -> new Upstream(address, receivers.size(), nowNanos));
+        upstreams.computeIfAbsent(address, _ -> new Upstream(address, receivers.size(), dueUpstreams, nowNanos));
       }
     }
     for (Upstream upstream : upstreams.values()) {
       BitSet previousShards = upstream.shards;
       upstream.shards = shardsByAddress.getOrDefault(upstream.address, new BitSet());
+      BitSet previousLiveShards = upstream.liveShards;
+      upstream.liveShards = new BitSet();
+      upstream.shards.stream()
+          .filter(shard -> !stripes.get(shard % stripes.size()).isStandby(upstream.address, shard))
+          .forEach(upstream.liveShards::set);
       if (previousShards.isEmpty()) {
         sendPingAndSeenPosition(upstream, highestTick, nowNanos);
       }
-      if (!upstream.shards.equals(previousShards)) {
-        sendSubscribe(upstream, previousShards, stripes, nowNanos);
+      if (!upstream.shards.equals(previousShards) || !upstream.liveShards.equals(previousLiveShards)) {
+        sendSubscribe(upstream, previousLiveShards, stripes, nowNanos);
       }
     }
     upstreams.values().removeIf(upstream -> upstream.shards.isEmpty());
@@ -74,23 +84,44 @@ final class Upstreams {
 
   void renewSubscriptions(List<Stripe> stripes, long nowNanos) {
     long highestTick = context.findHighestTick();
+    int turn = roundCount++;
     for (Upstream upstream : upstreams.values()) {
-      sendPingAndSeenPosition(upstream, highestTick, nowNanos);
-      sendSubscribe(upstream, upstream.shards, stripes, nowNanos);
+      if (!isIdleReplica(upstream, nowNanos) || turn % IDLE_RENEWAL_PERIOD == 0) {
+        sendPingAndSeenPosition(upstream, highestTick, nowNanos);
+        sendSubscribe(upstream, upstream.liveShards, stripes, nowNanos);
+      }
+      turn++;
     }
   }
 
-  /**
-   * Sends the cursors. A shard outside {@code previousShards} requests its gap, unless it is long.
-   */
-  void sendSubscribe(
-      Upstream upstream, BitSet previousShards, List<Stripe> stripes, long nowNanos) {
+  /** Returns whether {@code upstream} is an origin that sends nothing while its shard advances. */
+  private boolean isIdleReplica(Upstream upstream, long nowNanos) {
+    int shard = upstream.shards.nextSetBit(0);
+    return nowNanos - upstream.activeNanos > Relay.EXPIRY_NANOS
+        && nowNanos - receivers.get(shard).getAdvancedNanos() < context.settings().silenceNanos()
+        && context.topology().origins().get(shard).contains(upstream.address);
+  }
+
+  void sendDueAcknowledgements(List<Stripe> stripes, long nowNanos) {
+    for (Upstream upstream : dueUpstreams) {
+      if (upstream.isAcknowledgementDue) {
+        sendSubscribe(upstream, upstream.liveShards, stripes, nowNanos);
+      }
+    }
+    dueUpstreams.clear();
+  }
+
+  /** Sends the cursors. A shard that has become live requests its gap, unless it is long. */
+  private void sendSubscribe(
+      Upstream upstream, BitSet previousLiveShards, List<Stripe> stripes, long nowNanos) {
     boolean isReserve = false;
     List<Cursor> cursors = new ArrayList<>();
     for (int shard : upstream.shards.stream().toArray()) {
-      Cursor cursor = receivers.get(shard).createCursor(upstream);
+      boolean isLive = upstream.liveShards.get(shard);
+      Cursor cursor = receivers.get(shard).createCursor(upstream, !isLive);
       Stripe stripe = stripes.get(shard % stripes.size());
-      boolean requestsGap = !context.isFarBehind(shard, nowNanos) && !previousShards.get(shard);
+      boolean requestsGap =
+          isLive && !context.isFarBehind(shard, nowNanos) && !previousLiveShards.get(shard);
       cursors.add(
           requestsGap ? new Cursor(shard, cursor.epoch(), cursor.tick(), cursor.tick()) : cursor);
       isReserve |=
