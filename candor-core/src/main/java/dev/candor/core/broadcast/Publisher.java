@@ -1,5 +1,8 @@
 package dev.candor.core.broadcast;
 
+import dev.candor.core.node.Topology;
+import dev.candor.core.delta.Dependencies;
+import java.util.Arrays;
 import dev.candor.core.causal.EpochChain;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.lease.Stamps;
@@ -28,6 +31,10 @@ public final class Publisher implements StateMachine {
   private final DeltaSource source;
   private final Relay relay;
   private final Feed feed;
+
+  /** An edge applies a shard's ticks in order, so each dependency is published once an epoch. */
+  private final long[] publishedDependencyTicks = new long[Topology.MAX_SHARD_COUNT];
+
   private boolean isLoading;
   private long stampNanos = Stamps.NONE;
   private long nextLoadNanos = Stamps.NONE;
@@ -45,7 +52,8 @@ public final class Publisher implements StateMachine {
   /** Sends a sealed delta of the source's current epoch to every subscriber. */
   public void publish(Delta delta, long nowNanos) {
     refreshChain();
-    relay.appendDelta(delta, /* isRelay= */ false, /* isBundled= */ false, nowNanos);
+    Dependencies increases = delta.dependencies().extractIncreases(publishedDependencyTicks);
+    relay.appendDelta(delta.withDependencies(increases), /* isRelay= */ false, /* isBundled= */ false, nowNanos);
     stampNanos = delta.stampNanos();
     relay.poll(nowNanos);
   }
@@ -103,6 +111,7 @@ public final class Publisher implements StateMachine {
     if (!Objects.equals(chain, feed.chain)) {
       feed.chain = chain;
       feed.clear();
+      Arrays.fill(publishedDependencyTicks, 0);
     }
   }
 

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * What changed on one shard in the ticks {@code (fromTick, toTick]}.
  *
  * @param lineage the lineage at {@code toTick}
- * @param dependencies no entry is above {@code toTick}
+ * @param dependencies no entry is above {@code toTick}; those of earlier ticks may be omitted
  * @param stampNanos the freshness stamp of {@code toTick}, on the holder's clock
  * @param commitTimes null unless the shard's leader follows a database
  */
@@ -65,6 +65,10 @@ public record Delta(
   public Delta withStamp(long newStampNanos) {
     return new Delta(
         shard, lineage, fromTick, toTick, keyIds, dependencies, newStampNanos, commitTimes);
+  }
+
+  public Delta withDependencies(Dependencies newDependencies) {
+    return new Delta(shard, lineage, fromTick, toTick, keyIds, newDependencies, stampNanos, commitTimes);
   }
 
   public Delta withCommitTimes(@Nullable CommitTimes newTimes) {

@@ -1,5 +1,6 @@
 package dev.candor.core.delta;
 
+import java.util.Arrays;
 import dev.candor.core.node.Topology;
 import dev.candor.core.wire.MalformedMessageException;
 import dev.candor.core.wire.WireReader;
@@ -65,6 +66,19 @@ public final class Dependencies {
       }
     }
     return of(ticksByShard);
+  }
+
+  /** Returns the entries that exceed {@code ticksByShard}, and raises that vector to them. */
+  public Dependencies extractIncreases(long[] ticksByShard) {
+    int[] increases = new int[entries.length];
+    int entryCount = 0;
+    for (int index = 0; index < entries.length; index++) {
+      if (getTick(index) > ticksByShard[getShard(index)]) {
+        ticksByShard[getShard(index)] = getTick(index);
+        increases[entryCount++] = entries[index];
+      }
+    }
+    return entryCount == 0 ? NONE : new Dependencies(baseTick, Arrays.copyOf(increases, entryCount));
   }
 
   private static int packEntry(int shard, long lag) {

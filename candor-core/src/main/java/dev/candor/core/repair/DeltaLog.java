@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * A bounded, contiguous suffix of one shard's stream, and one older delta from upstream: the
  * backfill.
  *
- * <p>Runs of small deltas are kept in their wire encoding. As objects, a second of the whole stream
+ * <p>A relay keeps runs of small deltas in their wire encoding. As objects, a second of the whole stream
  * is 40,000 survivors that every young collection copies (journal/mesh-tuning.md). Their buffers
  * are reused for the same reason.
  */
@@ -39,7 +39,7 @@ public final class DeltaLog {
 
   private static final int BULK_BYTES = 8 << 10;
 
-  /** Consecutive deltas that are removed together: one object, or a buffer of encoded ones. */
+  /** Consecutive deltas that are removed together: objects, or a buffer of encoded ones. */
   private record Segment(
       long fromTick,
       long toTick,
@@ -52,11 +52,10 @@ public final class DeltaLog {
   private final long maxBytes;
 
   /** The deltas after the last segment. */
-  private WireWriter tail = new WireWriter();
+  private List<Delta> tail = new ArrayList<>(SEGMENT_DELTA_COUNT);
 
   private @Nullable WireWriter spareBuffer;
-  private int tailDeltaCount;
-  private long tailFromTick;
+  private int tailBytes;
   private int segmentDeltaCount;
   private long segmentBytes;
   private long headTick;
@@ -93,10 +92,10 @@ public final class DeltaLog {
       return;
     }
     if (delta.keyIds().isSmall() && delta.toTick() - delta.fromTick() <= SLACK_TICKS) {
-      tailFromTick = tailDeltaCount++ == 0 ? delta.fromTick() : tailFromTick;
-      DeltaCodec.encode(List.of(delta), tail);
+      tail.add(delta);
+      tailBytes += delta.estimateHeapBytes();
     } else {
-      closeTail();
+      closeTail(isRelay);
       addSegment(
           new Segment(
               delta.fromTick(),
@@ -107,8 +106,8 @@ public final class DeltaLog {
               null));
     }
     headTick = delta.toTick();
-    if (tailDeltaCount == SEGMENT_DELTA_COUNT) {
-      closeTail();
+    if (tail.size() == SEGMENT_DELTA_COUNT) {
+      closeTail(isRelay);
     }
     while (segmentDeltaCount
         > (isRelay && segmentBytes <= maxBytes ? MAX_DELTA_COUNT : MIN_DELTA_COUNT)) {
@@ -178,7 +177,7 @@ public final class DeltaLog {
   }
 
   public long getRetainedBytes() {
-    return segmentBytes + tail.size() + (backfill == null ? 0 : backfill.estimateHeapBytes());
+    return segmentBytes + tailBytes + (backfill == null ? 0 : backfill.estimateHeapBytes());
   }
 
   public void clear() {
@@ -186,7 +185,7 @@ public final class DeltaLog {
     segmentDeltaCount = 0;
     segmentBytes = 0;
     tail.clear();
-    tailDeltaCount = 0;
+    tailBytes = 0;
     headTick = 0;
     headStampNanos = Stamps.NONE;
     backfill = null;
@@ -199,12 +198,12 @@ public final class DeltaLog {
   private boolean isInSuffix(long tick) {
     for (Segment segment : segments) {
       if (segment.toTick > tick) {
-        return segment.buffer == null
+        return segment.deltaCount == 1
             ? continues(segment.fromTick, segment.toTick, tick)
             : segment.fromTick <= tick;
       }
     }
-    return tailDeltaCount > 0 && tailFromTick <= tick && tick < headTick;
+    return !tail.isEmpty() && tail.getFirst().fromTick() <= tick && tick < headTick;
   }
 
   private Stream<Delta> streamSince(long tick) {
@@ -214,19 +213,27 @@ public final class DeltaLog {
                 .map(
                     segment ->
                         segment.buffer == null ? segment.deltas : decodeDeltas(segment.buffer)),
-            Stream.of(tail).map(DeltaLog::decodeDeltas))
+            Stream.of(tail))
         .flatMap(List::stream)
         .filter(delta -> delta.toTick() > tick);
   }
 
-  private void closeTail() {
-    if (tailDeltaCount > 0) {
-      addSegment(new Segment(tailFromTick, headTick, tailDeltaCount, tail.size(), List.of(), tail));
-      tail = spareBuffer == null ? new WireWriter(tail.size() * 9 / 8) : spareBuffer;
-      spareBuffer = null;
-      tail.clear();
-      tailDeltaCount = 0;
+  private void closeTail(boolean isRelay) {
+    if (tail.isEmpty()) {
+      return;
     }
+    long fromTick = tail.getFirst().fromTick();
+    if (isRelay) {
+      WireWriter buffer = spareBuffer == null ? new WireWriter() : spareBuffer;
+      spareBuffer = null;
+      buffer.clear();
+      DeltaCodec.encode(tail, buffer);
+      addSegment(new Segment(fromTick, headTick, tail.size(), buffer.size(), List.of(), buffer));
+    } else {
+      addSegment(new Segment(fromTick, headTick, tail.size(), tailBytes, tail, null));
+    }
+    tail = new ArrayList<>(SEGMENT_DELTA_COUNT);
+    tailBytes = 0;
   }
 
   private void addSegment(Segment segment) {
@@ -236,11 +243,6 @@ public final class DeltaLog {
   }
 
   private static List<Delta> decodeDeltas(WireWriter buffer) {
-    List<Delta> deltas = new ArrayList<>();
-    WireReader reader = new WireReader(buffer.getBuffer(), 0, buffer.size());
-    while (reader.getRemainingBytes() > 0) {
-      deltas.addAll(DeltaCodec.decode(reader));
-    }
-    return deltas;
+    return DeltaCodec.decode(new WireReader(buffer.getBuffer(), 0, buffer.size()));
   }
 }
