@@ -18,6 +18,9 @@ import java.util.concurrent.TimeUnit;
  * front of the next ones. A larger push is erasure-coded and paced. Later deltas wait in the log
  * until it has left.
  *
+ * <p>A receiver with a standing queue gets one merged push per renewal interval, which takes a
+ * fraction of the packets (journal/cursors.md).
+ *
  * <p>A receiver whose socket overflows loses its repairs too, and they grow with its gap. It gets
  * the stream over TCP for a while, which has flow control and costs it less per delta.
  */
@@ -35,6 +38,8 @@ final class DatagramChannel implements PushChannel {
 
   private static final long TCP_FALLBACK_NANOS = TimeUnit.SECONDS.toNanos(15);
 
+  private static final int RECOVERY_ACKNOWLEDGEMENT_COUNT = 5;
+
   private static final class Repeat {
     final Push push;
     int remainingCount;
@@ -51,6 +56,9 @@ final class DatagramChannel implements PushChannel {
   private final Fragmenter fragmenter;
   private final ArrayDeque<Repeat> repeats = new ArrayDeque<>();
   private final ArrayDeque<Fragment> fragments = new ArrayDeque<>();
+  private long intervalNanos;
+  private long sentNanos = Stamps.NONE;
+  private long previousDelayNanos;
   private boolean usesTcp;
   private long tcpEndNanos;
   private long repeatDeadlineNanos;
@@ -65,8 +73,20 @@ final class DatagramChannel implements PushChannel {
   }
 
   @Override
-  public boolean isWritable() {
-    return usesTcp ? network.isWritable(destination, Lane.LIVE) : fragments.isEmpty();
+  public boolean isWritable(long nowNanos) {
+    return nowNanos - sentNanos >= intervalNanos
+        && (usesTcp ? network.isWritable(destination, Lane.LIVE) : fragments.isEmpty());
+  }
+
+  @Override
+  public void onQueueingDelay(long delayNanos) {
+    // A single stall delays only one acknowledgement.
+    long standingNanos = Math.min(delayNanos, previousDelayNanos);
+    previousDelayNanos = delayNanos;
+    intervalNanos =
+        standingNanos > 2 * settings.silenceNanos()
+            ? settings.renewNanos()
+            : Math.max(0, intervalNanos - settings.renewNanos() / RECOVERY_ACKNOWLEDGEMENT_COUNT);
   }
 
   @Override
@@ -77,6 +97,7 @@ final class DatagramChannel implements PushChannel {
 
   @Override
   public void send(Push push, long nowNanos) {
+    sentNanos = nowNanos;
     if (usesTcp) {
       network.send(destination, push);
       return;

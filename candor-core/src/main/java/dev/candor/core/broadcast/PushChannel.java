@@ -6,12 +6,15 @@ import dev.candor.core.wire.Lane;
 
 /** The path to one subscriber. It sends pushes in order. */
 interface PushChannel {
-  boolean isWritable();
+  boolean isWritable(long nowNanos);
 
   void send(BroadcastMessage.Push push, long nowNanos);
 
   /** Reports that the subscriber keeps requesting a gap for which it was sent repairs. */
   default void onRepairsLost(long nowNanos) {}
+
+  /** Reports how long pushes wait in queues, according to an acknowledgement. */
+  default void onQueueingDelay(long delayNanos) {}
 
   /** Sends what is due, and returns the next deadline. */
   long poll(int shardCount, long nowNanos);
@@ -19,7 +22,7 @@ interface PushChannel {
   /** The TCP lanes of the network. */
   record Tcp(Network network, Address destination) implements PushChannel {
     @Override
-    public boolean isWritable() {
+    public boolean isWritable(long nowNanos) {
       return network.isWritable(destination, Lane.LIVE);
     }
 

@@ -12,7 +12,7 @@ final class StreamMonitor {
   /**
    * A usual lease age rises by this fraction of the elapsed time, so a longer path becomes usual.
    */
-  private static final int AGE_GROWTH_DIVISOR = 50;
+  static final int AGE_GROWTH_DIVISOR = 50;
 
   final List<Integer> shards;
   private final EdgeContext context;

@@ -201,7 +201,8 @@ final class Stripe {
         upstreams.requestUpdate();
       }
       if (isGateway()) {
-        updateDirectShard(shard, isImpaired || monitor.isLagging(shard, nowNanos), nowNanos);
+        boolean isLagging = monitor.isLagging(shard, nowNanos) && !selector.isInStorm(nowNanos);
+        updateDirectShard(shard, isImpaired || isLagging, nowNanos);
       }
     }
     monitor.takeSample(nowNanos);

@@ -25,7 +25,7 @@ final class Subscriber {
 
   private static final int MAX_LOST_ANSWER_COUNT = 3;
 
-  private record SentPush(long sequence, int byteCount) {}
+  private record SentPush(long sequence, int byteCount, long sentNanos) {}
 
   final Peer peer;
   final PushChannel channel;
@@ -34,7 +34,7 @@ final class Subscriber {
   boolean needsHeartbeats;
 
   boolean isReserve;
-  long renewedNanos;
+  long renewedNanos = Stamps.NONE;
   long lastPushNanos = Stamps.NONE;
   private final ArrayDeque<SentPush> unacknowledgedPushes = new ArrayDeque<>();
   private final Map<Integer, Subscription> subscriptionsByShard = new LinkedHashMap<>();
@@ -44,6 +44,9 @@ final class Subscriber {
   private boolean isAcceptingLiveDeltas;
   private int nextRepairIndex;
   private long lastNumber = -1;
+
+  /** The lowest time from a push to its acknowledgement. It rises slowly, as paths change. */
+  private long roundTripNanos;
 
   Subscriber(Relay relay, Peer peer, PushChannel channel) {
     this.relay = relay;
@@ -57,12 +60,17 @@ final class Subscriber {
       return;
     }
     lastNumber = message.number();
+    roundTripNanos += (nowNanos - renewedNanos) / StreamMonitor.AGE_GROWTH_DIVISOR;
     renewedNanos = nowNanos;
     isReserve = message.isReserve();
     while (!unacknowledgedPushes.isEmpty()
         && unacknowledgedPushes.getFirst().sequence <= message.sequence()) {
-      availableBytes += unacknowledgedPushes.removeFirst().byteCount;
+      SentPush acknowledged = unacknowledgedPushes.removeFirst();
+      availableBytes += acknowledged.byteCount;
+      roundTripNanos = Math.min(roundTripNanos, nowNanos - acknowledged.sentNanos);
     }
+    SentPush oldest = unacknowledgedPushes.peekFirst();
+    channel.onQueueingDelay(oldest == null ? 0 : nowNanos - oldest.sentNanos - roundTripNanos);
     Map<Integer, Subscription> previous = new HashMap<>(subscriptionsByShard);
     unsubscribeAll();
     for (Cursor cursor : message.cursors()) {
@@ -106,7 +114,7 @@ final class Subscriber {
 
   /** Sends repairs while the window and the channel have room. */
   void sendRepairs(long nowNanos) {
-    isAcceptingLiveDeltas = isWritable();
+    isAcceptingLiveDeltas = isWritable(nowNanos);
     if (!isAcceptingLiveDeltas) {
       return;
     }
@@ -123,7 +131,7 @@ final class Subscriber {
         List<ShardChain> chains = new ArrayList<>();
         addMissingChain(subscription, chains);
         sendPush(relay.createPush(TrafficKind.REPAIR, chains, repair), nowNanos);
-        if (!isWritable()) {
+        if (!isWritable(nowNanos)) {
           break;
         }
       }
@@ -150,19 +158,19 @@ final class Subscriber {
   /** Shows that this node is alive, and lets the subscriber acknowledge past any lost push. */
   void sendHeartbeat(long nowNanos) {
     lastPushNanos = nowNanos;
-    if (channel.isWritable()) {
+    if (channel.isWritable(nowNanos)) {
       channel.send(relay.createPush(TrafficKind.CONTROL, List.of(), List.of()), nowNanos);
     }
   }
 
-  private boolean isWritable() {
-    return !isWindowFull() && channel.isWritable();
+  private boolean isWritable(long nowNanos) {
+    return !isWindowFull() && channel.isWritable(nowNanos);
   }
 
   private void sendPush(Push push, long nowNanos) {
     int byteCount = push.estimateBytes();
     availableBytes -= byteCount;
-    unacknowledgedPushes.add(new SentPush(push.sequence(), byteCount));
+    unacknowledgedPushes.add(new SentPush(push.sequence(), byteCount, nowNanos));
     lastPushNanos = nowNanos;
     channel.send(push, nowNanos);
   }

@@ -57,14 +57,14 @@ class DatagramChannelTest {
     }
 
     assertThat(sentBytes).isGreaterThan(40_000);
-    assertThat(channel.isWritable()).isTrue();
+    assertThat(channel.isWritable(0)).isTrue();
   }
 
   @Test
   void channelIsFullUntilALargeDeltaHasLeft() {
     sendDelta(10, 500_000);
     channel.poll(1, 0);
-    assertThat(channel.isWritable()).isFalse();
+    assertThat(channel.isWritable(0)).isFalse();
   }
 
   private void sendDelta(long toTick, int keyCount) {
