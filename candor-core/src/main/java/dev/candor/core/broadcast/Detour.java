@@ -28,8 +28,12 @@ final class Detour {
     directNanos = nowNanos;
   }
 
+  long getDirectSilenceNanos(long nowNanos) {
+    return nowNanos - directNanos;
+  }
+
   boolean isDirectPathSilent(BroadcastSettings settings, long nowNanos) {
-    return nowNanos - directNanos > 2 * settings.silenceNanos();
+    return getDirectSilenceNanos(nowNanos) > 2 * settings.silenceNanos();
   }
 
   /**

@@ -77,6 +77,11 @@ final class Relay implements StateMachine {
     return !isOrigin() && peer.role() == Role.EDGE && self.region().equals(peer.region());
   }
 
+  /** Allows for two lost acknowledgements. */
+  long getWindowNanos() {
+    return 3 * settings.renewNanos() + settings.silenceNanos();
+  }
+
   boolean hasFeed(int shard) {
     return shard >= firstShard && shard < firstShard + feeds.size();
   }
@@ -152,7 +157,7 @@ final class Relay implements StateMachine {
     channelDeadlineNanos = nowNanos;
     if (subscriber.getShardCount() == 0) {
       subscribers.remove(sender.address());
-    } else if (subscriber.isWindowFull()) {
+    } else if (subscriber.isWindowFull(nowNanos)) {
       subscriber.sendHeartbeat(nowNanos);
     } else if (subscriber.needsRepair()) {
       flushDeadlineNanos = lastFlushNanos;

@@ -201,8 +201,7 @@ final class Stripe {
         upstreams.requestUpdate();
       }
       if (isGateway()) {
-        boolean isLagging = monitor.isLagging(shard, nowNanos) && !selector.isInStorm(nowNanos);
-        updateDirectShard(shard, isImpaired || isLagging, nowNanos);
+        updateDirectShard(shard, isImpaired, nowNanos);
       }
     }
     monitor.takeSample(nowNanos);
@@ -246,7 +245,12 @@ final class Stripe {
   }
 
   /** A loss stalls a TCP path for a round trip, so the other gateway's copy is always needed. */
-  private void updateDirectShard(int shard, boolean isLate, long nowNanos) {
+  private void updateDirectShard(int shard, boolean isImpaired, long nowNanos) {
+    // In a storm both gateways lag, and a second copy would slow them further.
+    boolean isLate =
+        selector.isInStorm(nowNanos)
+            ? getDetour(shard).getDirectSilenceNanos(nowNanos) > Stamps.LEASE_NANOS / 2
+            : isImpaired || monitor.isLagging(shard, nowNanos);
     boolean isDirect =
         getDetour(shard).checkDirectPath(isLate, nowNanos)
             && context.settings().wanPath() == BroadcastSettings.WanPath.DATAGRAM;

@@ -69,8 +69,7 @@ final class Subscriber {
       availableBytes += acknowledged.byteCount;
       roundTripNanos = Math.min(roundTripNanos, nowNanos - acknowledged.sentNanos);
     }
-    SentPush oldest = unacknowledgedPushes.peekFirst();
-    channel.onQueueingDelay(oldest == null ? 0 : nowNanos - oldest.sentNanos - roundTripNanos);
+    channel.onQueueingDelay(getQueueingNanos(nowNanos));
     Map<Integer, Subscription> previous = new HashMap<>(subscriptionsByShard);
     unsubscribeAll();
     for (Cursor cursor : message.cursors()) {
@@ -103,8 +102,16 @@ final class Subscriber {
     return subscription == null ? 0 : subscription.missingTick;
   }
 
-  boolean isWindowFull() {
-    return availableBytes <= 0;
+  /** Between regions the window is also a time, since one socket receives from every origin. */
+  boolean isWindowFull(long nowNanos) {
+    return availableBytes <= 0
+        || (!relay.isLocal(peer) && getQueueingNanos(nowNanos) > relay.getWindowNanos());
+  }
+
+  /** Returns by how much the acknowledgement of the oldest push is overdue. */
+  private long getQueueingNanos(long nowNanos) {
+    SentPush oldest = unacknowledgedPushes.peekFirst();
+    return oldest == null ? 0 : nowNanos - oldest.sentNanos - roundTripNanos;
   }
 
   boolean needsRepair() {
@@ -164,7 +171,7 @@ final class Subscriber {
   }
 
   private boolean isWritable(long nowNanos) {
-    return !isWindowFull() && channel.isWritable(nowNanos);
+    return !isWindowFull(nowNanos) && channel.isWritable(nowNanos);
   }
 
   private void sendPush(Push push, long nowNanos) {
