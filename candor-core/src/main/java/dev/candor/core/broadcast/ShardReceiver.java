@@ -69,11 +69,13 @@ upstream.scheduleAcknowledgement();
         && DeltaLog.continues(delta, backfillTick)
         && feed.chain != null
         && delta.lineage().incarnation() == feed.chain.incarnation()) {
-      // Applying it would invalidate entries that this edge has cached since.
       relay.addBackfill(delta);
       updateBackfillTick();
-upstream.scheduleAcknowledgement();
-      return;
+      upstream.scheduleAcknowledgement();
+      if (reorderBuffer.isEmpty() || !DeltaLog.continues(delta, previousTick)) {
+        // Applying it would invalidate entries that this edge has cached since.
+        return;
+      }
     }
     offerDelta(delta, stripe, nowNanos);
     Delta buffered;
@@ -82,7 +84,9 @@ upstream.scheduleAcknowledgement();
     }
     if (reorderBuffer.isEmpty() && backfillTick == 0) {
       repairSource = null;
-    } else if (!isRequestPending(nowNanos)) {
+      return;
+    }
+    if (!isRequestPending(nowNanos) || (!upstream.isLocal && isLocalRequestOverdue(nowNanos))) {
       if (repairSource == null && !upstream.isLocal && !isLongGap(nowNanos)) {
         requestRepair(Objects.requireNonNullElse(stripe.findOtherGateway(), upstream), nowNanos);
       } else if (upstream.isLocal || !isLongGap(nowNanos) || stripe.admitsLongGap(nowNanos)) {
@@ -154,6 +158,16 @@ upstream.scheduleAcknowledgement();
 
   long getRetainedBytes() {
     return reorderBuffer.getRetainedBytes() + feed.log.getRetainedBytes();
+  }
+
+  /**
+   * Returns whether a gateway should turn from an edge of its region to the origin. That edge may
+   * lack the same ticks and wait for this one, while its repairs of other shards keep arriving.
+   */
+  private boolean isLocalRequestOverdue(long nowNanos) {
+    return repairSource != null
+        && repairSource.isLocal
+        && nowNanos - requestNanos >= context.settings().renewNanos();
   }
 
   private boolean isLongGap(long nowNanos) {
