@@ -12,6 +12,9 @@ final class Detour {
   /** The time for a new detour to deliver, and for a restored direct path to hold. */
   private static final long TRIAL_NANOS = Stamps.LEASE_NANOS * 3 / 4;
 
+  /** Whether the last direct delta came over TCP, where each loss costs a round trip. */
+  boolean isDirectPathTcp;
+
   private @Nullable Address address;
   private long directNanos = Stamps.NONE;
   private long lateNanos = Stamps.NONE;
@@ -24,7 +27,8 @@ final class Detour {
     return address;
   }
 
-  void recordDirectDelta(long nowNanos) {
+  void recordDirectDelta(boolean isTcp, long nowNanos) {
+    isDirectPathTcp = isTcp;
     directNanos = nowNanos;
   }
 

@@ -1,5 +1,6 @@
 package dev.candor.core.broadcast;
 
+import dev.candor.core.wire.Lane;
 import dev.candor.core.causal.DeltaSink;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.lease.PeerClocks;
@@ -76,11 +77,11 @@ public final class Disseminator implements StateMachine {
   @Override
   public void onMessage(Peer sender, Message message, long nowNanos) {
     switch (message) {
-      case BroadcastMessage.Push push -> acceptPush(sender, push, nowNanos);
+      case BroadcastMessage.Push push -> acceptPush(sender, push, push.lane(), nowNanos);
       case BroadcastMessage.Fragment fragment -> {
         BroadcastMessage.Push push = reassembler.add(sender, fragment, nowNanos);
         if (push != null) {
-          acceptPush(sender, push, nowNanos);
+          acceptPush(sender, push, Lane.DATAGRAM, nowNanos);
         }
       }
       case BroadcastMessage.Referral referral ->
@@ -107,7 +108,7 @@ public final class Disseminator implements StateMachine {
     }
   }
 
-  private void acceptPush(Peer sender, BroadcastMessage.Push push, long nowNanos) {
+  private void acceptPush(Peer sender, BroadcastMessage.Push push, Lane lane, long nowNanos) {
     Upstream upstream = upstreams.find(sender.address());
     if (upstream == null) {
       return;
@@ -132,7 +133,7 @@ public final class Disseminator implements StateMachine {
       upstream.deliveredTicks[shard] = Math.max(upstream.deliveredTicks[shard], delta.toTick());
       stripe.selector.recordDelta(delta, nowNanos);
       if (sender.role() == Role.ORIGIN) {
-        stripe.getDetour(shard).recordDirectDelta(nowNanos);
+        stripe.getDetour(shard).recordDirectDelta(lane != Lane.DATAGRAM, nowNanos);
       }
       receivers.get(shard).acceptDelta(delta, upstream, stripe, nowNanos);
     }

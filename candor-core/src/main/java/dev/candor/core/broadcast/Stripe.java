@@ -244,16 +244,14 @@ final class Stripe {
     }
   }
 
-  /** A loss stalls a TCP path for a round trip, so the other gateway's copy is always needed. */
   private void updateDirectShard(int shard, boolean isImpaired, long nowNanos) {
     // In a storm both gateways lag, and a second copy would slow them further.
     boolean isLate =
         selector.isInStorm(nowNanos)
             ? getDetour(shard).getDirectSilenceNanos(nowNanos) > Stamps.LEASE_NANOS / 2
-            : isImpaired || monitor.isLagging(shard, nowNanos);
+            : isImpaired || getDetour(shard).isDirectPathTcp || monitor.isLagging(shard, nowNanos);
     boolean isDirect =
-        getDetour(shard).checkDirectPath(isLate, nowNanos)
-            && context.settings().wanPath() == BroadcastSettings.WanPath.DATAGRAM;
+        getDetour(shard).checkDirectPath(isLate, nowNanos);
     if (isDirect != directShards.get(shard)) {
       directShards.set(shard, isDirect);
       upstreams.requestUpdate();
