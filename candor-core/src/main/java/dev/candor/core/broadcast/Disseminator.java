@@ -1,6 +1,5 @@
 package dev.candor.core.broadcast;
 
-import dev.candor.core.wire.Lane;
 import dev.candor.core.causal.DeltaSink;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.lease.PeerClocks;
@@ -14,6 +13,7 @@ import dev.candor.core.node.StateMachine;
 import dev.candor.core.node.Topology;
 import dev.candor.core.repair.Cursor;
 import dev.candor.core.repair.RepairMessage;
+import dev.candor.core.wire.Lane;
 import dev.candor.core.wire.Message;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,17 +1,17 @@
 package dev.candor.core.broadcast;
 
-import dev.candor.core.node.Topology;
-import dev.candor.core.delta.Dependencies;
-import java.util.Arrays;
 import dev.candor.core.causal.EpochChain;
 import dev.candor.core.delta.Delta;
+import dev.candor.core.delta.Dependencies;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Network;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.Rendezvous;
 import dev.candor.core.node.StateMachine;
+import dev.candor.core.node.Topology;
 import dev.candor.core.repair.RepairMessage;
 import dev.candor.core.wire.Message;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -53,7 +53,8 @@ public final class Publisher implements StateMachine {
   public void publish(Delta delta, long nowNanos) {
     refreshChain();
     Dependencies increases = delta.dependencies().extractIncreases(publishedDependencyTicks);
-    relay.appendDelta(delta.withDependencies(increases), /* isRelay= */ false, /* isBundled= */ false, nowNanos);
+    relay.appendDelta(
+        delta.withDependencies(increases), /* isRelay= */ false, /* isBundled= */ false, nowNanos);
     stampNanos = delta.stampNanos();
     relay.poll(nowNanos);
   }

@@ -225,7 +225,8 @@ final class Relay implements StateMachine {
     long heartbeatNanos = settings.getHeartbeatNanos();
     for (Subscriber subscriber : subscribers.values()) {
       // Heartbeats that are nearly due share this wake-up.
-      if (subscriber.needsHeartbeats && nowNanos - subscriber.lastPushNanos >= heartbeatNanos * 3 / 4) {
+      if (subscriber.needsHeartbeats
+          && nowNanos - subscriber.lastPushNanos >= heartbeatNanos * 3 / 4) {
         subscriber.sendHeartbeat(nowNanos);
       }
       long timerNanos =

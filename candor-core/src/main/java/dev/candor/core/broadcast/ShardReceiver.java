@@ -50,9 +50,9 @@ final class ShardReceiver {
   void acceptChain(EpochChain chain, Upstream upstream, long nowNanos) {
     EpochChain previous = sink.getChain(shard);
     if (sink.acceptChain(shard, chain, nowNanos)) {
-if (!chain.equals(previous)) {
-upstream.scheduleAcknowledgement();
-}
+      if (!chain.equals(previous)) {
+        upstream.scheduleAcknowledgement();
+      }
     } else if (nowNanos >= nextSeenPositionNanos) {
       nextSeenPositionNanos = nowNanos + Stamps.LEASE_NANOS / 2;
       context.sendToOrigins(
@@ -122,7 +122,8 @@ upstream.scheduleAcknowledgement();
         shard,
         Feed.getEpoch(sink.getChain(shard)),
         tick,
-        upstream.equals(repairSource) ? missingTick : 0, isStandby);
+        upstream.equals(repairSource) ? missingTick : 0,
+        isStandby);
   }
 
   /** Returns whether a long gap is on its way from another region. */

@@ -1,6 +1,5 @@
 package dev.candor.core.broadcast;
 
-import java.util.BitSet;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
@@ -9,6 +8,7 @@ import dev.candor.core.node.Role;
 import dev.candor.core.repair.RepairMessage;
 import dev.candor.core.wire.Lane;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -250,8 +250,7 @@ final class Stripe {
         selector.isInStorm(nowNanos)
             ? getDetour(shard).getDirectSilenceNanos(nowNanos) > Stamps.LEASE_NANOS / 2
             : isImpaired || getDetour(shard).isDirectPathTcp || monitor.isLagging(shard, nowNanos);
-    boolean isDirect =
-        getDetour(shard).checkDirectPath(isLate, nowNanos);
+    boolean isDirect = getDetour(shard).checkDirectPath(isLate, nowNanos);
     if (isDirect != directShards.get(shard)) {
       directShards.set(shard, isDirect);
       upstreams.requestUpdate();

@@ -40,7 +40,9 @@ final class Subscription {
   void acknowledge(Cursor cursor, long sequence, boolean isOnOrigin) {
     epoch = cursor.epoch();
     sentTick =
-        isStandby ? feed.flushedTick : Math.min(Math.max(sentTick, cursor.tick()), feed.flushedTick);
+        isStandby
+            ? feed.flushedTick
+            : Math.min(Math.max(sentTick, cursor.tick()), feed.flushedTick);
     isStandby = cursor.isStandby();
     if (feed.chain == null && isOnOrigin) {
       // A replica that does not serve tracks the cursor, to continue from it once it leads.

@@ -151,7 +151,11 @@ record TreePosition(
 
   /** Returns the parent of {@code self}, then that parent's successors on the ring. */
   private static Stream<Member> selectParents(
-      Member self, List<Member> parents, List<Member> children, int spareCapacity, BroadcastSettings settings) {
+      Member self,
+      List<Member> parents,
+      List<Member> children,
+      int spareCapacity,
+      BroadcastSettings settings) {
     List<Member> ring =
         parents.stream()
             .limit(countRelays(children.size(), settings))

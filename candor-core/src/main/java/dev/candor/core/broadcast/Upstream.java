@@ -54,8 +54,8 @@ final class Upstream {
     int byteCount = push.estimateBytes();
     unacknowledgedBytes += byteCount;
     if (unacknowledgedBytes >= Subscriber.WINDOW_BYTES / 2) {
- scheduleAcknowledgement();
-}
+      scheduleAcknowledgement();
+    }
     if (push.trafficKind() == TrafficKind.REPAIR) {
       repairNanos = nowNanos;
     }

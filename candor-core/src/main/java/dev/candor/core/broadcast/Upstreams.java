@@ -48,7 +48,8 @@ final class Upstreams {
     for (int shard = 0; shard < receivers.size(); shard++) {
       for (Address address : stripes.get(shard % stripes.size()).listSources(shard)) {
         shardsByAddress.computeIfAbsent(address, _ -> new BitSet()).set(shard);
-        upstreams.computeIfAbsent(address, _ -> new Upstream(address, receivers.size(), dueUpstreams, nowNanos));
+        upstreams.computeIfAbsent(
+            address, _ -> new Upstream(address, receivers.size(), dueUpstreams, nowNanos));
       }
     }
     for (Upstream upstream : upstreams.values()) {
@@ -62,7 +63,8 @@ final class Upstreams {
       if (previousShards.isEmpty()) {
         sendPingAndSeenPosition(upstream, highestTick, nowNanos);
       }
-      if (!upstream.shards.equals(previousShards) || !upstream.liveShards.equals(previousLiveShards)) {
+      if (!upstream.shards.equals(previousShards)
+          || !upstream.liveShards.equals(previousLiveShards)) {
         sendSubscribe(upstream, previousLiveShards, stripes, nowNanos);
       }
     }

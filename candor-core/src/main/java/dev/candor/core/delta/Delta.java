@@ -68,7 +68,8 @@ public record Delta(
   }
 
   public Delta withDependencies(Dependencies newDependencies) {
-    return new Delta(shard, lineage, fromTick, toTick, keyIds, newDependencies, stampNanos, commitTimes);
+    return new Delta(
+        shard, lineage, fromTick, toTick, keyIds, newDependencies, stampNanos, commitTimes);
   }
 
   public Delta withCommitTimes(@Nullable CommitTimes newTimes) {

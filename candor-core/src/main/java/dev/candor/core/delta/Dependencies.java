@@ -1,10 +1,10 @@
 package dev.candor.core.delta;
 
-import java.util.Arrays;
 import dev.candor.core.node.Topology;
 import dev.candor.core.wire.MalformedMessageException;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -78,7 +78,9 @@ public final class Dependencies {
         increases[entryCount++] = entries[index];
       }
     }
-    return entryCount == 0 ? NONE : new Dependencies(baseTick, Arrays.copyOf(increases, entryCount));
+    return entryCount == 0
+        ? NONE
+        : new Dependencies(baseTick, Arrays.copyOf(increases, entryCount));
   }
 
   private static int packEntry(int shard, long lag) {

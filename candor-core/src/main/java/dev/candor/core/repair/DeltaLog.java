@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
  * A bounded, contiguous suffix of one shard's stream, and one older delta from upstream: the
  * backfill.
  *
- * <p>A relay keeps runs of small deltas in their wire encoding. As objects, a second of the whole stream
- * is 40,000 survivors that every young collection copies (journal/mesh-tuning.md). Their buffers
- * are reused for the same reason.
+ * <p>A relay keeps runs of small deltas in their wire encoding. As objects, a second of the whole
+ * stream is 40,000 survivors that every young collection copies (journal/mesh-tuning.md). Their
+ * buffers are reused for the same reason.
  */
 public final class DeltaLog {
   /** How far before the requested tick an answer may start. The excess costs revalidations. */

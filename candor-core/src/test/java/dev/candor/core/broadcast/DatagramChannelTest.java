@@ -67,6 +67,22 @@ class DatagramChannelTest {
     assertThat(channel.isWritable(0)).isFalse();
   }
 
+  @Test
+  void standingQueueSpacesThePushesButOneStallDoesNot() {
+    sendDelta(10, 1);
+    channel.onQueueingDelay(300 * MILLISECOND);
+    assertThat(channel.isWritable(10 * MILLISECOND)).isTrue();
+
+    channel.onQueueingDelay(300 * MILLISECOND);
+    assertThat(channel.isWritable(190 * MILLISECOND)).isFalse();
+    assertThat(channel.isWritable(200 * MILLISECOND)).isTrue();
+
+    for (int count = 0; count < 5; count++) {
+      channel.onQueueingDelay(0);
+    }
+    assertThat(channel.isWritable(0)).isTrue();
+  }
+
   private void sendDelta(long toTick, int keyCount) {
     KeySet keyIds = KeySet.of(new SplittableRandom(1).ints(keyCount, 0, 1_250_000).toArray());
     Delta delta =

@@ -34,7 +34,7 @@ class RelayTest {
   @Test
   void childThatStopsAcknowledgingGetsOneWindowAndThenAMerge() {
     sendSubscribe(CHILD, 0, 0);
-    while (!relay.getSubscribers().iterator().next().isWindowFull()) {
+    while (!relay.getSubscribers().iterator().next().isWindowFull(0)) {
       publishDelta(47_000);
     }
     for (int count = 0; count < 20; count++) {
@@ -102,6 +102,34 @@ class RelayTest {
     assertThat(relay.getSubscribers())
         .map(subscriber -> subscriber.peer)
         .containsExactly(REMOTE, successor);
+  }
+
+  @Test
+  void standbyGetsOnlyWhatItRequests() {
+    publishDelta(1);
+    relay.onMessage(CHILD, createStandbySubscribe(0), 0);
+    publishDelta(1);
+    assertThat(takePushes()).isEmpty();
+
+    relay.onMessage(CHILD, createStandbySubscribe(100), lastTick * MILLISECOND);
+    publishDelta(1);
+    assertThat(takePushes()).map(Push::trafficKind).containsExactly(TrafficKind.REPAIR);
+  }
+
+  @Test
+  void gatewayThatStopsAcknowledgingGetsLessThanALeaseOfStream() {
+    sendSubscribe(REMOTE, 0, 0);
+    publishFor(100, 0);
+    long stopTick = lastTick;
+    while (lastTick < stopTick + 1_500) {
+      publishDelta(1);
+    }
+    assertThat(takePushes().getLast().deltas().getLast().toTick() - stopTick).isBetween(600L, 800L);
+  }
+
+  private BroadcastMessage.Subscribe createStandbySubscribe(long missingTick) {
+    return new BroadcastMessage.Subscribe(
+        ++messageCount, 0, false, List.of(new Cursor(0, 1, 0, missingTick, true)));
   }
 
   private static Peer createEdge(String name, String region) {
