@@ -147,7 +147,7 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
     if (session != null && datagrams.checkBlocked(session.getFlow(flowIndex))) {
       // Across a partition no connection is established, so its heal waits for no handshake.
       Connection fallback = links.ensureConnection(link, Lane.LIVE);
-      if (session.probe.recordFallback(fallback.getPeer() != null, System.nanoTime())) {
+      if (session.probe.recordFallback(fallback.getPeer() != null)) {
         mesh.errorLog()
             .reportError(
                 MeshError.DROPPED_DATAGRAM,

@@ -7,14 +7,17 @@ final class PathProbe {
   private static final long PING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
   private static final int MAX_UNANSWERED_COUNT = 3;
 
-  /** A connection to a paused or unreachable peer is closed sooner than this. */
-  private static final long REPORT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(4);
+  /** A connection to a paused or unreachable peer is closed before this many pings are sent. */
+  private static final int REPORT_PING_COUNT = 10;
 
   private boolean isAwaitingAnswer;
   private long nextPingNanos;
   private int unansweredCount;
-  private boolean isUsingTcp;
-  private long reportNanos;
+
+  /** The unanswered pings since TCP was last seen disconnected. */
+  private long connectedPingCount;
+
+  private boolean isReported;
 
   /** Records a send, and returns whether a ping is due. */
   synchronized boolean recordSend(long nowNanos) {
@@ -23,6 +26,7 @@ final class PathProbe {
       nextPingNanos = nowNanos + PING_INTERVAL_NANOS;
     }
     isAwaitingAnswer = true;
+    connectedPingCount += isDue && isBlocked() ? 1 : 0;
     unansweredCount += isDue && !isBlocked() ? 1 : 0;
     return isDue;
   }
@@ -30,7 +34,8 @@ final class PathProbe {
   /** Records a pong or a message. A ping does not count: its sender receives nothing. */
   synchronized void recordAnswer() {
     isAwaitingAnswer = false;
-    isUsingTcp = false;
+    isReported = false;
+    connectedPingCount = 0;
     unansweredCount = 0;
   }
 
@@ -38,16 +43,14 @@ final class PathProbe {
     return unansweredCount > MAX_UNANSWERED_COUNT;
   }
 
-  /** Returns true once when TCP has worked for long enough to rule out other causes. */
-  synchronized boolean recordFallback(boolean isConnected, long nowNanos) {
-    if (!isUsingTcp || !isConnected) {
-      reportNanos = nowNanos + REPORT_DELAY_NANOS;
-    }
-    isUsingTcp = isConnected;
-    boolean isDue = nowNanos - reportNanos >= 0;
-    if (isDue) {
-      reportNanos = nowNanos + Long.MAX_VALUE / 2;
-    }
+  /**
+   * Returns true once when enough pings were lost while TCP worked. Elapsed time proves nothing,
+   * since an idle session sends no pings.
+   */
+  synchronized boolean recordFallback(boolean isConnected) {
+    connectedPingCount = isConnected ? connectedPingCount : 0;
+    boolean isDue = !isReported && connectedPingCount >= REPORT_PING_COUNT;
+    isReported |= isDue;
     return isDue;
   }
 }
