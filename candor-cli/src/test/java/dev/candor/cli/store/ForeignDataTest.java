@@ -64,6 +64,40 @@ class ForeignDataTest {
   }
 
   @Test
+  void emptyReplicasAdoptNoHistoryOfAnotherCluster() throws Exception {
+    String settings =
+        "shards: [%s, %s]\nroutes: [{path: /**, access: public, placement: {shard: 0}}]"
+            .formatted(nodes.formatAddresses(0, 1, 2), nodes.formatAddresses(3));
+    for (String cluster : List.of("staging", "production")) {
+      nodes.startOrigin(3, cluster + "-3", settings);
+      startReplicas(cluster, settings);
+      writeValue(0, KEY, cluster);
+      for (int nodeIndex = 0; nodeIndex < 4; nodeIndex++) {
+        String directoryName = cluster + "-" + nodeIndex;
+        waitUntilAsserted(() -> assertThat(readClusterId(directoryName)).isNotEmpty());
+      }
+      nodes.rebootHosts();
+    }
+
+    // The foreign directories are first a majority, and then the only data.
+    for (String directoryName : List.of("staging-1", "empty-1")) {
+      nodes.rebootHosts();
+      nodes.startOrigin(3, "production-3", settings);
+      nodes.startOrigin(2, "staging-2", settings);
+      nodes.startOrigin(1, directoryName, settings);
+      nodes.startOrigin(0, "empty-0", settings);
+      waitUntilAsserted(
+          () ->
+              assertThat(nodes.getAdmin(0, "/status").body())
+                  .containsPattern("replica [12] holds history \\w+ of cluster"));
+      assertThat(nodes.get(0, KEY).statusCode()).isEqualTo(503);
+    }
+    nodes.stopNode(2);
+    nodes.startOrigin(2, "production-2", settings);
+    waitUntilServed(0, KEY, "production");
+  }
+
+  @Test
   void restoredShardRefusesADiskFromBeforeTheRestore() throws Exception {
     String settings = "shards: [" + nodes.formatAddresses(0, 1, 2) + "]";
     Path backup = root.resolve("backup.zip");

@@ -13,10 +13,12 @@ import java.util.List;
  * @param runId random for each start of the process
  * @see StoreIdentity.Field
  */
-record HistoryClaim(long runId, long historyId, long upgradeId, List<Long> upgradedReplicas) {
+record HistoryClaim(
+    long runId, long clusterId, long historyId, long upgradeId, List<Long> upgradedReplicas) {
   static HistoryClaim create(long runId, StoreIdentity identity) {
     return new HistoryClaim(
         runId,
+        identity.getId(StoreIdentity.Field.CLUSTER_ID),
         identity.getId(StoreIdentity.Field.HISTORY_ID),
         identity.getId(StoreIdentity.Field.UPGRADE_ID),
         identity.getIds(StoreIdentity.Field.UPGRADED_REPLICAS));
@@ -27,7 +29,8 @@ record HistoryClaim(long runId, long historyId, long upgradeId, List<Long> upgra
     for (int count = input.readUnsignedByte(); count > 0; count--) {
       upgradedReplicas.add(input.readLong());
     }
-    return new HistoryClaim(input.readLong(), input.readLong(), input.readLong(), upgradedReplicas);
+    return new HistoryClaim(
+        input.readLong(), input.readLong(), input.readLong(), input.readLong(), upgradedReplicas);
   }
 
   void write(DataOutputStream output) throws IOException {
@@ -36,6 +39,7 @@ record HistoryClaim(long runId, long historyId, long upgradeId, List<Long> upgra
       output.writeLong(id);
     }
     output.writeLong(runId);
+    output.writeLong(clusterId);
     output.writeLong(historyId);
     output.writeLong(upgradeId);
     output.flush();
@@ -48,7 +52,13 @@ record HistoryClaim(long runId, long historyId, long upgradeId, List<Long> upgra
     return historyId != 0
         && (other.historyId != 0
             ? other.historyId != historyId
-            : other.upgradeId != 0 && !upgradedReplicas.contains(other.upgradeId));
+            : (other.clusterId != 0 && !isAdoptableBy(other))
+                || (other.upgradeId != 0 && !upgradedReplicas.contains(other.upgradeId)));
+  }
+
+  /** A replica adopts a cluster's history only once it has learned that it is in that cluster. */
+  boolean isAdoptableBy(HistoryClaim other) {
+    return clusterId == 0 || clusterId == other.clusterId;
   }
 
   boolean hasSameHistory(HistoryClaim other) {
@@ -56,8 +66,10 @@ record HistoryClaim(long runId, long historyId, long upgradeId, List<Long> upgra
   }
 
   String describeHistory() {
-    return historyId == 0
-        ? "a store of format 2 that was not upgraded with the others"
-        : "history %016x".formatted(historyId);
+    if (historyId == 0 && upgradeId != 0) {
+      return "a store of format 2 that was not upgraded with the others";
+    }
+    return (historyId == 0 ? "no data" : "history %016x".formatted(historyId))
+        + (clusterId == 0 ? "" : " of cluster %016x".formatted(clusterId));
   }
 }

@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
  * pass as their equal. Thread-safe.
  *
  * <p>Only replicas with the same history ID exchange calls. One without an ID adopts that of a
- * majority, the one that its host remembers, or the only one among all the others. If none of them
- * has one, replica 0 creates it.
+ * majority, the one that its host remembers, or the only one among all the others, but never one of
+ * another cluster. If none of them has one, replica 0 creates it.
  */
 public final class ShardHistory {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardHistory.class);
@@ -50,7 +50,22 @@ public final class ShardHistory {
 
   /** Describes a replica whose latest claim conflicts with this one's, if there is one. */
   public Optional<String> findConflict() {
-    return peerClaims.keySet().stream().flatMap(index -> findConflict(index).stream()).findFirst();
+    return peerClaims.keySet().stream()
+        .flatMap(index -> findConflict(index).stream())
+        .findFirst()
+        .or(this::findUnconfirmedHistory);
+  }
+
+  private Optional<String> findUnconfirmedHistory() {
+    HistoryClaim own = getClaim();
+    return peerClaims.entrySet().stream()
+        .filter(peer -> own.historyId() == 0 && own.clusterId() == 0)
+        .filter(peer -> peer.getValue().historyId() != 0 && !peer.getValue().isAdoptableBy(own))
+        .map(
+            peer ->
+                "replica %d holds %s, but no node has confirmed that this is the cluster of replica %d"
+                    .formatted(peer.getKey(), peer.getValue().describeHistory(), ownIndex))
+        .findFirst();
   }
 
   Optional<String> findConflict(int peerIndex) {
@@ -107,7 +122,7 @@ public final class ShardHistory {
           claims.size() > replicaCount / 2
               || (hasAllClaims && claimsById.size() == 1)
               || claim.historyId() == memory.getHistoryId();
-      if (isDetermined && !claim.excludes(getClaim())) {
+      if (isDetermined && claim.isAdoptableBy(getClaim()) && !claim.excludes(getClaim())) {
         saveHistory(claim.historyId(), claim.upgradedReplicas());
         return;
       }

@@ -143,7 +143,7 @@ public final class ClusterAdmission {
     if ((clusterId == 0 || isReplacement)
         && claim.clusterId() != clusterId
         && claim.status() != ClusterClaim.Status.IN_CONFLICT
-        && (isOrigin() || peer.role() == Role.ORIGIN)) {
+        && isIdSource(hello)) {
       setClusterId(claim.clusterId());
     }
     if (isForeign(hello)) {
@@ -161,6 +161,14 @@ public final class ClusterAdmission {
       conflict = null;
       finishProbes();
     }
+  }
+
+  /** A replica of this shard may be on a foreign directory, so the other nodes answer first. */
+  private boolean isIdSource(Hello hello) {
+    return isOwnShard(hello.peer().address())
+        ? hello.claim().status() == ClusterClaim.Status.CREATED
+            || (isProbed && elapsedSweeps >= earliestCreationSweep)
+        : isOrigin() || hello.peer().role() == Role.ORIGIN;
   }
 
   /** Returns whether {@code hello}, which may be old, names another cluster. */
