@@ -19,6 +19,15 @@ import java.util.List;
  * entry that it receives. Nothing waits for it.
  */
 final class CopySender {
+  /** Why the receiver gets copies. */
+  enum Purpose {
+    /** It has the slot or is about to, so nothing is delayed. */
+    HANDOVER,
+    STANDBY,
+    /** It takes over only if the owner and the standby both fail, so every copy is delayed. */
+    SPARE
+  }
+
   private static final long INTERVAL_NANOS = 2 * Report.INTERVAL_NANOS;
   private static final int MAX_COPY_BYTES = 64 << 10;
   private static final int MAX_UNACKNOWLEDGED_COUNT = 8;
@@ -49,7 +58,7 @@ final class CopySender {
   private boolean isClosed;
   private boolean isCopyRejected;
   private long scanResumeNanos = Stamps.NONE;
-  private boolean isUrgent;
+  private Purpose purpose = Purpose.STANDBY;
 
   CopySender(RegionContext context, SlotState slot, Peer receiver, long nowNanos) {
     this.context = context;
@@ -83,7 +92,8 @@ final class CopySender {
   boolean isReadyForScan(long nowNanos) {
     return isClosed
         || (!isBacklogged()
-            && (isUrgent || (unacknowledged.isEmpty() && nowNanos >= scanResumeNanos)));
+            && (purpose == Purpose.HANDOVER
+                || (unacknowledged.isEmpty() && nowNanos >= scanResumeNanos)));
   }
 
   private boolean isBacklogged() {
@@ -100,9 +110,9 @@ final class CopySender {
     return !isBacklogged();
   }
 
-  /** Queues an entry of the log, at once unless its key is written frequently. */
+  /** Queues an entry of the log, now or after a delay. */
   void addLogEntry(Entry entry, long nowNanos) {
-    delayed.addEntry(entry, nowNanos);
+    delayed.addEntry(entry, purpose == Purpose.SPARE, nowNanos);
   }
 
   void onScanEnd() {
@@ -135,12 +145,12 @@ final class CopySender {
   }
 
   /**
-   * Sends the copies that are due. Unless {@code isHandover}, their cursor trails the {@code
-   * current} one.
+   * Sends the copies that are due. Except in a handover, their cursor trails the {@code current}
+   * one.
    */
-  void sendCopies(Copy.Progress current, boolean isHandover, long nowNanos) {
-    isUrgent = isHandover;
-    Copy.Progress progress = delayed.releaseEntries(current, isHandover, nowNanos);
+  void sendCopies(Copy.Progress current, Purpose currentPurpose, long nowNanos) {
+    purpose = currentPurpose;
+    Copy.Progress progress = delayed.releaseEntries(current, purpose == Purpose.HANDOVER, nowNanos);
     Position position = slot.stream.getSeenPosition();
     if (position.lineage().incarnation() != incarnation) {
       // The new position must not vouch for values of a history that was given up.
@@ -170,7 +180,8 @@ final class CopySender {
         || (!isScanning && progress.isHandoverEnd() && hasNews)
         || nowNanos
             >= RegionContext.alignNanos(
-                sentNanos, hasNews ? INTERVAL_NANOS : Report.IDLE_INTERVAL_NANOS);
+                sentNanos,
+                hasNews && purpose != Purpose.SPARE ? INTERVAL_NANOS : Report.IDLE_INTERVAL_NANOS);
   }
 
   private void sendCopy(Position position, Copy.Progress progress, int maxBytes, long nowNanos) {

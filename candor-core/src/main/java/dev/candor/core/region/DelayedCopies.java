@@ -49,11 +49,12 @@ final class DelayedCopies {
     return minRequestTick;
   }
 
-  void addEntry(Entry entry, long nowNanos) {
+  void addEntry(Entry entry, boolean delaysEveryKey, long nowNanos) {
     RecentKey recent = recentKeys.computeIfAbsent(entry.getKey(), _ -> new RecentKey());
     recent.expiryNanos = nowNanos + Copy.MAX_DELAY_NANOS;
     recent.cursor = lastProgress.cursor();
     Entry delayed = recent.delayed;
+    recent.versionCount = delaysEveryKey ? UNDELAYED_VERSION_COUNT : recent.versionCount;
     if (recent.versionCount < UNDELAYED_VERSION_COUNT) {
       recent.versionCount++;
       output.accept(entry);

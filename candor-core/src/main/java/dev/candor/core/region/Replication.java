@@ -9,14 +9,16 @@ import dev.candor.core.node.Peer;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The copies of one slot between edges. As the owner, this edge copies to a standby, and yields to
- * it if that is the preferred owner. Once deposed, it copies to the new owner. In any role it
- * receives copies.
+ * The copies of one slot between edges. As the owner, this edge copies to a standby and a spare,
+ * and yields to the standby if that is the preferred owner. Once deposed, it copies to the new
+ * owner. In any role it receives copies.
  */
 final class Replication {
   /**
@@ -39,7 +41,12 @@ final class Replication {
   private final LinkedHashMap<Peer, Session> sessions = new LinkedHashMap<>();
 
   private final ArrayDeque<Peer> leavers = new ArrayDeque<>(0);
+
+  /** The session to the standby or, once this edge is deposed, to the owner. */
   private @Nullable CopySender sender;
+
+  private @Nullable CopySender spareSender;
+  private long readySinceNanos;
   private long requestedGeneration;
   private long sendDutyNanos = Stamps.NONE;
   private long receiveDutyNanos = Stamps.NONE;
@@ -85,6 +92,9 @@ final class Replication {
 
   /** Copies an entry that this edge has received in its log. */
   void addEntry(Entry entry, long nowNanos) {
+    if (spareSender != null) {
+      spareSender.addLogEntry(entry, nowNanos);
+    }
     if (sender != null) {
       sender.addLogEntry(entry, nowNanos);
     } else {
@@ -94,8 +104,10 @@ final class Replication {
 
   /** Passes a former owner's entry on to the standby. */
   void addCopiedEntry(Peer source, Entry entry) {
-    if (slot.isOwner() && sender != null && !sender.getReceiver().equals(source)) {
-      sender.add(entry);
+    for (CopySender session : listSenders()) {
+      if (slot.isOwner() && !session.getReceiver().equals(source)) {
+        session.add(entry);
+      }
     }
   }
 
@@ -148,17 +160,24 @@ final class Replication {
       leavers.retainAll(slot.getCandidates());
       leavers.add(peer);
     }
-    if (sender != null && sender.getReceiver().equals(peer)) {
-      sender.onAck(ack, nowNanos);
+    CopySender session = findSender(peer);
+    if (session != null) {
+      session.onAck(ack, nowNanos);
     }
   }
 
   void poll(long nowNanos) {
     Peer receiver = slot.isOwner() ? selectStandby() : selectHandoverReceiver();
-    if (sender != null && (sender.isClosed() || !sender.getReceiver().equals(receiver))) {
-      sender.close();
-      sender = null;
+    CopySender kept = findSender(receiver);
+    Peer spare = selectSpare(kept, receiver);
+    CopySender keptSpare = findSender(spare);
+    for (CopySender session : listSenders()) {
+      if (!session.equals(kept) && !session.equals(keptSpare)) {
+        session.close();
+      }
     }
+    sender = kept;
+    spareSender = keptSpare != null || spare == null ? keptSpare : startSession(spare, nowNanos);
     if (receiver == null) {
       return;
     }
@@ -168,17 +187,61 @@ final class Replication {
       probationStartNanos = getRunningNanos();
     }
     if (sender == null) {
-      sender = new CopySender(context, slot, receiver, nowNanos);
-      context.scans().add(sender);
+      sender = startSession(receiver, nowNanos);
       hasUncopiedEntries = false;
     }
-    sender.sendCopies(
+    var progress =
         new Copy.Progress(
             slot.getOwnership(),
             slot.isOwner() && !slot.isAwaiting() ? link.getCursor() : Report.NO_CURSOR,
-            isHandoverRequested() && link.isLogClosed()),
-        slot.isLeaving || !slot.isOwner() || getSuccessor() != null,
-        nowNanos);
+            isHandoverRequested() && link.isLogClosed());
+    boolean isHandover = slot.isLeaving || !slot.isOwner() || getSuccessor() != null;
+    sender.sendCopies(
+        progress, isHandover ? CopySender.Purpose.HANDOVER : CopySender.Purpose.STANDBY, nowNanos);
+    if (spareSender != null) {
+      spareSender.sendCopies(progress, CopySender.Purpose.SPARE, nowNanos);
+    }
+  }
+
+  private CopySender startSession(Peer receiver, long nowNanos) {
+    CopySender session = new CopySender(context, slot, receiver, nowNanos);
+    context.scans().add(session);
+    return session;
+  }
+
+  private List<CopySender> listSenders() {
+    return Stream.of(sender, spareSender).filter(Objects::nonNull).toList();
+  }
+
+  private @Nullable CopySender findSender(@Nullable Peer receiver) {
+    CopySender session =
+        sender != null && sender.getReceiver().equals(receiver) ? sender : spareSender;
+    return session != null && !session.isClosed() && session.getReceiver().equals(receiver)
+        ? session
+        : null;
+  }
+
+  /**
+   * A new spare needs a copy of the whole slot. That waits until the standby has been ready for
+   * longer than a probation, after which a takeover's overload is over and the owner stays.
+   */
+  private @Nullable Peer selectSpare(@Nullable CopySender standbySender, @Nullable Peer standby) {
+    if (!slot.isOwner()
+        || standbySender == null
+        || standbySender.getAcknowledgedProgress().cursor() == Report.NO_CURSOR
+        || getSuccessor() != null) {
+      readySinceNanos = getRunningNanos();
+    }
+    for (Peer candidate : slot.getCandidates()) {
+      if (slot.isOwner()
+          && !candidate.equals(standby)
+          && isUsable(candidate)
+          && (findSender(candidate) != null
+              || getRunningNanos() - readySinceNanos > PROBATION_NANOS)) {
+        return candidate;
+      }
+    }
+    return null;
   }
 
   private @Nullable Peer selectStandby() {
@@ -198,7 +261,7 @@ final class Replication {
    * A standby is kept through a pause, because its successor would need a copy of the whole slot.
    */
   private boolean isUsable(Peer standby) {
-    boolean isKept = !slot.isLeaving && sender != null && sender.getReceiver().equals(standby);
+    boolean isKept = !slot.isLeaving && findSender(standby) != null;
 
     return !standby.equals(context.self())
         && !leavers.contains(standby)
@@ -210,7 +273,7 @@ final class Replication {
   /** The session to a standby that became the owner continues, so that only the rest is copied. */
   private @Nullable Peer selectHandoverReceiver() {
     Peer owner = slot.getOwnership().owner();
-    boolean isDue = isHandoverRequested() || (sender != null && sender.getReceiver().equals(owner));
+    boolean isDue = isHandoverRequested() || findSender(owner) != null;
     return isDue && getRunningNanos() - sendDutyNanos < DUTY_TIMEOUT_NANOS ? owner : null;
   }
 

@@ -371,6 +371,27 @@ class TakeoverTest {
   }
 
   @Test
+  void spareTakesOverFromAPausedOwnerAndStandby() {
+    region.runMillis(11_000);
+    region.assertReads(owner, OTHER_KEY, 2_500);
+    region.pauseEdge(owner);
+    region.pauseEdge(standby);
+    region.assertReads(reader, "/unread", 800);
+    region.assertReads(reader, OTHER_KEY, 10);
+    assertThat(region.getOwner()).isEqualTo(spare);
+    assertThat(region.fillLog).hasSize(3).containsOnly("VALUE FIRST_READ");
+  }
+
+  @Test
+  void spareReplacesACrashedStandbyWithoutACopyOfTheWholeSlot() {
+    region.runMillis(11_000);
+    region.deliveredMessages.clear();
+    region.crashEdge(standby);
+    region.assertReads(owner, OTHER_KEY, 300);
+    assertThat(listCopiedKeys()).containsExactly(OTHER_KEY);
+  }
+
+  @Test
   void pausedStandbyIsNotReplaced() {
     region.deliveredMessages.clear();
     region.pauseEdge(standby);
