@@ -28,7 +28,9 @@ final class HotKeysCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    requireRange("--edges", options.edgeCount, options.fault == OwnerFault.NONE ? 1 : 2, 10_000);
+    requireRange("--faulty-edges", options.faultyEdgeCount, 1, 1_000);
+    int faultyCount = options.fault == OwnerFault.NONE ? 0 : options.faultyEdgeCount;
+    requireRange("--edges", options.edgeCount, faultyCount + 1, 10_000);
     requireRange("--shards", options.shardCount, 1, Topology.MAX_SHARD_COUNT);
     requireRange("--keys", options.keyCount, 1, 100_000_000);
     requireRange("--warm-up in ms", options.warmUp.toMillis(), 0, 3_600_000);

@@ -68,6 +68,12 @@ public final class HotKeyOptions {
   public OwnerFault fault = OwnerFault.NONE;
 
   @Option(
+      names = "--faulty-edges",
+      paramLabel = "N",
+      description = "How many of the busiest owners get the fault.")
+  public int faultyEdgeCount = 1;
+
+  @Option(
       names = "--storm-keys",
       paramLabel = "N",
       description = "Keys that are rewritten in the first second of the measurement.")
