@@ -20,7 +20,7 @@ final class ReadInterest {
   private static final int MAX_EDGE_PUSH_BYTES_PER_SECOND = 4 << 20;
 
   private static final int MIN_PUSH_BYTES_PER_SECOND = 256 << 10;
-  private static final int PUSH_BYTES_PER_READ = 8 << 10;
+  private static final int PUSH_BYTES_PER_READ = 2 << 10;
 
   private final IntHashSet renewed = new IntHashSet();
   private List<Integer> renewals = new ArrayList<>(0);

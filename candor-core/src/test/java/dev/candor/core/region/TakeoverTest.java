@@ -391,6 +391,30 @@ class TakeoverTest {
     assertThat(listCopiedKeys()).containsExactly(OTHER_KEY);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1500, 0", "3000, 1"})
+  void slowOwnerLosesItsSlotOnlyIfTheDelayLasts(long durationMillis, int expectedGrantCount) {
+    long startNanos = region.getSeal().stampNanos();
+    // The owner's backlog grows by half of the elapsed time, up to 400 ms.
+    region.isDelayed =
+        matchLink(ORIGIN, owner.peer())
+            .and(
+                envelope -> {
+                  long nowNanos = region.getSeal().stampNanos();
+                  return envelope.message() instanceof Grant grant
+                      && nowNanos - grant.sentNanos()
+                          < Math.min(400_000_000, (nowNanos - startNanos) / 2);
+                });
+    for (int millis = 0; millis < durationMillis; millis += 10) {
+      region.writeKeys(KEY);
+    }
+    region.isDelayed = _ -> false;
+    region.runMillis(500);
+    assertThat(region.logEvents)
+        .filteredOn(FillObserver.LogEvent.GRANT::equals)
+        .hasSize(expectedGrantCount);
+  }
+
   @Test
   void pausedStandbyIsNotReplaced() {
     region.deliveredMessages.clear();

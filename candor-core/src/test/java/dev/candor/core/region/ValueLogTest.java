@@ -16,6 +16,7 @@ import dev.candor.core.fill.FillObserver;
 import dev.candor.core.fill.LogMessage;
 import dev.candor.core.fill.PushPolicy;
 import dev.candor.core.fill.RegionMessage;
+import dev.candor.core.fill.Report;
 import dev.candor.core.node.Peer;
 import java.util.HashSet;
 import java.util.List;
@@ -257,6 +258,22 @@ class ValueLogTest {
     region.assertReads(reader, KEY, 10);
 
     assertThat(region.fillLog).containsExactly("PUSHED INVALIDATED");
+  }
+
+  /** [PushBeforeAnswer] */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pushToALateOwnerWaitsForItsReportOrRequest(boolean isRequested) {
+    region.assertReads(reader, KEY, 100);
+    region.isLost = matchType(Report.class);
+    region.runMillis(70);
+    region.writeKeys(KEY);
+    assertThat(region.fillLog).hasSize(1);
+    region.isLost = matchType(isRequested ? Report.class : LogMessage.Request.class);
+    region.assertReads(reader, KEY, 50);
+    region.isLost = _ -> false;
+    region.runMillis(100);
+    assertThat(region.fillLog).containsExactly("VALUE FIRST_READ", "PUSHED INVALIDATED");
   }
 
   @Test

@@ -115,7 +115,9 @@ public final class HotKeyRun {
             .map(SimulatedEdge::getHost)
             .collect(Collectors.toMap(host -> host, Host::getCpuNanos));
     long durationNanos = options.duration.toNanos();
-    for (int count = 0; options.fault != OwnerFault.NONE && count < options.faultyEdgeCount; count++) {
+    for (int count = 0;
+        options.fault != OwnerFault.NONE && count < options.faultyEdgeCount;
+        count++) {
       SimulatedEdge owner =
           Collections.max(
               readEdges, Comparator.comparingInt(edge -> edge.getNode().listOwnedShards().size()));

@@ -2,6 +2,7 @@ package dev.candor.core.origin.values;
 
 import dev.candor.core.fill.Ownership;
 import dev.candor.core.fill.Report;
+import dev.candor.core.lease.Stamps;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class Election {
   /** A takeover without a cursor blocks every key, so the owner and the standby get more time. */
   private static final long NO_CURSOR_DELAY_NANOS = 3 * Report.SILENCE_NANOS;
+
+  /** An owner that still makes progress keeps its slot through an overload of this duration. */
+  private static final long SLOW_OWNER_DELAY_NANOS = 2 * Stamps.LEASE_NANOS;
 
   private static final long NEVER = Long.MAX_VALUE;
 
@@ -68,7 +72,9 @@ final class Election {
                 Comparator.comparingInt(Report.Candidacy::health)
                     .thenComparingLong(Report.Candidacy::standbyCursor)
                     .thenComparing(Report.Candidacy::standing)));
-    return nowNanos - outrankedSinceNanos >= getDelayNanos(ownership, owner, best) ? best : null;
+    return nowNanos - outrankedSinceNanos >= getDelayNanos(ownership, owner, best, nowNanos)
+        ? best
+        : null;
   }
 
   /** Returns whether the log of {@code owner} has every entry that {@code candidate} may lack. */
@@ -109,12 +115,22 @@ final class Election {
         && hasValidCursor(candidate, owner);
   }
 
+  private static boolean isOnlySlow(Reporter owner, Reporter candidate, long nowNanos) {
+    return nowNanos - owner.echoAdvanceNanos < Report.SILENCE_NANOS
+        && owner.report.candidacy().health() >= candidate.report.candidacy().health()
+        && !isYieldingTo(owner, candidate);
+  }
+
   /** Returns how long {@code best} waits for the reports of the owner and of better candidates. */
-  private long getDelayNanos(Ownership ownership, @Nullable Reporter owner, Reporter best) {
+  private long getDelayNanos(
+      Ownership ownership, @Nullable Reporter owner, Reporter best, long nowNanos) {
     if (ownership.owner() == null) {
       return best.report.candidacy().standing() == Report.Standing.PREFERRED
           ? 0
           : NO_CURSOR_DELAY_NANOS;
+    }
+    if (owner != null && isOnlySlow(owner, best, nowNanos)) {
+      return SLOW_OWNER_DELAY_NANOS;
     }
     if (owner == null || !hasValidCursor(best, owner)) {
       return NO_CURSOR_DELAY_NANOS;

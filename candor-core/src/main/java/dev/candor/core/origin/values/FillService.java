@@ -190,18 +190,18 @@ public final class FillService implements StateMachine {
 
   /** Only the last change of a key in a tick is ever read. */
   private List<PushFilter.Offer> listOffers(List<Fill> changes, long nowNanos) {
-    Set<String> keys = HashSet.newHashSet(changes.size());
-    List<PushFilter.Offer> offers = new ArrayList<>(changes.size());
-    for (Fill fill : changes.reversed()) {
+    Map<String, PushFilter.Offer> offers = LinkedHashMap.newLinkedHashMap(changes.size());
+    for (Fill fill : changes) {
       String key = fill.key();
-      PushPolicy policy = keys.add(key) ? pushPolicies.apply(key) : PushPolicy.NEVER;
+      PushPolicy policy = pushPolicies.apply(key);
       if (policy != PushPolicy.NEVER) {
-        offers.add(
+        offers.put(
+            key,
             new PushFilter.Offer(
                 fill, policy == PushPolicy.RECENT, bursts.recordWrite(key, nowNanos)));
       }
     }
-    return offers;
+    return List.copyOf(offers.values());
   }
 
   private boolean isServing() {

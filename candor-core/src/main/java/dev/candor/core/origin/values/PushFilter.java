@@ -12,7 +12,7 @@ final class PushFilter {
   static final long INTEREST_PERIOD_NANOS = TimeUnit.MINUTES.toNanos(5);
 
   /** An unspent budget accumulates for this long. */
-  private static final double BUDGET_SECONDS = 0.25;
+  private static final double BUDGET_SECONDS = 0.5;
 
   private static final int INTEREST_BITS = 22;
   private static final int HASH_MULTIPLIER = 0x9E3779B9;
@@ -39,30 +39,32 @@ final class PushFilter {
    * Lists the offers that the region is interested in, and those of new bursts. Keys that change
    * often come first, so that the other keys of a storm do not spend their budget.
    */
-  List<Fill> selectByInterest(List<Offer> offers, long nowNanos) {
+  List<Offer> selectByInterest(List<Offer> offers, long nowNanos) {
     if (nowNanos - periodStartNanos > INTEREST_PERIOD_NANOS) {
       periodStartNanos = nowNanos;
       previousInterest = interest;
       interest = new BitSet();
     }
-    List<Fill> fills = new ArrayList<>();
-    List<Fill> occasionalFills = new ArrayList<>();
+    List<Offer> selected = new ArrayList<>();
+    List<Offer> occasional = new ArrayList<>();
     for (Offer offer : offers) {
       int bitIndex = getBitIndex(offer.fill.key().hashCode());
       if (!offer.needsInterest
           || offer.activity == WriteBursts.Activity.NEW_BURST
           || interest.get(bitIndex)
           || previousInterest.get(bitIndex)) {
-        (offer.activity == WriteBursts.Activity.OCCASIONAL ? occasionalFills : fills)
-            .add(offer.fill);
+        (offer.activity == WriteBursts.Activity.OCCASIONAL ? occasional : selected).add(offer);
       }
     }
-    fills.addAll(occasionalFills);
-    return fills;
+    selected.addAll(occasional);
+    return selected;
   }
 
-  /** Lists the fills that fit {@code maxBytes} and the budget. */
-  List<Fill> selectByBudget(List<Fill> fills, int bytesPerSecond, long maxBytes, long nowNanos) {
+  /**
+   * Lists the fills that fit {@code maxBytes} and the budget, of which occasionally written keys
+   * leave half.
+   */
+  List<Fill> selectByBudget(List<Offer> offers, int bytesPerSecond, long maxBytes, long nowNanos) {
     budgetBytes =
         Math.min(
             BUDGET_SECONDS * bytesPerSecond,
@@ -70,7 +72,11 @@ final class PushFilter {
     refillNanos = nowNanos;
     double reservedBytes = Math.max(0, budgetBytes - (double) maxBytes);
     List<Fill> selected = new ArrayList<>();
-    for (Fill fill : fills) {
+    for (Offer offer : offers) {
+      Fill fill = offer.fill;
+      if (offer.activity == WriteBursts.Activity.OCCASIONAL) {
+        reservedBytes = Math.max(reservedBytes, BUDGET_SECONDS * bytesPerSecond / 2);
+      }
       if (budgetBytes - fill.estimateBytes() >= reservedBytes) {
         budgetBytes -= fill.estimateBytes();
         selected.add(fill);

@@ -11,6 +11,7 @@ import dev.candor.core.fill.log.LogRecord;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,20 +30,24 @@ final class RegionSlot {
   /** Pushes may delay a requested value by this time. */
   private static final long MAX_PUSH_QUEUEING_NANOS = Report.INTERVAL_NANOS / 2;
 
-  /** Pushes stop after two missing reports, because reads wait for what a paused owner was sent. */
-  private static final long MAX_PUSH_OVERDUE_NANOS = 3 * Report.INTERVAL_NANOS / 2;
-
   /** A longer queue makes the owner refuse new misses. */
   private static final long MAX_QUEUEING_NANOS = Stamps.LEASE_NANOS / 2;
 
   /** Log IDs start at the tick shifted by this, so those of a later leader are higher. */
   private static final int LOG_ID_SHIFT = 12;
 
+  private record PushBatch(Position position, List<Fill> fills, long byteCount, long expiryNanos) {}
+
   private final LeaderContext context;
   private final String region;
   private final Map<Peer, Reporter> reporters = new LinkedHashMap<>();
   private final PushFilter pushes;
   private final RequestQueue requests;
+
+  /** The pushes that wait for a late owner. Reads would wait for what a paused one was sent. */
+  private final ArrayDeque<PushBatch> delayedPushes = new ArrayDeque<>();
+
+  private long delayedBytes;
   private StoredGrant grant;
   private Election election = new Election();
   private long suffixEnd = Report.NO_CURSOR;
@@ -59,7 +64,7 @@ final class RegionSlot {
     this.region = region;
     grant = stored.renew(context.getPosition().tick());
     pushes = new PushFilter(nowNanos);
-    requests = new RequestQueue(context, region, this::isValid);
+    requests = new RequestQueue(context, region, this::isValid, this::appendPushes);
   }
 
   /** Handles a report that came through {@code detour}, or directly if that is null. */
@@ -81,7 +86,7 @@ final class RegionSlot {
 
   void onRequest(Peer edge, LogMessage.Request request, long nowNanos) {
     Reporter reporter = reporters.get(edge);
-    if (reporter == null || !reporter.addRequest(request.sequence())) {
+    if (reporter == null || !reporter.addRequest(request.sequence(), nowNanos)) {
       return;
     }
     if (!isValid(reporter, request)) {
@@ -100,27 +105,44 @@ final class RegionSlot {
   }
 
   void pushValues(Position position, List<PushFilter.Offer> offers, long nowNanos) {
-    List<Fill> fills = pushes.selectByInterest(offers, nowNanos);
-    int skippedCount = fills.size();
+    List<PushFilter.Offer> selected = pushes.selectByInterest(offers, nowNanos);
+    List<Fill> fills = List.of();
     Reporter owner = getOwner();
-    if (owner != null
-        && owner.echoNanos != Stamps.NONE
-        && owner.getOverdueNanos(nowNanos) < MAX_PUSH_OVERDUE_NANOS
-        && owner.report.candidacy().roundTripNanos() < Stamps.LEASE_NANOS) {
+    if (owner != null) {
       fills =
           pushes.selectByBudget(
-              fills,
+              selected,
               owner.report.receipt().pushBytesPerSecond(),
-              owner.sender.getSpareBytes(MAX_PUSH_QUEUEING_NANOS),
+              owner.sender.getSpareBytes(MAX_PUSH_QUEUEING_NANOS) - delayedBytes,
               nowNanos);
-      fills.forEach(
+    }
+    if (!fills.isEmpty()) {
+      long byteCount = fills.stream().mapToLong(Fill::estimateBytes).sum();
+      delayedBytes += byteCount;
+      delayedPushes.add(new PushBatch(position, fills, byteCount, nowNanos + Stamps.LEASE_NANOS));
+    }
+    countSkippedPushes(selected.size() - fills.size());
+  }
+
+  /** Precedes every answer to the owner, which would otherwise repeat a delayed body. */
+  private void appendPushes(Reporter reporter, long nowNanos) {
+    while (isOwner(reporter) && !delayedPushes.isEmpty()) {
+      PushBatch batch = takePushBatch();
+      batch.fills.forEach(
           fill ->
               context.recordFill(region, fill, FillObserver.Result.PUSHED, FillReason.INVALIDATED));
-      owner.log.append(LogRecord.Kind.PUSH, position, fills, nowNanos);
-      skippedCount -= fills.size();
+      reporter.log.append(LogRecord.Kind.PUSH, batch.position, batch.fills, nowNanos);
     }
-    if (skippedCount > 0) {
-      context.observer().onLogEvents(region, FillObserver.LogEvent.SKIPPED_PUSH, skippedCount);
+  }
+
+  private PushBatch takePushBatch() {
+    delayedBytes -= delayedPushes.getFirst().byteCount;
+    return delayedPushes.removeFirst();
+  }
+
+  private void countSkippedPushes(int count) {
+    if (count > 0) {
+      context.observer().onLogEvents(region, FillObserver.LogEvent.SKIPPED_PUSH, count);
     }
   }
 
@@ -134,7 +156,14 @@ final class RegionSlot {
       nextCheckNanos = nowNanos + Report.INTERVAL_NANOS / 4;
       checkReporters(nowNanos);
     }
+    while (!delayedPushes.isEmpty() && nowNanos >= delayedPushes.getFirst().expiryNanos) {
+      countSkippedPushes(takePushBatch().fills.size());
+    }
     if (!isPaused) {
+      Reporter owner = getOwner();
+      if (owner != null && owner.isResponsive(nowNanos)) {
+        appendPushes(owner, nowNanos);
+      }
       requests.startRead(nowNanos);
     }
     return sendSegments(nowNanos);

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class Reporter {
   private static final int RECENT_SEQUENCE_COUNT = 256;
 
+  /** A report that is later than this was lost, or its sender has stopped. */
+  private static final long MAX_JITTER_NANOS = Report.INTERVAL_NANOS / 4;
+
   final Peer peer;
   final long logId;
   final LogSender sender;
@@ -30,6 +33,9 @@ final class Reporter {
   /** The latest time at which this leader sent a message that is known to have arrived. */
   long echoNanos = Stamps.NONE;
 
+  /** When {@link #echoNanos} last advanced. */
+  long echoAdvanceNanos = Stamps.NONE;
+
   /**
    * The end of the log when the edge was last deposed. It is no candidate until it has received
    * that.
@@ -39,6 +45,7 @@ final class Reporter {
   /** When the last grant was sent. */
   long grantNanos;
 
+  private long requestNanos = Stamps.NONE;
   private final Network network;
   private final long[] recentSequences = new long[RECENT_SEQUENCE_COUNT];
 
@@ -59,6 +66,7 @@ final class Reporter {
     report = received;
     reportNanos = nowNanos;
     if (received.receipt().logId() == logId) {
+      echoAdvanceNanos = received.receipt().echoNanos() > echoNanos ? nowNanos : echoAdvanceNanos;
       echoNanos = received.receipt().echoNanos();
       sender.onReceipt(received.receipt());
       log.removeExpired(nowNanos);
@@ -67,11 +75,21 @@ final class Reporter {
   }
 
   /** Returns false for the second copy of a request, which would cost a read of the store. */
-  boolean addRequest(long sequence) {
+  boolean addRequest(long sequence, long nowNanos) {
+    requestNanos = nowNanos;
     int index = (int) (sequence % RECENT_SEQUENCE_COUNT);
     boolean isNew = recentSequences[index] != sequence;
     recentSequences[index] = sequence;
     return isNew;
+  }
+
+  /**
+   * Returns whether the edge receives its log, and its report is on time or a request replaces it.
+   */
+  boolean isResponsive(long nowNanos) {
+    return echoNanos != Stamps.NONE
+        && report.candidacy().roundTripNanos() < Stamps.LEASE_NANOS
+        && Math.min(getOverdueNanos(nowNanos), nowNanos - requestNanos) < MAX_JITTER_NANOS;
   }
 
   /** Returns the time since the next report was due; negative before that. */

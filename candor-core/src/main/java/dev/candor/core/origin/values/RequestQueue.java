@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,7 @@ final class RequestQueue {
   private final LeaderContext context;
   private final String region;
   private final BiPredicate<Reporter, LogMessage.Request> isValid;
+  private final ObjLongConsumer<Reporter> beforeAnswer;
 
   /** A retransmission replaces its original, and keeps that one's position. */
   private final LinkedHashMap<Subject, Queued> queue = new LinkedHashMap<>();
@@ -48,10 +50,14 @@ final class RequestQueue {
 
   /** Creates a queue that appends the answer to a request only while it {@code isValid}. */
   RequestQueue(
-      LeaderContext context, String region, BiPredicate<Reporter, LogMessage.Request> isValid) {
+      LeaderContext context,
+      String region,
+      BiPredicate<Reporter, LogMessage.Request> isValid,
+      ObjLongConsumer<Reporter> beforeAnswer) {
     this.context = context;
     this.region = region;
     this.isValid = isValid;
+    this.beforeAnswer = beforeAnswer;
   }
 
   boolean isReading() {
@@ -151,6 +157,7 @@ final class RequestQueue {
         .subList(result.versions().size(), batch.size())
         .reversed()
         .forEach(unread -> queue.putFirst(unread.subject, unread));
+    replies.keySet().forEach(reporter -> beforeAnswer.accept(reporter, nowNanos));
     Position position = new Position(result.seal().lineage(), result.seal().tick());
     replies.forEach(
         (reporter, byKey) ->

@@ -16,7 +16,7 @@ final class WriteBursts {
   enum Activity {
     OCCASIONAL,
     NEW_BURST,
-    EARLIER_BURST
+    REPEATED_BURST
   }
 
   // Sets of key hashes. A burst is two writes in one period.
@@ -30,19 +30,17 @@ final class WriteBursts {
   private long periodStartNanos = Stamps.NONE;
   private long offerStartNanos = Stamps.NONE;
 
-  /** Records one tick's write of {@code key}. */
+  /** Records a write of {@code key}. */
   Activity recordWrite(String key, long nowNanos) {
     if (nowNanos - periodStartNanos >= PERIOD_NANOS) {
       startPeriod(nowNanos);
     }
     int bitIndex = PushFilter.getBitIndex(key.hashCode());
     (written.get(bitIndex) ? bursting : written).set(bitIndex);
-    if (offered.get(bitIndex)) {
-      return Activity.EARLIER_BURST;
+    if (!bursting.get(bitIndex) && !previouslyBursting.get(bitIndex)) {
+      return Activity.OCCASIONAL;
     }
-    return bursting.get(bitIndex) || previouslyBursting.get(bitIndex)
-        ? Activity.NEW_BURST
-        : Activity.OCCASIONAL;
+    return offered.get(bitIndex) ? Activity.REPEATED_BURST : Activity.NEW_BURST;
   }
 
   private void startPeriod(long nowNanos) {
