@@ -2,26 +2,15 @@ package dev.candor.bench.http;
 
 import dev.candor.bench.clock.RunClock;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpObject;
-import io.netty.handler.codec.http.HttpResponse;
-import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.util.AsciiString;
 import java.util.ArrayDeque;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP/1.1 connection. Pipelined requests of one event-loop turn share a system call. */
-final class Connection extends SimpleChannelInboundHandler<HttpObject> {
-  private static final AsciiString VERSION = AsciiString.cached("candor-version");
-  private static final AsciiString CACHE_STATUS = AsciiString.cached("cache-status");
+final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
   /** Below the server's idle timeout, whose close could otherwise race with a request. */
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(100);
@@ -30,10 +19,10 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private final Channel channel;
   private final RunClock clock;
   private final ArrayDeque<Exchange> inFlight = new ArrayDeque<>(1);
-  private final ByteBuf body = Unpooled.buffer(256);
+  private final ResponseParser parser = new ResponseParser();
   private @Nullable ByteBuf output;
-  private @Nullable HttpResponse head;
   private long lastSendNanos;
+  private boolean isKeepAliveDue;
 
   Connection(ConnectionPool pool, Channel channel, RunClock clock) {
     this.pool = pool;
@@ -46,7 +35,13 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     return inFlight.size();
   }
 
+  /** Returns whether this connection needs a request, or else a handshake will soon replace it. */
+  boolean isKeepAliveDue() {
+    return isKeepAliveDue;
+  }
+
   void send(Exchange exchange, byte[] fixedHeaders) {
+    isKeepAliveDue = false;
     lastSendNanos = clock.getNanos();
     exchange.setSendStartNanos(lastSendNanos);
     boolean isFlushScheduled = output != null;
@@ -72,6 +67,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   void closeIfTimedOut(long nowNanos) {
+    isKeepAliveDue = nowNanos - lastSendNanos > IDLE_TIMEOUT_NANOS / 2;
     Exchange oldest = inFlight.peek();
     if (oldest == null
         ? nowNanos - lastSendNanos > IDLE_TIMEOUT_NANOS
@@ -81,38 +77,27 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
-    if (message.decoderResult().isFailure() || inFlight.isEmpty()) {
-      var _ = channel.close();
-      return;
-    }
-    if (message instanceof HttpResponse response) {
-      head = response;
-    }
-    if (message instanceof HttpContent content) {
-      body.writeBytes(content.content());
-      if (content instanceof LastHttpContent) {
-        completeExchange(Objects.requireNonNull(head));
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {
+    parser.appendBytes(input);
+    for (Response response = parser.parseResponse();
+        response != null;
+        response = parser.parseResponse()) {
+      if (inFlight.isEmpty()) {
+        var _ = channel.close();
+        return;
       }
+      completeExchange(response);
     }
   }
 
-  private void completeExchange(HttpResponse response) {
-    String cacheStatus = response.headers().get(CACHE_STATUS);
-    Response result =
-        new Response(
-            response.status().code(),
-            response.headers().get(VERSION),
-            cacheStatus != null && cacheStatus.contains("hit"),
-            ByteBufUtil.getBytes(body));
-    body.clear().capacity(Math.min(body.capacity(), 4096));
+  private void completeExchange(Response response) {
     Exchange exchange = inFlight.remove();
-    if (!HttpUtil.isKeepAlive(response)) {
+    if (parser.isLastResponse()) {
       var _ = channel.close();
     } else if (inFlight.isEmpty()) {
       pool.onIdle(this);
     }
-    exchange.onResponse(result, clock.getNanos());
+    exchange.onResponse(response, clock.getNanos());
   }
 
   @Override

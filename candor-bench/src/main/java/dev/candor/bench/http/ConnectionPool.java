@@ -1,8 +1,6 @@
 package dev.candor.bench.http;
 
 import io.netty.channel.Channel;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpResponseDecoder;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
@@ -19,6 +17,11 @@ public final class ConnectionPool implements Endpoint {
   private static final int MAX_CONCURRENT_CONNECTS = 8;
   private static final int CONNECTIONS_PER_SPARE = 8;
   private static final int MAX_QUEUED_REQUESTS = 16_384;
+
+  /**
+   * A presized pool pipelines further requests, so that its queue hides no load from the server.
+   */
+  private static final int MAX_WAITING_REQUESTS = 64;
 
   private final ClientLoop loop;
   private final URI url;
@@ -58,9 +61,13 @@ public final class ConnectionPool implements Endpoint {
     openSpareConnection();
   }
 
-  /** Keeps {@code count} connections open from the first request on, opening one at a time. */
+  /** Keeps {@code count} connections open, opening one at a time. */
   public ConnectionPool withMinConnections(int count) {
-    minConnections = count;
+    loop.execute(
+        () -> {
+          minConnections = count;
+          openSpareConnection();
+        });
     return this;
   }
 
@@ -76,10 +83,15 @@ public final class ConnectionPool implements Endpoint {
 
   private void dispatchQueued() {
     while (!queued.isEmpty() && !idle.isEmpty()) {
-      idle.pop().send(queued.remove(), fixedHeaders);
+      Connection connection = idle.getLast().isKeepAliveDue() ? idle.removeLast() : idle.pop();
+      connection.send(queued.remove(), fixedHeaders);
     }
-    while (isPipelined && !queued.isEmpty() && connections.size() == maxConnections) {
-      nextIndex = (nextIndex + 1) % maxConnections;
+    int maxWaitingCount =
+        connections.size() == maxConnections
+            ? 0
+            : isPresized() ? MAX_WAITING_REQUESTS : MAX_QUEUED_REQUESTS;
+    while (isPipelined && !connections.isEmpty() && queued.size() > maxWaitingCount) {
+      nextIndex = (nextIndex + 1) % connections.size();
       Connection connection = connections.get(nextIndex);
       if (connection.getInFlightCount() < MAX_QUEUED_REQUESTS) {
         connection.send(queued.remove(), fixedHeaders);
@@ -87,10 +99,18 @@ public final class ConnectionPool implements Endpoint {
         failExchange(queued.remove());
       }
     }
-    while (connectingCount < Math.min(queued.size(), MAX_CONCURRENT_CONNECTS)
+    while (connectingCount < Math.min(queued.size(), isPresized() ? 1 : MAX_CONCURRENT_CONNECTS)
         && connectingCount + connections.size() < maxConnections) {
       openConnection();
     }
+  }
+
+  /**
+   * Returns whether the pool was sized for its load. Only a slow server exhausts such a pool, and a
+   * burst of handshakes would slow it further.
+   */
+  private boolean isPresized() {
+    return isPipelined && minConnections > 0;
   }
 
   private void openConnection() {
@@ -101,12 +121,7 @@ public final class ConnectionPool implements Endpoint {
   private void onConnected(Channel channel) {
     connectingCount--;
     Connection connection = new Connection(this, channel, loop.getClock());
-    HttpDecoderConfig config =
-        new HttpDecoderConfig()
-            .setValidateHeaders(false)
-            .setMaxHeaderSize(1 << 16)
-            .setMaxChunkSize(1 << 16);
-    channel.pipeline().addLast(new HttpResponseDecoder(config), connection);
+    channel.pipeline().addLast(connection);
     connections.add(connection);
     onIdle(connection);
     if (connections.size() < minConnections) {

@@ -18,8 +18,8 @@ import java.util.stream.IntStream;
 
 /** Sends scheduled reads to one edge, and records their results. */
 final class EdgeReader {
-  /** A miss to the farthest shard holds its connection for about this long. */
-  private static final double MISS_SECONDS = 0.3;
+  /** A stall of up to this duration finds open connections, and causes no handshakes. */
+  private static final double STALL_SECONDS = 0.8;
 
   private final RunPlan plan;
   private final ClientThread thread;
@@ -46,7 +46,7 @@ final class EdgeReader {
         thread
             .loop()
             .createEndpoint(edge.node().url(), connectionCount)
-            .withMinConnections((int) (readsPerSecond * MISS_SECONDS));
+            .withMinConnections((int) (readsPerSecond * STALL_SECONDS));
     keySpace = plan.getKeySpace();
     orders = plan.getOrders();
     orderServedNanos = new long[orders.getReadableCount()];

@@ -1,10 +1,10 @@
 package dev.candor.bench.workload;
 
 import dev.candor.bench.workload.ScheduledRead.Kind;
+import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
-import java.util.stream.LongStream;
 
 /**
  * Generates all reads of one region from the run's seed. Every thread that reads an edge of the
@@ -68,10 +68,16 @@ final class RegionSchedule {
   }
 
   private long[] sampleSnapshotKeys(long timeNanos) {
-    return LongStream.generate(() -> keys.sampleIndex(timeNanos))
-        .limit(MAX_SNAPSHOT_DRAWS)
-        .distinct()
-        .limit(random.nextInt(2, Workload.MAX_SNAPSHOT_KEYS + 1))
-        .toArray();
+    long[] indexes = new long[random.nextInt(2, Workload.MAX_SNAPSHOT_KEYS + 1)];
+    int indexCount = 0;
+    for (int draw = 0; draw < MAX_SNAPSHOT_DRAWS && indexCount < indexes.length; draw++) {
+      indexes[indexCount] = keys.sampleIndex(timeNanos);
+      int firstOffset = 0;
+      while (indexes[firstOffset] != indexes[indexCount]) {
+        firstOffset++;
+      }
+      indexCount += firstOffset == indexCount ? 1 : 0;
+    }
+    return Arrays.copyOf(indexes, indexCount);
   }
 }
