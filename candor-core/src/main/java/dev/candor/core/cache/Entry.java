@@ -18,7 +18,14 @@ public final class Entry {
   private static final byte OWNED_UNREAD = 2;
 
   private final String key;
-  private final Value value;
+
+  // The fields of the value and its version. Objects for them would add 32 bytes to each entry.
+  private final String contentType;
+  private final byte @Nullable [] body;
+  private final long versionTick;
+  private final int versionIndex;
+  private final int shard;
+
   final int keyId;
   long validThrough;
 
@@ -38,7 +45,11 @@ public final class Entry {
   Entry(String key, int keyId, Value value) {
     this.key = key;
     this.keyId = keyId;
-    this.value = value;
+    contentType = value.contentType();
+    body = value.body();
+    versionTick = value.version().tick();
+    versionIndex = value.version().index();
+    shard = value.version().shard();
   }
 
   public String getKey() {
@@ -50,20 +61,20 @@ public final class Entry {
   }
 
   public Value getValue() {
-    return value;
+    return new Value(getVersion(), contentType, body);
   }
 
   public Version getVersion() {
-    return value.version();
+    return new Version(shard, versionTick, versionIndex);
   }
 
   public int getShard() {
-    return value.version().shard();
+    return shard;
   }
 
   /** Returns the bytes that this entry counts against a cache's capacity. */
   public int getWeight() {
-    return OVERHEAD_BYTES + key.length() + value.getBodyLength();
+    return OVERHEAD_BYTES + key.length() + (body == null ? 0 : body.length);
   }
 
   public boolean isInvalidated() {

@@ -23,6 +23,9 @@ final class KeyIdIndex {
   /** A segment covers this many bits of an ID, which bounds a rehash and a filter's rebuild. */
   private static final int SEGMENT_ID_BITS = 19;
 
+  /** The filter keeps most absent IDs, whose probes are the long ones, away from the table. */
+  private static final float LOAD_FACTOR = 0.8f;
+
   private record Segment(Int2ObjectHashMap<Entry> heads, ResidencyFilter filter) {}
 
   private final ShardStream stream;
@@ -103,7 +106,7 @@ final class KeyIdIndex {
   private Segment getSegment(int keyId) {
     return segments.computeIfAbsent(
         keyId >>> SEGMENT_ID_BITS,
-        _ -> new Segment(new Int2ObjectHashMap<>(), new ResidencyFilter()));
+        _ -> new Segment(new Int2ObjectHashMap<>(0, LOAD_FACTOR), new ResidencyFilter()));
   }
 
   private void invalidateBatch(int[] sortedIds, int idCount, long toTick) {
