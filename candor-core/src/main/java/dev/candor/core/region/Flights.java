@@ -10,7 +10,7 @@ import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,7 +32,11 @@ final class Flights {
   private final RegionContext context;
   private final SlotState slot;
   private final FlightRouter router;
-  private final Map<String, List<Flight>> flightsByKey = new LinkedHashMap<>();
+  private final Map<String, List<Flight>> flightsByKey = new HashMap<>();
+
+  /** In the order of their start. A flight that has ended stays until the next check. */
+  private final List<Flight> checkedFlights = new ArrayList<>(0);
+
   private final ArrayDeque<Flight> deferred = new ArrayDeque<>(0);
   private int flightCount;
   private long routedRevision;
@@ -75,10 +79,11 @@ final class Flights {
     if (entry != null) {
       sendAnswer(asker, entry, nowNanos);
     } else if (!joinFlight(
-        new FetchRequest(query.key(), slot.shard, query.tick(), query.isExact(), Long.MAX_VALUE),
-        message.hopCount(),
-        flight -> flight.askers.add(asker),
-        nowNanos)) {
+            new FetchRequest(
+                query.key(), slot.shard, query.tick(), query.isExact(), Long.MAX_VALUE),
+            message.hopCount(),
+            flight -> flight.askers.add(asker),
+            nowNanos)) {
       context.send(sender, new RegionMessage.Refusal(slot.shard, query.key()));
     }
   }
@@ -128,19 +133,28 @@ final class Flights {
     routedRevision = slot.getRevision();
     if (isRerouted || nowNanos >= nextCheckNanos) {
       nextCheckNanos = RegionContext.alignNanos(nowNanos, CHECK_INTERVAL_NANOS);
-      List<Flight> flights = new ArrayList<>(flightCount);
-      flightsByKey.values().forEach(flights::addAll);
-      flights.forEach(flight -> checkFlight(flight, isRerouted, nowNanos));
+      checkFlights(isRerouted, nowNanos);
     }
-    return isIdle() ? Long.MAX_VALUE : nextCheckNanos;
+    return checkedFlights.isEmpty() ? Long.MAX_VALUE : nextCheckNanos;
   }
 
-  private void checkFlight(Flight flight, boolean isRerouted, long nowNanos) {
+  private void checkFlights(boolean isRerouted, long nowNanos) {
+    checkedFlights.removeIf(flight -> flight.isEnded);
+    Peer target = null;
+    boolean isTargetGone = false;
+    for (Flight flight : checkedFlights.toArray(Flight[]::new)) {
+      if (!Objects.equals(flight.target, target)) {
+        target = flight.target;
+        isTargetGone = target != null && context.peers().isGone(target);
+      }
+      checkFlight(flight, isRerouted, isTargetGone, nowNanos);
+    }
+  }
+
+  private void checkFlight(Flight flight, boolean isRerouted, boolean isTargetGone, long nowNanos) {
     if (nowNanos >= flight.fetchRequest.deadlineNanos()) {
       endFlight(flight, FillStatus.OK, null, nowNanos);
-    } else if (isRerouted
-        || nowNanos >= flight.retryNanos
-        || (flight.target != null && context.peers().isGone(flight.target))) {
+    } else if (isRerouted || nowNanos >= flight.retryNanos || isTargetGone) {
       if (flight.target != null && !isRerouted) {
         context.peers().watch(flight.target);
       }
@@ -190,6 +204,7 @@ final class Flights {
     flight.hopCount = hopCount;
     joiner.accept(flight);
     flightsByKey.computeIfAbsent(fetchRequest.key(), _ -> new ArrayList<>(1)).add(flight);
+    checkedFlights.add(flight);
     flightCount++;
     routeFlight(flight, nowNanos);
     return true;
