@@ -58,6 +58,7 @@ final class WorkerThread {
 
   final EventLoop loop;
   final MachineDriver driver;
+  private final CpuContention contention = new CpuContention();
   private final EventLoopGroup group = EventLoops.createGroup("reads", 1);
   private final EdgeStream stream;
   private final Network sockets;
@@ -73,6 +74,8 @@ final class WorkerThread {
   private long nextExpiryNanos;
   private final DatagramEndpoint datagrams;
   private WireWriter writer = new WireWriter();
+  private final MissBatcher batcher = new MissBatcher(contention::getLevel, this::sendDatagram);
+  private boolean isFlushScheduled;
 
   // Confined to the socket thread.
   private List<Received> received = new ArrayList<>();
@@ -87,6 +90,11 @@ final class WorkerThread {
     driver = new MachineDriver(loop, clock, this::flush);
     sessions = mesh.sessions();
     datagrams = new DatagramEndpoint(loop, sessions, driver, metrics);
+    if (CpuContention.isSupported()) {
+      var _ =
+          loop.scheduleWithFixedDelay(
+              contention::readSample, 0, CpuContention.SAMPLE_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
+    }
   }
 
   /**
@@ -123,8 +131,7 @@ final class WorkerThread {
           isStarted = true;
           loop.execute(() -> driver.start(machine));
         }
-        if (!received.isEmpty()
-            || (stream.hasQueuedDeltas() && queuedCount.get() < MAX_QUEUED_COUNT)) {
+        if (!received.isEmpty() || (stream.hasQueuedDeltas() && queuedCount.get() == 0)) {
           deliverBatch(received);
           received = new ArrayList<>();
         }
@@ -135,9 +142,7 @@ final class WorkerThread {
 
   void sendMessage(Address destination, Message message) {
     if (message.lane() == Lane.DATAGRAM) {
-      if (!trySendDatagram(destination, message)) {
-        addSocketTask(() -> sockets.send(destination, message));
-      }
+      batcher.sendMessage(destination, message);
       return;
     }
     LinkView view = getLinkView(destination);
@@ -166,12 +171,25 @@ final class WorkerThread {
   /** Ends the state machine, and passes its last messages to the socket thread. */
   void stopMachine() {
     if (!loop.isShuttingDown()) {
-      var _ = loop.submit(driver::stop).awaitUninterruptibly();
+      var _ =
+          loop.submit(
+                  () -> {
+                    driver.stop();
+                    batcher.flushMessages();
+                    flush();
+                  })
+              .awaitUninterruptibly();
     }
   }
 
   void close() {
     EventLoops.shutDown(group);
+  }
+
+  private void sendDatagram(Address destination, Message message) {
+    if (!trySendDatagram(destination, message)) {
+      addSocketTask(() -> sockets.send(destination, message));
+    }
   }
 
   /** Returns false if the socket thread must dial, renew the session or fall back to TCP. */
@@ -217,7 +235,17 @@ final class WorkerThread {
     driver.requestFlush();
   }
 
+  private void onFlushTimer() {
+    isFlushScheduled = false;
+    driver.requestFlush();
+  }
+
   private void flush() {
+    long delayNanos = batcher.flushIfDue(clock.readNanos());
+    if (delayNanos > 0 && !isFlushScheduled && !loop.isShuttingDown()) {
+      isFlushScheduled = true;
+      var _ = loop.schedule(this::onFlushTimer, delayNanos, TimeUnit.NANOSECONDS);
+    }
     datagrams.flush();
     if (socketTasks.isEmpty()) {
       return;
