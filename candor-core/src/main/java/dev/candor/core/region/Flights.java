@@ -79,11 +79,10 @@ final class Flights {
     if (entry != null) {
       sendAnswer(asker, entry, nowNanos);
     } else if (!joinFlight(
-            new FetchRequest(
-                query.key(), slot.shard, query.tick(), query.isExact(), Long.MAX_VALUE),
-            message.hopCount(),
-            flight -> flight.askers.add(asker),
-            nowNanos)) {
+        new FetchRequest(query.key(), slot.shard, query.tick(), query.isExact(), Long.MAX_VALUE),
+        message.hopCount(),
+        flight -> flight.askers.add(asker),
+        nowNanos)) {
       context.send(sender, new RegionMessage.Refusal(slot.shard, query.key()));
     }
   }

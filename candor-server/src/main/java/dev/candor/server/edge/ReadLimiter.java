@@ -1,5 +1,6 @@
 package dev.candor.server.edge;
 
+import dev.candor.core.lease.Stamps;
 import dev.candor.core.read.ReadRequest;
 import java.util.concurrent.TimeUnit;
 
@@ -7,9 +8,9 @@ import java.util.concurrent.TimeUnit;
  * Limits the keys of the reads in progress to what the edge and its region finish in time, so that
  * the excess is refused on arrival (journal/read-admission.md). Thread-safe.
  *
- * <p>The limit starts to act when reads have been late for {@link #ONSET_WINDOW_COUNT} consecutive
- * windows, so a pause, a takeover or a burst refuses nothing. From then on it shrinks after each
- * late window and grows after each other one.
+ * <p>The limit starts to act when late windows outnumber the others by {@link #ONSET_WINDOW_COUNT},
+ * so a pause, a takeover or a burst refuses nothing. From then on it shrinks after each late window
+ * and grows after each other one.
  */
 final class ReadLimiter {
   static final int MAX_KEY_COUNT = 65_536;
@@ -19,58 +20,80 @@ final class ReadLimiter {
   /** A late backlog of this size that still grows is a flood, which needs no such confirmation. */
   private static final int FLOOD_KEY_COUNT = 4_096;
 
+  private static final int MIN_KEY_COUNT = 64;
+
   /**
-   * A storm or a slow peer delays reads at any load. This covers 500 keys a second that wait until
-   * their timeout.
+   * A storm or a slow peer delays reads at any load, and refusing a few would not help. So one key
+   * in this interval is admitted above the limit.
    */
-  private static final int MIN_KEY_COUNT = 1_024;
+  private static final long RESERVED_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1) / 1_024;
+
+  private static final long RESERVED_BURST_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** The limit ends after this many windows without a refusal. */
   private static final int RELEASE_WINDOW_COUNT = 10;
 
+  /** Where a read was delayed beyond its target. */
+  enum Delay {
+    NONE,
+    LOCAL,
+    REMOTE
+  }
+
+  private long nextReservedNanos = Long.MIN_VALUE;
   private int keyCount;
   private int previousKeyCount;
   private int keyLimit = MAX_KEY_COUNT;
-  private long windowEndNanos = Long.MIN_VALUE;
+  private long windowStartNanos = Stamps.NONE;
   private int finishedCount;
   private int finishedKeyCount;
 
   private int lateCount;
+  private int locallyLateCount;
   private int lateWindowCount;
   private int admittingWindowCount;
 
   /** Returns whether a read may start. If so, {@link #release} must follow. */
-  synchronized boolean tryAcquire(int readKeyCount) {
-    if (keyCount >= keyLimit) {
+  synchronized boolean tryAcquire(int readKeyCount, long nowNanos) {
+    if (keyCount >= (nowNanos >= nextReservedNanos ? MAX_KEY_COUNT : keyLimit)) {
       admittingWindowCount = 0;
       return false;
     }
+    nextReservedNanos =
+        Math.clamp(nextReservedNanos, nowNanos - RESERVED_BURST_NANOS, nowNanos)
+            + readKeyCount * RESERVED_INTERVAL_NANOS;
     keyCount += readKeyCount;
     return true;
   }
 
-  synchronized void release(int readKeyCount, boolean isLate, long nowNanos) {
-    if (nowNanos >= windowEndNanos) {
+  synchronized void release(int readKeyCount, Delay delay, long nowNanos) {
+    if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
       endWindow(nowNanos);
     }
     keyCount -= readKeyCount;
     finishedCount++;
     finishedKeyCount += readKeyCount;
-    lateCount += isLate ? 1 : 0;
+    lateCount += delay == Delay.NONE ? 0 : 1;
+    locallyLateCount += delay == Delay.LOCAL ? 1 : 0;
   }
 
   private void endWindow(long nowNanos) {
-    // The reads of one faulty owner or shard are a minority.
-    boolean isLate = 2 * lateCount > finishedCount;
-    lateWindowCount = isLate ? Math.min(lateWindowCount + 1, ONSET_WINDOW_COUNT) : 0;
+    // A slow owner delays only its own shards, and must not cause refusals for the others.
+    boolean isLate = 2 * locallyLateCount > finishedCount || 8 * lateCount > 7 * finishedCount;
+    // Only a finished read ends a window, so one can last as long as several.
+    long elapsedWindowCount = (nowNanos - windowStartNanos) / WINDOW_NANOS;
+    long change =
+        isLate ? Math.min(elapsedWindowCount, ONSET_WINDOW_COUNT / 4) : -elapsedWindowCount;
+    lateWindowCount = Math.clamp(lateWindowCount + change, 0, ONSET_WINDOW_COUNT);
     admittingWindowCount = Math.min(admittingWindowCount + 1, RELEASE_WINDOW_COUNT);
 
     if (keyLimit == MAX_KEY_COUNT) {
       boolean isFlood =
-          lateWindowCount > 1 && keyCount > Math.max(FLOOD_KEY_COUNT, previousKeyCount);
+          isLate && lateWindowCount > 1 && keyCount > Math.max(FLOOD_KEY_COUNT, previousKeyCount);
       if (isFlood || lateWindowCount == ONSET_WINDOW_COUNT) {
         // By Little's law, this many keys in progress take one window each.
-        keyLimit = Math.clamp(finishedKeyCount, MIN_KEY_COUNT, MAX_KEY_COUNT - 1);
+        keyLimit =
+            Math.clamp(finishedKeyCount / elapsedWindowCount, MIN_KEY_COUNT, MAX_KEY_COUNT - 1);
         admittingWindowCount = 0;
       }
     } else if (isLate) {
@@ -81,13 +104,14 @@ final class ReadLimiter {
     } else if (admittingWindowCount == RELEASE_WINDOW_COUNT) {
       keyLimit = MAX_KEY_COUNT;
     } else {
-      keyLimit = Math.min(MAX_KEY_COUNT, keyLimit + keyLimit / 8);
+      keyLimit = Math.min(MAX_KEY_COUNT, keyLimit + keyLimit / 16);
     }
-    windowEndNanos = nowNanos + WINDOW_NANOS;
+    windowStartNanos = nowNanos;
     previousKeyCount = keyCount;
     finishedCount = 0;
     finishedKeyCount = 0;
 
     lateCount = 0;
+    locallyLateCount = 0;
   }
 }

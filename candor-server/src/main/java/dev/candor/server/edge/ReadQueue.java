@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ReadQueue {
   /** For the way to the read thread and back. Hits wait in the same event loops. */
-  private static final long MAX_LOCAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+  private static final long MAX_LOCAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** Beyond the round trip to the read's farthest shard. */
   private static final long MAX_REMOTE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -47,7 +47,7 @@ final class ReadQueue {
 
   /** Queues or refuses a read, and runs {@code callback} once on {@code executor}. Thread-safe. */
   void submit(ReadRequest request, Executor executor, Consumer<ReadResult> callback) {
-    if (!limiter.tryAcquire(request.keys().size())) {
+    if (!limiter.tryAcquire(request.keys().size(), clock.getAsLong())) {
       executor.execute(() -> callback.accept(createRefusal(request, ReadResult.Cause.OVERLOADED)));
     } else if (addRead(new Read(request, executor, callback))) {
       thread.execute(drainTask);
@@ -110,10 +110,11 @@ final class ReadQueue {
 
     private void deliver(ReadResult result, long remoteNanos) {
       long nowNanos = clock.getAsLong();
-      boolean isLate =
+      ReadLimiter.Delay delay =
           nowNanos - submittedNanos - remoteNanos > MAX_LOCAL_DELAY_NANOS
-              || isFillLate(result, remoteNanos);
-      limiter.release(request.keys().size(), isLate, nowNanos);
+              ? ReadLimiter.Delay.LOCAL
+              : isFillLate(result, remoteNanos) ? ReadLimiter.Delay.REMOTE : ReadLimiter.Delay.NONE;
+      limiter.release(request.keys().size(), delay, nowNanos);
       callback.accept(result);
     }
 

@@ -21,6 +21,9 @@ class ReadQueueTest implements ReadQueue.Backend {
 
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private final ArrayDeque<Fill> fills = new ArrayDeque<>();
+  private final ArrayDeque<Fill> slowFills = new ArrayDeque<>();
+  private int slowOwnerPercent;
+  private int startedCount;
   private long nowNanos;
   private final ReadQueue queue = new ReadQueue(tasks::add, () -> nowNanos, this);
   private long threadCostNanos = MILLISECOND / 100;
@@ -36,7 +39,11 @@ class ReadQueueTest implements ReadQueue.Backend {
   public void startRead(ReadRequest request, Consumer<ReadResult> callback) {
     threadFreeNanos = Math.max(threadFreeNanos, nowNanos) + threadCostNanos;
     ownerFreeNanos = Math.max(ownerFreeNanos, nowNanos) + ownerCostNanos;
-    fills.add(new Fill(ownerFreeNanos + pathNanos, callback));
+    if (startedCount++ % 100 < slowOwnerPercent) {
+      slowFills.add(new Fill(nowNanos + 1_500 * MILLISECOND, callback));
+    } else {
+      fills.add(new Fill(ownerFreeNanos + pathNanos, callback));
+    }
     if (request.keys().contains("/defect")) {
       throw new IllegalStateException("a defect");
     }
@@ -86,6 +93,22 @@ class ReadQueueTest implements ReadQueue.Backend {
   }
 
   @Test
+  void slowOwnerOfMostKeysCausesNoRefusals() {
+    slowOwnerPercent = 70;
+
+    assertThat(countAdmitted(10, 10_000)).isEqualTo(100_000);
+  }
+
+  @Test
+  void slowThreadKeepsItsQueueShort() {
+    threadCostNanos = MILLISECOND / 2;
+    countAdmitted(4, 8_000);
+
+    assertThat(countAdmitted(4, 5_000)).isBetween(9_000, 10_200);
+    assertThat(maxLatencyNanos).isLessThan(100 * MILLISECOND);
+  }
+
+  @Test
   void starvedThreadRefusesNoReadAtALowLoad() {
     pathNanos = 500 * MILLISECOND;
     for (int pause = 0; pause < 100; pause++) {
@@ -130,8 +153,10 @@ class ReadQueueTest implements ReadQueue.Backend {
       if (threadFreeNanos <= nowNanos && !tasks.isEmpty()) {
         tasks.remove().run();
       }
-      while (!fills.isEmpty() && fills.peek().dueNanos <= nowNanos) {
-        fills.remove().callback.accept(SERVED);
+      for (ArrayDeque<Fill> ownerFills : List.of(fills, slowFills)) {
+        while (!ownerFills.isEmpty() && ownerFills.peek().dueNanos <= nowNanos) {
+          ownerFills.remove().callback.accept(SERVED);
+        }
       }
     }
     return readsPerMillisecond * durationMillis - refusedCount;
