@@ -20,6 +20,17 @@ The first prototype timed out once with a clock an hour ahead, and was not adopt
 
 At real distances, a step of -200 ms with 30% declared dependencies gave a timeout. A trace showed one search waiting for 1.75 s: under skew a dependency has a later instant than its dependent, which raises the cut, which admits more dependents. A limit on that pursuit existed, but counted only rounds that ended without waiting. Every round now counts, and after 250 ms the answer is marked. Seventeen steps from -1 hour to +1 hour then refused none of 500 simulated snapshots each.
 
+## Two inversions with correct clocks
+
+The first 200 seeds had found none; 1,300 found two. `CommitCutTest` has both.
+
+- **The limit on the pursuit also ended searches without skew.** The dependencies of a late third shard are unknown, so the search
+  assumes Lamport's bound, which can raise the instant in every round. A round now counts only if the dependencies that the edge has
+  received prove a later instant. Otherwise the snapshot waits for the third shard, and can time out.
+- **A deposed leader closed an instant for its successor.** A new leader's first deltas name no instants, and close none. A late
+  renewal of the old leader then restored its open instant, so the inherited commits counted as older than every other.
+  An edge now ignores a delta of a superseded epoch that brings no new tick. Wrong guess: that this seed had the first cause too.
+
 ## Cost
 
 `PostgresSnapshotBenchmark`: 4 shards in 2 regions, one writer that commits to each in turn, 100 snapshots of 4 rows a second. PostgreSQL 18 on 16 cores of an AMD EPYC virtual machine; three alternating runs of 1,200 snapshots.

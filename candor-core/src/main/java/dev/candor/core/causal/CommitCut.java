@@ -18,7 +18,8 @@ import java.util.stream.IntStream;
 public final class CommitCut {
   /**
    * Only clocks that disagree let a dependency have a later instant than its dependent. Each round
-   * of the search could then cause another, so it follows such dependencies only for this long.
+   * of the search could then cause another, so it follows such dependencies only for this long. A
+   * round that only the bounds of unknown dependencies cause proves nothing, and does not count.
    */
   private static final long MAX_PURSUIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -42,6 +43,7 @@ public final class CommitCut {
   /** The last instant that all shards had closed, and when; each later one is a further round. */
   private long alignedInstant;
 
+  private long[] alignedTicks = {};
   private long alignedNanos;
   private int roundCount;
   private long pursuitStartNanos = Long.MAX_VALUE;
@@ -80,11 +82,12 @@ public final class CommitCut {
       if (status != Status.FOUND) {
         return status;
       }
-      if (instant != alignedInstant && alignedInstant != 0) {
+      if (instant != alignedInstant && alignedInstant != 0 && hasLaterDependency()) {
         pursuitStartNanos = Math.min(pursuitStartNanos, alignedNanos);
         roundCount++;
       }
       alignedInstant = instant;
+      alignedTicks = ticks.clone();
       alignedNanos = nowNanos;
       if (roundCount > 1 && nowNanos - pursuitStartNanos > MAX_PURSUIT_NANOS) {
         return Status.UNORDERED;
@@ -168,6 +171,22 @@ public final class CommitCut {
       }
     }
     return isRaised;
+  }
+
+  /** Returns whether the last aligned cut certainly depends on a commit of a later instant. */
+  private boolean hasLaterDependency() {
+    long[] pastTicks = new long[ticks.length];
+    Arrays.stream(shards).forEach(shard -> pastTicks[shard] = alignedTicks[shard]);
+    for (boolean isRaised = true; isRaised; ) {
+      isRaised = false;
+      for (int shard = 0; shard < ticks.length; shard++) {
+        CommitTimeline timeline = state.getStream(shard).timeline;
+        isRaised |= timeline != null && timeline.addKnownPast(pastTicks[shard], pastTicks);
+      }
+    }
+    return Arrays.stream(shards)
+        .anyMatch(
+            shard -> getTimeline(state, shard).findMinInstant(pastTicks[shard]) > alignedInstant);
   }
 
   private boolean raiseInstant() {

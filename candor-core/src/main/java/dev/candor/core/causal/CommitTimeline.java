@@ -89,6 +89,34 @@ final class CommitTimeline {
     return 0;
   }
 
+  /** Returns an instant that some commit through {@code tick} reaches, or 0. */
+  long findMinInstant(long tick) {
+    for (CommitTimes.Span span : spans.reversed()) {
+      if (span.fromTick() < tick) {
+        return span.firstInstant();
+      }
+    }
+    return 0;
+  }
+
+  /**
+   * Raises {@code pastTicks}, by shard, to the dependencies of the steps that end by {@code tick},
+   * and returns whether any of them rose.
+   */
+  boolean addKnownPast(long tick, long[] pastTicks) {
+    boolean isRaised = false;
+    for (Step step : steps) {
+      for (int index = 0; step.toTick <= tick && index < step.dependencies.size(); index++) {
+        int shard = step.dependencies.getShard(index);
+        if (shard < pastTicks.length && step.dependencies.getTick(index) > pastTicks[shard]) {
+          pastTicks[shard] = step.dependencies.getTick(index);
+          isRaised = true;
+        }
+      }
+    }
+    return isRaised;
+  }
+
   /**
    * Returns the lowest tick from {@code minTick} that has the received commits of {@code instant}.
    */

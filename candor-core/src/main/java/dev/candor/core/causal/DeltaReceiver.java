@@ -53,7 +53,8 @@ public final class DeltaReceiver implements DeltaSink {
         stream.recentDeltas.addOutOfOrder(delta);
         outcome = Outcome.GAP;
       }
-    } else if (stampNanos == stream.stampNanos) {
+    } else if (stampNanos == stream.stampNanos || !stream.isCurrentEpoch(delta.lineage())) {
+      // A deposed leader's commit times do not describe the ticks that came from its successor.
       return Outcome.DUPLICATE;
     }
     if (outcome != Outcome.GAP) {

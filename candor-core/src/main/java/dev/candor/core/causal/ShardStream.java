@@ -153,6 +153,10 @@ public final class ShardStream {
         && (position.lineage().epoch() == currentEpoch || chain.covers(position));
   }
 
+  boolean isCurrentEpoch(Lineage lineage) {
+    return lineage.epoch() == currentEpoch;
+  }
+
   void setSeenPosition(Position position) {
     seenPositionIncarnation = position.lineage().incarnation();
     seenPositionEpoch = position.lineage().epoch();

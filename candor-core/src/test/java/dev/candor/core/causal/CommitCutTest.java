@@ -1,0 +1,104 @@
+package dev.candor.core.causal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.candor.core.delta.CommitTimes;
+import dev.candor.core.delta.Delta;
+import dev.candor.core.delta.Dependencies;
+import dev.candor.core.delta.KeySet;
+import dev.candor.core.delta.Lineage;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A snapshot of shards 0 and 1, out of three whose databases have correct clocks. */
+class CommitCutTest {
+  private static final EpochChain.Link FIRST_EPOCH = new EpochChain.Link(1, 0, 0);
+  private static final long INSTANT_NANOS = 1_000 * CommitTimes.INSTANT_MICROS;
+
+  private final CausalState state = new CausalState(3, 0);
+  private final DeltaReceiver receiver =
+      new DeltaReceiver(
+          state,
+          new Invalidator() {
+            @Override
+            public void invalidate(Delta delta) {}
+
+            @Override
+            public void dropShard(int shard) {}
+          },
+          0);
+  private long instant = 100;
+
+  @BeforeEach
+  void joinStreams() {
+    for (int shard = 0; shard < 3; shard++) {
+      receiver.acceptChain(shard, new EpochChain(1, List.of(FIRST_EPOCH)), getNowNanos());
+      receiveDelta(shard, 1, 1_000, Dependencies.NONE, new CommitTimes(instant, true, List.of()));
+    }
+  }
+
+  /** Shard 0's ticks are ahead, so each unknown dependency raises shard 1 to a later instant. */
+  @Test
+  void lateThirdShardDoesNotCountAsAWrongClock() {
+    CommitCut cut = new CommitCut(state, new int[] {0, 1});
+    for (long tick = 1_025; tick <= 1_800; tick += 25) {
+      instant++;
+      receiveCommit(0, tick + 50, Dependencies.of(new long[] {0, 0, tick + 50}));
+      receiveCommit(1, tick, Dependencies.NONE);
+      if (tick == 1_200) {
+        state.raiseFloor(1_100);
+        cut = new CommitCut(state, new int[] {0, 1});
+      }
+      if (tick >= 1_200) {
+        assertThat(cut.advanceSearch(getNowNanos())).isEqualTo(CommitCut.Status.WAITING);
+      }
+    }
+
+    receiveCommit(2, 1_900, Dependencies.NONE);
+    instant++;
+    receiveCommit(0, 1_900, Dependencies.NONE);
+    receiveCommit(1, 1_900, Dependencies.NONE);
+    assertThat(cut.advanceSearch(getNowNanos())).isEqualTo(CommitCut.Status.FOUND);
+  }
+
+  /** Before its first fence, a new leader cannot name the instants of the commits it inherits. */
+  @Test
+  void deposedLeaderClosesNoInstantOfItsSuccessorsDelta() {
+    receiver.acceptChain(
+        0, new EpochChain(1, List.of(FIRST_EPOCH, new EpochChain.Link(2, 1_500, 0))), 0);
+    receiveDelta(
+        0, 2, 1_500, Dependencies.NONE, new CommitTimes(0, true, List.of()).withoutHistory(1_500));
+    instant += 10;
+    receiveCommit(1, 1_250, Dependencies.NONE);
+    receiveDelta(0, 1, 1_500, Dependencies.NONE, new CommitTimes(instant, true, List.of()));
+
+    assertThat(new CommitCut(state, new int[] {0, 1}).advanceSearch(getNowNanos()))
+        .isEqualTo(CommitCut.Status.WAITING);
+  }
+
+  /** Receives one commit of the previous instant. */
+  private void receiveCommit(int shard, long tick, Dependencies dependencies) {
+    var span = new CommitTimes.Span(tick - 1, tick, instant - 1, instant - 1);
+    receiveDelta(shard, 1, tick, dependencies, new CommitTimes(instant, true, List.of(span)));
+  }
+
+  private void receiveDelta(
+      int shard, long epoch, long toTick, Dependencies dependencies, CommitTimes times) {
+    receiver.acceptDelta(
+        new Delta(
+            shard,
+            new Lineage(1, epoch, 0),
+            receiver.getReceivedTick(shard),
+            toTick,
+            KeySet.EMPTY,
+            dependencies,
+            getNowNanos(),
+            times),
+        getNowNanos());
+  }
+
+  private long getNowNanos() {
+    return instant * INSTANT_NANOS;
+  }
+}
