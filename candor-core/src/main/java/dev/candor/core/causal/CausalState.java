@@ -74,6 +74,17 @@ public final class CausalState {
     return version.tick() <= floor || version.tick() <= getAppliedTick(version.shard());
   }
 
+  /**
+   * Returns whether the stream of {@code shard} has all its writes in the past of {@code version}.
+   * By Lamport's rule none has a higher tick. The ticks of an unreachable shard can stay ahead, but
+   * its version's past was sealed before {@code arrivalNanos}, so a later stamp covers it too.
+   */
+  public boolean coversPast(int shard, Version version, long arrivalNanos, long nowNanos) {
+    return streams[shard].receivedTick >= version.tick()
+        || (streams[version.shard()].isUnreachable(nowNanos)
+            && streams[shard].getLeaseAgeNanos(nowNanos) < nowNanos - arrivalNanos);
+  }
+
   /** Returns whether the store of the version's shard lacks it. Thread-safe. */
   public boolean isLost(Version version) {
     EpochChain chain = streams[version.shard()].getChain();

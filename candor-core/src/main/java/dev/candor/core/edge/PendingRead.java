@@ -187,8 +187,9 @@ final class PendingRead {
   }
 
   private boolean chooseTicks(long nowNanos) {
+    long arrivalNanos = deadlineNanos - ReadRequest.TIMEOUT_NANOS;
     for (Version version : after) {
-      if (isBlocked(input -> !coversPast(input.stream, version, nowNanos))
+      if (isBlocked(input -> !state.coversPast(input.shard, version, arrivalNanos, nowNanos))
           && !state.isApplied(version)) {
         cause = ReadResult.Cause.UNKNOWN_VERSION;
         blockingShard = version.shard();
@@ -219,18 +220,6 @@ final class PendingRead {
     }
     phase = isSnapshot() ? Phase.CLOSE_SNAPSHOT : Phase.COLLECT;
     return true;
-  }
-
-  /**
-   * Returns whether {@code stream} has every write of its shard in the past of {@code version}. By
-   * Lamport's rule none has a higher tick. The ticks of an unreachable shard can stay ahead, but
-   * its version's past was sealed before this read arrived, so a later stamp covers it too.
-   */
-  private boolean coversPast(ShardStream stream, Version version, long nowNanos) {
-    long arrivalNanos = deadlineNanos - ReadRequest.TIMEOUT_NANOS;
-    return stream.getReceivedTick() >= version.tick()
-        || (state.getStream(version.shard()).isUnreachable(nowNanos)
-            && stream.getLeaseAgeNanos(nowNanos) < nowNanos - arrivalNanos);
   }
 
   /**

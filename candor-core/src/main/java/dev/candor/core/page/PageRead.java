@@ -1,6 +1,7 @@
 package dev.candor.core.page;
 
 import dev.candor.client.Version;
+import dev.candor.core.causal.CausalState;
 import dev.candor.client.VersionVector;
 import dev.candor.core.cache.Entry;
 import dev.candor.core.read.ReadRequest;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -147,19 +149,24 @@ final class PageRead {
       return earlyResult;
     }
     if (required == null) {
+      long unappliedTick = 0;
       for (Version version : client.after) {
         if (context.state().isLost(version)) {
           return new PageResult.Refused(
               new ReadResult.Refused(ReadResult.Cause.LOST_VERSION, version.shard()));
         }
-        if (!context.state().isApplied(version)) {
+        if (context.state().isApplied(version)) {
+          continue;
+        }
+        unappliedTick = Math.max(unappliedTick, version.tick());
+        if (!isPastReceived(version, nowNanos)) {
           return nowNanos - arrivalNanos < ReadRequest.TIMEOUT_NANOS
               ? null
               : new PageResult.Refused(
                   new ReadResult.Refused(ReadResult.Cause.UNKNOWN_VERSION, version.shard()));
         }
       }
-      required = new RequiredTicks(context.state(), client.peerTicks, nowNanos);
+      required = new RequiredTicks(context.state(), client.peerTicks, unappliedTick, nowNanos);
     }
     while (validation != null || (nowNanos >= retryNanos && selectCachedPage(nowNanos))) {
       PageResult result = advanceValidation(Objects.requireNonNull(validation), nowNanos);
@@ -207,6 +214,17 @@ final class PageRead {
       case RenderOutcome.Abandoned _ -> {}
     }
     driver.wake(this);
+  }
+
+  /** Returns whether the version's shard is unreachable, and every other stream has its past. */
+  private boolean isPastReceived(Version version, long nowNanos) {
+    CausalState state = context.state();
+    return state.getStream(version.shard()).isUnreachable(nowNanos)
+        && IntStream.range(0, state.getShardCount())
+            .allMatch(
+                shard ->
+                    state.getStream(shard).isUnreachable(nowNanos)
+                        || state.coversPast(shard, version, arrivalNanos, nowNanos));
   }
 
   /** Starts to validate the cached page, unless the read has just rejected that one. */

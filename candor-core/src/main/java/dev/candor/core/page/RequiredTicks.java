@@ -12,10 +12,16 @@ final class RequiredTicks {
 
   private final CausalState state;
   private final SealedTicks minimum;
+  private final long lapsedMinTick;
   private final long[] ticks;
 
-  /** Notes the ticks, which are at least those of the edge that sent {@code minimum}. */
-  RequiredTicks(CausalState state, SealedTicks minimum, long nowNanos) {
+  /**
+   * Notes the ticks, which are at least those of the edge that sent {@code minimum}.
+   *
+   * @param lapsedMinTick the least tick for a shard whose lease is not live at {@code nowNanos}
+   */
+  RequiredTicks(CausalState state, SealedTicks minimum, long lapsedMinTick, long nowNanos) {
+    this.lapsedMinTick = lapsedMinTick;
     this.state = state;
     this.minimum = minimum;
     ticks = new long[state.getShardCount()];
@@ -26,7 +32,7 @@ final class RequiredTicks {
   /** Returns the tick of a shard whose lease is live now. */
   long getTick(int shard) {
     if (ticks[shard] == LAPSED) {
-      ticks[shard] = computeTick(shard);
+      ticks[shard] = Math.max(lapsedMinTick, computeTick(shard));
     }
     return ticks[shard];
   }
