@@ -1,9 +1,9 @@
 package dev.candor.core.page;
 
 import dev.candor.client.Version;
-import dev.candor.core.causal.CausalState;
 import dev.candor.client.VersionVector;
 import dev.candor.core.cache.Entry;
+import dev.candor.core.causal.CausalState;
 import dev.candor.core.read.ReadRequest;
 import dev.candor.core.read.ReadResult;
 import java.util.List;

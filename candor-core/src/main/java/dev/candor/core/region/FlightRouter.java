@@ -59,6 +59,9 @@ final class FlightRouter {
     flight.requestLogId = 0;
     if (target != null && flight.hopCount < MAX_HOP_COUNT) {
       sendQuery(flight, target, nowNanos);
+    } else if (target == null && slot.getOwnership().owner() == null) {
+      // No candidate answers, so a report has to get the owner from the leader.
+      link.markActive(nowNanos);
     }
     return Step.WAIT;
   }
@@ -77,7 +80,7 @@ final class FlightRouter {
     if (owner != null && !isDoubtful(owner)) {
       return owner;
     }
-    if (owner != null) {
+    if (owner != null || slot.getCandidates().stream().anyMatch(this::isDoubtful)) {
       slot.getCandidates().forEach(peers::watch);
     }
     if (owner != null && peers.isGone(owner)) {
