@@ -13,7 +13,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /**
- * The training runs for the JVM's ahead-of-time caches (JEP 483 and 514), which {@code bin/candor}
+ * The training runs for the JVM's class caches, which {@code bin/candor}
  * records: one of the everyday commands, and one of nodes under load.
  */
 @Command(
