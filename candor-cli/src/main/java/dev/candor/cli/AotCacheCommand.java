@@ -13,8 +13,8 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /**
- * The training runs for the JVM's class caches, which {@code bin/candor}
- * records: one of the everyday commands, and one of nodes under load.
+ * The training runs for the JVM's class caches, which {@code bin/candor} records: one of the
+ * everyday commands, and one of nodes under load.
  */
 @Command(
     name = "aot-cache",

@@ -20,7 +20,7 @@ final class GroupCommit {
   static final long RESERVED_TICKS = 500;
 
   /** How much of the key index a commit loads: about 1 ms of work, or 15 ms without writes. */
-  private static final long LOAD_WEIGHT = 1 << 19;
+  static final long LOAD_WEIGHT = 1 << 19;
 
   private static final long IDLE_LOAD_WEIGHT = 1 << 23;
 

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * two longs: the first hash, then half of the second with the ID. IDs are positive, so 0 marks a
  * free slot. The slots form many small linear-probing tables, so no resize delays a commit.
  *
- * <p>The index starts empty and loads the store a little with each commit. Until that ends, and for
- * keys beyond the memory limit, a miss is {@link #UNKNOWN}.
+ * <p>The index starts empty and loads the store a little in and between commits. Until that ends,
+ * and for keys beyond the memory limit, a miss is {@link #UNKNOWN}.
  */
 public final class KeyIndex {
   static final int ABSENT = -1;
@@ -53,7 +53,6 @@ public final class KeyIndex {
     if (fromKey == null) {
       return;
     }
-    nextLoadKey = null;
     long[] remainingWeight = {maxWeight};
     view.scanWhile(
         fromKey,
@@ -61,10 +60,18 @@ public final class KeyIndex {
         (recordKey, encoded) -> {
           put(findSlot(recordKey), KeyRecord.decode(new WireReader(encoded)).keyId());
           remainingWeight[0] -= RECORD_WEIGHT + encoded.length;
-          nextLoadKey =
-              remainingWeight[0] > 0 ? null : Arrays.copyOf(recordKey, recordKey.length + 1);
-          return nextLoadKey == null;
+          if (remainingWeight[0] <= 0) {
+            nextLoadKey = Arrays.copyOf(recordKey, recordKey.length + 1);
+          }
+          return remainingWeight[0] > 0;
         });
+    if (remainingWeight[0] > 0) {
+      nextLoadKey = null;
+    }
+  }
+
+  boolean isLoaded() {
+    return nextLoadKey == null;
   }
 
   Slot findSlot(byte[] recordKey) {
@@ -81,7 +88,7 @@ public final class KeyIndex {
     if (keyId != 0) {
       return keyId;
     }
-    return nextLoadKey == null && !overflowedTables.get(slot.tableIndex) ? ABSENT : UNKNOWN;
+    return isLoaded() && !overflowedTables.get(slot.tableIndex) ? ABSENT : UNKNOWN;
   }
 
   void put(Slot slot, int keyId) {

@@ -83,6 +83,12 @@ final class Sequencer {
     context.clock().advanceTo(firstDelta.toTick(), nowNanos);
     history.add(firstDelta.toTick(), snapshot, nowNanos);
     seal(firstDelta.toTick(), firstDelta.keyIds(), firstDelta.dependencies(), nowNanos);
+    KeyIndex keyIndex = indexes.keyIndex;
+    storage.runBetweenCommits(
+        view -> {
+          keyIndex.loadRecords(view, GroupCommit.LOAD_WEIGHT);
+          return !keyIndex.isLoaded();
+        });
   }
 
   void write(WriteRequest request, Consumer<WriteResult> callback, long nowNanos) {

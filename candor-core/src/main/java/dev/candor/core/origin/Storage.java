@@ -2,6 +2,7 @@ package dev.candor.core.origin;
 
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,12 @@ public interface Storage {
       Runnable onRejected) {
     commit(builder, onDurable);
   }
+
+  /**
+   * Repeats {@code step} on the thread that builds commits, with the result of all earlier ones,
+   * until it returns false. A commit waits for one step at most. A store may omit any step.
+   */
+  default void runBetweenCommits(Predicate<StoreView> step) {}
 
   /** Hands over an index of the store's keys, if this replica kept one as a follower. */
   default @Nullable KeyIndex takeKeyIndex() {

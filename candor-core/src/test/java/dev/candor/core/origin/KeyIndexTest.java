@@ -1,11 +1,13 @@
 package dev.candor.core.origin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.candor.core.wire.WireWriter;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -51,5 +53,20 @@ class KeyIndexTest {
     assertThat(lastUnknownStep < 100_000)
         .as("the index became complete")
         .isEqualTo(maxBytes == 1 << 30);
+  }
+
+  @Test
+  void failedLoadLeavesMissesUnknown() {
+    KeyIndex index = new KeyIndex(1, 1 << 20);
+    MemoryStore store = new MemoryStore();
+    Mutations mutations = new Mutations();
+    mutations.put(StoreKeys.forRecord("/undecodable"), new byte[0]);
+    store.apply(mutations);
+
+    assertThatThrownBy(() -> index.loadRecords(store.openSnapshot(), 20_000))
+        .isInstanceOf(RuntimeException.class);
+
+    assertThat(index.getKeyId(index.findSlot(StoreKeys.forRecord("/undecodable"))))
+        .isEqualTo(KeyIndex.UNKNOWN);
   }
 }

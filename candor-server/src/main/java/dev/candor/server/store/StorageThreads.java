@@ -17,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -108,6 +109,20 @@ public final class StorageThreads implements AutoCloseable {
                 CompletableFuture.delayedExecutor(
                         RESTART_DELAY.toMillis(), TimeUnit.MILLISECONDS, meshThread)
                     .execute(restart);
+              }
+            });
+      }
+
+      @Override
+      public void runBetweenCommits(Predicate<StoreView> step) {
+        commitThread.execute(
+            () -> {
+              try (StoreSnapshot view = log.openSnapshot()) {
+                if (step.test(view)) {
+                  runBetweenCommits(step);
+                }
+              } catch (RuntimeException e) {
+                LOGGER.debug("A step between commits failed", e);
               }
             });
       }
