@@ -14,6 +14,7 @@ import dev.candor.core.node.Network;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.StateMachine;
 import dev.candor.core.node.Topology;
+import dev.candor.core.origin.StoreKeys;
 import dev.candor.core.page.EdgePages;
 import dev.candor.core.page.PageCache;
 import dev.candor.core.read.HitPath;
@@ -95,7 +96,7 @@ public final class EdgeNode implements StateMachine {
 
   /** Makes this edge serve rendered pages. Call it once. */
   public EdgePages enablePages(PageCache cache) {
-    pages = new EdgePages(environment, state, fills, hitPath, cache);
+    pages = new EdgePages(environment, state, fills, hitPath, cache, StoreKeys::computeAbsentId);
     return pages;
   }
 

@@ -10,6 +10,7 @@ import dev.candor.core.read.HitPath;
 import dev.candor.core.region.EdgeFills;
 import dev.candor.core.wire.Message;
 import java.util.List;
+import java.util.function.ToIntFunction;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,10 +34,11 @@ public final class EdgePages implements StateMachine {
       CausalState state,
       EdgeFills fills,
       HitPath hitPath,
-      PageCache cache) {
+      PageCache cache,
+      ToIntFunction<String> absentIdFunction) {
     this.hitPath = hitPath;
     store = new PageStore(cache);
-    PageContext context = new PageContext(environment, state, fills, store);
+    PageContext context = new PageContext(environment, state, fills, store, new PathEntries(state, fills.getStore(), absentIdFunction));
     renders = new OwnerRenders(store);
     owners = new OwnerClient(context, renders);
     scheduler = new PageScheduler(context, renders, owners);

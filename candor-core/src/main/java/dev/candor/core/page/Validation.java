@@ -101,7 +101,7 @@ final class Validation {
     } else if (isBlocked(isUnreachable)) {
       return Verdict.PATH_UNREACHABLE;
     } else if (!isBlocked(lookup -> !state.getStream(lookup.shard).isLeaseLive(nowNanos))) {
-      lookups.forEach(this::findEntry);
+      lookups.forEach(lookup -> findEntry(lookup, nowNanos));
       if (isBlocked(this::isSuperseded)) {
         return Verdict.SUPERSEDED;
       }
@@ -223,12 +223,15 @@ final class Validation {
     return lookup.isChanged() && getRequiredTick(lookup) > lookup.dependency.throughTick();
   }
 
-  private void findEntry(Lookup lookup) {
+  private void findEntry(Lookup lookup, long nowNanos) {
     if (canResolve(lookup)) {
       EntryStore store = context.fills().getStore();
       Entry exact = store.find(lookup.dependency.key(), getLookupTick(lookup), true);
       lookup.entry =
           exact != null ? exact : store.find(lookup.dependency.key(), getLookupTick(lookup), false);
+      if (lookup.entry == null && lookup.isPath()) {
+        lookup.entry = context.paths().findUnchanged(lookup.dependency, lookup.shard, nowNanos);
+      }
     }
   }
 

@@ -73,7 +73,8 @@ class PeerQueriesTest {
         state,
         new EdgeFills(environment, state, cache),
         new HitPath(state, cache),
-        new EmptyPageCache());
+        new EmptyPageCache(),
+        _ -> 0);
   }
 
   private static final class EmptyPageCache implements PageCache {
