@@ -22,9 +22,10 @@ The path had nine: HTTP, read and stream threads at the reader, stream, read and
 
 ## Page misses: a missed target
 
-Each request is for a new path, so Candor also fetches that path's purge key from its origin, and stores two objects. nginx keeps its upstream connections, and its cache is on `tmpfs`; with the cache on a busy disk it fell to 1,300 a second, which would flatter Candor.
+Each request is for a new path. nginx keeps its upstream connections, and its cache is on `tmpfs`; with the cache on a busy disk it fell to 1,300 a second, which would flatter Candor.
 
-Candor reached 0.40 to 0.48 times nginx (busy). Its profile:
+On an idle machine, in three alternating runs of three rounds, `a820953` served 7,300 to 11,000 a second (0.73 to 1.33 times nginx, median 0.82) and `43a08f9` 6,000 to 10,500 (0.55 to 1.16, median 0.86).
+The HTTP and read threads cost 63 to 89 us against 75 to 139, and ZGC 24 to 53 us where G1 took 17 to 29. On a busy machine both builds fall to 0.25 to 0.48 times nginx, which we first took for a regression. The profile there:
 
 | Part | Share |
 | --- | --- |
@@ -34,4 +35,10 @@ Candor reached 0.40 to 0.48 times nginx (busy). Its profile:
 | The read thread: validation, the purge key's fill, two cache insertions | 20% |
 | The compiler and the stream | 11% |
 
-The system calls alone would allow about three times nginx, so twice leaves some 15 us for everything else. Caching parsed `Cache-Control` and `Date` values, sharing equal field strings, loops in place of streams and keeping no response head for a page that was read once cut the storage policy from 4.6% to 1.9% of the profile. The gain in throughput was within the noise. Reaching the target needs pages outside the Java heap, a proxy path without message objects, and no fill for a path that was never purged. None of those was built.
+The system calls alone would allow about three times nginx, so twice leaves some 15 us for everything else. Caching parsed `Cache-Control` and `Date` values, sharing equal field strings, loops in place of streams and keeping no response head for a page that was read once cut the storage policy from 4.6% to 1.9% of the profile. The gain in throughput was within the noise. Reaching the target needs pages outside the Java heap and a proxy path without message objects. Neither was built.
+
+### No fill for a new path
+
+Each first read of a page fetched its path's purge key after the render, which loopback hides: it is a round trip to that shard. The edge can compute the key's ID, and its recent deltas show whether that ID changed since the render began, so `PathEntries` now answers without the origin. Tags still need a fill, because `Candor-Version` shows their versions.
+
+With a local application and the origin 200 ms away, the median of 40 new pages fell from 209 to 211 ms (`43a08f9` and `477021a`) to 3.3 to 4.0 ms, in three rounds each on a busy machine. With its two checks removed, seed 6 of `simulate --pages` fails.

@@ -10,9 +10,9 @@ import dev.candor.core.read.HitPath;
 import dev.candor.core.region.EdgeFills;
 import dev.candor.core.wire.Message;
 import java.util.List;
-import java.util.function.ToIntFunction;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** An edge's rendered pages: as a reader, as an owner, and as the source of purges. */
@@ -38,7 +38,13 @@ public final class EdgePages implements StateMachine {
       ToIntFunction<String> absentIdFunction) {
     this.hitPath = hitPath;
     store = new PageStore(cache);
-    PageContext context = new PageContext(environment, state, fills, store, new PathEntries(state, fills.getStore(), absentIdFunction));
+    PageContext context =
+        new PageContext(
+            environment,
+            state,
+            fills,
+            store,
+            new PathEntries(state, fills.getStore(), absentIdFunction));
     renders = new OwnerRenders(store);
     owners = new OwnerClient(context, renders);
     scheduler = new PageScheduler(context, renders, owners);

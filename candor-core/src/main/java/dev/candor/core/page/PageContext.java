@@ -7,7 +7,11 @@ import java.util.concurrent.TimeUnit;
 
 /** What the parts of an edge's page logic share. */
 record PageContext(
-    EdgeFills.Environment environment, CausalState state, EdgeFills fills, PageStore store, PathEntries paths) {
+    EdgeFills.Environment environment,
+    CausalState state,
+    EdgeFills fills,
+    PageStore store,
+    PathEntries paths) {
   /** The interval at which an unanswered query or purge is repeated. */
   static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
