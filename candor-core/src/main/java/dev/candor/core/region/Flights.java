@@ -106,7 +106,7 @@ final class Flights {
           flight.target != null
               && flight.queryCount == 1
               && entry.getVersion().tick() <= flight.fetchRequest.tick();
-      if (isRefuted || flight.retryNanos <= nowNanos) {
+      if (isRefuted || checkRetryDue(flight, nowNanos)) {
         routeFlight(flight, nowNanos);
       }
     }
@@ -153,12 +153,24 @@ final class Flights {
   private void checkFlight(Flight flight, boolean isRerouted, boolean isTargetGone, long nowNanos) {
     if (nowNanos >= flight.fetchRequest.deadlineNanos()) {
       endFlight(flight, FillStatus.OK, null, nowNanos);
-    } else if (isRerouted || nowNanos >= flight.retryNanos || isTargetGone) {
-      if (flight.target != null && !isRerouted) {
-        context.peers().watch(flight.target);
-      }
+    } else if (isRerouted || checkRetryDue(flight, nowNanos) || isTargetGone) {
       routeFlight(flight, nowNanos);
     }
+  }
+
+  /**
+   * A late answer is usually queued, not lost, and repeats would slow its sender further. So a query
+   * is repeated only when a later ping has passed that queue, or the target is silent
+   * (journal/read-admission.md).
+   */
+  private boolean checkRetryDue(Flight flight, long nowNanos) {
+    Peer target = flight.target;
+    if (nowNanos < flight.retryNanos || target == null) {
+      return nowNanos >= flight.retryNanos;
+    }
+    context.peers().watch(target);
+    return context.peers().hasEchoed(target, nowNanos - flight.retryNanos)
+        || context.peers().isSilent(target, Report.SILENCE_NANOS / 2);
   }
 
   /**

@@ -39,6 +39,12 @@ final class PeerMonitor {
     long unansweredSinceNanos = ANSWERED;
     long acknowledgedNanos;
 
+    /** The send time of the last ping that was answered. */
+    long echoNanos = Stamps.NONE;
+
+    /** When the peer last answered a query. */
+    long answerNanos = Stamps.NONE;
+
     /** Whether another run answers at the peer's address. */
     boolean isReplaced;
   }
@@ -88,9 +94,28 @@ final class PeerMonitor {
     return runningNanos - probe.unansweredSinceNanos;
   }
 
-  /** Returns whether {@code peer} is gone, or has been silent for {@code durationNanos}. */
+  /**
+   * Returns whether {@code peer} is gone, or has answered neither pings nor queries for {@code
+   * durationNanos}. An edge that answers late is not silent.
+   */
   boolean isSilent(Peer peer, long durationNanos) {
-    return getSilenceNanos(peer) >= durationNanos || isGone(peer);
+    Probe probe = probes.get(peer);
+    return (probe != null
+            && Math.min(getSilenceNanos(peer), runningNanos - probe.answerNanos) >= durationNanos)
+        || isGone(peer);
+  }
+
+  /** Returns whether {@code peer} has answered a ping that is at most {@code ageNanos} old. */
+  boolean hasEchoed(Peer peer, long ageNanos) {
+    Probe probe = probes.get(peer);
+    return probe != null && runningNanos - probe.echoNanos <= ageNanos;
+  }
+
+  void recordAnswer(Peer sender) {
+    Probe probe = probes.get(sender);
+    if (probe != null) {
+      probe.answerNanos = runningNanos;
+    }
   }
 
   /** Returns whether {@code peer} counts as crashed, or is cut off from this edge. */
@@ -171,6 +196,7 @@ final class PeerMonitor {
               && ping.sentNanos() >= probe.unansweredSinceNanos
               && ping.sentNanos() <= runningNanos) {
             roundTripNanos = runningNanos - ping.sentNanos();
+            probe.echoNanos = ping.sentNanos();
             probe.isReplaced = peer.bootId() != sender.bootId();
             probe.unansweredSinceNanos = probe.isReplaced ? probe.unansweredSinceNanos : ANSWERED;
           }

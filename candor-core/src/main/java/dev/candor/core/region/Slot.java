@@ -116,8 +116,10 @@ final class Slot {
               sender.address(), new RegionMessage.Notice(state.shard, state.getOwnership(), false));
         }
       }
-      case RegionMessage.Answer answer when state.stream.acceptPosition(answer.position()) ->
-          installFill(sender, answer.fill(), false, nowNanos);
+      case RegionMessage.Answer answer when state.stream.acceptPosition(answer.position()) -> {
+        context.peers().recordAnswer(sender);
+        installFill(sender, answer.fill(), false, nowNanos);
+      }
       case RegionMessage.Interest read -> recordRead(read.key(), nowNanos);
       case RegionMessage.Refusal refusal -> flights.onRefusal(sender, refusal.key(), nowNanos);
       case LogMessage.Segment segment ->
