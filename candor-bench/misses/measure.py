@@ -31,6 +31,7 @@ BODY = "x" * 150
 CONNECTION_COUNT = 8
 PRELOAD_CONNECTION_COUNT = 128
 ONSET_MILLIS = 3000
+COPY_DELAY_SECONDS = 3
 Cluster = dict[str, Any]
 Connection = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 
@@ -113,14 +114,14 @@ async def measure_regional(cluster: Cluster, options: argparse.Namespace) -> Non
                 for _ in range(PRELOAD_CONNECTION_COUNT)
             ]
         )
-    # Of three edges, the owner and its standby hit after any edge's read. The third one misses.
+    # Of four edges, the owner, its standby and the spare get every value. The fourth one misses.
     for connections in edges:
         await read_keys(connections, keys[:50], 1000)
     readers = []
     for index, connections in enumerate(edges):
         sample = keys[50 * (index + 1) :][:50]
         await read_keys(edges[index - 1], sample, 1000)
-        await asyncio.sleep(0.5)
+        await asyncio.sleep(COPY_DELAY_SECONDS)
         if len(await read_keys(connections, sample, 1000)) == len(sample):
             readers.append(index)
     await read_keys(edges[readers[0] - 1], keys, 1e9)
@@ -378,7 +379,7 @@ def main() -> None:
                 asyncio.run(measure(cluster, options))
         else:
             with run_cluster(
-                options.launcher, Path(directory), "--edges-per-region=3", "--shards=1"
+                options.launcher, Path(directory), "--edges-per-region=4", "--shards=1"
             ) as cluster:
                 asyncio.run(measure_regional(cluster, options))
 

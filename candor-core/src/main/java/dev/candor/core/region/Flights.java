@@ -159,8 +159,8 @@ final class Flights {
   }
 
   /**
-   * A late answer is usually queued, not lost, and repeats would slow its sender further. So a query
-   * is repeated only when a later ping has passed that queue, or the target is silent
+   * A late answer is usually queued, not lost, and repeats would slow its sender further. So a
+   * query is repeated only when a later ping has passed that queue, or the target is silent
    * (journal/read-admission.md).
    */
   private boolean checkRetryDue(Flight flight, long nowNanos) {

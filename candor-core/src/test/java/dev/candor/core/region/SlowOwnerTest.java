@@ -18,7 +18,8 @@ class SlowOwnerTest {
   private final RegionFixture region = new RegionFixture(4);
   private final RegionFixture.Edge owner = region.getOwner();
   private final RegionFixture.Edge reader = region.getCandidate(2);
-  private final IdentityHashMap<QueuedNetwork.Envelope, Integer> sendMillisByMessage = new IdentityHashMap<>();
+  private final IdentityHashMap<QueuedNetwork.Envelope, Integer> sendMillisByMessage =
+      new IdentityHashMap<>();
   private int nowMillis;
 
   @ParameterizedTest
@@ -37,7 +38,8 @@ class SlowOwnerTest {
 
     assertThat(region.getOwner()).isSameAs(owner);
     assertThat(outcomes.subList(0, 400)).allSatisfy(outcome -> assertThat(outcome).hasSize(1));
-    assertThat(region.deliveredMessages.stream().filter(RegionMessage.Query.class::isInstance).count())
+    assertThat(
+            region.deliveredMessages.stream().filter(RegionMessage.Query.class::isInstance).count())
         .isEqualTo(500);
   }
 
