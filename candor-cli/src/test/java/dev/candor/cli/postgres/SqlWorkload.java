@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.bench.clock.RunClock;
 import dev.candor.checker.Event;
+import dev.candor.checker.HistoryWriter;
 import dev.candor.checker.Item;
 import dev.candor.checker.Promise;
 import dev.candor.checker.Read;
@@ -52,6 +53,9 @@ final class SqlWorkload implements AutoCloseable {
   private static final int WRITER_COUNT = 4;
   private static final int PGBENCH_CLIENT_COUNT = 2;
 
+  /** Where an audit that steps clocks records the snapshots that are exempt from commit order. */
+  private static final String DECLARED_ORDER_FILE = System.getProperty("audit.declared-order-file");
+
   private interface Step {
     void run(RandomGenerator random) throws Exception;
   }
@@ -79,6 +83,9 @@ final class SqlWorkload implements AutoCloseable {
   private volatile List<String> lastChain = List.of("/items/0", "/items/1");
 
   private volatile boolean isRunning = true;
+
+  /** Null without {@link #DECLARED_ORDER_FILE}. */
+  private HistoryWriter declaredOrderHistory;
 
   SqlWorkload(
       PostgresCluster cluster,
@@ -109,7 +116,10 @@ final class SqlWorkload implements AutoCloseable {
     writeClient = client.timeout(Duration.ofMillis(500)).build();
   }
 
-  void startLoops(Path directory, SplittableRandom seeds) {
+  void startLoops(Path directory, SplittableRandom seeds) throws IOException {
+    if (DECLARED_ORDER_FILE != null) {
+      declaredOrderHistory = new HistoryWriter(Path.of(DECLARED_ORDER_FILE));
+    }
     for (int index = 0; index < WRITER_COUNT; index++) {
       startLoop(seeds, this::writeChain);
     }
@@ -201,6 +211,13 @@ final class SqlWorkload implements AutoCloseable {
     isRunning = false;
     threads.close();
     writeClient.close();
+    if (declaredOrderHistory != null) {
+      try {
+        declaredOrderHistory.close();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
   }
 
   private void startLoop(SplittableRandom seeds, Step step) {
@@ -380,7 +397,9 @@ final class SqlWorkload implements AutoCloseable {
               .map(entry -> Item.of(entry.key(), entry.version(), entry.body()))
               .toList();
     }
-    history.accept(
+    boolean isExempt = declaredOrderHistory != null && response.headers().allValues("Candor-Order").contains("declared");
+    Consumer<Event> destination = isExempt ? declaredOrderHistory : history;
+    destination.accept(
         new Read(
             edge.name(),
             invokedNanos,
