@@ -373,3 +373,20 @@ A model that wrote none of the product ran both audits at `7728ee8`. `make audit
 | convergence | A shard took 14 to 17 s to resume after a power loss of all three replicas |
 | commit order | 61 violations after an origin's wall clock stepped by a day. `docs/postgres.md` documented a fallback for that, but the promises did not |
 | no resurrection | 2 violations, which match the defect that `ee59856` fixed |
+
+The second run, at `a820953` with seed 1, had 13,309,235 operations and 123 faults, and **failed**. None of the first run's safety violations recurred.
+
+| Finding at `a820953` | Explanation |
+| --- | --- |
+| 12 violations of convergence, in one of two power losses of all replicas | The shards served 17 to 19 s after their processes started, and 5 to 7.5 s after those listened. Both edges of one region then refused most reads of two shards for 3 s more, while the other regions served. The cause was not established |
+| 86 snapshots broke commit order | All carried `Candor-Order: declared` during an origin's clock step, which the promises now exempt |
+| An overloaded edge served no miss | A defect of the test: one origin machine was off, and each shard had a second fault |
+| The fill logs of one origin machine were overwritten | A defect of the script, after an address swap. Part of the fills went unchecked |
+
+A first version of the exemption split each marked snapshot into single reads, at any time. That would have let the product excuse itself, and dropped those snapshots from
+consistent page. The audit now checks them against every other promise, and fails on a mark outside a scheduled step.
+
+`8463172` moved the log replay before the opening of the client port, which was where the audit ended a restart. A restart now ends when any port listens, so the replay still counts against the 10 s.
+
+`make audit` passed at `a820953`. One run, at `29042c5`, reported two late writes. The replicas' logs show that the pause had ended after 4 s of its 17 s, just as the shell that had started the run exited: the
+kernel sends SIGCONT to a process group that becomes orphaned. Run the audit in the foreground or under `setsid`.

@@ -112,7 +112,7 @@ enum FaultScenario {
       case PAUSE_EDGE_INTERMITTENTLY -> PartialFaults.pauseIntermittently(context, edge.name());
       case PAUSE_LEADER_INTERMITTENTLY -> PartialFaults.pauseIntermittently(context, leader.name());
       case PAUSE_EDGE_LONG -> context.pauseNode(edge.name(), context::awaitConvergence);
-      case OVERLOAD -> PartialFaults.overloadEdge(context);
+      case OVERLOAD -> PartialFaults.overloadEdge(context, true);
     }
   }
 

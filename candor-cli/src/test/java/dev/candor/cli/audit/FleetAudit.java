@@ -191,9 +191,14 @@ final class FleetAudit {
         String host =
             fault.scenario == OVERLOAD ? fleet.hosts().getFirst() : fault.victim.url().getHost();
         long roundNanos = TimeUnit.SECONDS.toNanos(startSeconds) + fault.round * ROUND.toNanos();
-        if (host.equals(fleet.ownHost())
-            && roundNanos > clock.getNanos()
-            && !isSkipped(fault, cluster.getOrigins(), skippedRounds)) {
+        Predicate<Node> isDown =
+            node -> skippedRounds.contains(node.url().getHost() + ":" + fault.round);
+        boolean isSkipped =
+            isDown.test(fault.victim)
+                || (fault.scenario == OVERLOAD && cluster.getOrigins().stream().allMatch(isDown));
+        // Each shard also loses another replica in this round.
+        boolean hasMajorities = cluster.getOrigins().stream().noneMatch(isDown);
+        if (host.equals(fleet.ownHost()) && roundNanos > clock.getNanos() && !isSkipped) {
           var context =
               new FaultContext(
                   cluster,
@@ -204,7 +209,7 @@ final class FleetAudit {
                   fault.victim);
           tasks.add(
               () -> {
-                runFault(fault, context, roundNanos);
+                runFault(fault, context, roundNanos, hasMajorities);
                 return null;
               });
         }
@@ -215,17 +220,9 @@ final class FleetAudit {
     }
   }
 
-  /** An overloaded edge must serve some misses, so that scenario also needs a running origin. */
-  private static boolean isSkipped(
-      ScheduledFault fault, List<Node> origins, Set<String> skippedRounds) {
-    Predicate<Node> isDown =
-        node -> skippedRounds.contains(node.url().getHost() + ":" + fault.round);
-    return isDown.test(fault.victim)
-        || (fault.scenario == OVERLOAD && origins.stream().allMatch(isDown));
-  }
-
   /** Prints its results at once, because a power loss may end this process. */
-  private static void runFault(ScheduledFault fault, FaultContext context, long roundNanos)
+  private static void runFault(
+      ScheduledFault fault, FaultContext context, long roundNanos, boolean hasMajorities)
       throws InterruptedException {
     context.clock().sleepUntil(roundNanos - LEADER_CHECK_ADVANCE.toNanos());
     String label = fault.scenario + " of " + fault.victim.name() + " in round " + fault.round;
@@ -237,7 +234,11 @@ final class FleetAudit {
       context.clock().sleepUntil(roundNanos + fault.delayNanos);
       synchronized (fault.victim) {
         System.out.println(Instant.EPOCH.plusNanos(context.clock().getNanos()) + " " + label);
-        fault.scenario.run(context);
+        if (fault.scenario == OVERLOAD) {
+          PartialFaults.overloadEdge(context, hasMajorities);
+        } else {
+          fault.scenario.run(context);
+        }
         if (Set.of(OLD_DISK, FLIPPED_BIT).contains(fault.scenario)) {
           // A later power loss must not truncate the files that the audit wrote.
           DiskFaults.runCommand("sync", "--file-system", fault.victim.dataDir());

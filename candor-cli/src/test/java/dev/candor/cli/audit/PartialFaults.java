@@ -110,7 +110,7 @@ final class PartialFaults {
   }
 
   /** Floods one edge with misses. The nodes that share its processors count as degraded. */
-  static void overloadEdge(FaultContext context) throws Exception {
+  static void overloadEdge(FaultContext context, boolean expectsServedMisses) throws Exception {
     ClusterManifest.Node edge = context.drawEdge();
     Map<Integer, Histogram> millisByStatus = new ConcurrentSkipListMap<>();
     context.recordFault(
@@ -140,7 +140,7 @@ final class PartialFaults {
         .guarantees()
         .addCase(
             Guarantee.OVERLOAD_REFUSAL,
-            millisByStatus.containsKey(404)
+            (millisByStatus.containsKey(404) || !expectsServedMisses)
                 && Set.of(UNSENT_STATUS, 0, 404, 503).containsAll(millisByStatus.keySet())
                 && context.cluster().getNode(edge.name()).state().equals("running"),
             edge.name() + " answered " + summary);

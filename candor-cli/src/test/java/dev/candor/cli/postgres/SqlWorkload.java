@@ -397,7 +397,9 @@ final class SqlWorkload implements AutoCloseable {
               .map(entry -> Item.of(entry.key(), entry.version(), entry.body()))
               .toList();
     }
-    boolean isExempt = declaredOrderHistory != null && response.headers().allValues("Candor-Order").contains("declared");
+    boolean isExempt =
+        declaredOrderHistory != null
+            && response.headers().allValues("Candor-Order").contains("declared");
     Consumer<Event> destination = isExempt ? declaredOrderHistory : history;
     destination.accept(
         new Read(
