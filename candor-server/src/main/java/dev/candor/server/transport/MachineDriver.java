@@ -15,19 +15,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs a state machine on an event loop. A batch is whatever the loop reads and runs in one
- * iteration, up to a maximum duration; it ends with one poll and one flush.
+ * iteration; it ends with one poll and one flush.
  */
 final class MachineDriver {
   private static final Logger LOGGER = LoggerFactory.getLogger(MachineDriver.class);
   private static final long FAILED_POLL_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-
-  /**
-   * A busy loop reads its sockets for hundreds of milliseconds in one iteration. Without a limit,
-   * the node would send nothing meanwhile, and look paused (journal/value-log.md).
-   */
-  static final long MAX_BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-
-  private static final long NO_DEADLINE = Long.MAX_VALUE;
 
   private final SingleThreadEventLoop loop;
   private final LeaseClock clock;
@@ -37,7 +29,6 @@ final class MachineDriver {
   private @Nullable StateMachine machine;
   private @Nullable Future<?> timer;
   private long timerDeadlineNanos = Long.MAX_VALUE;
-  private long batchDeadlineNanos = NO_DEADLINE;
   private boolean isBatchOpen;
   private boolean isPollDue;
   private final AtomicLong batchCount = new AtomicLong();
@@ -64,17 +55,12 @@ final class MachineDriver {
     if (machine == null) {
       return;
     }
-    long nowNanos = clock.readNanos();
     try {
-      machine.onMessage(sender, message, nowNanos);
+      machine.onMessage(sender, message, clock.readNanos());
     } catch (RuntimeException e) {
       LOGGER.error("Failed to handle {} from {}", message.getClass().getName(), sender, e);
     }
     requestPoll();
-    batchDeadlineNanos = Math.min(batchDeadlineNanos, nowNanos + MAX_BATCH_NANOS);
-    if (nowNanos >= batchDeadlineNanos) {
-      endBatch();
-    }
   }
 
   void runTask(Runnable task) {
@@ -121,7 +107,6 @@ final class MachineDriver {
       }
     }
     isBatchOpen = false;
-    batchDeadlineNanos = NO_DEADLINE;
     batchCount.setOpaque(batchCount.getPlain() + 1);
     flush.run();
     setTimer(deadlineNanos);
