@@ -1,7 +1,9 @@
 package dev.candor.server.replication;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -11,11 +13,13 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.server.storage.FileInfo;
@@ -114,14 +118,16 @@ final class FollowerAppender extends LogAppenderBase {
   }
 
   private void sendEntries() throws IOException {
-    AppendEntriesRequestProto request =
-        newAppendEntriesRequest(CallId.getAndIncrement(), !isReachable);
-    if (request == null) {
-      return;
-    }
-    request = delayCommitIndex(request);
     FollowerInfo follower = getFollower();
     long firstIndex = follower.getNextIndex();
+    TermIndex previous = getPrevious(firstIndex);
+    boolean hasPrefix = previous != null || firstIndex == follower.getSnapshotIndex() + 1;
+    List<LogEntryProto> entries = isReachable && hasPrefix ? readEntries(firstIndex) : List.of();
+    AppendEntriesRequestProto request =
+        delayCommitIndex(
+            getLeaderState()
+                .newAppendEntriesRequestProto(
+                    follower, entries, previous, CallId.getAndIncrement()));
     follower.updateLastRpcSendTime(request.getEntriesCount() == 0);
     AppendEntriesReplyProto reply = getServerRpc().appendEntries(request);
     follower.updateLastRpcResponseTime();
@@ -146,6 +152,27 @@ final class FollowerAppender extends LogAppenderBase {
       }
       default -> stepDown(reply.getTerm());
     }
+  }
+
+  /**
+   * Ratis's method for this fails for the rest of the term once a read has failed, as it does when
+   * a snapshot purges the entry.
+   */
+  private List<LogEntryProto> readEntries(long firstIndex) throws RaftLogIOException {
+    List<LogEntryProto> entries = new ArrayList<>();
+    long endIndex = getRaftLog().getNextIndex();
+    long byteCount = 0;
+    for (long index = firstIndex;
+        index < endIndex && byteCount < CommitFragment.MAX_DATA_BYTES;
+        index++) {
+      LogEntryProto entry = getRaftLog().get(index);
+      if (entry == null) {
+        throw new RaftLogIOException("the log has no entry at index " + index);
+      }
+      entries.add(entry);
+      byteCount += entry.getSerializedSize();
+    }
+    return entries;
   }
 
   /**

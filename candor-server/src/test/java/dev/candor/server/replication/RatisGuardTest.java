@@ -14,11 +14,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.metrics.SegmentedRaftLogMetrics;
 import org.apache.ratis.server.raftlog.RaftLogBase;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
 import org.apache.ratis.thirdparty.com.google.common.util.concurrent.MoreExecutors;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.assertj.core.util.introspection.FieldSupport;
@@ -170,6 +173,35 @@ class RatisGuardTest extends ReplicaCluster {
       assertThat(eviction.join(TIMEOUT)).isTrue();
     }
     assertThat(stop.get()).isTrue();
+  }
+
+  /** A purge of the log fails a read in the same way. */
+  @Test
+  void followerCatchesUpAfterAFailedReadOfARequestsSecondEntry() throws Exception {
+    Replica leader = writeEverywhere();
+    Replica follower = getFollower(leader, 1);
+    follower.stop();
+    write(2, 10);
+    write(3, 10);
+    AtomicInteger readCount = new AtomicInteger();
+    RaftServer.Division division =
+        readField(leader.store, "replica.division", RaftServer.Division.class);
+    var failingMetrics =
+        new SegmentedRaftLogMetrics(division.getMemberId()) {
+          @Override
+          public void onRaftLogCacheHit() {
+            if (Thread.currentThread().getName().contains("->" + follower.index)
+                && readCount.incrementAndGet() == 2) {
+              throw new IllegalStateException("an injected failure");
+            }
+          }
+        };
+    writeField(division.getRaftLog(), SegmentedRaftLog.class, "metrics", failingMetrics);
+
+    follower.start();
+
+    waitUntilApplied();
+    assertThat(readCount).hasValueGreaterThan(2);
   }
 
   private Replica writeEverywhere() {
