@@ -68,8 +68,9 @@ public final class RateController {
     intervalMinNanos = Math.min(intervalMinNanos, roundTripNanos - localDelayNanos);
     long pathNanos = Math.min(baseNanos, previousBaseNanos);
     long elapsedNanos = nowNanos - intervalStartNanos;
-    // One late sample is a pause of either node, not a standing queue.
-    if (++sampleCount < 2 || elapsedNanos < pathNanos + Report.INTERVAL_NANOS) {
+    // A few late samples are pauses of either node, not a standing queue, however short the path is.
+    if (++sampleCount < 2
+        || elapsedNanos < Math.max(pathNanos + Report.INTERVAL_NANOS, Report.SILENCE_NANOS)) {
       return;
     }
     long expectedCount = sentCount - startSentCount;
