@@ -144,6 +144,7 @@ public final class EdgeFills implements StateMachine {
     if (!(message instanceof FillMessage fill) || fill.shard() >= slots.length) {
       return;
     }
+    context.peers().recordMessage(sender);
     switch (fill) {
       case RegionMessage.Ping ping -> context.peers().onPing(sender, ping);
       case LogMessage.Detour detour when sender.role() == Role.ORIGIN ->

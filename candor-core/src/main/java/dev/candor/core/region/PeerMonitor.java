@@ -42,8 +42,11 @@ final class PeerMonitor {
     /** The send time of the last ping that was answered. */
     long echoNanos = Stamps.NONE;
 
-    /** When the peer last answered a query. */
+    /** When the peer last answered a query or a ping, however late. */
     long answerNanos = Stamps.NONE;
+
+    /** When any message of the peer last arrived. */
+    long receiptNanos = Stamps.NONE;
 
     /** Whether another run answers at the peer's address. */
     boolean isReplaced;
@@ -118,7 +121,18 @@ final class PeerMonitor {
     }
   }
 
-  /** Returns whether {@code peer} counts as crashed, or is cut off from this edge. */
+  void recordMessage(Peer sender) {
+    Probe probe = probes.get(sender);
+    if (probe != null) {
+      probe.receiptNanos = runningNanos;
+    }
+  }
+
+  /**
+   * Returns whether {@code peer} counts as crashed, or is cut off from this edge. An overloaded edge
+   * is neither, however late its replies are: its messages show that it runs, and its answers or its
+   * kernel's acknowledgements that it is reachable.
+   */
   boolean isGone(Peer peer) {
     if (peer.address().equals(self.address())) {
       return peer.bootId() != self.bootId();
@@ -127,12 +141,13 @@ final class PeerMonitor {
     if (probe == null || probe.unansweredSinceNanos == ANSWERED) {
       return network.isRefusing(peer.address());
     }
-    long unacknowledgedNanos = runningNanos - probe.acknowledgedNanos;
-    return getSilenceNanos(peer) >= PAUSED_GONE_NANOS
+    long silenceNanos = Math.min(getSilenceNanos(peer), runningNanos - probe.receiptNanos);
+    long unacknowledgedNanos = runningNanos - Math.max(probe.acknowledgedNanos, probe.answerNanos);
+    return silenceNanos >= PAUSED_GONE_NANOS
         || probe.isReplaced
         || network.isRefusing(peer.address())
         || unacknowledgedNanos >= UNACKNOWLEDGED_GONE_NANOS
-        || (unacknowledgedNanos >= LONG_SILENCE_NANOS && isSuspected(peer));
+        || (Math.min(unacknowledgedNanos, silenceNanos) >= LONG_SILENCE_NANOS && isSuspected(peer));
   }
 
   /** Returns whether several edges neither answer nor acknowledge, as when the region is split. */
@@ -164,7 +179,7 @@ final class PeerMonitor {
         if (!hasPeer && offset == 0 && getSilenceNanos(probedPeer) < Report.INTERVAL_NANOS) {
           return true;
         }
-        hasPeer |= getSilenceNanos(probedPeer) < Report.SILENCE_NANOS;
+        hasPeer |= !isSilent(probedPeer, Report.SILENCE_NANOS);
       }
     }
     return hasPeer || checkHasLeavingPeer();
@@ -190,6 +205,7 @@ final class PeerMonitor {
           sender.address(), new RegionMessage.Ping(ping.sentNanos(), ping.usesTcp(), true));
       return;
     }
+    recordAnswer(sender);
     probes.forEach(
         (peer, probe) -> {
           if (peer.address().equals(sender.address())

@@ -416,6 +416,21 @@ class TakeoverTest {
   }
 
   @Test
+  void edgeThatStillSendsIsNotGoneHoweverLateItsRepliesAre() {
+    PeerMonitor monitor =
+        new PeerMonitor(reader.peer(), region.network.connect(reader.peer()), region);
+    for (long millis = 0; millis < 20_000; millis += 50) {
+      monitor.advanceClock(millis * 1_000_000);
+      monitor.watch(owner.peer());
+      monitor.repeatPings();
+      if (millis <= 10_000) {
+        monitor.recordMessage(owner.peer());
+      }
+      assertThat(monitor.isGone(owner.peer())).as("at %d ms", millis).isEqualTo(millis >= 18_000);
+    }
+  }
+
+  @Test
   void pausedStandbyIsNotReplaced() {
     region.deliveredMessages.clear();
     region.pauseEdge(standby);
