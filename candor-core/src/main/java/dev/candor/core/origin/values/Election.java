@@ -19,7 +19,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Election {
   /** A takeover without a cursor blocks every key, so the owner and the standby get more time. */
-  private static final long NO_CURSOR_DELAY_NANOS = 3 * Report.SILENCE_NANOS;
+  private static final int NO_CURSOR_FACTOR = 3;
+
+  private static final long NO_CURSOR_DELAY_NANOS = NO_CURSOR_FACTOR * Report.SILENCE_NANOS;
 
   /** An owner that still makes progress keeps its slot through an overload of this duration. */
   private static final long SLOW_OWNER_DELAY_NANOS = 2 * Stamps.LEASE_NANOS;
@@ -116,7 +118,8 @@ final class Election {
   }
 
   private static boolean isOnlySlow(Reporter owner, Reporter candidate, long nowNanos) {
-    return nowNanos - owner.echoAdvanceNanos < Report.SILENCE_NANOS
+    return nowNanos - owner.reportNanos < Report.SILENCE_NANOS
+        && nowNanos - owner.echoAdvanceNanos < 2 * Report.SILENCE_NANOS
         && owner.report.candidacy().health() >= candidate.report.candidacy().health()
         && !isYieldingTo(owner, candidate);
   }
@@ -130,7 +133,7 @@ final class Election {
           : NO_CURSOR_DELAY_NANOS;
     }
     if (owner != null && isOnlySlow(owner, best, nowNanos)) {
-      return SLOW_OWNER_DELAY_NANOS;
+      return (hasValidCursor(best, owner) ? 1 : NO_CURSOR_FACTOR) * SLOW_OWNER_DELAY_NANOS;
     }
     if (owner == null || !hasValidCursor(best, owner)) {
       return NO_CURSOR_DELAY_NANOS;
