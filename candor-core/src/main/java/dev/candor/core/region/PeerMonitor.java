@@ -129,9 +129,9 @@ final class PeerMonitor {
   }
 
   /**
-   * Returns whether {@code peer} counts as crashed, or is cut off from this edge. An overloaded edge
-   * is neither, however late its replies are: its messages show that it runs, and its answers or its
-   * kernel's acknowledgements that it is reachable.
+   * Returns whether {@code peer} counts as crashed, or is cut off from this edge. An overloaded
+   * edge is neither, however late its replies are: its messages show that it runs, and its answers
+   * or its kernel's acknowledgements that it is reachable.
    */
   boolean isGone(Peer peer) {
     if (peer.address().equals(self.address())) {

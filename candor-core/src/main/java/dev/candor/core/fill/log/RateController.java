@@ -68,7 +68,8 @@ public final class RateController {
     intervalMinNanos = Math.min(intervalMinNanos, roundTripNanos - localDelayNanos);
     long pathNanos = Math.min(baseNanos, previousBaseNanos);
     long elapsedNanos = nowNanos - intervalStartNanos;
-    // A few late samples are pauses of either node, not a standing queue, however short the path is.
+    // A few late samples are pauses of either node, not a standing queue, however short the path
+    // is.
     if (++sampleCount < 2
         || elapsedNanos < Math.max(pathNanos + Report.INTERVAL_NANOS, Report.SILENCE_NANOS)) {
       return;
