@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
@@ -266,7 +267,7 @@ final class RaftReplica implements AutoCloseable {
   }
 
   CommitLog createLog(long term) {
-    return new LeaderLog(this, stateMachine, term);
+    return new LeaderLog(this, transport, stateMachine, term);
   }
 
   boolean hasQuorum() {
@@ -353,8 +354,11 @@ final class RaftReplica implements AutoCloseable {
     stateMachine.close();
   }
 
-  /** Returns true once a majority has {@code proposal}; otherwise its outcome may be unknown. */
-  boolean replicate(Proposal proposal) throws InterruptedException {
+  /**
+   * Submits {@code proposal}, and waits for {@code result}, which follows its commit. If this
+   * returns false, the outcome may be unknown.
+   */
+  boolean replicate(Proposal proposal, Future<Boolean> result) throws InterruptedException {
     RaftClientRequest request =
         RaftClientRequest.newBuilder()
             .setClientId(clientId)
@@ -373,7 +377,7 @@ final class RaftReplica implements AutoCloseable {
               .whenComplete((_, _) -> proposal.committed.complete(false));
       while (getLeadingTerm() == proposal.fragment.term()) {
         try {
-          return proposal.committed.get(POLL_MILLIS, TimeUnit.MILLISECONDS);
+          return result.get(POLL_MILLIS, TimeUnit.MILLISECONDS);
         } catch (TimeoutException e) {
           // Ratis commits nothing that the leader's own disk lacks, whatever the followers hold.
           boolean isDiskBehind =
