@@ -6,7 +6,6 @@ import dev.candor.core.origin.Mutations;
 import dev.candor.core.origin.StoreSnapshot;
 import dev.candor.server.store.CommitLog;
 import java.util.function.BiPredicate;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A commit log whose snapshots carry {@code ownership}. */
@@ -19,12 +18,6 @@ record OwnedKeysLog(CommitLog log, KeyOwnership ownership) implements CommitLog 
   @Override
   public boolean tryAppend(Mutations mutations) throws InterruptedException {
     return log.tryAppend(mutations);
-  }
-
-  @Override
-  public void tryAppend(Mutations mutations, Consumer<StoreSnapshot> onDurable)
-      throws InterruptedException {
-    log.tryAppend(mutations, snapshot -> onDurable.accept(addOwnership(snapshot)));
   }
 
   @Override

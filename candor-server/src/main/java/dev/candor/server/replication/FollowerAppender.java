@@ -40,7 +40,6 @@ final class FollowerAppender extends LogAppenderBase {
   private static final long APPLY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final ShardStateMachine stateMachine;
-  private final Runnable matchListener;
   private final Semaphore wakeUps = new Semaphore(0);
 
   /** False until the follower has answered; it is then sent only heartbeats. */
@@ -53,11 +52,9 @@ final class FollowerAppender extends LogAppenderBase {
       RaftServer.Division server,
       LeaderState state,
       FollowerInfo follower,
-      ShardStateMachine stateMachine,
-      Runnable matchListener) {
+      ShardStateMachine stateMachine) {
     super(server, state, follower);
     this.stateMachine = stateMachine;
-    this.matchListener = matchListener;
   }
 
   @Override
@@ -141,7 +138,6 @@ final class FollowerAppender extends LogAppenderBase {
         follower.updateNextIndex(nextIndex);
         boolean isCompared = request.hasPreviousLog() || request.getEntriesCount() > 0;
         if (isCompared && follower.updateMatchIndex(nextIndex - 1)) {
-          matchListener.run();
           getLeaderState().onFollowerSuccessAppendEntries(follower);
         }
       }

@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
@@ -267,7 +266,7 @@ final class RaftReplica implements AutoCloseable {
   }
 
   CommitLog createLog(long term) {
-    return new LeaderLog(this, transport, stateMachine, term);
+    return new LeaderLog(this, stateMachine, term);
   }
 
   boolean hasQuorum() {
@@ -354,11 +353,8 @@ final class RaftReplica implements AutoCloseable {
     stateMachine.close();
   }
 
-  /**
-   * Submits {@code proposal}, and waits for {@code result}, which follows its commit. If this
-   * returns false, the outcome may be unknown.
-   */
-  boolean replicate(Proposal proposal, Future<Boolean> result) throws InterruptedException {
+  /** Returns true once a majority has {@code proposal}; otherwise its outcome may be unknown. */
+  boolean replicate(Proposal proposal) throws InterruptedException {
     RaftClientRequest request =
         RaftClientRequest.newBuilder()
             .setClientId(clientId)
@@ -377,7 +373,7 @@ final class RaftReplica implements AutoCloseable {
               .whenComplete((_, _) -> proposal.committed.complete(false));
       while (getLeadingTerm() == proposal.fragment.term()) {
         try {
-          return result.get(POLL_MILLIS, TimeUnit.MILLISECONDS);
+          return proposal.committed.get(POLL_MILLIS, TimeUnit.MILLISECONDS);
         } catch (TimeoutException e) {
           // Ratis commits nothing that the leader's own disk lacks, whatever the followers hold.
           boolean isDiskBehind =

@@ -30,10 +30,8 @@ import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.util.Timestamp;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Carries Ratis's calls over {@link ReplicaLinks}, in place of its gRPC module, so that every vote
@@ -45,9 +43,6 @@ public final class RaftTransport implements RaftServerRpc, ServerFactory {
   static final int APPEND = 2;
   static final int SNAPSHOT = 3;
   static final int ELECT = 4;
-
-  /** A leader's disk may lag by this many commits. It then delays them, and causes a handover. */
-  private static final int MAX_UNSYNCED_ENTRIES = 32;
 
   private static final int MAX_LAG_ENTRIES = 4;
   private static final long MAX_LAG_MILLIS = 200;
@@ -78,7 +73,6 @@ public final class RaftTransport implements RaftServerRpc, ServerFactory {
   private final Map<RaftPeerId, FollowerInfo> followers = new ConcurrentHashMap<>();
 
   private final AtomicIntegerArray runningCallCounts;
-  private volatile @Nullable Proposal watchedProposal;
 
   RaftTransport(
       int replicaCount,
@@ -142,32 +136,7 @@ public final class RaftTransport implements RaftServerRpc, ServerFactory {
   public LogAppender newLogAppender(
       RaftServer.Division server, LeaderState state, FollowerInfo follower) {
     followers.put(follower.getId(), follower);
-    return new FollowerAppender(server, state, follower, stateMachine, this::checkMajority);
-  }
-
-  /** Lets the appenders complete {@code proposal} as soon as a majority has synced it. */
-  void watchProposal(Proposal proposal) {
-    watchedProposal = proposal;
-  }
-
-  private void checkMajority() {
-    Proposal proposal = watchedProposal;
-    TermIndex position = proposal == null ? null : proposal.getPosition();
-    if (proposal == null || position == null || proposal.committed.isDone()) {
-      return;
-    }
-    RaftServer.Division division = stateMachine.getDivision();
-    long unsyncedCount = position.getIndex() - division.getRaftLog().getFlushIndex();
-    int copyCount = unsyncedCount <= 0 ? 1 : 0;
-    for (FollowerInfo follower : followers.values()) {
-      copyCount += follower.getMatchIndex() >= position.getIndex() ? 1 : 0;
-    }
-    // The term is read last: in a later one, the indexes may be those of other entries.
-    if (copyCount > (followers.size() + 1) / 2
-        && unsyncedCount <= MAX_UNSYNCED_ENTRIES
-        && division.getInfo().getCurrentTerm() == position.getTerm()) {
-      proposal.committed.complete(true);
-    }
+    return new FollowerAppender(server, state, follower, stateMachine);
   }
 
   /** Returns the follower with the longest log. Only a leader may ask. */

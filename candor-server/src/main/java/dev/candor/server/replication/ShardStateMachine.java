@@ -6,7 +6,6 @@ import dev.candor.core.origin.StandbyKeyIndex;
 import dev.candor.core.origin.StoreKeys;
 import dev.candor.core.origin.StoreSnapshot;
 import dev.candor.server.config.NodeConfig;
-import dev.candor.server.store.CommitLog;
 import dev.candor.server.store.DamagedStoreException;
 import dev.candor.server.store.DataDirectory;
 import dev.candor.server.store.RocksStore;
@@ -72,13 +71,6 @@ final class ShardStateMachine extends BaseStateMachine {
   private final AtomicBoolean isTakingSnapshot = new AtomicBoolean();
   private final StandbyKeyIndex standbyIndex =
       new StandbyKeyIndex(new SecureRandom()::nextLong, ShardStore.MAX_KEY_INDEX_BYTES);
-
-  /** Guards the writes to the store, {@link #pendingData} and {@link #storedIndex}. */
-  private final Object storeLock = new Object();
-
-  /** A leader's store can be ahead of the entries that Ratis has applied. */
-  private long storedIndex;
-
   private ByteString pendingData = ByteString.EMPTY;
   private volatile @Nullable SnapshotDirectory snapshots;
   private volatile @Nullable RocksStore store;
@@ -116,17 +108,14 @@ final class ShardStateMachine extends BaseStateMachine {
 
   @Override
   public synchronized void reinitialize() throws IOException {
-    synchronized (storeLock) {
-      closeStore();
-      getSnapshots().refresh();
-      getSnapshots().restoreLatest(directory.resolve(DataDirectory.STORE_DIRECTORY));
-      store = openStore();
-      pendingData = ByteString.EMPTY;
-      var _ = standbyIndex.takeIndex();
-      setLastAppliedTermIndex(Objects.requireNonNull(getLatestSnapshot()).getTermIndex());
-      snapshotIndex = getLastAppliedTermIndex().getIndex();
-      storedIndex = snapshotIndex;
-    }
+    closeStore();
+    getSnapshots().refresh();
+    getSnapshots().restoreLatest(directory.resolve(DataDirectory.STORE_DIRECTORY));
+    store = openStore();
+    pendingData = ByteString.EMPTY;
+    var _ = standbyIndex.takeIndex();
+    setLastAppliedTermIndex(Objects.requireNonNull(getLatestSnapshot()).getTermIndex());
+    snapshotIndex = getLastAppliedTermIndex().getIndex();
     LOGGER.info("Loaded the snapshot at log index {}", snapshotIndex);
   }
 
@@ -137,30 +126,6 @@ final class ShardStateMachine extends BaseStateMachine {
   }
 
   @Override
-  public TransactionContext startTransaction(RaftClientRequest request) throws IOException {
-    TransactionContext transaction = super.startTransaction(request);
-    ((Proposal) request.getMessage()).transaction = transaction;
-    return transaction;
-  }
-
-  /** Stores a committed proposal, unless Ratis's thread has done so. Earlier entries are stored. */
-  void applyProposal(Proposal proposal) {
-    TermIndex position = Objects.requireNonNull(proposal.getPosition());
-    synchronized (storeLock) {
-      try {
-        if (position.getIndex() < storedIndex && !proposal.applied.isDone()) {
-          throw new CommitLog.LeadershipException("the store has a successor's commits");
-        }
-        applyFragment(proposal.fragment, position);
-      } catch (RuntimeException e) {
-        proposal.applied.completeExceptionally(e);
-        throw e;
-      }
-      proposal.applied.complete(true);
-    }
-  }
-
-  @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
     RaftClientRequest request = transaction.getClientRequest();
@@ -168,15 +133,17 @@ final class ShardStateMachine extends BaseStateMachine {
         && request.getMessage() instanceof Proposal proposal
         && proposal.fragment.term() == entry.getTerm()) {
       proposal.committed.complete(true);
-      applyProposal(proposal);
-      bytesSinceSnapshot += proposal.fragment.data().size();
+      try {
+        applyFragment(proposal.fragment, TermIndex.valueOf(entry));
+      } catch (RuntimeException e) {
+        proposal.applied.completeExceptionally(e);
+        throw e;
+      }
+      proposal.applied.complete(true);
     } else {
       CommitFragment fragment = CommitFragment.decode(entry);
       if (fragment != null) {
-        synchronized (storeLock) {
-          applyFragment(fragment, TermIndex.valueOf(entry));
-        }
-        bytesSinceSnapshot += fragment.data().size();
+        applyFragment(fragment, TermIndex.valueOf(entry));
       }
     }
     entriesSinceSnapshot++;
@@ -303,9 +270,7 @@ final class ShardStateMachine extends BaseStateMachine {
   }
 
   private void applyFragment(CommitFragment fragment, TermIndex position) {
-    if (position.getIndex() <= storedIndex) {
-      return;
-    }
+    bytesSinceSnapshot += fragment.data().size();
     pendingData = fragment.isFirst() ? fragment.data() : pendingData.concat(fragment.data());
     if (!fragment.isLast()) {
       return;
@@ -319,7 +284,6 @@ final class ShardStateMachine extends BaseStateMachine {
               false,
               ByteBuffer.wrap(mutations),
               encodePosition(position));
-      storedIndex = position.getIndex();
       RaftServer.Division division = getDivision();
       boolean isStandby =
           !division.getInfo().isLeader()
@@ -364,12 +328,7 @@ final class ShardStateMachine extends BaseStateMachine {
     getStore().createCheckpoint(checkpoint);
     byte[] encoded = StoreFiles.readKey(checkpoint, StoreKeys.forAppliedEntry());
     ByteBuffer position = ByteBuffer.wrap(Objects.requireNonNull(encoded));
-    TermIndex lastEntry = TermIndex.valueOf(position.getLong(), position.getLong());
-    // Ratis cannot restart on a log that ends before its snapshot.
-    if (getLatestSnapshot() == null
-        || lastEntry.getIndex() <= getDivision().getRaftLog().getFlushIndex()) {
-      getSnapshots().add(checkpoint, lastEntry);
-    }
+    getSnapshots().add(checkpoint, TermIndex.valueOf(position.getLong(), position.getLong()));
   }
 
   private static ByteBuffer encodePosition(TermIndex position) {

@@ -3,7 +3,6 @@ package dev.candor.server.store;
 import dev.candor.core.origin.KeyIndex;
 import dev.candor.core.origin.Mutations;
 import dev.candor.core.origin.StoreSnapshot;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the commits of one leadership durable. Only the commit thread calls it. */
@@ -48,16 +47,5 @@ public interface CommitLog {
   /** Like {@link #append}, but may throw a {@link RejectedException} instead of retrying. */
   default boolean tryAppend(Mutations mutations) throws InterruptedException {
     return append(mutations);
-  }
-
-  /**
-   * Like {@link #tryAppend(Mutations)}. If the commit is durable, the first thread that knows it
-   * passes a snapshot that ends with it to {@code onDurable}, before this method returns.
-   */
-  default void tryAppend(Mutations mutations, Consumer<StoreSnapshot> onDurable)
-      throws InterruptedException {
-    if (tryAppend(mutations)) {
-      onDurable.accept(openSnapshot());
-    }
   }
 }

@@ -59,7 +59,6 @@ public final class RocksStore implements AutoCloseable {
   private final Queue<RocksSnapshot> closedSnapshots = new ConcurrentLinkedQueue<>();
   private final StampedLock closeLock = new StampedLock();
   private final SyncedSequence syncedSequence;
-  private final BackgroundWriteRate backgroundRate;
   private final FoldingThread folding = new FoldingThread();
   private final StoreMaintenance maintenance = new StoreMaintenance();
   private final CompactRangeOptions compaction =
@@ -69,12 +68,7 @@ public final class RocksStore implements AutoCloseable {
   private volatile @Nullable DamagedStoreException damage;
   private boolean isClosed;
 
-  private RocksStore(
-      Path directory,
-      RocksDB database,
-      SyncedSequence syncedSequence,
-      BackgroundWriteRate backgroundRate) {
-    this.backgroundRate = backgroundRate;
+  private RocksStore(Path directory, RocksDB database, SyncedSequence syncedSequence) {
     this.directory = directory;
     this.database = database;
     this.syncedSequence = syncedSequence;
@@ -95,7 +89,6 @@ public final class RocksStore implements AutoCloseable {
 
   static RocksStore openDirectory(Path directory, long blockCacheBytes) throws IOException {
     SyncedSequence syncedSequence = new SyncedSequence(directory);
-    BackgroundWriteRate backgroundRate = new BackgroundWriteRate();
     // Shards fill at the same rate. With equal sizes, those of a host would all compact at once.
     long memtableBytes = ThreadLocalRandom.current().nextLong(6 << 20, 10 << 20);
     try (LRUCache cache = new LRUCache(blockCacheBytes);
@@ -114,16 +107,15 @@ public final class RocksStore implements AutoCloseable {
           .setWriteBufferSize(memtableBytes)
           // The default would round the larger sizes to whole MiB.
           .setArenaBlockSize(memtableBytes / 8)
-          .setMinWriteBufferNumberToMerge(BackgroundWriteRate.MERGE_COUNT)
+          .setMinWriteBufferNumberToMerge(8)
           .setMaxWriteBufferNumber(17)
           // A compaction rewrites nearly the whole shard, so it waits for twice the default input.
-          .setLevel0FileNumCompactionTrigger(BackgroundWriteRate.MERGE_COUNT)
+          .setLevel0FileNumCompactionTrigger(8)
           .setMaxBytesForLevelBase(512 << 20)
           .setMemtablePrefixBloomSizeRatio(0.02)
           .setMemtableWholeKeyFiltering(true)
           // A flush would otherwise leave 64 MB for one sync, which the log's syncs wait behind.
-          .setBytesPerSync(256 << 10)
-          .setRateLimiter(backgroundRate.limiter)
+          .setBytesPerSync(1 << 20)
           .setKeepLogFileNum(4)
           .setMaxLogFileSize(8 << 20)
           .setTableFormatConfig(
@@ -133,13 +125,11 @@ public final class RocksStore implements AutoCloseable {
                   .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash));
       options.getEnv().lowerThreadPoolCPUPriority(Priority.LOW);
       RocksDB database = StoreFiles.openDatabase(directory, options, syncedSequence.readBound());
-      return new RocksStore(directory, database, syncedSequence, backgroundRate);
+      return new RocksStore(directory, database, syncedSequence);
     } catch (RocksDBException e) {
-      backgroundRate.close();
       syncedSequence.close();
       throw StoreFiles.convertFailure(directory, e);
     } catch (IOException e) {
-      backgroundRate.close();
       syncedSequence.close();
       throw e;
     }
@@ -163,7 +153,6 @@ public final class RocksStore implements AutoCloseable {
     run(
         () -> {
           releaseClosedSnapshots();
-          backgroundRate.updateLimit(database);
           try (WriteBatch batch = new WriteBatch(encoded.array());
               WriteOptions options = new WriteOptions()) {
             database.write(options.setSync(isDurable).setDisableWAL(!isDurable), batch);
@@ -227,7 +216,6 @@ public final class RocksStore implements AutoCloseable {
     maintenance.close();
     folding.close();
     compaction.setCanceled(true);
-    backgroundRate.disableLimit();
     long stamp = closeLock.writeLock();
     try {
       isClosed = true;
@@ -235,7 +223,6 @@ public final class RocksStore implements AutoCloseable {
       releaseClosedSnapshots();
       database.close();
       compaction.close();
-      backgroundRate.close();
       IOUtils.cleanup(LOGGER, syncedSequence);
     } finally {
       closeLock.unlockWrite(stamp);

@@ -88,20 +88,15 @@ public final class StorageThreads implements AutoCloseable {
                 Mutations mutations =
                     buildMutations(
                         onRejected == null ? log.openSnapshot() : log.openBuilderView(), builder);
-                Consumer<StoreSnapshot> completion =
-                    snapshot -> {
-                      meshThread.execute(() -> onDurable.accept(snapshot));
-                      durationListener.accept(System.nanoTime() - startNanos);
-                    };
                 if (mutations == null) {
                   // A new epoch would meet the same damage, so other commits stay pending.
                   if (onRejected != null) {
                     meshThread.execute(onRejected);
                   }
-                } else if (onRejected != null) {
-                  log.tryAppend(mutations, completion);
-                } else if (log.append(mutations)) {
-                  completion.accept(log.openSnapshot());
+                } else if (onRejected == null ? log.append(mutations) : log.tryAppend(mutations)) {
+                  StoreSnapshot snapshot = log.openSnapshot();
+                  meshThread.execute(() -> onDurable.accept(snapshot));
+                  durationListener.accept(System.nanoTime() - startNanos);
                 }
               } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();

@@ -4,13 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.candor.core.node.Address;
-import dev.candor.core.origin.StoreSnapshot;
 import dev.candor.server.store.CommitLog;
 import dev.candor.server.transport.LinkRule;
 import java.lang.reflect.Field;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -205,34 +202,6 @@ class RatisGuardTest extends ReplicaCluster {
 
     waitUntilApplied();
     assertThat(readCount).hasValueGreaterThan(2);
-  }
-
-  /** Ratis itself commits nothing that the leader has not synced. */
-  @Test
-  void followersCommitWhileTheLeadersDiskStalls() throws Exception {
-    Replica leader = writeEverywhere();
-    CommitLog log = leader.log;
-    Object worker = readField(getRaftLog(leader), "fileLogWorker", Object.class);
-    Runnable afterSync = readField(worker, "submitUpdateCommitEvent", Runnable.class);
-    CompletableFuture<Runnable> released = new CompletableFuture<>();
-    writeField(
-        worker,
-        worker.getClass(),
-        "submitUpdateCommitEvent",
-        (Runnable) () -> released.join().run());
-    List<StoreSnapshot> snapshots = new ArrayList<>();
-    try {
-      for (int length = 1; length <= 3; length++) {
-        log.tryAppend(createPut(2, new byte[length]), snapshots::add);
-      }
-      assertThat(snapshots).map(view -> view.get(createKey(2)).length).containsExactly(1, 2, 3);
-      isolate(leader);
-    } finally {
-      released.complete(afterSync);
-    }
-    leader.stop();
-
-    assertThat(read(2)).hasSize(3);
   }
 
   private Replica writeEverywhere() {

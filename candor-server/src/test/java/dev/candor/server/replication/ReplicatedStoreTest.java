@@ -17,7 +17,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.ratis.thirdparty.com.google.common.util.concurrent.Uninterruptibles;
 import org.apache.ratis.util.CodeInjectionForTesting;
@@ -94,22 +93,6 @@ class ReplicatedStoreTest extends ReplicaCluster {
 
     leader.store.createCheckpoint(root.resolve("copy"));
     assertThat(StoreFiles.readKey(root.resolve("copy"), createKey(1))).hasSize(10);
-  }
-
-  @Test
-  void eachSmallOrLargeCommitIsAnsweredWithItsOwnSnapshot() throws Exception {
-    CommitLog log = write(1, 10).log;
-    List<StoreSnapshot> snapshots = new ArrayList<>();
-    List<Integer> lengths =
-        IntStream.range(0, 100)
-            .map(index -> index % 3 == 0 ? 100_000 + index : index)
-            .boxed()
-            .toList();
-    for (int length : lengths) {
-      log.tryAppend(createPut(2, new byte[length]), snapshots::add);
-    }
-
-    assertThat(snapshots).map(snapshot -> snapshot.get(createKey(2)).length).isEqualTo(lengths);
   }
 
   @Test
