@@ -70,3 +70,52 @@ A handover pauses writes for 30 to 70 ms between warm replicas, and for up to 55
 
 The first version handed over right after a failover, and during one, which doubled the outage. The fault audit also found that it repeated fills in transit, and lapsed the leases
 of a PostgreSQL shard. It now waits, drains the value logs first, and leaves such shards alone.
+
+## Elections that interrupted each other
+
+On the reference fleet, writes resumed after up to 1.9 s and reads after 2.7 s. Ratis's timer fired again whenever a vote or a first append took 200 ms. Since `6dcfb04` the probes select one
+candidate, which counts as alive while it probes. Since `477021a` a new leader's grants travel with its first delta. Their separate measurements were lost.
+
+## A first election generated 200 classes
+
+A class-load log of a follower's first failover showed about 215 lambdas and method handles being generated, about 1 ms each, which was most of the time from its candidacy to its first answer.
+We had assumed that the AOT cache held them, but with ZGC it does not. A classic CDS archive of the same training run does: a start now generates 330 lambdas instead of 1,470, and a failover about 10.
+
+On the stand-in, alternately killing and pausing a machine at full load, in ms from the scheduled fault:
+
+| build | machines | leaders lost | writes p50 | worst | visible at an edge p50 | worst |
+| --- | --- | --- | --- | --- | --- | --- |
+| AOT cache | first set | 14 | 882 | 1,414 | 1,052 | 1,859 |
+| CDS archive | first set, up to 17% steal | 8 | 979 | 2,861 | 1,332 | 3,680 |
+| CDS archive, `1048f9a` | second set | 8 | 663 | 1,094 | 893 | 1,348 |
+
+In the second row the last fault came late, because the previous round's replicas were not ready, and that counts. The rows do not isolate the archive's gain. **The target of 1 s is missed.**
+
+In the last row, a successor served 160 to 430 ms after its candidacy began. A handover between warm replicas takes 20 to 100 ms. The difference is cold code:
+in a profile of the first second on one machine, the compilers had 41% of the new leader's samples and HTTP 19%. Ratis also syncs a vote, a new log segment and its configuration in turn.
+`admin.warm_up` on origins would compile that code, but it delays every start, and was not measured here.
+
+## All replicas lose power
+
+The fault audit found a shard that resumed 14 to 17 s after its ports had opened. Ratis learns the commit index only from a leader, so the replay began after the election,
+beside the clients' retries, and on whichever replica had won. A leader submits one entry at a time, so all but the last two entries of any log are committed. A replica now replays them at its start, and
+joins elections afterwards. The two fastest replicas therefore decide.
+
+On the stand-in, all origins were stopped at one instant at 23,400 writes a second, and then lost their unsynced data and their memory files. The load continued.
+
+| build | acknowledged keys read back; lost | writes resume after the first open port | after the start command |
+| --- | --- | --- | --- |
+| `8463172` | 62,142; 0 | within 7.9 s | 16.1 to 19.1 s |
+| `1048f9a`, other machines | 28,923; 0 | within 7.0 s | 15.5 to 18.1 s |
+
+Neither history had a violation. The replay took 0.7 to 6.7 s. **Part of the gain is only a move**: the replay now precedes the opening of the client port, from which the audit counts.
+The audit's repeat had shards serving 3 to 7.5 s after that point, but one region still refused 12 reads beyond the limit ([audit.md](audit.md)).
+
+The rest is the start of six JVMs on eight cores, which are fully busy for 16 s. On one core, the compilers were 48% of a start, the main thread 19% and the replay 14%.
+No flag removes it. Seconds from the start command until the last shard served, after a kill and without load:
+
+| defaults | the JVM's own compiler thresholds | no pretouched heap | lower compiler load feedback | C1 only |
+| --- | --- | --- | --- | --- |
+| 15.3, 13.7 | 12.5, 12.7 | 12.1 | 13.7 | 9.8 |
+
+Each of these gives up steady-state speed or gains nothing, so the defaults stay.

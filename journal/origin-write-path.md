@@ -164,3 +164,46 @@ after a restart of 20 s. Two earlier cuts under only that writer lost none of 35
 
 Ratis 3.3.1 does purge, but we had told it to keep 1,024 entries behind each snapshot: 1 GiB of 1 MiB values. Keeping none would send a whole snapshot to a follower that lags
 by a moment. The state machine now reports its previous snapshot as the purge point, which bounds the log in bytes.
+
+## How close a commit is to its floor
+
+These runs used the stand-in with 4 edges. The machines were slower than the earlier ones, and their CPU steal moved between 0% and 60% within minutes. Three consecutive runs
+of different builds gave a write p99 of 28, 34 and 32 ms, which followed the steal and not the build. So one build switched its variants by the wall clock, every 0.5 to 8 s, for 160 s.
+The table has the 65,000 commits of the leaders on the two machines with at most 3% steal. A write's time is computed from the commits, for uniform arrivals at the leader, and excludes HTTP.
+
+| variant, off and on | commit p50, ms | commit p99 | write p99 | kept |
+| --- | --- | --- | --- | --- |
+| The appender that finds a majority answers, without three wake-ups and the leader's own sync (`620df17`) | 6.0, 5.6 | 11.4, 11.0 | 19.1, 18.7 | no: 200 lines in the commit protocol |
+| Flushes and compactions limited to 16 MiB/s, rising with the backlog (`4b29640`) | 5.9, 5.8 | 11.1, 11.3 | 18.7, 19.1 | no |
+| Zstandard from 2 KiB | 5.8, 5.9 | 11.2, 11.2 | 18.9, 18.9 | no |
+| The slower follower is sent each entry 2 ms later | 5.8, 5.9 | 11.1, 11.4 | 18.7, 19.2 | no |
+| A random preallocation size, so that replicas extend their logs at different entries (by shard, not by time) | 5.9, 5.8 | 11.2, 11.2 | not computed | no |
+
+With the third machine, at 31% steal, the early answer lowered the commit p99 from 53 to 47 ms. The clients' write p99 was 21 and 22 ms on the quiet machines, and 461 ms on that one.
+
+**The floor.** A Python program on the same machines, some minutes later, sent 8 KB from two leaders on each machine to both peers every 10 ms, and waited for the first `fdatasync`.
+It took 4.0 to 5.4 ms at the median and 6.7 to 11.5 ms at p99. A commit is thus within 2 ms of moving its bytes. With up to 10 ms of waiting for the tick and about 2 ms in HTTP and the client,
+the floor of the write p99 is near 20 ms, and 25 ms leaves no room for a stolen time slice. The remaining lever is the tick, at 35% more CPU for 5 ms.
+
+**The profile** of one origin machine, in ms of CPU a second: Ratis 714, mesh 412, HTTP 402, the replicas' links and probes 339, building and storing commits 221 (with the early answer), compiler 86.
+The tunnel took 727 and the load generator 247. The median commit waits 0.1 ms for its thread, is built in 0.3 ms, replicates in 5.4 to 6.3 ms, and returns in 0.1 ms.
+
+At `1048f9a`, on other machines with 1% to 10% steal, the write p99 was 33.5 ms right after the preload and 29.4 ms in the second minute after a restart. **The target of 25 ms is missed.**
+The second run used 340 us of CPU a write over all three replicas; the first set of machines gave 320 us.
+
+Since `f0d05f8` a commit stores only a key's last value, and since `3f01607` positions are reported to leaders only, spread over the second. Their measurements were lost.
+
+## Storms after a restart
+
+Each row is ten storms, of which the first began 20 to 30 s after the shards served. A trace of the first row shows a serial chain of 27 commits of 340 KB: 8 ms to build each and 28 ms to replicate it,
+10 ms of those in the follower's append. That is 1.0 s for a storm that is sent over 0.9 s, against the network's floor of 0.44 to 0.74 s.
+In the first storm, building took up to 2.0 s in all instead of 0.25 s. The key index loaded only inside commits, which takes 16 s, so we attribute that to reads of the store. It now also loads between commits.
+
+| build | machines | all acknowledged: median; worst, ms | write p99, ms |
+| --- | --- | --- | --- |
+| index loaded inside commits, with the early answer and the rate limit | first set, up to 7% steal | 1,197; 3,488 | 242 |
+| also between commits, and archived lambdas | first set, up to 19% steal | 1,345; 2,464 | 180 |
+| the same, `1048f9a` | second set, up to 6% steal | 1,151; 2,322 | 180 |
+
+**The target of 1 s is missed**, and the change was not measured alone. The last row has no trace, so the cause of its worst storm is unknown; cold code is the likely one.
+Not built: sending a large commit in pieces, so that compression, the network and the follower's disk overlap.

@@ -21,6 +21,12 @@ a stall of a whole second let the old leader step down before it acknowledged, a
 before Ratis has finished submitting it. These guards are why the transport stays ours. Their effect on latency
 was not measured.
 
+## A follower that never caught up
+
+`eachWipedReplicaReceivesASnapshot` timed out once, and then in 1 of 40 repeats. Ratis collects a request's entries in a buffer, which it does not clear if a read fails. A purge between
+two reads left one entry there, and every later request failed its precondition, so the follower received only heartbeats until the next term. Our appender logged that at debug level.
+It now reads the entries itself. A test in `RatisGuardTest` fails the second read, and times out without the change.
+
 ## When a deleted value leaves
 
 Ratis deletes only closed segments of 16 MiB. An idle leader's log grew by 308 B/s (9,241 B in 30 s), since it keeps

@@ -143,4 +143,4 @@ Cells are two runs; warm, every variant had an excess p99 of 11 to 12 ms and 0.2
 | Compiler threads at nice 19 | 27, 37 | 90, 309 | 12.2, 12.0 | No |
 
 The warm-up now has two shards, dependencies, deletes and batches. JDK 25 stores no method profiles in a cache for ZGC, which cannot link
-classes ahead of time: the training recorded 9,776 methods, and the cache held none. So `node.aot` holds only classes.
+classes ahead of time: the training recorded 9,776 methods, and the cache held none. So `node.aot` holds only classes. It is now a CDS archive, which [also holds lambdas](failover.md#a-first-election-generated-200-classes).
