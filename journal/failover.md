@@ -79,7 +79,7 @@ candidate, which counts as alive while it probes. Since `477021a` a new leader's
 ## A first election generated 200 classes
 
 A class-load log of a follower's first failover showed about 215 lambdas and method handles being generated, about 1 ms each, which was most of the time from its candidacy to its first answer.
-We had assumed that the AOT cache held them, but with ZGC it does not. A classic CDS archive of the same training run does: a start now generates 330 lambdas instead of 1,470, and a failover about 10.
+We had assumed that the AOT cache held them, but with ZGC it does not. A classic CDS archive of the same training run does: a start now generates 330 lambdas instead of 1,470, and a failover about 20 classes.
 
 On the stand-in, alternately killing and pausing a machine at full load, in ms from the scheduled fault:
 

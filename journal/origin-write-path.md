@@ -195,7 +195,7 @@ Since `f0d05f8` a commit stores only a key's last value, and since `3f01607` pos
 
 ## Storms after a restart
 
-Each row is ten storms, of which the first began 20 to 30 s after the shards served. A trace of the first row shows a serial chain of 27 commits of 340 KB: 8 ms to build each and 28 ms to replicate it,
+Each row is ten storms, of which the first followed a restart of every node and 10 s of load. A trace of the first row shows a serial chain of 27 commits of 340 KB: 8 ms to build each and 28 ms to replicate it,
 10 ms of those in the follower's append. That is 1.0 s for a storm that is sent over 0.9 s, against the network's floor of 0.44 to 0.74 s.
 In the first storm, building took up to 2.0 s in all instead of 0.25 s. The key index loaded only inside commits, which takes 16 s, so we attribute that to reads of the store. It now also loads between commits.
 
@@ -206,4 +206,5 @@ In the first storm, building took up to 2.0 s in all instead of 0.25 s. The key 
 | the same, `1048f9a` | second set, up to 6% steal | 1,151; 2,322 | 180 |
 
 **The target of 1 s is missed**, and the change was not measured alone. The last row has no trace, so the cause of its worst storm is unknown; cold code is the likely one.
+That build also had `c707b4b`, which was later found to slow saturated threads.
 Not built: sending a large commit in pieces, so that compression, the network and the follower's disk overlap.
