@@ -23,10 +23,13 @@ final class ReadLimiter {
   private static final int MIN_KEY_COUNT = 64;
 
   /**
-   * A storm or a slow peer delays reads at any load, and refusing a few would not help. So one key
-   * in this interval is admitted above the limit.
+   * A storm or a slow peer delays reads at any load, and refusing a few would not help. So this
+   * many keys a second are admitted above the limit. A starved edge finishes fewer, so the rate
+   * shrinks while most reads have a severe delay or time out.
    */
-  private static final long RESERVED_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1) / 1_024;
+  private static final int MAX_RESERVED_RATE = 1_024;
+
+  private static final int MIN_RESERVED_RATE = 32;
 
   private static final long RESERVED_BURST_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -37,9 +40,14 @@ final class ReadLimiter {
   enum Delay {
     NONE,
     LOCAL,
-    REMOTE
+    REMOTE,
+    /** Locally, for more than a window. */
+    SEVERE,
+    /** Until its timeout, so its work was wasted. */
+    TIMEOUT
   }
 
+  private int reservedRate = MAX_RESERVED_RATE;
   private long nextReservedNanos = Long.MIN_VALUE;
   private int keyCount;
   private int previousKeyCount;
@@ -50,18 +58,21 @@ final class ReadLimiter {
 
   private int lateCount;
   private int locallyLateCount;
+  private int severeCount;
   private int lateWindowCount;
   private int admittingWindowCount;
 
   /** Returns whether a read may start. If so, {@link #release} must follow. */
   synchronized boolean tryAcquire(int readKeyCount, long nowNanos) {
-    if (keyCount >= (nowNanos >= nextReservedNanos ? MAX_KEY_COUNT : keyLimit)) {
+    // A read ends within 2 s, unless the thread has stalled.
+    boolean isReserved = nowNanos >= nextReservedNanos && keyCount < 2 * reservedRate;
+    if (keyCount >= keyLimit && !isReserved) {
       admittingWindowCount = 0;
       return false;
     }
     nextReservedNanos =
         Math.clamp(nextReservedNanos, nowNanos - RESERVED_BURST_NANOS, nowNanos)
-            + readKeyCount * RESERVED_INTERVAL_NANOS;
+            + TimeUnit.SECONDS.toNanos(readKeyCount) / reservedRate;
     keyCount += readKeyCount;
     return true;
   }
@@ -74,7 +85,8 @@ final class ReadLimiter {
     finishedCount++;
     finishedKeyCount += readKeyCount;
     lateCount += delay == Delay.NONE ? 0 : 1;
-    locallyLateCount += delay == Delay.LOCAL ? 1 : 0;
+    locallyLateCount += delay == Delay.LOCAL || delay == Delay.SEVERE ? 1 : 0;
+    severeCount += delay == Delay.SEVERE || delay == Delay.TIMEOUT ? 1 : 0;
   }
 
   private void endWindow(long nowNanos) {
@@ -106,6 +118,12 @@ final class ReadLimiter {
     } else {
       keyLimit = Math.min(MAX_KEY_COUNT, keyLimit + keyLimit / 16);
     }
+    if (2 * severeCount > finishedCount && keyLimit < MAX_KEY_COUNT) {
+      double factor = Math.pow(0.75, (double) elapsedWindowCount);
+      reservedRate = Math.max(MIN_RESERVED_RATE, (int) (reservedRate * factor));
+    } else if (!isLate) {
+      reservedRate = Math.min(MAX_RESERVED_RATE, reservedRate + MIN_RESERVED_RATE / 4);
+    }
     windowStartNanos = nowNanos;
     previousKeyCount = keyCount;
     finishedCount = 0;
@@ -113,5 +131,6 @@ final class ReadLimiter {
 
     lateCount = 0;
     locallyLateCount = 0;
+    severeCount = 0;
   }
 }

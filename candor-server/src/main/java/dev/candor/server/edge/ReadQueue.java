@@ -110,19 +110,30 @@ final class ReadQueue {
 
     private void deliver(ReadResult result, long remoteNanos) {
       long nowNanos = clock.getAsLong();
-      ReadLimiter.Delay delay =
-          nowNanos - submittedNanos - remoteNanos > MAX_LOCAL_DELAY_NANOS
-              ? ReadLimiter.Delay.LOCAL
-              : isFillLate(result, remoteNanos) ? ReadLimiter.Delay.REMOTE : ReadLimiter.Delay.NONE;
-      limiter.release(request.keys().size(), delay, nowNanos);
+      long localNanos = nowNanos - submittedNanos - remoteNanos;
+      limiter.release(
+          request.keys().size(), classifyDelay(result, localNanos, remoteNanos), nowNanos);
       callback.accept(result);
+    }
+
+    private ReadLimiter.Delay classifyDelay(ReadResult result, long localNanos, long remoteNanos) {
+      if (localNanos > ReadLimiter.WINDOW_NANOS) {
+        return ReadLimiter.Delay.SEVERE;
+      }
+      if (result instanceof ReadResult.Refused refused
+          && refused.cause() == ReadResult.Cause.TIMEOUT) {
+        return ReadLimiter.Delay.TIMEOUT;
+      }
+      if (localNanos > MAX_LOCAL_DELAY_NANOS) {
+        return ReadLimiter.Delay.LOCAL;
+      }
+      return isFillLate(result, remoteNanos) ? ReadLimiter.Delay.REMOTE : ReadLimiter.Delay.NONE;
     }
 
     /** A wait for an unreachable shard or a client's unknown version is no sign of overload. */
     private boolean isFillLate(ReadResult result, long remoteNanos) {
       return remoteNanos > MAX_REMOTE_DELAY_NANOS
-          && !(result instanceof ReadResult.Refused refused
-              && refused.cause() != ReadResult.Cause.TIMEOUT)
+          && result instanceof ReadResult.Served
           && request.keys().stream()
               .allMatch(
                   key ->

@@ -109,6 +109,15 @@ class ReadQueueTest implements ReadQueue.Backend {
   }
 
   @Test
+  void threadThatFinishesLessThanTheReservedRateKeepsItsQueueShort() {
+    threadCostNanos = 4 * MILLISECOND;
+    countAdmitted(1, 60_000);
+
+    assertThat(countAdmitted(1, 10_000)).isBetween(2_250, 2_600);
+    assertThat(maxLatencyNanos).isLessThan(400 * MILLISECOND);
+  }
+
+  @Test
   void starvedThreadRefusesNoReadAtALowLoad() {
     pathNanos = 500 * MILLISECOND;
     for (int pause = 0; pause < 100; pause++) {
