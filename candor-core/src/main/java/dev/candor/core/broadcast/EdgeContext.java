@@ -2,7 +2,6 @@ package dev.candor.core.broadcast;
 
 import dev.candor.core.causal.DeltaSink;
 import dev.candor.core.lease.PeerClocks;
-import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Network;
 import dev.candor.core.node.Topology;
 import dev.candor.core.wire.Message;
@@ -17,8 +16,6 @@ record EdgeContext(
     PeerClocks clocks,
     DeltaSink sink,
     BroadcastSettings settings) {
-
-  private static final long STALE_NANOS = 2 * Stamps.LEASE_NANOS;
 
   /** The time that an upstream gets to deliver a long gap. A second copy would slow the heal. */
   static final long LONG_GAP_NANOS = TimeUnit.SECONDS.toNanos(4);
@@ -35,9 +32,11 @@ record EdgeContext(
         .toList();
   }
 
-  /** Returns whether {@code shard} is so far behind that the region should fetch the gap once. */
+  /**
+   * Returns whether {@code shard} has outlasted its subscription: the region fetches that gap once.
+   */
   boolean isFarBehind(int shard, long nowNanos) {
-    return nowNanos - sink.getStampNanos(shard) > STALE_NANOS;
+    return nowNanos - sink.getStampNanos(shard) > Relay.EXPIRY_NANOS;
   }
 
   long findHighestTick() {

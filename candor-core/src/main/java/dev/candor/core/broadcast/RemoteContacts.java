@@ -15,8 +15,6 @@ final class RemoteContacts {
   private static final int MAX_CONTACTS = 8;
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  private static final long SEARCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
   /** Each new contact costs a handshake, and all are impaired while an origin is down. */
   private static final long ROTATION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -39,23 +37,18 @@ final class RemoteContacts {
 
   private final Map<Address, Contact> contacts = new LinkedHashMap<>();
   private long nextRotationNanos = Stamps.NONE;
-  private long nextSearchNanos = Stamps.NONE;
 
   /** Adds {@code address} if there is room, or a contact to replace. */
   void add(Address address, long nowNanos) {
     if (contacts.containsKey(address)) {
       return;
     }
-    if (contacts.size() == MAX_CONTACTS && nowNanos >= nextSearchNanos) {
+    if (contacts.size() == MAX_CONTACTS && nowNanos >= nextRotationNanos) {
       contacts.values().stream()
           .filter(contact -> contact.isExpired(nowNanos))
           .findFirst()
           .ifPresentOrElse(
-              contact -> contacts.remove(contact.address),
-              () -> {
-                nextSearchNanos = nowNanos + SEARCH_INTERVAL_NANOS;
-                rotateImpairedContacts(nowNanos);
-              });
+              contact -> contacts.remove(contact.address), () -> rotateImpairedContacts(nowNanos));
     }
     if (contacts.size() < MAX_CONTACTS) {
       contacts.put(address, new Contact(address, nowNanos));
@@ -64,9 +57,8 @@ final class RemoteContacts {
 
   /** The only regions that still reach an origin may be outside the sample. */
   private void rotateImpairedContacts(long nowNanos) {
-    if (nowNanos >= nextRotationNanos
-        && contacts.values().stream().noneMatch(contact -> contact.impairedShards.isEmpty())) {
-      nextRotationNanos = nowNanos + ROTATION_INTERVAL_NANOS;
+    nextRotationNanos = nowNanos + ROTATION_INTERVAL_NANOS;
+    if (contacts.values().stream().noneMatch(contact -> contact.impairedShards.isEmpty())) {
       // Of equal elements, this is the first, and so the oldest.
       Contact worst =
           Collections.max(
