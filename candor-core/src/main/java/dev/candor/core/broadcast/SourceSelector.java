@@ -152,15 +152,15 @@ final class SourceSelector {
 
   void recordDelta(Delta delta, long nowNanos) {
     if (!delta.keyIds().isSmall()
-        && delta.keyIds().size() > STORM_IDS_PER_TICK * (delta.toTick() - delta.fromTick())
-        && !DeltaLog.isBulk(delta)) {
+        && (delta.keyIds().size() > STORM_IDS_PER_TICK * (delta.toTick() - delta.fromTick())
+            || DeltaLog.isBulk(delta))) {
       stormEndNanos = nowNanos + Stamps.LEASE_NANOS;
     }
   }
 
   /**
-   * Returns whether lag gets as much time as a long gap. A storm slows all edges at once, and their
-   * second streams would double its cost (journal/cursors.md).
+   * Returns whether lag gets as much time as a long gap. A storm, like the gaps of a heal, slows
+   * all edges at once, and their second streams would double its cost (journal/cursors.md).
    */
   boolean isInStorm(long nowNanos) {
     return nowNanos < stormEndNanos;
