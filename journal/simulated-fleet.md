@@ -1,7 +1,7 @@
 # Simulating a fleet, and how far to trust it
 
 We cannot run 40,000 edges, so the simulator should first predict, within 20%, a real run that it was not fitted
-to. It does not. Times are in ms, and each simulated figure is from one seed.
+to. It has not done so without hindsight. Times are in ms, and each simulated figure is from one seed.
 
 ## Fitting
 
@@ -39,7 +39,30 @@ does not represent.
 The model's pauses do not depend on load. We suspect that real ones grow with the edges on a core and with the
 connections of a larger region, but did not measure that.
 
+### The reference fleet
+
+The two steady runs of `3bfbd63` (96 edges on 2-core machines, one each), against the simulator of that commit. No parameter was fitted to them,
+but their figures were known, and the model has no reads.
+
+```sh
+candor simulate window --edges 96 --regions 4 --edge-sites VIRGINIA,FRANKFURT,TOKYO,SYDNEY --poll-ms 5 --duration 10s
+```
+
+| | Window p99 | Excess p50 | Excess p99 | Pair excess p99 | Pair p99.9 | Bytes per invalidation |
+| --- | --- | --- | --- | --- | --- | --- |
+| real | 172 and 165 | 24 | 77 and 69 | 36 and 31 | 64 and 55 | 4.7 |
+| simulated, defaults | 136 | 10 | 15 | 10 | 10 | 4.09 |
+| simulated, costs and pauses of the 312 edges | 176 | 25 | 60 | 35 | 50 | 4.15 |
+| its error against the mean of the real runs | +4% | +4% | -18% | +4% | -16% | -12% |
+| simulated, those of the 704 edges | 380 | 60 | 310 | 55 | 160 | 4.54 |
+
+One of the three sets is within 20%, and the others miss the excess p99 by a factor of 4 to 5 in either direction. The choice was made afterwards,
+so this is no blind prediction: the machines' pauses decide the tail, and the simulator does not know them.
+For `1c39924`, the set of the 312 edges predicts 169, 25, 65, 35, 55 and 3.62 in the same columns.
+
 ## 40,000 edges
+
+These runs predate cursors and the value log, and have not been repeated.
 
 From 1,000 to 40,000 edges, excess p99 grows from 21.5 to 25.5 ms on quiet machines, and from 77.9 to 106.1 ms with the
 first set of fitted pauses, against a target of 15 ms of growth. Over (write, edge) pairs it grows only from 35.9 to

@@ -117,10 +117,17 @@ loss it takes 2.4 Mbit/s, and TCP 0.55.
 
 ## An hour of orders
 
-One run of `candor bench churn --processes --departures 60 --orders 3900 --writes 200 --reads 2000 --duration 60m`, with 3 edges and one shard on 4 cores
-that also ran builds and simulations. Repeat reads hit 100%, 46 of 6.1 million connected reads were refused, and no answer was wrong. Two guards
-failed: write p99 was 54 ms, and three refusals in one second violated convergence. Simulations were running on those cores then; the cause was not recorded.
-The run predates the changes to copies under "Overload and storms", except the first.
+```sh
+candor cluster up --secure --fill-logs --shards 2 --regions 1 --edges-per-region 3 --data-dir DIR
+candor bench churn --data-dir DIR --processes --departures 60 --orders 3900 --writes 200 --reads 2000 --duration 60m
+```
+
+One run of `477021a` on an otherwise idle 8-core AMD EPYC virtual machine **passed every guard**. Edges crashed 30 times and left 30 times, and each rejoined with no state.
+None of 6.4 million reads was refused, repeat reads hit 100%, and the history of 1 key in 13 had no violation. The p99 was 14.8 ms for writes and 13.3 ms for reads;
+the slowest read took 1.2 s. Since each edge restarts every 3 minutes, no cache grew for the whole hour.
+
+An earlier run, with one shard on 4 cores that also ran builds and simulations, failed two guards: write p99 was 54 ms, and three refusals in one second
+violated convergence. Their cause was not recorded. That run predates the changes to copies under "Overload and storms", except the first.
 
 ## Failures
 
@@ -133,4 +140,6 @@ The run predates the changes to copies under "Overload and storms", except the f
 - **A deposed leader dropped its queued answers,** which the audit found as a repeated fill without a fault. It now sends them.
 - **A split of a large region.** A reader tried its relays, the candidates and the owner one after another, and timed out 10 s into the fault (2 of 30 seeds at 100 edges;
   the default sweeps are too small for relays). An edge that finds three edges unreachable now pings all of its routes at once.
+- **An edge that never learned the owner.** Cut off from its region before its first read of a shard, it waited for a notice from a candidate, and refused that shard's misses
+  until the cut ended (1 of 1,300 seeds with `--sql`). It now reports to the leader, whose grant names the owner.
 - **Storms still cause takeovers.** On the reference fleet, three storms caused 162 grants among 256 slots, and 98.9% of reads were served.
