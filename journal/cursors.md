@@ -126,3 +126,102 @@ edge served after 1.48 s, and the busiest received 14.1 MB of repairs (target 12
 
 **A heal during storms failed.** Four storms of 3 million keys, 3 s apart, left 2,164 violations of convergence, and 60% of the connected
 reads served. The connected region had only two 2-core edges, so each was a gateway of both stripes. The logs were not kept.
+
+## Fewer packets through the gateways
+
+A gateway's packets are the roofline of [the reference fleet](fleet.md#the-reference-fleet). Five changes were measured only together:
+
+- The gateways of a stripe no longer copy the live stream to each other. Each is the other's standby, and repairs its gaps.
+- Replicas that do not lead are renewed in one round of three.
+- A gateway gets only as many children as two levels need.
+- An origin publishes each dependency once an epoch. That is safe because a joining edge raises its floor to its first tick.
+- A leaf keeps its log as objects, without encoding it.
+
+One region of 24 two-core edges, 64 shards of one replica, 250,000 writes and 6,250 reads a second. One run each, **on different machines**, and the first had heavy CPU steal.
+
+| | `7728ee8` | With the changes |
+| --- | --- | --- |
+| Excess p50; p99, ms (target 50) | 20; 155 | 16.1; 60.8 |
+| Bytes per invalidation (target 4) | 4.6 | 3.81 |
+| 5% of the edges paused: excess p99 (target 100); served | | 101 ms; 99.977% |
+
+The last edge was the one with about 40% CPU steal. Two more attempts were dropped: a short EEVDF time slice for the stream's thread gained nothing,
+and 3 ms bundles gained 1 ms for 4% more CPU. Not built: one primary gateway for each shard, which would halve a gateway's packets and add a hop for half of the shards.
+
+## Heals on separate machines
+
+64 shards of one replica on six 8-core machines, 80 million keys, 250,000 writes/s, 260 reads/s an edge, 1% loss. Seven 2-core edges are cut off,
+200 to 250 ms from most origins, and two stay connected. Every run with a report failed the write guard.
+
+### During four storms
+
+Three changes address the collapse: a gateway with a standing queue gets merged pushes, the window between regions is also a time, and a gateway
+no longer waits for a gap that the other gateway lacks too. Their own gains were not measured. Uniform writes, one run a row:
+
+| Build | Partition | Last edge serves | Violations of convergence; of no coordinator | Slowest storm |
+| --- | --- | --- | --- | --- |
+| Before | | | 2,164 | |
+| These changes and the packet cuts | 61 s | no report: the collector's 1 GiB heap overflowed | 2; 2 | |
+| The same | 43 s | 2.3 s | 0; 8 | 9.0 s |
+| A slow owner keeps its slot (`08fe119`) | 46 s | 4.2 s | 0; 11 | 14.8 s |
+| A flush every 10 ms, since reverted (`1048f9a`) | 46 s | 5.3 s | 0; 0 | 17.9 s |
+| Gaps count as a storm (`247375b` and that change) | 27 s | 2.4 s | 0; **5** | 9.2 s |
+
+Nothing slows the writers. The storms are slow because 48 cores of origins are saturated, so they are also weaker than one of 3 million keys in 1 s.
+
+**The connected region of two edges still breaks a promise.** Every violation that the reports list is a read there that was refused after about 2 s, and the edges' counters name timeouts.
+In the last run they began with the first storm, 3.6 s before the heal. Each of those edges is the gateway of both stripes, receives 10,000 to 16,000 packets
+a second, and often had under 10% of its two cores idle in the storms. Their leases were live in every sample, 2 s apart. Most refusals coincide with takeovers of most slots.
+A larger connected region was not run.
+
+In the fifth row a saturated gateway became a reserve of the other stripe, overflowed its socket, and received 27 MB. The simulator showed a related
+cause: a parent that relays gaps is late with the shards that have healed, so its children fail over and fetch the gaps again. **Simulated**, four seeds each:
+`--regions 4 --edges-per-region 7 --scenario heal --missed-writes 45000000 --loss-percent 1 --mbit 250`.
+
+| `--byte-ns` | Variant | Last edge, s | Repair at the busiest, MB | Failovers |
+| --- | --- | --- | --- | --- |
+| 80 | Before | 2.4 to 2.7 | 13.4 to 15.4 | 24 to 46 |
+| 80 | **A long gap counts as a storm** | 2.4 to 2.5 | 13.3 to 13.6 | 2 to 6 |
+| 150 | Before | 4.7 to 5.5 | 15.3 to 18.9 | 14 to 23 |
+| 150 | **A long gap counts as a storm** | 4.5 to 4.6 | 14.4 to 15.9 | 7 to 10 |
+
+Also making reserves wait 4 s instead of 2 changed almost nothing, and was dropped.
+
+### After 20 minutes
+
+One run with Zipf writes, of the second row's build: **4.5 s** at the last edge (target 2), 3.5 s at the median, and **19.4 MB** of repairs at the busiest (target 12).
+Every key that was cached before was still cached, and the excess p99 elsewhere was 36 ms. Convergence had no violation in its 36 sampled cases, but the healed edges
+refused a few reads, about 10 at one of them, between 10 and 15 s after the heal. The two connected edges were overloaded for minutes, with watchdog errors and
+**154 violations of no coordinator**; that build predates the smaller push budget.
+
+The roofline leaves no margin. The gap is 10 MB, a gateway adds 23% of parity for its stripe, and each second until an edge has caught up adds about 0.6 MB. The simulator
+gives 12.1 MB and 0.7 s with spare CPU. On these machines the gateways were 65% to 88% busy during the heal, and each has 15 to 20 MB to relay through the tunnel.
+Half the parity would save about 0.6 MB by calculation, and lose whole gaps at 10% loss.
+
+## Timed alternately with 0.1.0
+
+An idle 32-core machine, the 24 edges of [the baseline](baseline.md), and the newer load generator for both. "New" is `299dd5f` with this work, and so with the flush that was since reverted.
+No run violated a promise. None had fill logs, so the guard on cases of "one refetch" failed; the warm runs passed every other guard.
+
+| Three runs each | `43a08f9` | New |
+| --- | --- | --- |
+| Warm: excess p99, ms (target 15) | 28.5, 25.6, 21.5 | 11.1, 10.6, 10.3 |
+| Warm: excess p50, ms | 11.5, 11.1, 10.8 | 6.5, 6.5, 6.3 |
+| Warm: cores an edge | 0.60, 0.59, 0.59 | 0.52, 0.49, 0.50 |
+| The first 15 s, without `admin.warm_up`: excess p50, ms (no p99 was measurable) | 138, 135, 135 | 486, 1,921, 29 |
+| The same: reads served, polls included | 99.6%, 99.5%, 99.9% | **61%, 61%, 67%** |
+| `bench stream`, one run: % of a core (target 5) | leaf 7.3; one child 9.8; gateway 21.9 | one child 13.5; four 14.9; gateway 17.9 |
+
+**A leaf's CPU misses by its wake-ups.** On a busy machine a leaf woke 980 times a second: two stripes at 200 pushes each and control messages, on two threads. The profile is flat:
+the residency filter and index 22%, system calls 18%, TLS 7%, and decoding 4%. [The roofline](mesh-tuning.md#roofline) is 5.4% at 200 wake-ups, so the target
+needs one thread and 10 ms bundles, which cost the isolation from reads and an excess p99 of 16.5 ms. We kept the window.
+
+| Other checks | Result |
+| --- | --- |
+| `flood_gateway.py` on that machine, six floods of 21,000 to 31,000 requests a second | The children's lease age rose by at most 1.4 ms at p50 and 5.2 at p99. No failover. On 4 busy cores, one of two floods caused 5 |
+| Simulated, 1,333 edges, 16 shards, the top two levels 200 times slower; paused | Highest lease age elsewhere 555; 566 ms |
+| `MeshFaultIT` with 7 and 20 edges: relays and their successors paused, then 4 killed | No cached read refused |
+
+The false "UDP is blocked" warning came from a timer that also ran on an idle session. It now needs 10 lost pings while TCP is connected.
+
+`broadcast` and `repair` have 4,011 lines (`43a08f9`: 4,190), 17 named time constants and 3 time settings. Fractions and multiples of those and of the lease also occur inline.
