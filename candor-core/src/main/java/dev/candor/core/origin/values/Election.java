@@ -118,8 +118,7 @@ final class Election {
   }
 
   private static boolean isOnlySlow(Reporter owner, Reporter candidate, long nowNanos) {
-    return nowNanos - owner.reportNanos < Report.SILENCE_NANOS
-        && nowNanos - owner.echoAdvanceNanos < 2 * Report.SILENCE_NANOS
+    return nowNanos - owner.echoAdvanceNanos < Report.SILENCE_NANOS
         && owner.report.candidacy().health() >= candidate.report.candidacy().health()
         && !isYieldingTo(owner, candidate);
   }

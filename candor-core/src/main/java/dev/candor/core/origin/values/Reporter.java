@@ -20,9 +20,6 @@ final class Reporter {
   /** A report that is later than this was lost, or its sender has stopped. */
   private static final long MAX_JITTER_NANOS = Report.INTERVAL_NANOS / 4;
 
-  /** The echo stands still for one report if a grant is lost, and for more if none arrives. */
-  private static final long MAX_ECHO_PAUSE_NANOS = 3 * Report.INTERVAL_NANOS / 2;
-
   final Peer peer;
   final long logId;
   final LogSender sender;
@@ -90,7 +87,7 @@ final class Reporter {
    * Returns whether the edge receives its log, and its report is on time or a request replaces it.
    */
   boolean isResponsive(long nowNanos) {
-    return reportNanos - echoAdvanceNanos < MAX_ECHO_PAUSE_NANOS
+    return echoNanos != Stamps.NONE
         && report.candidacy().roundTripNanos() < Stamps.LEASE_NANOS
         && Math.min(getOverdueNanos(nowNanos), nowNanos - requestNanos) < MAX_JITTER_NANOS;
   }
