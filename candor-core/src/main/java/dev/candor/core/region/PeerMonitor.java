@@ -22,6 +22,9 @@ final class PeerMonitor {
   /** A silence after which an edge's duties without a grant, as a standby or for pages, move. */
   static final long LONG_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** A suspected edge that still sends is overloaded, unless it acknowledges nothing this long. */
+  private static final long ONE_WAY_GONE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private static final long UNACKNOWLEDGED_GONE_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long PAUSED_GONE_NANOS = TimeUnit.SECONDS.toNanos(8);
 
@@ -143,11 +146,13 @@ final class PeerMonitor {
     }
     long silenceNanos = Math.min(getSilenceNanos(peer), runningNanos - probe.receiptNanos);
     long unacknowledgedNanos = runningNanos - Math.max(probe.acknowledgedNanos, probe.answerNanos);
+    long suspectedTimeoutNanos =
+        silenceNanos >= LONG_SILENCE_NANOS ? LONG_SILENCE_NANOS : ONE_WAY_GONE_NANOS;
     return silenceNanos >= PAUSED_GONE_NANOS
         || probe.isReplaced
         || network.isRefusing(peer.address())
         || unacknowledgedNanos >= UNACKNOWLEDGED_GONE_NANOS
-        || (Math.min(unacknowledgedNanos, silenceNanos) >= LONG_SILENCE_NANOS && isSuspected(peer));
+        || (unacknowledgedNanos >= suspectedTimeoutNanos && isSuspected(peer));
   }
 
   /** Returns whether several edges neither answer nor acknowledge, as when the region is split. */
