@@ -47,6 +47,24 @@ candor simulate hot-keys --edges 8 --shards 1 --keys 1250000 --zipf --write-rate
 `recent` is the default: it has the latency of `always` with the memory of `never`. The snapshot p99 under `always` was not
 investigated. Many keys are absent in these runs, and a cached 404 costs a round trip whenever a create hits its shared ID.
 
+On real processes, `candor-bench/push-policies RATIO` has the same shard with every key stored, and two regions of two edges, one of them 200 ms away, without loss.
+One run each; the three runs of a ratio shared a virtual machine (4, 8 and 8 cores).
+
+| Reads per write | Policy | Recent read p99, ms | Visible p99, ms | kB/s per region | Origin cores | Largest cache, MB |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1/30 | `never` | 213 | 316 | 95 | 0.46 | 4.3 |
+| | `recent` | 6.8 | 114 | 366 | 0.49 | 5.8 |
+| | `always` | 57 | 251 | 727 | 0.52 | 47 |
+| 1 | `never` | 213 | 315 | 641 | 0.60 | 53 |
+| | `recent` | 11 | 111 | 854 | 0.66 | 53 |
+| | `always` | 206 | 424 | 981 | 0.64 | 81 |
+| 3 | `never` | | | 922 | 0.98 | 89 |
+| | `recent` | | | 1,276 | 1.10 | 86 |
+| | `always` | | | 1,271 | 1.04 | 104 |
+
+At 3 reads per write the machine was overloaded, and all three runs failed the guards for writes and served reads, so their latencies do not count. The other six passed
+every guard. Pushing costs the origin 6% to 13% more CPU. `always` has the worse tail here too; a likely cause is that unread keys spend the budget, but that was not traced.
+
 ## Reads of recent keys
 
 On the quarter fleet their p99 was 69 to 224 ms. The first guesses were lost pushes and stream gaps. A trace of every wait in the
@@ -64,6 +82,43 @@ Simulated with 6 edges, a round trip of 200 ms and `--key-lifetime 10s`, one run
 The 174 was the bursts' own bug: a read that hit at the owner or the standby never became interest, so pushes stopped after the
 burst's first seconds. Batching cut the WAN bytes by 15%. What remains is physics: a key that becomes hot is unknown to the region
 for a one-way delay.
+
+### Traced on a fleet
+
+A *region fleet* is one region of the reference fleet: 24 edges on 2-core machines in Sydney, 64 shards of one replica on three other sites, 1% loss, 30 million keys,
+250,000 writes/s and 6,250 reads/s. Every wait was logged, which itself costs CPU. Each figure is one run, and every run failed the write guard.
+
+| | Run 1 | Run 2, other machines | Run 2 continued, with compiler and collector threads at nice 19 |
+| --- | --- | --- | --- |
+| Recent read p99, ms | 55 | 54 | 42 |
+| Hit p99, ms | 20 | 20 | 17 |
+| Visible p99; window p99, ms | 223; 163 | 227; 171 | 201; 167 |
+| Highest CPU steal | 39% | 22% | 15% |
+
+In run 1, 2.2% of the recent keys' misses took over 25 ms inside their edge:
+
+| Share of those misses | Waited for |
+| --- | --- |
+| 1.6% | The query or its answer, while the owner had the value. Four machines were the owner in 62% of such waits. |
+| 0.5% | The key's first request, after the hot set moved. That is a one-way delay to the origin. |
+| 0.1% | A lost or late push |
+| 0.01% | A dependency's delta |
+| 0.01% | A key that was not pushed |
+
+So the guesses (a lost push, a push behind its delta, a wrong filter) explain a twentieth. No push was skipped, and of 500 probes 7 waited over 15 ms at their owner, at most 23 ms.
+The tail is the scheduler's: the read thread runs 28% of the time, and waits for a processor for another 23%. With half of the 1% lost to first requests, a p99 of 30 ms needs
+machines on which a hit's p99 is well below 20 ms.
+
+- **Nice 19** cut the 100 ms intervals in which the read thread waited 60 ms or more from 129 to 77. It is not built: that run was also warmer and had less steal at its worst machine, and a starved collector
+  could stall a saturated edge, which was not tried.
+- **A second query to the standby** after 15 ms was not built. An asker cannot tell a stalled owner from one that waits for the origin, so each first read would send one, and the standby lacks the hottest keys.
+- **Fewer pushes** cannot meet the target. The region gets 89,000 a second because each key is written 27 times for each read. By Zipf's law, computed, an interest of 1.5 to 3 minutes instead
+  of 5 to 10 would save about 13% of them, and add requests.
+
+### Late pushes wait
+
+A push used to be skipped when the owner's report was 75 ms late, and each reader of that key then paid a round trip. Now it waits at the leader, and precedes the next answer.
+The [model](../models/value-log/README.md) has that rule, and a counterexample without it. Visible p99 was 252 to 499 ms on the reference fleet before; no run compares the two on the same machines.
 
 ## Overload and storms
 
@@ -84,6 +139,26 @@ A storm could also push an owner 16 MiB in a second; the limit is now 5. A simul
 On the reference fleet the four gateways of a region saturated their machines, so they now take no slots. Pushes, copies and pins are about 30% of
 an edge's reads thread there, and the standby's part is 9%; keeping its copies undecoded was therefore not built.
 
+### Storms on the region fleet
+
+Two storms of 3 million keys in each run. Both runs missed the 99.9%, and almost all refusals were in the first storm. In the second run, the compiler then took up to a fifth of a core.
+
+| Build | Reads served | Takeovers, without hand-backs | Pushes per slot and second: before; peak |
+| --- | --- | --- | --- |
+| A slow owner keeps its slot for 1.8 s; half of the budget is reserved | 99.72% | 28 | 1,500; 3,100, within the budget |
+| Also poll and flush every 10 ms inside a loop iteration (`c707b4b`), on other machines | 98.5% | 20 | |
+
+The first trace showed owners that sent nothing for 0.3 to 1 s, because one iteration reads up to 2,048 packets. **Flushing inside the iteration was wrong.** Those owners were saturated, not stuck:
+their reports now came on time, but 400 to 800 ms behind. The socket no longer emptied, so tasks starved, and at 31,250 reads/s the region served 11%. Four edges on one core served
+19 reads/s with the change, and 176 without. It was reverted.
+
+That collapse exposed a bug. Live owners counted as crashed, and readers fetched without a grant: 1,968 violations of "one refetch", and 149 on the one core, where ping replies were over 8 s late.
+Long iterations had probably hidden it, because the monitor's clock advances by at most 100 ms in a poll. An edge from which any message arrives is now not gone. Late replies also count for an
+edge's health, and a slow owner without a ready standby keeps its slot three times as long. These three changes have run only on one machine.
+
+Waiting 500 instead of 250 ms for an owner that reports but hears nothing was dropped, with no measured gain. So was holding that owner's pushes (46 and 42 refusals
+before, 45 and 41 after), because its requests flush them.
+
 ## A full region
 
 Simulated once: 1,333 edges at 500 reads/s each, 64 shards, 250,000 writes/s, 2 s of warm-up from cold caches, then 2 s in which the busiest owner
@@ -95,17 +170,39 @@ is 1.6 s of handshakes for each. Now a block of edges asks through one relay per
 
 ## One faulty edge of 24
 
-Simulated, one run each: 24 shards, 1 million keys, 10,000 writes/s, 6,250 reads/s, 1% loss, a fault of 10 s (`--fault`).
-The target is 0.1% of about 58,300 misses.
+Simulated, one run each: 64 shards, 1 million keys, 10,000 writes/s, 6,250 reads/s, 1% loss, a fault of 10 s at the busiest owner.
+The target is 0.1% of about 58,000 misses.
+
+```sh
+candor simulate hot-keys --edges 24 --shards 64 --keys 1000000 --zipf --write-rate 10000 --read-rate 6250 \
+  --loss-percent 1 --warm-up 14s --duration 10s --fault FAULT --seed 1
+```
 
 | Fault | Refused | Read p99.9, ms |
 | --- | --- | --- |
-| `pause` | 0.057% | 865 |
-| `power_cut` | 0.014% | 820 |
-| `remote_cut` | 0.005% | 721 |
-| `outbound_cut` | 0.009% | 734 |
-| `inbound_cut` | 0.082% | 1,076 |
-| `slow_uplink` | 0.002% | 1,007 |
+| `pause` | 0.081% | 857 |
+| `power_cut` | 0.024% | 781 |
+| `remote_cut` | 0.021% | 609 |
+| `outbound_cut` | 0.016% | 637 |
+| `inbound_cut` | 0.088%; **0.104%** with seed 2 | 1,062 |
+| `slow_uplink` | 0 | 1,011 |
+
+An edge with an inbound cut keeps sending, so sparing overloaded edges (above) made its placeholders wait for 5 s, and raised its refusals from 0.079% to 0.128%. If it is
+suspected, the wait is now 3 s. Only that row was measured again afterwards. With 24 shards and before those changes, a pause refused 0.091% and an inbound cut 0.105%.
+
+## Several paused edges
+
+Simulated, four seeds each: 3 of 24 edges pause for 10 s (`--shards 64 --warm-up 14s --fault pause --faulty-edges 3`), which hits both holders of a slot.
+
+| | Refused of about 57,800 misses | Read p99, ms | Copies, MB/s |
+| --- | --- | --- | --- |
+| Owner and standby | 551 to 598 | 1,129 to 1,248 | 1.1 |
+| Also a spare with the lasting versions | 152 to 174 | 554 to 611 | 1.5 to 1.6 |
+| Also queued pushes | 145 to 157 | 534 to 562 | 1.5 to 1.7 |
+
+On the region fleet, 2 of 24 edges paused for 10 s in a run of 30 s. The others refused 27 and 34 of about 176,000 reads (two runs), and none when the two were killed. No promise was violated.
+**The guard still read 99.66% for both pauses**, because it adds refused polls: 572, all of two probes whose bodies were in transit to the paused owner. Such a placeholder waits 8 s, and is polled 286 times.
+The window is a round trip plus about 90 ms, and only a second body would close it. Not tried: striping a log with parity over three edges.
 
 ## A narrow link
 
@@ -114,6 +211,10 @@ The target is 0.1% of about 58,300 misses.
 longer measures a rate of zero, delay alone at most halves the rate, and a burst is 10 ms, not 4.
 Beside a simulated Reno flow that fills the queue, the log yields down to its minimum: 0.6 Mbit/s against 2.4. With 1% of random
 loss it takes 2.4 Mbit/s, and TCP 0.55.
+
+**A cold leader looked like a narrow link.** After a power loss, the audit found the origins' own region refusing misses for 3 s, and no other. The rate was judged once per round trip plus 50 ms,
+so on a short path two late reports were a standing queue. With 60% of the reports 100 ms late, `RateControllerTest` fell below twice the minimum rate in 99 of 100 seeds at 1 ms, and 38 at 93 ms. With an
+interval of at least 250 ms it is under 3. The audit's run recorded no causes, so this is its likely cause, not a proven one.
 
 ## An hour of orders
 
