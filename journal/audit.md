@@ -390,3 +390,16 @@ consistent page. The audit now checks them against every other promise, and fail
 
 `make audit` passed at `a820953`. One run, at `29042c5`, reported two late writes. The replicas' logs show that the pause had ended after 4 s of its 17 s, just as the shell that had started the run exited: the
 kernel sends SIGCONT to a process group that becomes orphaned. Run the audit in the foreground or under `setsid`.
+
+A short run at `313afb3` repeated the power loss of all replicas four times, in 6,725,073 operations. It had no violation of a safety promise, and **9,919 of convergence**.
+Its schedule restarted one origin machine with a clock a day ahead, so `fleet up` issued a certificate that was not yet valid, and that machine stayed out. Its fill times stayed
+a day ahead too, which hid a recorded fault from the checker and gave 3 false violations of one refetch.
+
+| Origin machines (4 cores each) | Refusals ended, after the last replica listened | After the processes started |
+| --- | --- | --- |
+| 3 | 7 s; 3 s | 19 s; 17 s |
+| 2 | 10 s, with up to 9% refused for 3 s later on | 24 s |
+| 2, with all three leaders on one | 29 s | 42 s |
+
+In the last row, the shards served after 6 to 9 s. Then writes waited 4 to 6 s, and edges refused reads of every shard, at times most of them. The likely cause is that the outage's backlog of writes and
+the compiler saturated the leaders' machine; no profile was taken.
