@@ -107,6 +107,8 @@ body, including a 24-byte key; Varnish grows by 1,035 B. A class histogram put t
 about 313 B. Compact object headers save 8 B each on the entry, its version and the map's node.
 The figure needs compressed references: a heap below 32 GB, and a collector other than ZGC.
 
+Under ZGC it was 342 B. Keeping the fields of the value and its version in the entry, and a load factor of 0.8 in the key ID index, brought it to **294 B** (one run; the two were measured together).
+
 ## Mistakes in measuring
 
 - A 6 s warm-up showed Candor at 0.74 times nginx (busy). After 9 s the C2 compiler still took 20%

@@ -20,6 +20,16 @@ The path had nine: HTTP, read and stream threads at the reader, stream, read and
 
 **The move.** Running the read state on an HTTP loop for good would put TLS handshakes, watches and floods of hits in front of invalidations, and would help only the connections that happen to be on that loop. A lock around the state would still need four wake-ups. Instead an HTTP/1.1 connection moves while over a quarter of its requests miss and the read thread has capacity. A workload of hits never moves. A connection that has served a page or a watch stays, because their callbacks outlive the exchange. CPU time alone was the wrong measure of capacity; see [admission](read-admission.md). HTTP/2 connections do not move, and take five wake-ups.
 
+**On an idle machine the target is missed.** Nine rounds at `49d2df0` cost 234 to 419 us (median 266), while another test used other cores. The two read threads took 219 to 286 us, and collections most of the rest.
+In a profile from a busy machine, 28% of those threads' time is in the three sends, which wake their receivers, 28% in `epoll_wait` and 3% in the receives. Removing all Java code would leave about 140 us, so the target needs fewer wake-ups than three, which one miss at a time cannot have.
+
+## Sharing packets
+
+On the fleet a packet costs about 90 us outside the program, and a region of 24 edges sends each query and each answer in its own. `MissBatcher` sends them in rounds of up to 24 ms, one packet for each peer. A token bucket charges for packets and messages, scaled by the time that the read thread waits for a processor, so an idle machine or a rate below about 1,300 messages a second has no delay.
+
+At 31,250 reads/s on saturated machines, 83% were served with it and 60% without ([one step each](read-admission.md#a-saturated-region)). The median machine received 4,400 packets a second against 5,100.
+We expected the waiting time to tell load from saturation. On the fleet's machines it is at its maximum even at 55% utilization, so there only the bucket decides.
+
 ## Page misses: a missed target
 
 Each request is for a new path. nginx keeps its upstream connections, and its cache is on `tmpfs`; with the cache on a busy disk it fell to 1,300 a second, which would flatter Candor.

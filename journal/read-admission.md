@@ -14,10 +14,10 @@ The target: overload costs only the excess reads, refusals take at most 100 ms, 
 `ReadQueue` times each read from the HTTP thread back to it, and `ReadLimiter` counts windows of 100 ms in which most reads were late.
 
 - **The majority, not the slowest.** One paused owner makes a minority late, and must not cause refusals for the other shards. A limit for each shard would have about 4 samples a window at 64 shards.
-- **The round trip is subtracted,** with the lease's age as its estimate. Otherwise a distant region would always count as overloaded.
+- **The round trip is subtracted,** with the lease's age as its estimate, which traces show to be too low (90 to 190 ms for 200 to 250). Otherwise a distant region would always count as overloaded.
 - **A slow onset.** A takeover or a storm makes every read late for some hundred milliseconds, and those reads must be served. Waiting even 0.8 s let a flood build a 2 s backlog, so a backlog that is large and still growing starts the limit after 0.2 s.
 - **The limit outlives the lateness.** CoDel leaves its dropping state at the first timely read, and a flood would then rebuild the queue. The limit ends after 1 s without a refusal.
-- **A high minimum.** The first version began after 0.8 s and went down to 256 keys, or to 32 when the edge's own threads were late. On a fleet at only 260 reads/s an edge, 0.6% to 1.1% of the reads then failed during a pause and a storm, with thousands refused as `overloaded`: lateness alone does not show that refusing helps. The limit now begins after 2 s and stays at 1,024 keys or more. The table is from the first version, and the fleet has not run the second.
+- **A high minimum.** The first version began after 0.8 s and went down to 256 keys, or to 32 when the edge's own threads were late. On a fleet at only 260 reads/s an edge, 0.6% to 1.1% of the reads then failed during a pause and a storm, with thousands refused as `overloaded`: lateness alone does not show that refusing helps. The limit now begins after 2 s, and a reserved rate passes above it. The table is from the first version.
 
 ## What a refusal costs
 
@@ -25,6 +25,66 @@ At 40,000 reads/s the limit alone served almost nothing. A third of the HTTP thr
 
 The same run showed a defect of the [shared loop](miss-path.md): the flood's connections stayed on the read thread, whose CPU share was low only because the core was full, and leases lapsed. They now leave after 500 requests in 100 ms.
 
+## A saturated region
+
+These runs used one region of the reference fleet: 24 two-core edge machines, 64 shards with one replica, and 250,000 writes/s. The targets are then 99.9% served at 31,250 reads/s, and no collapse at 62,500.
+Each row is one step of 14 s. Switches changed the running edges between steps, so rows of one set share their machines. Every step failed the write guard.
+
+| Set | Reads/s | Variant | Served | Hit p99, ms | Median steal, % of a core |
+| --- | --- | --- | --- | --- | --- |
+| A | 31,250 | No batching, and the earlier limiter | 82% | 2,103 | 17 |
+| A | 31,250 | [Batched misses](miss-path.md#sharing-packets) (16 ms), this limiter, and owners that refuse queries | 95% | 205 | 5 |
+| A | 31,250 | The same with a paced event loop; again under a profiler | 97%; 92% | 105; 702 | 5; 6 |
+| A | 62,500 | The same | 69%, which is 43,000 a second | 1,401 | 12 |
+| B | 31,250 | `08fe119`: batched misses (24 ms), and this limiter with a fixed reserve | 81% | 1,522 | 13 |
+| B | 31,250 | Connections stay on a late read thread; the same in the first step after the start | 83%; 61% | 2,386; 5,452 | 13; 19 |
+| B | 31,250 | The same without batching | 60% | 2,890 | 16 |
+| C | 31,250; 62,500 | Gated repeats and a flush every 10 ms inside an iteration, with tracing | 13%; 14% | 8,954; 9,028 | not sampled |
+
+Set C also violated "one refetch" 1,968 and 940 times, because starved owners counted as gone. That flush was reverted, and [any message now shows an edge to be alive](value-log.md). No fleet run of this entry has those two fixes or the shrinking reserve.
+
+**The roofline.** At 31,250 reads/s the median machine of set A used 140% of a core: the read thread 39, the load generator 23, the stream thread 10, the collector and the compiler 6, and about 60 outside the programs for 7,300 packets a second.
+The read thread's profile is flat. Machines differ by a factor of two, and the four or five slowest had under a third of a core idle. At 62,500 the generator alone was 416 ms behind its schedule at p99, so a hit p99 of 50 ms was out of reach there.
+
+### Repeats made slow owners slower
+
+Counters in set B showed 2,900 to 4,200 queries a second from an edge whose reads needed about 1,950. Of all queries sent, 1,000 to 3,400 were repeats, and 200 to 2,200 were forwarded for owners whose pings were late.
+
+An overdue query is now repeated only when its target has answered a ping that was sent after the query was due, so the ping has passed the same queue. An answer also ends the doubt about its sender. A retry budget was the alternative, but it would also limit the repeats on a lossy link.
+
+| Delay at the owner (`SlowOwnerTest`, simulated) | Queries for 500 reads: before | after |
+| --- | --- | --- |
+| 100 ms | 1,000 | 500 |
+| 300 ms | 3,459 | 500 |
+
+A lost query waits up to 125 ms longer. No fleet run shows this change by itself.
+
+### The minimum was above a starved edge's capacity
+
+An edge with a quarter of a core finishes fewer than 1,024 keys a second, so its queue grew until every read timed out. The reserve now shrinks by a quarter for each window in which most reads waited 100 ms locally or timed out. A stalled thread gives no such feedback, so the reserve also admits at most 2 s of itself.
+
+`candor-bench/misses/overload-region 5000 12000 24000` puts eight edges on two cores. These are three alternating runs of each build on an idle machine, with no violation in their sampled histories:
+
+| Offered reads/s | Fixed reserve: served a second | hit p99, ms | Shrinking reserve: served a second | hit p99, ms | refusal p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 5,000, the first step | 2,270; 1,041; 1,844 | 6,402 to 8,077 | 621; 1,079; 744 | 1,107; 154; 280 | 1,376; 259; 1,843 |
+| 12,000 | 3,471; 2,795; 2,773 | 5,693 to 8,008 | 5,430; 8,018; 9,170 | 127; 104; 57 | 138; 130; 96 |
+| 24,000 | 3,360; 3,803; 2,487 | 9,150 to 9,290 | 4,378; 5,284; 2,609 | 286; 259; 2,460 | 266; 257; 2,351 |
+
+**It serves less in the first step.** The edges had run for only 20 s, and we suppose that their compilers took the two cores. Refusing does not shorten a delay that the reads do not cause.
+
+### Dropped
+
+| Attempt | Result |
+| --- | --- |
+| An event loop that sleeps up to 2 ms between polls | The read thread used 39% and 41% of a core with it, and 40% without. At 6,250 reads/s, a step with it and batching had a recent-read p50 of 7 ms against 5 with neither. |
+| Owners refuse uncached queries after 0.9 s of long batches | Such queries are about 3% of the read thread's time, and healthy edges then refused 2.5% of their reads. Not measured by itself. |
+| Connections stay on a read thread that lacks a processor | 83% against 81%, within the noise. |
+| 32 or 64 packets an iteration, in place of 2,048 | The queue moves into the socket, where admission cannot see it: 18% served against 56% (busy machine, one run each). |
+
 ## Not solved
 
-A refusal on a pipelined connection waits for the admitted reads before it, so its p99 follows theirs. Time in the kernel's socket buffers is not measured. An owner does not shed other edges' queries by their delay.
+- A refusal on a pipelined connection waits for the admitted reads before it, so its p99 follows theirs.
+- Time in socket buffers shows only through the length of the read thread's iterations. An owner sheds its own reads, and no queries or pushes.
+- In set B, 3 to 5 takeovers a second left eight edges with most of the pushes.
+- A refusal still passes Netty's decoder and encoder. On the slowest machines, HTTP threads took 20% to 32% of a core at 62,500 reads/s.
