@@ -212,6 +212,17 @@ No run violated a promise. None had fill logs, so the guard on cases of "one ref
 | The same: reads served, polls included | 99.6%, 99.5%, 99.9% | **61%, 61%, 67%** |
 | `bench stream`, one run: % of a core (target 5) | leaf 7.3; one child 9.8; gateway 21.9 | one child 13.5; four 14.9; gateway 17.9 |
 
+**A cluster that starts cold under full load serves less than 0.1.0 did.** A second comparison, with `e405398` and the `admin.warm_up` of 3 s that deployed edges have, on every node:
+
+| The first 15 s, three runs each | `43a08f9` | `e405398` |
+| --- | --- | --- |
+| Reads served | 99.996%, 95.3%, 89.5% | 82.1%, 75.8%, 92.6% |
+| Excess p50; p99, ms | 124; 485, and twice not measurable | 75 and 112, with no p99; 9; 179 |
+| CPU seconds that the host withheld | 18, 634, 497 | 422, 230, 1 |
+
+Only the first old run and the last new one had their processors. With 3 edges on 4 busy cores, the compilers took about 40% of each edge's CPU time, and the
+refusals were 64% admission and 36% timeouts. There, one run each served 55% and 62% without a warm-up, 76% with G1, and 93% with the warm-up.
+
 **A leaf's CPU misses by its wake-ups.** On a busy machine a leaf woke 980 times a second: two stripes at 200 pushes each and control messages, on two threads. The profile is flat:
 the residency filter and index 22%, system calls 18%, TLS 7%, and decoding 4%. [The roofline](mesh-tuning.md#roofline) is 5.4% at 200 wake-ups, so the target
 needs one thread and 10 ms bundles, which cost the isolation from reads and an excess p99 of 16.5 ms. We kept the window.
@@ -220,6 +231,7 @@ needs one thread and 10 ms bundles, which cost the isolation from reads and an e
 | --- | --- |
 | `flood_gateway.py` on that machine, six floods of 21,000 to 31,000 requests a second | The children's lease age rose by at most 1.4 ms at p50 and 5.2 at p99. No failover. On 4 busy cores, one of two floods caused 5 |
 | Simulated, 1,333 edges, 16 shards, the top two levels 200 times slower; paused | Highest lease age elsewhere 555; 566 ms |
+| The same with 64 shards, at `247375b` | **947; 956 ms, so leases lapsed** 0.5% of the time. The cause was not traced |
 | `MeshFaultIT` with 7 and 20 edges: relays and their successors paused, then 4 killed | No cached read refused |
 
 The false "UDP is blocked" warning came from a timer that also ran on an idle session. It now needs 10 lost pings while TCP is connected.
