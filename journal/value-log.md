@@ -148,13 +148,17 @@ Two storms of 3 million keys in each run. Both runs missed the 99.9%, and almost
 | A slow owner keeps its slot for 1.8 s; half of the budget is reserved | 99.72% | 28 | 1,500; 3,100, within the budget |
 | Also poll and flush every 10 ms inside a loop iteration (`c707b4b`), on other machines | 98.5% | 20 | |
 
+Simulated with the final rules (24 edges, 64 shards, 10,000 writes/s, `--storm-keys 3000000`, 3 s, one run each), `--push always` sent the region 18.7 MB/s and refused nothing. The lease age's p99 was 281 ms, and
+279 with `--push never`, so the pushes delay no delta. `never` refused 203 of 18,220 misses, which was not traced.
+
 The first trace showed owners that sent nothing for 0.3 to 1 s, because one iteration reads up to 2,048 packets. **Flushing inside the iteration was wrong.** Those owners were saturated, not stuck:
 their reports now came on time, but 400 to 800 ms behind. The socket no longer emptied, so tasks starved, and at 31,250 reads/s the region served 11%. Four edges on one core served
 19 reads/s with the change, and 176 without. It was reverted.
 
 That collapse exposed a bug. Live owners counted as crashed, and readers fetched without a grant: 1,968 violations of "one refetch", and 149 on the one core, where ping replies were over 8 s late.
 Long iterations had probably hidden it, because the monitor's clock advances by at most 100 ms in a poll. An edge from which any message arrives is now not gone. Late replies also count for an
-edge's health, and a slow owner without a ready standby keeps its slot three times as long. These three changes have run only on one machine.
+edge's health, and a slow owner without a ready standby keeps its slot three times as long. On the one core, with the harmful flush restored, the first two changes took the violations from 193 to 0 (three loads, one run each).
+None of the three has run on a fleet. An edge that is too starved to send anything for 8 s still counts as crashed, which happened once there.
 
 Waiting 500 instead of 250 ms for an owner that reports but hears nothing was dropped, with no measured gain. So was holding that owner's pushes (46 and 42 refusals
 before, 45 and 41 after), because its requests flush them.
@@ -163,7 +167,14 @@ before, 45 and 41 after), because its requests flush them.
 
 Simulated once: 1,333 edges at 500 reads/s each, 64 shards, 250,000 writes/s, 2 s of warm-up from cold caches, then 2 s in which the busiest owner
 leaves and an edge joins. None of 1,321,252 misses was refused, recent keys had a p99 of 7.6 ms, and the busiest edge needed 0.61 of a core at
-the simulator's costs (8 us a message). That run has no history checker.
+the simulator's costs (8 us a message). That run has no history checker, and predates the spare.
+
+A repeat with the checker did not finish: after 18 minutes it had filled a heap of 13 GB. So the promises are unchecked at this size.
+
+```sh
+candor simulate hot-keys --edges 1333 --shards 64 --keys 80000000 --zipf --write-rate 250000 --read-rate 666500 \
+  --warm-up 2s --duration 2s --fault churn --check
+```
 
 The first design relayed only keys that an edge had just missed, and refused 99.9%. Every edge then connected to every owner, which
 is 1.6 s of handshakes for each. Now a block of edges asks through one relay per shard, for every key.
