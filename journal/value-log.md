@@ -165,16 +165,17 @@ before, 45 and 41 after), because its requests flush them.
 
 ## A full region
 
-Simulated once: 1,333 edges at 500 reads/s each, 64 shards, 250,000 writes/s, 2 s of warm-up from cold caches, then 2 s in which the busiest owner
-leaves and an edge joins. None of 1,321,252 misses was refused, recent keys had a p99 of 7.6 ms, and the busiest edge needed 0.61 of a core at
-the simulator's costs (8 us a message). That run has no history checker, and predates the spare.
-
-A repeat with the checker did not finish: after 18 minutes it had filled a heap of 13 GB. So the promises are unchecked at this size.
+Simulated once at `247375b`: 1,333 edges at 500 reads/s each, 2 s of warm-up from cold caches, then 2 s in which the busiest owner leaves and an edge joins.
+It takes 26 minutes, with a heap of 21 GB.
 
 ```sh
 candor simulate hot-keys --edges 1333 --shards 64 --keys 80000000 --zipf --write-rate 250000 --read-rate 666500 \
-  --warm-up 2s --duration 2s --fault churn --check
+  --loss-percent 1 --warm-up 2s --duration 2s --fault churn --check
 ```
+
+None of 1,321,384 misses was refused, recent keys had a p99 of 6.8 ms, and the busiest edge needed 0.64 of a core at the simulator's costs (8 us a message).
+The checker found no violation in 2.7 million reads and 1 million writes, with no fault as an excuse. It counts 1.7% of the reads as unserved, because it runs
+without a drain and those still in flight count as timed out; refusals during the warm-up would be in that share too.
 
 The first design relayed only keys that an edge had just missed, and refused 99.9%. Every edge then connected to every owner, which
 is 1.6 s of handshakes for each. Now a block of edges asks through one relay per shard, for every key.
