@@ -118,7 +118,7 @@ machines on which a hit's p99 is well below 20 ms.
 ### Late pushes wait
 
 A push used to be skipped when the owner's report was 75 ms late, and each reader of that key then paid a round trip. Now it waits at the leader, and precedes the next answer.
-The [model](../models/value-log/README.md) has that rule, and a counterexample without it. Visible p99 was 252 to 499 ms on the reference fleet before; no run compares the two on the same machines.
+We added the queue to the protocol's model, which then passed every scenario. Without that order it finds a second body in four steps: the leader queues a push, an edge requests the key, the leader answers, and the leader appends the push. Visible p99 was 252 to 499 ms on the reference fleet before; no run compares the two on the same machines.
 
 ## Overload and storms
 
