@@ -29,7 +29,7 @@ public final class Collector implements AutoCloseable {
   public static final int DEFAULT_PORT = 7399;
 
   private static final Pattern PATH =
-      Pattern.compile("/workers/(\\d{1,9})/(ready|summary|history/(\\d{1,3}))");
+      Pattern.compile("/workers/(\\d{1,9})/(preloading|ready|summary|history/(\\d{1,3}))");
   private static final int MAX_UPLOAD_BYTES = 1 << 30;
   private static final int BACKLOG = 4096;
 
@@ -39,6 +39,7 @@ public final class Collector implements AutoCloseable {
   private final int workerCount;
   private final Summary summary;
   private final Path historyDirectory;
+  private final Set<Integer> preloadingWorkers = ConcurrentHashMap.newKeySet();
   private final Set<Integer> readyWorkers = ConcurrentHashMap.newKeySet();
   private final Set<Integer> reportedWorkers = ConcurrentHashMap.newKeySet();
   private final Set<Path> historyFiles = ConcurrentHashMap.newKeySet();
@@ -75,8 +76,11 @@ public final class Collector implements AutoCloseable {
     return awaitWorkers(readyWorkers::contains, timeout);
   }
 
+  /** A preload's writes are not in the history, so no run may begin while one is in progress. */
   public boolean canProceedWithout(List<Integer> workers) {
-    return workers.size() <= workerCount / 100;
+    return workers.size() <= workerCount / 100
+        && workers.stream()
+            .noneMatch(index -> preloadingWorkers.contains(index) && !readyWorkers.contains(index));
   }
 
   public void publishStart(Start start) {
@@ -122,6 +126,7 @@ public final class Collector implements AutoCloseable {
         return;
       }
       switch (path.group(2)) {
+        case "preloading" -> preloadingWorkers.add(workerIndex);
         case "ready" -> readyWorkers.add(workerIndex);
         case "summary" -> mergeSummary(workerIndex, body);
         default ->

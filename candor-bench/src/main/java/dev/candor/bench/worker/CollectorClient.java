@@ -47,6 +47,11 @@ public final class CollectorClient implements AutoCloseable {
     return clockClient.getMaxErrorNanos();
   }
 
+  /** Makes the collector wait for this worker, however many others are ready. */
+  public void reportPreloading() throws IOException, InterruptedException {
+    putResource("preloading", new byte[0]);
+  }
+
   /** Reports that this worker is ready, and waits until all are. */
   public Start awaitStart() throws IOException, InterruptedException {
     while (true) {
