@@ -253,6 +253,9 @@ violated convergence. Their cause was not recorded. That run predates the change
 - **A deposed leader dropped its queued answers,** which the audit found as a repeated fill without a fault. It now sends them.
 - **A split of a large region.** A reader tried its relays, the candidates and the owner one after another, and timed out 10 s into the fault (2 of 30 seeds at 100 edges;
   the default sweeps are too small for relays). An edge that finds three edges unreachable now pings all of its routes at once.
+- **A push that overtook its grant** entered the handover session of an earlier term just before that timed out. The next session skipped its scan, so the body was
+  sent again after the following takeover. That was the only failure of `218e862` in 10,000 seeds (6099), 2,500 with `--pages`, 2,000 with `--sql`, 1,000 with both and
+  128 with 70 edges. With a scan after any session that ends with unacknowledged entries, all of them pass.
 - **An edge that never learned the owner.** Cut off from its region before its first read of a shard, it waited for a notice from a candidate, and refused that shard's misses
   until the cut ended (1 of 1,300 seeds with `--sql`). It now reports to the leader, whose grant names the owner.
 - **Storms still cause takeovers.** On the reference fleet, three storms caused 162 grants among 256 slots, and 98.9% of reads were served.
