@@ -31,10 +31,10 @@ class Region:
     def read_status(self, edge: dict[str, Any]) -> Status:
         request = urllib.request.Request(edge["admin_url"] + "/status", headers=self.headers)
         with urllib.request.urlopen(request, context=self.tls) as response:
-            return json.load(response)
+            return dict(json.load(response))
 
     def read_broadcast(self, edge: dict[str, Any]) -> Status:
-        return self.read_status(edge)["details"]["broadcast"]
+        return dict(self.read_status(edge)["details"]["broadcast"])
 
     def count_failovers(self) -> int:
         return sum(self.read_broadcast(edge)["failover_count"] for edge in self.edges)

@@ -119,7 +119,8 @@ async def measure_regional(cluster: Cluster, options: argparse.Namespace) -> Non
         await read_keys(connections, keys[:50], 1000)
     readers = []
     for index, connections in enumerate(edges):
-        sample = keys[50 * (index + 1) :][:50]
+        offset = 50 * (index + 1)
+        sample = keys[offset:][:50]
         await read_keys(edges[index - 1], sample, 1000)
         await asyncio.sleep(COPY_DELAY_SECONDS)
         if len(await read_keys(connections, sample, 1000)) == len(sample):
