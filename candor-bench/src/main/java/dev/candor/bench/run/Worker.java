@@ -81,6 +81,9 @@ public final class Worker {
     try (CollectorClient collector =
         new CollectorClient(
             address, clock, assignment.workerIndex(), options.timing().workerTimeout())) {
+      if (!assignment.shards().isEmpty()) {
+        collector.reportPreloading();
+      }
       preloadShards();
       Start start = collector.awaitStart();
       if (clock.getNanos() > start.timeNanos() + options.timing().warmUp().toNanos()) {

@@ -19,6 +19,20 @@ class CollectorTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   @Test
+  void runWaitsForAStragglerThatPreloads(@TempDir Path directory) throws Exception {
+    RunClock clock = new RunClock(System::nanoTime);
+    InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    try (Collector collector = new Collector(address, clock, 100, new Summary(), directory);
+        CollectorClient client =
+            new CollectorClient(collector.getAddress(), new RunClock(System::nanoTime), 1, TIMEOUT)) {
+      client.reportPreloading();
+
+      assertThat(collector.canProceedWithout(List.of(1))).isFalse();
+      assertThat(collector.canProceedWithout(List.of(2))).isTrue();
+    }
+  }
+
+  @Test
   void synchronizesClocksAndMergesEachWorkerOnce(@TempDir Path directory) throws Exception {
     RunClock collectorClock = new RunClock(System::nanoTime);
     RunClock workerClock = new RunClock(() -> System.nanoTime() - TimeUnit.HOURS.toNanos(1));
