@@ -96,6 +96,15 @@ final class CopySender {
                 || (unacknowledged.isEmpty() && nowNanos >= scanResumeNanos)));
   }
 
+  /** Returns whether the receiver has acknowledged every entry of this session. */
+  boolean isDrained() {
+    return !isClosed
+        && !isScanning
+        && queue.isEmpty()
+        && !delayed.hasEntries()
+        && unacknowledged.stream().allMatch(copy -> copy.fills().isEmpty());
+  }
+
   private boolean isBacklogged() {
     return queuedBytes > 2 * MAX_COPY_BYTES;
   }

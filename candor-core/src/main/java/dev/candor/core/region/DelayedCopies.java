@@ -49,6 +49,10 @@ final class DelayedCopies {
     return minRequestTick;
   }
 
+  boolean hasEntries() {
+    return recentKeys.values().stream().anyMatch(recent -> recent.delayed != null);
+  }
+
   void addEntry(Entry entry, boolean delaysEveryKey, long nowNanos) {
     RecentKey recent = recentKeys.computeIfAbsent(entry.getKey(), _ -> new RecentKey());
     recent.expiryNanos = nowNanos + Copy.MAX_DELAY_NANOS;

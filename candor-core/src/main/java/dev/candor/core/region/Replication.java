@@ -52,7 +52,7 @@ final class Replication {
   private long receiveDutyNanos = Stamps.NONE;
   private long probationStartNanos;
 
-  /** Whether an entry of this edge's log has arrived without a session since the last scan. */
+  /** Whether an entry of this edge's log has missed a session since the last scan. */
   private boolean hasUncopiedEntries;
 
   Replication(RegionContext context, SlotState slot, LeaderLink link) {
@@ -171,6 +171,7 @@ final class Replication {
     CopySender kept = findSender(receiver);
     Peer spare = selectSpare(kept, receiver);
     CopySender keptSpare = findSender(spare);
+    hasUncopiedEntries |= sender != null && kept == null && !sender.isDrained();
     for (CopySender session : listSenders()) {
       if (!session.equals(kept) && !session.equals(keptSpare)) {
         session.close();

@@ -24,6 +24,7 @@ class ScenarioRunTest {
     "OVERLOAD, 165",
     "OVERLOAD, 389",
     "OVERLOAD, 407",
+    "OVERLOAD, 6099",
     "OVERLOAD, 24030",
     "FAILOVER, 1",
     "OUTAGE, 1",
