@@ -24,7 +24,8 @@ class CollectorTest {
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     try (Collector collector = new Collector(address, clock, 100, new Summary(), directory);
         CollectorClient client =
-            new CollectorClient(collector.getAddress(), new RunClock(System::nanoTime), 1, TIMEOUT)) {
+            new CollectorClient(
+                collector.getAddress(), new RunClock(System::nanoTime), 1, TIMEOUT)) {
       client.reportPreloading();
 
       assertThat(collector.canProceedWithout(List.of(1))).isFalse();
