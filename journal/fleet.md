@@ -122,3 +122,45 @@ The machines differ between those runs, so neither figure is its effect alone. T
 Choosing machines by a 20 s test did not keep steal away. A quarter fleet of that commit had 33% to 47% on its worst machine, an excess p99 of 149 and 58 ms, and also failed the guard.
 
 Not tried: more gateways with fewer shards each, a repeat that shares the next tick's packet, and a takeover threshold that a storm does not trip (it caused 162 grants).
+
+### All figures of `3bfbd63`
+
+Its machines had the least CPU steal in a 20 s test of 157, and the floor was 21 ms. Times are p99 in ms. No run violated a promise.
+
+| Figure | Target | Measured | Result |
+| --- | --- | --- | --- |
+| Stale window; excess | excess 50 | 172 and 165; 77 and 69 (median 24) | missed |
+| Excess of (write, edge) pairs: p99; p99.9 | | 36 and 31; 64 and 55 | |
+| Time to visible everywhere | window + 50 | 499 and 252 | missed |
+| Read of a key that the region read recently | 30 | 70 and 57 (median 5) | missed |
+| Any other read, less its round trip | 50 | 85 and 69 | missed |
+| Snapshot of recent keys; any other, less its round trip | 175; 175 | 127 and 96; 126 and 83 | met |
+| Write | 25 | 45 and 55 | missed |
+| Mesh bytes per invalidation | 4 | 4.7 | missed |
+| Reads served at 25,000; 62,500; 125,000 a second | 99.9% | over 99.99%; 99.96%; 68% | missed at 125,000 |
+| 250,000 reads/s: served; hits; refusals | 80% of the best rate; 50; 100 | 83,000 a second (the best was 93,000); 8,900; 8,500; leases lapsed | missed |
+| 3 storms of 3 million keys: worst acknowledged; excess; served | 1,000; 300; 99.9% | 2,793; median 496, and 8% not measurable; 99.77% | missed |
+| 5% of the edges paused for 10 s: served elsewhere; excess | 99.9%; 100 | 99.74%; p90 70, and 3% not measurable | missed |
+| An origin machine killed, another paused: writes resume; every edge has a new value (worst) | 1,000 | 1,935; 2,666 | missed |
+
+### `218e862` on machines that were not selected
+
+[Performance](../docs/performance.md) has these runs. They include the packet cuts, the spare, miss batching and the new elections, and nearly every tail is longer than above.
+Only the mesh bytes, the failover and the hit latency in overload improved. The machines differ, so **a regression is not excluded**: the median edge's excess p99 was about 42 ms,
+where all pairs together had 31 to 36 above. The next run should alternate the two commits on one set of machines.
+
+| CPU steal of an edge's machine, second steady run | under 2% | 2% to 10% | 10% to 35% | 43% to 52% |
+| --- | --- | --- | --- | --- |
+| Edges | 29 | 45 | 17 | 5 |
+| Their excess p99, ms | 25 to 70 | 29 to 92 | 27 to 104 | 118 to 516 |
+
+Origin machines with at most 3% steal had a write p99 of 20 to 35 ms, and the three with 35% or more had 128 to 332.
+Dropping the eight worst edge machines did not remove steal: another one then lost 47%, and had a p99 of 261 ms where the next worst had 75.
+
+**Convergence.** The leader-loss run had 429 violations. The five that the report lists are reads that one edge refused after 2.7 s; its machine lost 56% of its CPU time. The others were not traced.
+The overload runs had no violation of "one refetch", which confirms [the fix for starved owners](read-admission.md#a-saturated-region).
+
+**The first steady run reported 63 violations of integrity, from a fault of the benchmark.** The collector starts without the last 1% of the workers after 15 s, and that worker
+preloaded its shards for another 38 s. Reads then returned versions that no recorded write had produced. The five listed violations are of that worker's shard, and their keys and times
+match its progress; the history was not kept, so the other 58 are attributed by inference. The collector now waits for every worker that preloads.
+That run's speeds were like the second's: an excess p99 of 575 ms and a write p99 of 96.
