@@ -388,7 +388,7 @@ consistent page. The audit now checks them against every other promise, and fail
 
 `8463172` moved the log replay before the opening of the client port, which was where the audit ended a restart. A restart now ends when any port listens, so the replay still counts against the 10 s.
 
-`make audit` passed at `a820953`. One run, at `29042c5`, reported two late writes. The replicas' logs show that the pause had ended after 4 s of its 17 s, just as the shell that had started the run exited: the
+`make audit` passed at `a820953`, and with seed 2 at `313afb3`. One run, at `29042c5`, reported two late writes. The replicas' logs show that the pause had ended after 4 s of its 17 s, just as the shell that had started the run exited: the
 kernel sends SIGCONT to a process group that becomes orphaned. Run the audit in the foreground or under `setsid`.
 
 A short run at `313afb3` repeated the power loss of all replicas four times, in 6,725,073 operations. It had no violation of a safety promise, and **9,919 of convergence**.
@@ -403,3 +403,49 @@ a day ahead too, which hid a recorded fault from the checker and gave 3 false vi
 
 In the last row, the shards served after 6 to 9 s. Then writes waited 4 to 6 s, and edges refused reads of every shard, at times most of them. The likely cause is that the outage's backlog of writes and
 the compiler saturated the leaders' machine; no profile was taken.
+
+### The result at `218e862`
+
+The fleet audit **failed two liveness promises**, and no safety promise. `make audit` passed. Both used seed 1. Later commits, such as the takeover fix `64d5fbf`, were not audited.
+
+The schedule and rate were those of the run at `a820953`, but **the origin machines had 8 cores instead of 4**, since `docs/sizing.md` prescribes 2 for each replica. So this run does not show
+that the failures on 4 cores are fixed. It had 3 origin machines, 8 edges in 3 sites (2 cores each, but 8 for the one that swaps with an origin), 93 to 227 ms and 1% loss between sites, TLS and MTU 1,500.
+The clients' machine had no delay to any node, and lost 14% of its CPU time to other virtual machines.
+
+| Promise | Fleet: cases | Violations | `make audit`: cases | Violations |
+| --- | --- | --- | --- | --- |
+| Operations; fault records | 12,338,200; 123 | | 1,843,287; 147 | |
+| integrity | 13,614,390 | 0 | 1,892,379 | 0 |
+| durability | 1,911,559 | 0 | 290,677 | 0 |
+| freshness | 11,761,619 | 0 | 1,622,218 | 0 |
+| no blind serving | 218,431 | 0 | 43,682 | 0 |
+| causal order | 12,372,631 | 0 | 1,666,111 | 0 |
+| consistent page | 3,516,097 | 0 | 373,829 | 0 |
+| commit order | 33,323 | 0 | 10,442 | 0 |
+| no resurrection | 11,713,583 | 0 | 1,349,196 | 0 |
+| one refetch | 3,866,895 | 0 | 572,809 | 0 |
+| convergence | 3,087,260 | **1** | 103,559 | 0 |
+| no coordinator | 297,458 | **3,452** | 102,884 | 0 |
+| conditional; repeated; late writes | 6,780; 3,615; 24 | 0 | 32,778; 20,842; 16 | 0 |
+| watch order | 182,628 | 0 | 51,021 | 0 |
+| foreign data; damage recovery; overload | 4; 4; 5 | 0 | 3; 9; 2 | 0 |
+
+The fleet served 99.422% of connected reads. Of 2,164 snapshots that were marked as exempt, all lay within a clock step, and 5 broke commit order.
+
+| Violation | Evidence |
+| --- | --- |
+| no coordinator | A killed 2-core edge restarted into over 1,000 reads a second, and refused a part of them as `overloaded` until 15 s after it listened. Its warm-up had served 686 requests, where the restarts of one edge in an earlier run served 1,586 to 3,339. The likely cause is a cold JVM without spare CPU; no profile was taken. It counts under this promise because another region's links were cut at the time |
+| convergence | The same edge refused one snapshot with `timeout` after 1.9 s, 25 s after the last fault. The cause is unknown |
+
+After the two power losses of all replicas, refusals ended 2 and 6 s after the last replica listened, and 10 and 13 s after the processes started.
+
+The fleet had kills, pauses, power losses, empty, old, full, slow and foreign disks, flipped bits, an address swap, clock steps, one-way cuts, a split region, a slow link and overload.
+Torn logs ran only in `make audit`. Neither audit sends purges, HEAD, conditional GET or HTTP/2 requests, or a storm; `e39400d` changed how a page learns of a purge. Neither tests eviction.
+
+| Change to a test from `7728ee8` to `218e862` | Judgement |
+| --- | --- |
+| `ValueLogTest` delays a request for 5 s, not 3 s | As strict: the delay must outlast the log's retention, which went from 2 to 4 s, and the assertions are the same |
+| `ClusterLifecycleIT` expects no scratch node in the log | Follows the log, and still requires a warm-up that served requests |
+| `MachineDriverTest` | Came and went with a reverted mechanism |
+| The audit's exemption from commit order, and overload without a majority | Checked by a second model |
+| All others | New cases, names or signatures. The checker did not change |
