@@ -434,8 +434,8 @@ The fleet served 99.422% of connected reads. Of 2,164 snapshots that were marked
 
 | Violation | Evidence |
 | --- | --- |
-| no coordinator | A killed 2-core edge restarted into over 1,000 reads a second, and refused a part of them as `overloaded` until 15 s after it listened. Its warm-up had served 686 requests, where the restarts of one edge in an earlier run served 1,586 to 3,339. The likely cause is a cold JVM without spare CPU; no profile was taken. It counts under this promise because another region's links were cut at the time |
-| convergence | The same edge refused one snapshot with `timeout` after 1.9 s, 25 s after the last fault. The cause is unknown |
+| no coordinator | Twice, a killed 2-core edge restarted into over 1,000 reads a second, and refused a part of them as `overloaded` until 15 and 17 s after it listened. Their warm-ups had served 686 and 628 requests, where the restarts of one edge in an earlier run served 1,586 to 3,339. The likely cause is a cold JVM without spare CPU; no profile was taken. They count under this promise because links were cut at the time. The checker prints only five violations, so this attribution rests on the refusals by second |
+| convergence | The first of those edges refused one snapshot with `timeout` after 1.9 s, 25 s after the last fault. The cause is unknown |
 
 After the two power losses of all replicas, refusals ended 2 and 6 s after the last replica listened, and 10 and 13 s after the processes started.
 
