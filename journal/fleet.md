@@ -146,7 +146,7 @@ Its machines had the least CPU steal in a 20 s test of 157, and the floor was 21
 ### `218e862` on machines that were not selected
 
 [Performance](../docs/performance.md) has these runs. They include the packet cuts, the spare, miss batching and the new elections, and nearly every tail is longer than above.
-Only the mesh bytes, the failover and the hit latency in overload improved. The machines differ, so **a regression is not excluded**: the median edge's excess p99 was about 42 ms,
+Only the mesh bytes, the failover and the hit latency in overload clearly improved. The machines differ, so **a regression is not excluded**: the median edge's excess p99 was about 42 ms,
 where all pairs together had 31 to 36 above. The next run should alternate the two commits on one set of machines.
 
 | CPU steal of an edge's machine, second steady run | under 2% | 2% to 10% | 10% to 35% | 43% to 52% |
@@ -158,7 +158,7 @@ Origin machines with at most 3% steal had a write p99 of 20 to 35 ms, and the th
 Dropping the eight worst edge machines did not remove steal: another one then lost 47%, and had a p99 of 261 ms where the next worst had 75.
 
 **Convergence.** The leader-loss run had 429 violations. The five that the report lists are reads that one edge refused after 2.7 s; its machine lost 56% of its CPU time. The others were not traced.
-The overload runs had no violation of "one refetch", which confirms [the fix for starved owners](read-admission.md#a-saturated-region).
+The overload runs had no violation of "one refetch", with [the fix for starved owners](read-admission.md#a-saturated-region).
 
 **The first steady run reported 63 violations of integrity, from a fault of the benchmark.** The collector starts without the last 1% of the workers after 15 s, and that worker
 preloaded its shards for another 38 s. Reads then returned versions that no recorded write had produced. The five listed violations are of that worker's shard, and their keys and times
