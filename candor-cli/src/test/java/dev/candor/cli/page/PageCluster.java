@@ -32,18 +32,15 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ParameterContext;
 import org.junit.jupiter.api.extension.support.TypeBasedParameterResolver;
 
-/** Two regions of two edges in front of a {@link ScriptedApplication}, shared by the page tests. */
+/** Two regions of two edges in front of a {@link ScriptedApplication}, for the page tests. */
 final class PageCluster implements AutoCloseable {
   static final int REGION_COUNT = 2;
 
-  /** Starts the cluster on first use. JUnit closes it after the last test. */
+  /** Starts a cluster for each test class. An idle one would take CPU time from later tests. */
   static final class Resolver extends TypeBasedParameterResolver<PageCluster> {
     @Override
     public PageCluster resolveParameter(ParameterContext parameter, ExtensionContext context) {
-      return context
-          .getRoot()
-          .getStore(ExtensionContext.Namespace.GLOBAL)
-          .computeIfAbsent(PageCluster.class);
+      return context.getStore(ExtensionContext.Namespace.GLOBAL).computeIfAbsent(PageCluster.class);
     }
   }
 
