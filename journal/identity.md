@@ -27,6 +27,17 @@ it into the Raft group ID would rename the directories of existing stores. It is
 replication connection opens. A directory of format 2 has no ID, and letting it adopt the majority's would
 reopen the fault. It gets a random upgrade ID instead, and the history lists those present at its creation.
 
+### Empty replicas beside a foreign directory
+
+The [fleet audit](audit.md) found two empty replicas that adopted the third's history, which came from another cluster: it was the only one on offer.
+A claim now names its cluster, and a replica adopts a history only once it has learned the same cluster ID. It takes that ID from its own shard only after the other nodes
+have had their time to answer. A cluster with one shard and no running edge has no such node, so the foreign history is still adopted there.
+
+| Option, compared by argument | Why not |
+| --- | --- |
+| Adopt only a majority's history | The foreign directories can be the majority, and a shard could no longer recover from one surviving disk |
+| Never take the cluster ID from the own shard | A cluster with one shard could not replace a disk while its edges are down |
+
 ## Copies
 
 Staging is usually made from a disk snapshot or a backup, which copies the IDs. The audit put such a directory
