@@ -16,7 +16,7 @@ import dev.candor.core.wire.WireWriter;
 
 /** Converts between messages and bytes. The transport adds framing and checks the wire version. */
 public final class MessageCodec {
-  public static final int WIRE_VERSION = 2;
+  public static final int WIRE_VERSION = 3;
 
   private static final Protocol[] PROTOCOLS = Protocol.values();
 
