@@ -63,6 +63,11 @@ public final class StoreKeys {
     return createKey('a', absentSlot);
   }
 
+  /** Exists if {@code batchIndex} is 0, or that of the last batch that this copy has synced. */
+  public static byte[] forWriteChain(long batchIndex) {
+    return createKey('c', batchIndex);
+  }
+
   /** Maps to one element of the stack of freed key IDs. */
   static byte[] forFreeId(int stackIndex) {
     return createKey('f', stackIndex);
@@ -127,7 +132,7 @@ public final class StoreKeys {
   }
 
   /** Returns the tick or index of a key that has one. */
-  static long getNumber(byte[] storeKey) {
+  public static long getNumber(byte[] storeKey) {
     return ByteBuffer.wrap(storeKey).getLong(1);
   }
 

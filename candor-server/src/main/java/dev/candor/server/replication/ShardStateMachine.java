@@ -93,6 +93,7 @@ final class ShardStateMachine extends BaseStateMachine {
   public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage storage)
       throws IOException {
     super.initialize(server, groupId, storage);
+    StoreFiles.loadLibrary(directory);
     FileUtils.deleteFully(storage.getStorageDir().getTmpDir());
     snapshots = new SnapshotDirectory(storage.getStorageDir().getStateMachineDir().toPath());
     getSnapshots().refresh();
@@ -326,9 +327,7 @@ final class ShardStateMachine extends BaseStateMachine {
     Path checkpoint = directory.resolve("checkpoint");
     FileUtils.deleteFully(checkpoint);
     getStore().createCheckpoint(checkpoint);
-    byte[] encoded = StoreFiles.readKey(checkpoint, StoreKeys.forAppliedEntry());
-    ByteBuffer position = ByteBuffer.wrap(Objects.requireNonNull(encoded));
-    getSnapshots().add(checkpoint, TermIndex.valueOf(position.getLong(), position.getLong()));
+    getSnapshots().add(checkpoint);
   }
 
   private static ByteBuffer encodePosition(TermIndex position) {

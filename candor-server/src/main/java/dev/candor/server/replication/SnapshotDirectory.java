@@ -1,8 +1,11 @@
 package dev.candor.server.replication;
 
+import dev.candor.core.origin.StoreKeys;
+import dev.candor.server.store.DamagedStoreException;
 import dev.candor.server.store.DataDirectory;
 import dev.candor.server.store.StoreFiles;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -70,8 +73,9 @@ final class SnapshotDirectory {
   }
 
   /** Moves a durable checkpoint into this directory. */
-  void add(Path checkpoint, TermIndex position) throws IOException {
-    Files.move(checkpoint, resolveDirectory(position), StandardCopyOption.ATOMIC_MOVE);
+  void add(Path checkpoint) throws IOException {
+    Files.move(
+        checkpoint, resolveDirectory(readPosition(checkpoint)), StandardCopyOption.ATOMIC_MOVE);
     DataDirectory.sync(root);
     refresh();
   }
@@ -79,11 +83,19 @@ final class SnapshotDirectory {
   /**
    * Replaces {@code store} with the latest snapshot. Syncs it, which Ratis omits when it receives
    * one.
+   *
+   * @throws DamagedStoreException if the snapshot does not end at the entry that names it
    */
   void restoreLatest(Path store) throws IOException {
+    SnapshotInfo snapshot = Objects.requireNonNull(latest);
+    Path directory = resolveDirectory(snapshot.getTermIndex());
+    TermIndex position = readPosition(directory);
+    if (!position.equals(snapshot.getTermIndex())) {
+      throw new DamagedStoreException(directory, "it ends at the log entry " + position);
+    }
     FileUtils.deleteFully(store);
     Files.createDirectory(store);
-    List<FileInfo> files = Objects.requireNonNull(latest).getFiles();
+    List<FileInfo> files = snapshot.getFiles();
     for (FileInfo file : files) {
       Path source = file.getPath();
       DataDirectory.sync(source);
@@ -98,6 +110,15 @@ final class SnapshotDirectory {
         parent = parent.getParent()) {
       DataDirectory.sync(parent);
     }
+  }
+
+  private static TermIndex readPosition(Path checkpoint) throws IOException {
+    byte[] encoded = StoreFiles.readKey(checkpoint, StoreKeys.forAppliedEntry());
+    if (encoded == null) {
+      throw new DamagedStoreException(checkpoint, "it lacks the position of its last log entry");
+    }
+    ByteBuffer position = ByteBuffer.wrap(encoded);
+    return TermIndex.valueOf(position.getLong(), position.getLong());
   }
 
   private Path resolveDirectory(TermIndex position) {

@@ -27,6 +27,7 @@ import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.DataBlockIndexType;
+import org.rocksdb.FlushOptions;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.Priority;
@@ -36,6 +37,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
+import org.rocksdb.WALRecoveryMode;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 import org.slf4j.Logger;
@@ -68,7 +70,12 @@ public final class RocksStore implements AutoCloseable {
   private volatile @Nullable DamagedStoreException damage;
   private boolean isClosed;
 
-  private RocksStore(Path directory, RocksDB database, SyncedSequence syncedSequence) {
+  /** The last index of the {@link WriteChain}. Guarded by {@link #syncedSequence}. */
+  private long batchIndex;
+
+  private RocksStore(
+      Path directory, RocksDB database, SyncedSequence syncedSequence, long batchIndex) {
+    this.batchIndex = batchIndex;
     this.directory = directory;
     this.database = database;
     this.syncedSequence = syncedSequence;
@@ -97,7 +104,6 @@ public final class RocksStore implements AutoCloseable {
         ColumnFamilyOptions familyOptions = createFamilyOptions();
         Options options = new Options(databaseOptions, familyOptions)) {
       options
-          .setCreateIfMissing(true)
           .setCompressionType(CompressionType.NO_COMPRESSION)
           .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
           .setAllowFAllocate(false)
@@ -124,8 +130,15 @@ public final class RocksStore implements AutoCloseable {
                   .setFilterPolicy(filter)
                   .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash));
       options.getEnv().lowerThreadPoolCPUPriority(Priority.LOW);
-      RocksDB database = StoreFiles.openDatabase(directory, options, syncedSequence.readBound());
-      return new RocksStore(directory, database, syncedSequence);
+      SyncedSequence.Bound bound = syncedSequence.readBound();
+      options.setWalRecoveryMode(
+          bound.sequenceNumber() == 0
+              ? WALRecoveryMode.TolerateCorruptedTailRecords
+              : WALRecoveryMode.PointInTimeRecovery);
+      boolean isNew = bound.sequenceNumber() == 0 && !StoreFiles.hasDatabase(directory);
+      long batchIndex = isNew ? 0 : StoreFiles.verifyBatches(directory, options, bound);
+      RocksDB database = RocksDB.open(options.setCreateIfMissing(isNew), directory.toString());
+      return new RocksStore(directory, database, syncedSequence, batchIndex);
     } catch (RocksDBException e) {
       syncedSequence.close();
       throw StoreFiles.convertFailure(directory, e);
@@ -155,13 +168,35 @@ public final class RocksStore implements AutoCloseable {
           releaseClosedSnapshots();
           try (WriteBatch batch = new WriteBatch(encoded.array());
               WriteOptions options = new WriteOptions()) {
-            database.write(options.setSync(isDurable).setDisableWAL(!isDurable), batch);
-          }
-          if (isDurable) {
-            syncedSequence.raiseBound(database.getLatestSequenceNumber());
+            if (isDurable) {
+              writeDurably(batch, options.setSync(true));
+            } else {
+              database.write(options.setDisableWAL(true), batch);
+            }
           }
           return true;
         });
+  }
+
+  private void writeDurably(WriteBatch batch, WriteOptions options)
+      throws RocksDBException, IOException {
+    synchronized (syncedSequence) {
+      if (batchIndex == 0) {
+        // The chain covers the existing tables only if it begins in a later MANIFEST record.
+        try (WriteBatch firstBatch = new WriteBatch();
+            FlushOptions flushOptions = new FlushOptions()) {
+          WriteChain.addLink(firstBatch, 1);
+          database.write(options, firstBatch);
+          database.flush(flushOptions.setWaitForFlush(true));
+        }
+        batchIndex = 1;
+      }
+      WriteChain.addLink(batch, batchIndex + 1);
+      database.write(options, batch);
+      batchIndex++;
+      syncedSequence.raiseBound(
+          new SyncedSequence.Bound(database.getLatestSequenceNumber(), batchIndex));
+    }
   }
 
   public StoreSnapshot openSnapshot() {
@@ -180,6 +215,8 @@ public final class RocksStore implements AutoCloseable {
           try (Checkpoint checkpoint = Checkpoint.create(database)) {
             checkpoint.createCheckpoint(target.toString());
           }
+          // An open database never reads its MANIFEST, which the checkpoint has copied.
+          StoreFiles.verifyManifest(target);
           return true;
         });
   }
@@ -257,16 +294,21 @@ public final class RocksStore implements AutoCloseable {
       }
       return operation.run();
     } catch (RocksDBException e) {
-      IOException failure = StoreFiles.convertFailure(directory, e);
-      if (failure instanceof DamagedStoreException found) {
-        damage = found;
-      }
-      throw new UncheckedIOException(failure.getMessage(), failure);
+      throw recordFailure(StoreFiles.convertFailure(directory, e));
+    } catch (DamagedStoreException e) {
+      throw recordFailure(e);
     } catch (IOException e) {
       throw new UncheckedIOException("the store " + directory + " failed: " + e.getMessage(), e);
     } finally {
       closeLock.unlockRead(stamp);
     }
+  }
+
+  private UncheckedIOException recordFailure(IOException failure) {
+    if (failure instanceof DamagedStoreException found) {
+      damage = found;
+    }
+    return new UncheckedIOException(failure.getMessage(), failure);
   }
 
   private final class RocksSnapshot implements StoreSnapshot {

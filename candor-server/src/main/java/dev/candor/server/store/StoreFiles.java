@@ -2,7 +2,13 @@ package dev.candor.server.store;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
@@ -15,54 +21,65 @@ import org.rocksdb.WALRecoveryMode;
 public final class StoreFiles {
   private StoreFiles() {}
 
-  /** Reads one key without changing any file. */
-  public static byte @Nullable [] readKey(Path directory, byte[] key) throws IOException {
+  /** Reads one key of a complete checkpoint, without changing any file. */
+  public static byte @Nullable [] readKey(Path checkpoint, byte[] key) throws IOException {
     try (Options options = new Options();
-        RocksDB database = RocksDB.openReadOnly(options, directory.toString())) {
+        RocksDB database = openReadOnly(checkpoint, options)) {
+      requireAllTables(database, checkpoint);
       return database.get(key);
     } catch (RocksDBException e) {
-      throw convertFailure(directory, e);
+      throw convertFailure(checkpoint, e);
     }
   }
 
-  /** Reads every block, and throws a {@link DamagedStoreException} if a checksum is wrong. */
-  public static void verifyChecksums(Path directory) throws IOException {
+  /**
+   * Reads every block, and throws a {@link DamagedStoreException} if {@code checkpoint} is
+   * incomplete or a checksum is wrong.
+   */
+  public static void verifyChecksums(Path checkpoint) throws IOException {
     try (Options options =
             new Options().setWalRecoveryMode(WALRecoveryMode.TolerateCorruptedTailRecords);
-        RocksDB database = RocksDB.openReadOnly(options, directory.toString())) {
+        RocksDB database = openReadOnly(checkpoint, options)) {
+      requireAllTables(database, checkpoint);
       database.verifyChecksum();
     } catch (RocksDBException e) {
-      throw convertFailure(directory, e);
+      throw convertFailure(checkpoint, e);
     }
   }
 
-  static void loadLibrary(DataDirectory directory) throws IOException {
+  /** Throws a {@link DamagedStoreException} if {@code checkpoint} is incomplete. */
+  static void verifyManifest(Path checkpoint) throws IOException {
+    var _ = readKey(checkpoint, new byte[0]);
+  }
+
+  public static void loadLibrary(DataDirectory directory) throws IOException {
     // By default the library is extracted to a new temporary file, which each crash would leak.
     NativeLibraryLoader.getInstance().loadLibrary(directory.getRoot().toString());
     RocksDB.loadLibrary();
   }
 
+  /** Returns false if no database was created in {@code directory}, or its creation did not end. */
+  static boolean hasDatabase(Path directory) throws IOException {
+    return !listFileNames(directory, "CURRENT|\\d+\\.(sst|log)").isEmpty();
+  }
+
   /**
-   * Opens a database whose write-ahead log may end in an incomplete record, unless it lacks a
-   * sequence number up to {@code syncedSequence}. Opening discards the rest of the log, so an
-   * irregular log is first replayed read-only.
+   * Verifies that a database holds every batch up to {@code bound}, and returns the last index of
+   * its {@link WriteChain}. Changes no file, whereas opening for writing deletes the unlisted
+   * tables and the log after an invalid record.
    */
-  static RocksDB openDatabase(Path directory, Options options, long syncedSequence)
-      throws RocksDBException, DamagedStoreException {
-    String path = directory.toString();
-    try {
-      options.setWalRecoveryMode(WALRecoveryMode.AbsoluteConsistency);
-      return requireSequence(RocksDB.open(options, path), directory, syncedSequence);
-    } catch (RocksDBException e) {
-      if (!isCorruption(e)) {
-        throw e;
+  static long verifyBatches(Path directory, Options options, SyncedSequence.Bound bound)
+      throws RocksDBException, IOException {
+    try (RocksDB database = openReadOnly(directory, options)) {
+      long missingCount = bound.sequenceNumber() - database.getLatestSequenceNumber();
+      long lastIndex = WriteChain.readLastIndex(database, directory);
+      missingCount = Math.max(missingCount, bound.batchIndex() - lastIndex);
+      if (missingCount > 0) {
+        throw new DamagedStoreException(
+            directory,
+            "its write-ahead log lacks %d saved records. Restore a backup".formatted(missingCount));
       }
-      options.setWalRecoveryMode(
-          syncedSequence == 0
-              ? WALRecoveryMode.TolerateCorruptedTailRecords
-              : WALRecoveryMode.PointInTimeRecovery);
-      requireSequence(RocksDB.openReadOnly(options, path), directory, syncedSequence).close();
-      return RocksDB.open(options, path);
+      return lastIndex;
     }
   }
 
@@ -87,15 +104,39 @@ public final class StoreFiles {
     return failure.getStatus() != null && failure.getStatus().getCode() == Status.Code.Corruption;
   }
 
-  private static RocksDB requireSequence(RocksDB database, Path directory, long syncedSequence)
-      throws DamagedStoreException {
-    long missingCount = syncedSequence - database.getLatestSequenceNumber();
-    if (missingCount > 0) {
-      database.close();
-      throw new DamagedStoreException(
-          directory,
-          "its write-ahead log lacks %d saved records. Restore a backup".formatted(missingCount));
+  /** RocksDB reports a missing CURRENT or MANIFEST as it reports a transient I/O error. */
+  private static RocksDB openReadOnly(Path directory, Options options)
+      throws RocksDBException, IOException {
+    if (listFileNames(directory, "CURRENT").isEmpty()) {
+      throw new DamagedStoreException(directory, "its file CURRENT is missing");
     }
-    return database;
+    String current = Files.readString(directory.resolve("CURRENT"), StandardCharsets.ISO_8859_1);
+    if (!listFileNames(directory, "MANIFEST-\\d+").contains(current.strip())) {
+      throw new DamagedStoreException(directory, "its file CURRENT names no existing MANIFEST");
+    }
+    return RocksDB.openReadOnly(options, directory.toString());
+  }
+
+  /**
+   * RocksDB takes a MANIFEST record with a damaged length for the end of the file. A checkpoint has
+   * only live tables, so the lost records leave a table that the MANIFEST does not list.
+   */
+  private static void requireAllTables(RocksDB database, Path checkpoint) throws IOException {
+    Set<String> unlistedNames = listFileNames(checkpoint, "\\d+\\.sst");
+    database
+        .getLiveFilesMetaData()
+        .forEach(table -> unlistedNames.remove(Path.of(table.fileName()).getFileName().toString()));
+    if (!unlistedNames.isEmpty()) {
+      throw new DamagedStoreException(checkpoint, "its MANIFEST lacks the tables " + unlistedNames);
+    }
+  }
+
+  private static Set<String> listFileNames(Path directory, String pattern) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files
+          .map(file -> file.getFileName().toString())
+          .filter(name -> name.matches(pattern))
+          .collect(Collectors.toCollection(TreeSet::new));
+    }
   }
 }
