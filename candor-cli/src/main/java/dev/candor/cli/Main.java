@@ -80,7 +80,22 @@ public final class Main {
   }
 
   private static int execute(String[] arguments) {
-    return createCommandLine(arguments.length == 0 ? "" : arguments[0]).execute(arguments);
+    for (int index = 0; index < arguments.length; index++) {
+      // The JVM substitutes this character for bytes that the locale cannot decode.
+      if (arguments[index].indexOf('\uFFFD') >= 0) {
+        System.err.printf(
+            "candor: argument %d is not text in this locale; use a UTF-8 locale such as"
+                + " LC_ALL=C.UTF-8, percent-encode a key, or pass a value with --file%n",
+            index + 1);
+        return CommandLine.ExitCode.USAGE;
+      }
+    }
+    int exitCode = createCommandLine(arguments.length == 0 ? "" : arguments[0]).execute(arguments);
+    if (System.out.checkError()) {
+      System.err.println("candor: the command ran, but writing to standard output failed");
+      return CommandLine.ExitCode.SOFTWARE;
+    }
+    return exitCode;
   }
 
   /** Registers only the subcommand {@code name}, or all of them if none has that name. */

@@ -73,11 +73,6 @@ public final class PutCommand implements Callable<Integer> {
   private byte[] readBody() throws IOException {
     ConfigException.require((value == null) != (file == null), "", "pass either VALUE or --file");
     if (value != null) {
-      // The JVM substitutes this character for bytes that the locale cannot decode.
-      ConfigException.require(
-          value.indexOf('\uFFFD') < 0,
-          "VALUE",
-          "is not text in this locale; use a UTF-8 locale, or --file");
       return value.getBytes(StandardCharsets.UTF_8);
     }
     return "-".equals(file)
