@@ -7,10 +7,45 @@ import java.sql.SQLException;
 
 /** The SQL behind a {@link Session}'s two JDBC methods. */
 final class PostgresStatements {
+  private static final String ACTIVE_TRANSACTION_STATE = "25001";
+
   private PostgresStatements() {}
 
   /** Returns the shard whose origin follows the database, from the name of its publication. */
   static int queryShard(Connection connection) throws SQLException {
+    if (connection.getAutoCommit() || isInTransaction(connection)) {
+      return executeShardQuery(connection);
+    }
+    // Otherwise the query would begin the transaction of the caller's next unit of work.
+    connection.setAutoCommit(true);
+    try {
+      return executeShardQuery(connection);
+    } finally {
+      if (!connection.isClosed()) {
+        connection.setAutoCommit(false);
+      }
+    }
+  }
+
+  /**
+   * JDBC has no getter for this, but forbids {@code setReadOnly} in a transaction. The value must
+   * change, because some pools skip a redundant call.
+   */
+  private static boolean isInTransaction(Connection connection) throws SQLException {
+    boolean isReadOnly = connection.isReadOnly();
+    try {
+      connection.setReadOnly(!isReadOnly);
+    } catch (SQLException exception) {
+      if (ACTIVE_TRANSACTION_STATE.equals(exception.getSQLState())) {
+        return true;
+      }
+      throw exception;
+    }
+    connection.setReadOnly(isReadOnly);
+    return false;
+  }
+
+  private static int executeShardQuery(Connection connection) throws SQLException {
     String query =
         """
         SELECT DISTINCT split_part(pubname, '_', 3)::int, pg_current_xact_id_if_assigned() IS NOT NULL
