@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
@@ -30,6 +29,8 @@ public final class CandorClient implements AutoCloseable {
 
   /** One more than the highest shard seen. A wrong estimate only costs a redirect. */
   private final AtomicInteger estimatedShardCount = new AtomicInteger(1);
+
+  private volatile boolean isClosed;
 
   private CandorClient(Builder builder) {
     HttpClient.Builder httpBuilder =
@@ -63,6 +64,7 @@ public final class CandorClient implements AutoCloseable {
   /** Ends all watches, waits for requests in flight and closes all connections. */
   @Override
   public void close() {
+    isClosed = true;
     watches.forEach(Watch::close);
     http.close();
   }
@@ -81,6 +83,10 @@ public final class CandorClient implements AutoCloseable {
             listener,
             watches::remove);
     watches.add(watch);
+    if (isClosed) {
+      watches.remove(watch);
+      throw new IllegalStateException("a watch needs an open client; this one is closed");
+    }
     watch.start();
     return watch;
   }
@@ -92,9 +98,9 @@ public final class CandorClient implements AutoCloseable {
     return edges;
   }
 
-  HttpResponse<byte[]> sendWrite(Request request, String routingKey, AtomicLong fenceTick) {
+  HttpResponse<byte[]> sendWrite(Request request, String routingKey, WriteFence fence) {
     int shard = Keys.getShard(routingKey, estimatedShardCount.get());
-    return executor.executeWrite(request, getOrigins(shard), fenceTick);
+    return executor.executeWrite(request, getOrigins(shard), fence);
   }
 
   HttpResponse<byte[]> sendToShard(Request request, int shard) {

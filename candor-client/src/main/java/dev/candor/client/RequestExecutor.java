@@ -3,7 +3,6 @@ package dev.candor.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -13,13 +12,12 @@ import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 /** Sends a request until a node answers it. {@link WriteAttempts} makes that safe for a write. */
 final class RequestExecutor {
   private static final ObjectMapper JSON = new ObjectMapper();
-  private static final int MAX_PROBLEM_BYTES = 64 << 10;
   private static final int MAX_REDIRECT_COUNT = 4;
   private static final long MAX_BACKOFF_MILLIS = 100;
   private static final Set<Integer> TRANSIENT_STATUSES = Set.of(0, 307, 429, 500, 502, 503, 504);
@@ -46,6 +43,9 @@ final class RequestExecutor {
   private final Duration timeout;
   private final Duration attemptTimeout;
   private final Supplier<String> tokenSupplier;
+
+  /** From the answer to a probe, which precedes every attempt that can take effect. */
+  private final AtomicInteger shardCount = new AtomicInteger(1);
 
   RequestExecutor(
       HttpClient http, Duration timeout, Duration attemptTimeout, Supplier<String> tokenSupplier) {
@@ -75,6 +75,7 @@ final class RequestExecutor {
       for (int attemptCount = 1; ; attemptCount++) {
         URI node = nodes.next();
         CandorException failure;
+        Request authorized = addToken(request);
         long timeoutNanos =
             Math.clamp(
                 deadlineNanos - System.nanoTime(),
@@ -82,21 +83,34 @@ final class RequestExecutor {
                 attemptTimeout.toNanos() * (1 + request.body().length / BYTES_PER_ATTEMPT_TIMEOUT));
         Request attempt =
             attempts == null
-                ? request
-                : attempts.createAttempt(request, selector.getTickEstimate(), timeoutNanos);
-        isInFlight = true;
+                ? authorized
+                : attempts.createAttempt(authorized, selector.getTickEstimate(), timeoutNanos);
+        boolean canTakeEffect = attempts != null && attempts.canTakeEffect();
+        isInFlight = canTakeEffect;
         try {
-          HttpResponse<byte[]> response =
-              followRedirects(attempt, node, System.nanoTime() + timeoutNanos);
-          OptionalLong tick = response.headers().firstValueAsLong(TickRange.CURRENT_TICK_HEADER);
-          tick.ifPresent(selector.getTickEstimate()::recordTick);
-          if (!TRANSIENT_STATUSES.contains(response.statusCode())) {
+          long sentNanos = System.nanoTime();
+          HttpResponse<byte[]> response = followRedirects(attempt, node, sentNanos + timeoutNanos);
+          boolean isProbeAnswered =
+              recordReportedTick(response, selector) && attempts != null && attempts.isProbe();
+          if (isProbeAnswered || !TRANSIENT_STATUSES.contains(response.statusCode())) {
             selector.recordAnswer(NodeSelector.toNodeUrl(response.uri()));
           }
           if (isAnswer(request, response)) {
+            if (attempts != null) {
+              long tick = parseVersions(response).versions().getFirst().tick();
+              selector.getTickEstimate().recordCommit(tick, sentNanos, System.nanoTime());
+            }
             return response;
           }
-          failure = describeFailure(response, response.body());
+          if (isProbeAnswered
+              && deadlineNanos - System.nanoTime() > TimeUnit.MILLISECONDS.toNanos(1)) {
+            isInFlight = false;
+            nodes = selector.iterateNodes(System.nanoTime());
+            continue;
+          }
+          failure =
+              describeFailure(
+                  request.method() + " " + response.uri(), response.statusCode(), response.body());
         } catch (IOException exception) {
           String message = request.method() + " " + node + request.target() + ": " + exception;
           failure = new CandorException(message, 0, exception);
@@ -106,7 +120,7 @@ final class RequestExecutor {
           // A repeat gets the answer of the attempt that arrived first.
           throw new ConflictException(failure);
         }
-        if (attempts != null && mayHaveTakenEffect(failure)) {
+        if (attempts != null && canTakeEffect && mayHaveTakenEffect(failure)) {
           attempts.recordUnknownOutcome();
           ambiguousFailure = failure;
         }
@@ -115,7 +129,7 @@ final class RequestExecutor {
           reportedFailure = failure;
         }
         long backoffMillis = computeBackoffMillis(attemptCount, selector.getNodeCount());
-        if (!isTransient(failure)
+        if (!(isTransient(failure) || isAwaitingFence(request, failure))
             || retryLimit.isReached(failure, ambiguousFailure != null)
             || deadlineNanos - System.nanoTime()
                 <= TimeUnit.MILLISECONDS.toNanos(backoffMillis + MAX_BACKOFF_MILLIS)) {
@@ -128,45 +142,92 @@ final class RequestExecutor {
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();
       var failure = new CandorException(request.target() + ": interrupted", 0, exception);
-      if (isInFlight && attempts != null) {
-        attempts.recordUnknownOutcome();
-        ambiguousFailure = failure;
-      }
-      throw ambiguousFailure != null ? new OutcomeUnknownException(failure) : failure;
+      throw isOutcomeUnknown(attempts, isInFlight, ambiguousFailure)
+          ? new OutcomeUnknownException(failure)
+          : failure;
+    } catch (ConflictException | OutcomeUnknownException exception) {
+      throw exception;
+    } catch (RuntimeException exception) {
+      // From the token supplier, or from a malformed answer.
+      throw isOutcomeUnknown(attempts, isInFlight, ambiguousFailure)
+          ? new OutcomeUnknownException(
+              new CandorException(request.target() + ": " + exception, 0, exception))
+          : exception;
     }
   }
 
   /**
-   * Executes a write at a tick above {@code fenceTick}. If its outcome stays unknown, raises {@code
-   * fenceTick} to the last tick at which it can take effect.
+   * Executes a write at a tick above {@code fence}. If its outcome stays unknown, raises {@code
+   * fence} to the last tick at which it can take effect, and waits for that tick, because a
+   * dependency on a future tick is invalid.
    */
-  HttpResponse<byte[]> executeWrite(Request request, NodeSelector selector, AtomicLong fenceTick) {
-    var allowedTicks = new TickRange(fenceTick.get() + 1, TickRange.ALL.maxTick());
-    var attempts = new WriteAttempts(allowedTicks, System.nanoTime() + timeout.toNanos());
-    boolean isResolved = false;
+  HttpResponse<byte[]> executeWrite(Request request, NodeSelector selector, WriteFence fence) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    var allowedTicks = new TickRange(fence.getTick() + 1, TickRange.ALL.maxTick());
+    var attempts = new WriteAttempts(allowedTicks, deadlineNanos);
     try {
-      HttpResponse<byte[]> response = execute(request, selector, attempts, RetryLimit.NONE);
-      isResolved = true;
-      return response;
-    } finally {
-      if (!isResolved) {
-        fenceTick.accumulateAndGet(attempts.getLastPossibleTick(), Math::max);
+      return execute(request, selector, attempts, RetryLimit.NONE);
+    } catch (OutcomeUnknownException exception) {
+      fence.raiseTo(attempts.getLastPossibleTick(), shardCount.get());
+      long nowNanos = System.nanoTime();
+      long remainingTicks =
+          attempts.getLastPossibleTick() - selector.getTickEstimate().getTick(nowNanos);
+      try {
+        TimeUnit.NANOSECONDS.sleep(
+            Math.min(TimeUnit.MILLISECONDS.toNanos(remainingTicks), deadlineNanos - nowNanos));
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
       }
+      throw exception;
     }
   }
 
-  /** Opens a streamed 200, and throws a {@link CandorException} for any other answer. */
-  InputStream openStream(Request request, URI node) throws IOException, InterruptedException {
-    HttpResponse<InputStream> response =
-        http.send(
-            addToken(request).toHttpRequest(node, attemptTimeout),
-            HttpResponse.BodyHandlers.ofInputStream());
-    if (response.statusCode() == 200) {
-      return response.body();
+  /** Sends the request of a watch, and returns without waiting for its answer. */
+  WatchStream openStream(Request request, URI node) {
+    return WatchStream.open(http, addToken(request).toHttpRequest(node, attemptTimeout));
+  }
+
+  /** Records an attempt that is in flight, and returns whether any may have taken effect. */
+  private static boolean isOutcomeUnknown(
+      @Nullable WriteAttempts attempts,
+      boolean isInFlight,
+      @Nullable CandorException ambiguousFailure) {
+    if (attempts != null && isInFlight) {
+      attempts.recordUnknownOutcome();
     }
-    try (InputStream body = response.body()) {
-      throw describeFailure(response, body.readNBytes(MAX_PROBLEM_BYTES));
+    return isInFlight || ambiguousFailure != null;
+  }
+
+  /** Returns whether {@code response} reported the shard's tick. */
+  private boolean recordReportedTick(HttpResponse<?> response, NodeSelector selector) {
+    response
+        .headers()
+        .firstValue(TickRange.SHARD_COUNT_HEADER)
+        .ifPresent(count -> shardCount.set(Integer.parseInt(count)));
+    long tick = response.headers().firstValueAsLong(TickRange.CURRENT_TICK_HEADER).orElse(0);
+    if (tick > 0) {
+      selector.getTickEstimate().recordTick(tick, System.nanoTime());
     }
+    return tick > 0;
+  }
+
+  /** The tick of a {@link WriteFence}, also of another process's, can be in the near future. */
+  private static boolean isAwaitingFence(Request request, CandorException failure) {
+    return failure.getProblemCause().equals("unknown_dependency")
+        && VersionVector.parse(request.headers().getOrDefault("Candor-After", ""))
+            .versions()
+            .stream()
+            .anyMatch(version -> version.index() == Version.WHOLE_TICK_INDEX);
+  }
+
+  static VersionVector parseVersions(HttpResponse<?> response) {
+    VersionVector versions =
+        VersionVector.parse(String.join(",", response.headers().allValues("Candor-Version")));
+    if (versions.isEmpty()) {
+      throw new CandorException(
+          response.uri() + " answered without Candor-Version", response.statusCode(), null);
+    }
+    return versions;
   }
 
   private Request addToken(Request request) {
@@ -176,10 +237,9 @@ final class RequestExecutor {
 
   private HttpResponse<byte[]> followRedirects(Request request, URI firstNode, long deadlineNanos)
       throws IOException, InterruptedException {
-    Request authorized = addToken(request);
     URI node = firstNode;
     for (int redirectCount = 0; ; redirectCount++) {
-      HttpResponse<byte[]> response = sendRequest(authorized, node, deadlineNanos);
+      HttpResponse<byte[]> response = sendRequest(request, node, deadlineNanos);
       Optional<String> location = response.headers().firstValue("Location");
       if (response.statusCode() != 307
           || location.isEmpty()
@@ -249,7 +309,7 @@ final class RequestExecutor {
     return failure.getStatus() == 503 && !failure.getProblemCause().isEmpty();
   }
 
-  private static CandorException describeFailure(HttpResponse<?> response, byte[] body) {
+  static CandorException describeFailure(String request, int status, byte[] body) {
     String detail;
     String cause = "";
     try {
@@ -259,7 +319,6 @@ final class RequestExecutor {
     } catch (IOException _) {
       detail = "the body is not application/problem+json";
     }
-    return new CandorException(
-        response.request().method() + " " + response.uri(), response.statusCode(), cause, detail);
+    return new CandorException(request, status, cause, detail);
   }
 }

@@ -13,7 +13,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 
@@ -26,18 +25,20 @@ import java.util.stream.Collectors;
 public final class Session {
   private final CandorClient client;
   private final AtomicReference<VersionVector> after;
-
-  /** No unanswered write of this session can take effect above this tick, so later ones must. */
-  private final AtomicLong fenceTick = new AtomicLong();
+  private final WriteFence fence = new WriteFence();
 
   Session(CandorClient client, VersionVector after) {
     this.client = client;
     this.after = new AtomicReference<>(after);
   }
 
-  /** Returns what the session has seen, to continue it elsewhere or to store in a cookie. */
+  /**
+   * Returns what the session has seen or may have written, to continue it elsewhere or to store in
+   * a cookie.
+   */
   public VersionVector getVersions() {
-    return Objects.requireNonNull(after.get());
+    // The fence is read first, because a write clears it only after adding its own version.
+    return fence.getVersions().merge(getSeenVersions());
   }
 
   /** Orders later calls after versions that were learned outside this session. */
@@ -174,7 +175,8 @@ public final class Session {
 
   /**
    * Adds a version that covers everything that {@code connection} has committed or read in a
-   * shard's PostgreSQL database, and returns it. Waits until that shard's origin has stored it.
+   * shard's PostgreSQL database, and returns it. Waits until that shard's origin has stored it. It
+   * neither leaves a transaction open nor ends the caller's.
    *
    * @throws IllegalStateException if the connection has uncommitted writes, or no origin follows
    *     its database
@@ -208,7 +210,12 @@ public final class Session {
   }
 
   private VersionVector sendWrite(Request request, String routingKey) {
-    return recordVersions(client.sendWrite(addCandorAfter(request), routingKey, fenceTick));
+    VersionVector fenceVersions = fence.getVersions();
+    Request ordered =
+        request.withHeader("Candor-After", fenceVersions.merge(getSeenVersions()).toString());
+    VersionVector versions = recordVersions(client.sendWrite(ordered, routingKey, fence));
+    fence.clearIfEqual(fenceVersions);
+    return versions;
   }
 
   private HttpResponse<byte[]> sendRead(String target) {
@@ -216,16 +223,15 @@ public final class Session {
   }
 
   private Request addCandorAfter(Request request) {
-    return request.withHeader("Candor-After", getVersions().toString());
+    return request.withHeader("Candor-After", getSeenVersions().toString());
+  }
+
+  private VersionVector getSeenVersions() {
+    return Objects.requireNonNull(after.get());
   }
 
   private VersionVector recordVersions(HttpResponse<byte[]> response) {
-    VersionVector versions =
-        VersionVector.parse(String.join(",", response.headers().allValues("Candor-Version")));
-    if (versions.isEmpty()) {
-      throw new CandorException(
-          response.uri() + " answered without Candor-Version", response.statusCode(), null);
-    }
+    VersionVector versions = RequestExecutor.parseVersions(response);
     addVersions(versions);
     client.recordShards(versions);
     return versions;

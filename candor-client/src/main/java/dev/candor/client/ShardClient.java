@@ -63,7 +63,21 @@ public final class ShardClient {
     replicas.recordAnswer(NodeSelector.toNodeUrl(url));
   }
 
+  /**
+   * Takes a tick that another shard has sealed, or 0 for none, unless this one has answered
+   * recently. Shards follow each other's ticks, so this saves sending a body twice.
+   */
+  public void suggestTick(long tick) {
+    long nowNanos = System.nanoTime();
+    if (tick > 0 && !replicas.getTickEstimate().isConfirmed(nowNanos)) {
+      replicas.getTickEstimate().recordTick(tick, nowNanos);
+    }
+  }
+
+  /** Returns the shard's current tick, or 0 if it is unknown. */
   public long estimateTick() {
-    return replicas.getTickEstimate().getTick(System.nanoTime());
+    long nowNanos = System.nanoTime();
+    TickEstimate estimate = replicas.getTickEstimate();
+    return estimate.isConfirmed(nowNanos) ? estimate.getTick(nowNanos) : 0;
   }
 }

@@ -13,10 +13,14 @@ public record TickRange(long minTick, long maxTick) {
   /** The field with the shard's current tick, on the refusal of a write outside its range. */
   public static final String CURRENT_TICK_HEADER = "Candor-Tick";
 
+  /** The field with the cluster's number of shards, beside {@link #CURRENT_TICK_HEADER}. */
+  public static final String SHARD_COUNT_HEADER = "Candor-Shard-Count";
+
   /** A shard remembers an {@code Idempotency-Key} for at least this many ticks and milliseconds. */
   public static final long IDEMPOTENCY_TICKS = 120_000;
 
   public static final TickRange ALL = new TickRange(0, 999_999_999_999_999_999L);
+  static final TickRange EMPTY = new TickRange(1, 0);
 
   private static final Pattern FORMAT = Pattern.compile("([0-9]{1,18})-([0-9]{1,18})");
 
@@ -31,6 +35,10 @@ public record TickRange(long minTick, long maxTick) {
       throw new IllegalArgumentException("\"" + text + "\" is not MIN-MAX in decimal");
     }
     return new TickRange(Long.parseLong(matcher.group(1)), Long.parseLong(matcher.group(2)));
+  }
+
+  boolean isEmpty() {
+    return minTick > maxTick;
   }
 
   public boolean contains(long tick) {

@@ -1,18 +1,8 @@
 package dev.candor.client;
 
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +13,10 @@ import org.jspecify.annotations.Nullable;
 public final class Watch implements AutoCloseable {
   /** Receives a watch's events, one at a time, on its thread. An exception ends the watch. */
   public interface Listener {
-    /** Takes the current snapshot. Its {@link Snapshot#inputs} is empty. */
+    /**
+     * Takes the current snapshot; a slow listener skips the ones between. Its {@link
+     * Snapshot#inputs} is empty.
+     */
     void onSnapshot(Snapshot snapshot);
 
     /** Reports that no snapshot is known to be fresh, until the next {@link #onSnapshot}. */
@@ -37,13 +30,9 @@ public final class Watch implements AutoCloseable {
 
   /** Opens the stream at the next edge. */
   interface Connector {
-    InputStream openStream() throws IOException, InterruptedException;
+    WatchStream openStream();
   }
 
-  /** Twice the interval of an edge's heartbeats. */
-  private static final long SILENCE_TIMEOUT_MILLIS = 1_000;
-
-  private static final long STALE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long MAX_BACKOFF_MILLIS = 200;
 
   private final Connector connector;
@@ -88,18 +77,12 @@ public final class Watch implements AutoCloseable {
   private void followEdges() {
     try {
       while (!isClosed) {
-        try (InputStream stream = connector.openStream()) {
-          readEvents(new BufferedReader(new InputStreamReader(stream, StandardCharsets.UTF_8)));
-        } catch (IOException | ExecutionException | TimeoutException _) {
-          // The next edge may answer.
-        } catch (CandorException failure) {
-          if (!RequestExecutor.isTransient(failure)) {
-            reportStale();
-            listener.onFailure(failure);
-            return;
-          }
-        }
+        CandorException refusal = followEdge();
         reportStale();
+        if (refusal != null && !isClosed) {
+          listener.onFailure(refusal);
+          return;
+        }
         Thread.sleep(
             ThreadLocalRandom.current().nextLong(MAX_BACKOFF_MILLIS / 2, MAX_BACKOFF_MILLIS));
       }
@@ -108,37 +91,42 @@ public final class Watch implements AutoCloseable {
     }
   }
 
-  /** Returns when the stream ends or has been stale for too long. */
-  private void readEvents(BufferedReader reader)
-      throws InterruptedException, ExecutionException, TimeoutException {
-    long freshNanos = System.nanoTime();
-    Map<String, String> fields = new HashMap<>();
-    for (String line = readLine(reader); line != null && !isClosed; line = readLine(reader)) {
-      String[] field = line.split(": ?", 2);
-      if (field.length == 2) {
-        fields.put(field[0], field[1]);
-      } else {
-        dispatchEvent(fields.getOrDefault("event", ""), fields.getOrDefault("data", ""));
-        fields.clear();
+  /** Follows one connection. Returns a final refusal, or null if the next edge may answer. */
+  private @Nullable CandorException followEdge() throws InterruptedException {
+    WatchStream stream;
+    try {
+      stream = connector.openStream();
+    } catch (RuntimeException exception) {
+      return new CandorException(
+          "cannot create the request of a watch: " + exception, 0, exception);
+    }
+    try (stream) {
+      while (!isClosed) {
+        Snapshot snapshot;
+        try {
+          String json = stream.awaitChange();
+          snapshot =
+              json == null ? null : Snapshot.parse(json.getBytes(StandardCharsets.UTF_8), "");
+        } catch (IOException _) {
+          return null;
+        } catch (CandorException failure) {
+          return RequestExecutor.isTransient(failure) ? null : failure;
+        }
+        if (snapshot == null) {
+          reportStale();
+        } else if (!isClosed) {
+          reportSnapshot(snapshot);
+        }
       }
-      if (!isStale) {
-        freshNanos = System.nanoTime();
-      } else if (System.nanoTime() - freshNanos > STALE_TIMEOUT_NANOS) {
-        return;
-      }
+      return null;
     }
   }
 
-  private void dispatchEvent(String name, String data) {
-    if (name.equals("snapshot")) {
-      Snapshot snapshot = Snapshot.parse(data.getBytes(StandardCharsets.UTF_8), "");
-      versionListener.accept(
-          new VersionVector(snapshot.entries().stream().map(Entry::version).toList()));
-      isStale = false;
-      listener.onSnapshot(snapshot);
-    } else if (name.equals("stale")) {
-      reportStale();
-    }
+  private void reportSnapshot(Snapshot snapshot) {
+    versionListener.accept(
+        new VersionVector(snapshot.entries().stream().map(Entry::version).toList()));
+    isStale = false;
+    listener.onSnapshot(snapshot);
   }
 
   private void reportStale() {
@@ -146,14 +134,5 @@ public final class Watch implements AutoCloseable {
       isStale = true;
       listener.onStale();
     }
-  }
-
-  /** The JDK's HTTP client has no read timeout for a body. Closing the stream ends the read. */
-  private static @Nullable String readLine(BufferedReader reader)
-      throws InterruptedException, ExecutionException, TimeoutException {
-    FutureTask<Optional<String>> line =
-        new FutureTask<>(() -> Optional.ofNullable(reader.readLine()));
-    Thread.startVirtualThread(line);
-    return line.get(SILENCE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS).orElse(null);
   }
 }

@@ -6,6 +6,9 @@ import java.util.UUID;
  * Makes the attempts of one write take effect at most once, however long the network delays them.
  * They share an {@code Idempotency-Key}, each expires with its timeout, and all of their tick
  * ranges lie within the time for which a shard remembers the key.
+ *
+ * <p>Until the shard's tick is known, an attempt is a probe: its range is empty, so it cannot take
+ * effect, and its refusal names the tick.
  */
 final class WriteAttempts {
   private static final String KEY_HEADER = "Idempotency-Key";
@@ -17,6 +20,7 @@ final class WriteAttempts {
   private final long deadlineNanos;
   private TickRange allowedTicks;
   private TickRange attemptTicks = TickRange.ALL;
+  private boolean isProbe;
   private long lastPossibleTick;
 
   /** Creates attempts that take effect only in {@code allowedTicks} and before the deadline. */
@@ -28,13 +32,26 @@ final class WriteAttempts {
   Request createAttempt(Request request, TickEstimate estimate, long timeoutNanos) {
     long nowNanos = System.nanoTime();
     long expiryNanos = nowNanos + Math.min(timeoutNanos, deadlineNanos - nowNanos);
+    isProbe = !estimate.isConfirmed(nowNanos);
     attemptTicks =
-        new TickRange(
-            Math.max(allowedTicks.minTick(), estimate.getTick(nowNanos) - MAX_LEAD_TICKS),
-            Math.clamp(estimate.getTick(expiryNanos), 0, allowedTicks.maxTick()));
+        isProbe
+            ? TickRange.EMPTY
+            : new TickRange(
+                Math.max(allowedTicks.minTick(), estimate.getTick(nowNanos) - MAX_LEAD_TICKS),
+                Math.clamp(estimate.getTick(expiryNanos), 0, allowedTicks.maxTick()));
     return request
         .withHeader(KEY_HEADER, request.headers().getOrDefault(KEY_HEADER, generatedKey))
         .withHeader(TickRange.HEADER, attemptTicks.toString());
+  }
+
+  /** Returns whether the last attempt only asked for the shard's tick. */
+  boolean isProbe() {
+    return isProbe;
+  }
+
+  /** Returns whether the range of the last attempt has any tick. */
+  boolean canTakeEffect() {
+    return !attemptTicks.isEmpty();
   }
 
   /** Records that the last attempt may have taken effect, or may still do so. */

@@ -13,9 +13,14 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 
-/** A loopback HTTP server that gives scripted answers, repeats the last, and records requests. */
+/**
+ * A loopback HTTP server that gives scripted answers, repeats the last, and records requests. It
+ * refuses a probe as an origin of two shards does, and records none.
+ */
 final class ScriptedNode implements AutoCloseable {
   record ReceivedRequest(String target, Headers headers, String body) {}
+
+  static final long INITIAL_TICK = 40_000;
 
   final List<ReceivedRequest> requests = new CopyOnWriteArrayList<>();
   private final List<HttpHandler> answers = new CopyOnWriteArrayList<>();
@@ -36,16 +41,19 @@ final class ScriptedNode implements AutoCloseable {
   }
 
   ScriptedNode addAnswer(int status, String body, String... headers) {
-    return addHandler(
-        exchange -> {
-          byte[] bytes = body.getBytes(StandardCharsets.UTF_8);
-          exchange.getResponseHeaders().putAll(Headers.of(headers));
-          exchange.sendResponseHeaders(status, bytes.length == 0 ? -1 : bytes.length);
-          if (bytes.length > 0) {
-            exchange.getResponseBody().write(bytes);
-          }
-          exchange.close();
-        });
+    return addHandler(createAnswer(status, body, headers));
+  }
+
+  private static HttpHandler createAnswer(int status, String body, String... headers) {
+    return exchange -> {
+      byte[] bytes = body.getBytes(StandardCharsets.UTF_8);
+      exchange.getResponseHeaders().putAll(Headers.of(headers));
+      exchange.sendResponseHeaders(status, bytes.length == 0 ? -1 : bytes.length);
+      if (bytes.length > 0) {
+        exchange.getResponseBody().write(bytes);
+      }
+      exchange.close();
+    };
   }
 
   ScriptedNode addVersion(int status, String version) {
@@ -64,6 +72,17 @@ final class ScriptedNode implements AutoCloseable {
 
   private void handleRequest(HttpExchange exchange) throws IOException {
     String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+    if ("1-0".equals(exchange.getRequestHeaders().getFirst("Candor-Ticks"))) {
+      createAnswer(
+              503,
+              "{\"cause\":\"write_expired\"}",
+              "Candor-Tick",
+              Long.toString(INITIAL_TICK),
+              "Candor-Shard-Count",
+              "2")
+          .handle(exchange);
+      return;
+    }
     requests.add(
         new ReceivedRequest(
             exchange.getRequestURI().toString(), exchange.getRequestHeaders(), body));

@@ -94,6 +94,21 @@ class BrowserClientIT {
   }
 
   @Test
+  void writeWaitsForAFenceThatIsBuiltFromTheAnswerToAProbe() {
+    String key = cluster.findKey("/fenced/", 0);
+    var probe =
+        cluster.send("PUT", cluster.getOrigin(0).url().resolve(key), "1", "Candor-Ticks", "1-0");
+    assertThat(getField(probe, "Candor-Shard-Count")).isEqualTo("2");
+    long fenceTick = Long.parseLong(getField(probe, "Candor-Tick")) + 500;
+
+    Session session =
+        client.openSession(
+            VersionVector.parse("0:%1$d:999999999, 1:%1$d:999999999".formatted(fenceTick)));
+    assertThat(session.putIfAbsent(key, new byte[] {'2'}, "").tick()).isGreaterThan(fenceTick);
+    assertThat(session.get(key).getText()).isEqualTo("2");
+  }
+
+  @Test
   void connectionThatMissesMovesToTheReadThread() {
     URI status = URI.create(pages.edges.getFirst().adminUrl() + "/status");
     // The cluster's shared client has connections that have served pages, and those never move.
@@ -153,7 +168,7 @@ class BrowserClientIT {
       assertThat(
               reader
                   .lines()
-                  .filter(line -> line.startsWith("data:"))
+                  .filter(line -> line.startsWith("data: {\"entries"))
                   .takeWhile(line -> !line.contains("x" + writeCount))
                   .count())
           .isBetween(1L, writeCount / 2L);
@@ -226,7 +241,7 @@ class BrowserClientIT {
   }
 
   @Test
-  void portfolioPageUpdatesAndTurnsStaleInAPartition() throws Exception {
+  void portfolioPageUpdatesAndTurnsStaleInAPartitionOrPause() throws Exception {
     var edge = pages.edges.getLast();
     try (PortfolioServer portfolio = pages.portfolio) {
       portfolio.start(client);
@@ -244,6 +259,31 @@ class BrowserClientIT {
         browser.awaitText("#status", "live");
         cluster.put("/prices/ETH", "second");
         browser.awaitText("table", "second");
+
+        cluster.getControl().pauseNode(edge.name());
+        try {
+          browser.awaitText("#status", "stale");
+          cluster.put("/prices/ETH", "third");
+        } finally {
+          cluster.getControl().resumeNode(edge.name());
+        }
+        browser.awaitText("table", "third");
+
+        // EventSource gives up after any status but 200, as it does after a proxy's 503.
+        assertThat(
+                browser.evaluateExpression(
+                    """
+                    new Promise((resolve) => {
+                      let count = 0;
+                      EventSource = class extends EventSource {
+                        constructor(url) {
+                          super(url);
+                          if (url === "/_candor/watch" && ++count === 2) resolve("reconnected");
+                        }
+                      };
+                      watchKeys("/_candor/watch");
+                    })"""))
+            .isEqualTo("reconnected");
       }
     }
   }

@@ -28,6 +28,13 @@ final class ByteBudget {
     return true;
   }
 
+  /** Counts bytes that cannot be refused, even beyond the limit. */
+  void reserveUnconditionally(int byteCount) {
+    if (byteCount > 0) {
+      reservedBytes.addAndGet(byteCount);
+    }
+  }
+
   /** Reserves {@code array}. A large one counts once, however many responses hold it. */
   boolean tryRetain(byte[] array) {
     return array.length <= HttpExchange.SLICE_BYTES

@@ -221,15 +221,18 @@ public final class HttpExchange {
   }
 
   /**
-   * Sends a complete response and releases it, or answers 503 if slow readers already hold the
-   * port's limit of buffered bytes. Only an exchange's first response is sent.
+   * Sends a complete response and releases it, or answers a read with 503 if slow readers already
+   * hold the port's limit of buffered bytes. Only an exchange's first response is sent.
    */
   public void respond(FullHttpResponse response) {
     // Reserving on the caller's thread also bounds the bodies in the event loop's task queue.
     int length = response.content().readableBytes();
     int byteCount = length > UNCOUNTED_BYTES ? length : 0;
     ByteBudget budget = connection.getServer().getBufferBudget();
-    if (!budget.tryReserve(byteCount)) {
+    if (!getMethod().equals(HttpMethod.GET) && !writer.isHead()) {
+      // The request may have taken effect, which a 503 would deny.
+      budget.reserveUnconditionally(byteCount);
+    } else if (!budget.tryReserve(byteCount)) {
       response.release();
       respond(budget.describeExhaustion());
       return;
@@ -355,14 +358,19 @@ public final class HttpExchange {
     return writer.writeChunk(chunk);
   }
 
-  /** As {@link #writeChunk}, for bytes that responses share. Returns null at the port's limit. */
+  /**
+   * As {@link #writeChunk}, for bytes that responses share. Returns null at the port's limit. The
+   * caller must write nothing else until the future completes.
+   */
   public @Nullable ChannelFuture writeSharedChunk(byte[] chunk) {
     if (chunk.length <= UNCOUNTED_BYTES) {
       return writeChunk(Unpooled.wrappedBuffer(chunk));
     }
     ByteBudget budget = connection.getServer().getBufferBudget();
     return budget.tryRetain(chunk)
-        ? writeChunk(Unpooled.wrappedBuffer(chunk)).addListener(_ -> budget.releaseArray(chunk))
+        ? writer
+            .writeSlices(Unpooled.wrappedBuffer(chunk))
+            .addListener(_ -> budget.releaseArray(chunk))
         : null;
   }
 

@@ -139,7 +139,16 @@ final class ResponseWriter {
       writeLast(response);
     } else {
       writeHead(response);
-      writeSlices(response.content());
+      var _ =
+          writeSlices(response.content())
+              .addListener(
+                  written -> {
+                    if (written.isSuccess()) {
+                      writeEnd();
+                    } else {
+                      abort();
+                    }
+                  });
     }
   }
 
@@ -166,22 +175,30 @@ final class ResponseWriter {
     }
   }
 
-  private void writeSlices(ByteBuf body) {
-    ByteBuf slice =
-        body.readRetainedSlice(Math.min(HttpExchange.SLICE_BYTES, body.readableBytes()));
-    var _ = writeChunk(slice).addListener(written -> onSliceWritten(body, written.isSuccess()));
+  /** As {@link #writeChunk}, but the socket copies only one slice of {@code body} at a time. */
+  ChannelFuture writeSlices(ByteBuf body) {
+    ChannelPromise promise = connection.getChannel().newPromise();
+    writeNextSlice(body, promise);
+    return promise;
   }
 
-  private void onSliceWritten(ByteBuf body, boolean succeeded) {
-    if (succeeded && body.isReadable()) {
-      writeSlices(body);
+  private void writeNextSlice(ByteBuf body, ChannelPromise promise) {
+    ByteBuf slice =
+        body.readRetainedSlice(Math.min(HttpExchange.SLICE_BYTES, body.readableBytes()));
+    ChannelFuture written = writeChunk(slice);
+    var _ = written.addListener(_ -> onSliceWritten(body, written, promise));
+  }
+
+  private void onSliceWritten(ByteBuf body, ChannelFuture written, ChannelPromise promise) {
+    if (written.isSuccess() && body.isReadable()) {
+      writeNextSlice(body, promise);
       return;
     }
     body.release();
-    if (succeeded) {
-      writeEnd();
+    if (written.isSuccess()) {
+      promise.trySuccess();
     } else {
-      abort();
+      promise.tryFailure(written.cause());
     }
   }
 

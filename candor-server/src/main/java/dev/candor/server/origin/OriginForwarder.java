@@ -67,6 +67,7 @@ final class OriginForwarder implements AutoCloseable {
       }
     }
     ShardClient shardClient = shardClients.computeIfAbsent(shard, this::createShardClient);
+    shardClient.suggestTick(localShard.getStatus().position().tick());
     int leaderIndex = localShard.getLeaderIndex(shard);
     if (leaderIndex != ShardStore.NO_LEADER) {
       shardClient.recordLeader(context.config().getOriginUrl(shard, leaderIndex));

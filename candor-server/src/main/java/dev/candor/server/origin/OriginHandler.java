@@ -1,6 +1,7 @@
 package dev.candor.server.origin;
 
 import dev.candor.client.Keys;
+import dev.candor.client.TickRange;
 import dev.candor.client.Version;
 import dev.candor.core.fill.ShardReader;
 import dev.candor.core.fill.Value;
@@ -64,6 +65,7 @@ final class OriginHandler implements HttpHandler {
     if (problem != null) {
       throw problem.toException();
     }
+    exchange.setHeadDecorator(this::addShardCount);
     if (exchange.getMethod().equals(PurgeHandler.METHOD)) {
       getEndpoint(PurgeHandler.PATH).handle(exchange);
       return;
@@ -86,6 +88,13 @@ final class OriginHandler implements HttpHandler {
       return;
     }
     runOnLeader(exchange, path, () -> serveKey(exchange, path, isRead));
+  }
+
+  /** A client needs the count to make later writes depend on one of unknown outcome. */
+  private void addShardCount(HttpHeaders response) {
+    if (response.contains(TickRange.CURRENT_TICK_HEADER)) {
+      response.setInt(TickRange.SHARD_COUNT_HEADER, topology.shardCount());
+    }
   }
 
   private void serveKey(HttpExchange exchange, String key, boolean isRead) {

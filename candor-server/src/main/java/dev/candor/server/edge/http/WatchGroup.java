@@ -28,6 +28,11 @@ final class WatchGroup {
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** A client trusts a stamp for 1 s, so an old lease needs heartbeats between the regular ones. */
+  private static final long RENEWAL_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
+
+  private static final long MIN_RENEWAL_GAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final int MAX_EVENT_BYTES = 4 << 20;
 
   private final WatchSource source;
@@ -43,6 +48,9 @@ final class WatchGroup {
 
   /** The freshness stamp of {@link #versions}. */
   private long stampNanos;
+
+  /** The stamp of the last heartbeat that was offered to all watchers. */
+  private long announcedStampNanos = Stamps.NONE;
 
   private long readStampNanos;
   private long retryNanos = Stamps.NONE;
@@ -68,6 +76,30 @@ final class WatchGroup {
 
   ReadRequest getRequest() {
     return request;
+  }
+
+  /** Returns whether a read would wait for a tick of its {@code Candor-After}. */
+  boolean isAheadOfEdge() {
+    long receivedTick = Long.MAX_VALUE;
+    for (int shard : shards) {
+      receivedTick = Math.min(receivedTick, source.state().getStream(shard).getReceivedTick());
+    }
+    for (Version version : request.after()) {
+      if (version.tick() > receivedTick
+          && version.tick() > source.state().getStream(version.shard()).getPublishedAppliedTick()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Ends every watch of the group. */
+  void endWatches(Problem reason) {
+    watchers.forEach(watcher -> watcher.endWatch(reason));
+    newWatchers.forEach(watcher -> watcher.endWatch(reason));
+    watchers.clear();
+    newWatchers.clear();
+    hasLaggingWatcher = true;
   }
 
   boolean isUnused() {
@@ -96,10 +128,10 @@ final class WatchGroup {
       oldestNanos = Math.min(oldestNanos, servingStampsNanos[shards[index]]);
     }
     stampNanos = oldestNanos;
-    return true;
+    return !isRenewalDue(nowNanos);
   }
 
-  /** Sends what is due. If it returns true, the caller must call {@link #startRead} once. */
+  /** Sends what is due. It returns true until the caller calls {@link #startRead}. */
   boolean pollNeedsRead(long nowNanos) {
     // The leases are loaded before the entries that they vouch for, as in HitPath.
     long leaseStampNanos = computeLeaseStamp(nowNanos);
@@ -111,16 +143,17 @@ final class WatchGroup {
     }
     if (nowNanos >= heartbeatNanos) {
       heartbeatNanos = nowNanos + HEARTBEAT_NANOS;
-      watchers.removeIf(watcher -> !watcher.sendHeartbeat());
-      newWatchers.removeIf(watcher -> !watcher.sendHeartbeat());
+      announcedStampNanos = stampNanos;
+      watchers.removeIf(watcher -> !watcher.sendHeartbeat(versions, stampNanos));
+      newWatchers.removeIf(watcher -> !watcher.sendHeartbeat(versions, stampNanos));
       if (isUnused()) {
         heartbeatNanos = Stamps.NONE;
       }
+    } else if (isRenewalDue(nowNanos)) {
+      announcedStampNanos = stampNanos;
+      watchers.forEach(watcher -> watcher.sendRenewal(versions, stampNanos));
     }
-    boolean needsRead =
-        !isReading && hasLeases && nowNanos >= retryNanos && (!isCurrent || hasLaggingWatcher);
-    isReading |= needsRead;
-    return needsRead;
+    return !isReading && hasLeases && nowNanos >= retryNanos && (!isCurrent || hasLaggingWatcher);
   }
 
   void startRead(Executor loop, Consumer<ReadResult> callback) {
@@ -128,6 +161,7 @@ final class WatchGroup {
     newWatchers.clear();
     hasLaggingWatcher = false;
     readStampNanos = computeLeaseStamp(source.clock().readNanos());
+    isReading = true;
     source.reader().read(request, loop, callback);
   }
 
@@ -138,6 +172,9 @@ final class WatchGroup {
       case ReadResult.Served served -> onServed(served.values(), nowNanos);
       case ReadResult.Refused refused -> {
         retryNanos = nowNanos + RETRY_NANOS;
+        if (refused.isVersionRefused()) {
+          watchers.forEach(watcher -> watcher.rejectLastEventId(refused.cause()));
+        }
         reportStale(refused.cause());
       }
     }
@@ -165,7 +202,7 @@ final class WatchGroup {
     if (!receivers.isEmpty()) {
       try {
         byte[] event = encodeSnapshot(values);
-        receivers.forEach(watcher -> watcher.sendSnapshot(versions, event));
+        receivers.forEach(watcher -> watcher.sendSnapshot(versions, event, stampNanos));
       } catch (ProblemException e) {
         receivers.forEach(watcher -> watcher.endWatch(e.getProblem()));
       }
@@ -186,6 +223,11 @@ final class WatchGroup {
     }
     ByteBufUtil.writeAscii(event, "\n\n");
     return ByteBufUtil.getBytes(event);
+  }
+
+  private boolean isRenewalDue(long nowNanos) {
+    return nowNanos >= announcedStampNanos + RENEWAL_AGE_NANOS
+        && stampNanos >= announcedStampNanos + MIN_RENEWAL_GAIN_NANOS;
   }
 
   private void reportStale(ReadResult.Cause cause) {

@@ -56,7 +56,7 @@ public final class WatchHandler implements HttpHandler {
     HttpHeaders headers = exchange.getHeaders();
     List<String> keys = EdgeHandler.parseKeys(exchange);
     Runnable tokenCheck = access.authorizeWatch(keys, headers);
-    headers.getAll("last-event-id").stream()
+    headers.getAll(Watcher.LAST_EVENT_ID).stream()
         .filter(id -> !id.isEmpty())
         .forEach(id -> headers.add(CandorHeaders.AFTER, id));
     var request =
@@ -71,6 +71,6 @@ public final class WatchHandler implements HttpHandler {
 
     loops
         .computeIfAbsent(exchange.getEventLoop(), loop -> new WatchLoop(source, loop))
-        .addWatcher(request, new Watcher(exchange, tokenCheck));
+        .addWatcher(request, new Watcher(exchange, tokenCheck, source.clock().readNanos()));
   }
 }

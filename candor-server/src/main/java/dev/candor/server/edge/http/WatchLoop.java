@@ -1,33 +1,72 @@
 package dev.candor.server.edge.http;
 
 import dev.candor.core.read.ReadRequest;
+import dev.candor.server.http.Problem;
 import io.netty.channel.EventLoop;
-import java.util.ArrayDeque;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
+import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The watches of one event loop. The loop polls them, so that watchers add no work to the thread
  * that applies invalidations.
  */
 final class WatchLoop {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WatchLoop.class);
   private static final long POLL_INTERVAL_MILLIS = 5;
 
   /** A change that many watches share must leave room for other reads. */
   private static final int MAX_READ_COUNT = 256;
 
+  /** Groups that need a read, of which {@link #MAX_READ_COUNT} run at a time. */
+  private final class ReadQueue {
+    private final SequencedSet<WatchGroup> queuedGroups = new LinkedHashSet<>();
+    private int readCount;
+
+    private void startReads() {
+      while (readCount < MAX_READ_COUNT && !queuedGroups.isEmpty()) {
+        WatchGroup group = queuedGroups.removeFirst();
+        readCount++;
+        group.startRead(
+            loop,
+            result -> {
+              readCount--;
+              try {
+                group.onResult(result);
+              } catch (RuntimeException e) {
+                endFailedGroup(group, e);
+              }
+              startReads();
+            });
+      }
+    }
+
+    private void setQueued(WatchGroup group, boolean isQueued) {
+      if (isQueued) {
+        queuedGroups.add(group);
+      } else {
+        queuedGroups.remove(group);
+      }
+    }
+  }
+
   private final WatchSource source;
   private final EventLoop loop;
   private final Map<ReadRequest, WatchGroup> groups = new HashMap<>();
   private final List<WatchGroup> polledGroups = new ArrayList<>();
-  private final Queue<WatchGroup> readQueue = new ArrayDeque<>();
-  private int readCount;
+  private final ReadQueue readQueue = new ReadQueue();
+
+  /** Any client can name a future tick, whose reads hold their slots until they time out. */
+  private final ReadQueue futureReadQueue = new ReadQueue();
 
   WatchLoop(WatchSource source, EventLoop loop) {
     this.source = source;
@@ -35,6 +74,11 @@ final class WatchLoop {
   }
 
   void addWatcher(ReadRequest request, Watcher watcher) {
+    // Ending a watch starts its connection's next request, so this can run inside a poll.
+    loop.execute(() -> joinGroup(request, watcher));
+  }
+
+  private void joinGroup(ReadRequest request, Watcher watcher) {
     if (groups.isEmpty()) {
       schedulePoll();
     }
@@ -47,7 +91,21 @@ final class WatchLoop {
   }
 
   private void schedulePoll() {
-    var _ = loop.schedule(this::pollGroups, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    var _ = loop.schedule(this::runPoll, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private void runPoll() {
+    try {
+      pollGroups();
+      readQueue.startReads();
+      futureReadQueue.startReads();
+    } catch (RuntimeException e) {
+      LOGGER.error("A poll of {} watch groups failed", groups.size(), e);
+    } finally {
+      if (!groups.isEmpty()) {
+        schedulePoll();
+      }
+    }
   }
 
   private void pollGroups() {
@@ -64,27 +122,25 @@ final class WatchLoop {
         groups.remove(group.getRequest());
         Collections.swap(polledGroups, index, polledGroups.size() - 1);
         polledGroups.removeLast();
-      } else if (group.pollNeedsRead(nowNanos)) {
-        readQueue.add(group);
       }
-    }
-    startReads();
-    if (!groups.isEmpty()) {
-      schedulePoll();
+      boolean needsRead = false;
+      try {
+        needsRead = group.pollNeedsRead(nowNanos) && !group.isUnused();
+      } catch (RuntimeException e) {
+        endFailedGroup(group, e);
+      }
+      boolean isAhead = needsRead && group.isAheadOfEdge();
+      readQueue.setQueued(group, needsRead && !isAhead);
+      futureReadQueue.setQueued(group, isAhead);
     }
   }
 
-  private void startReads() {
-    while (readCount < MAX_READ_COUNT && !readQueue.isEmpty()) {
-      WatchGroup group = readQueue.remove();
-      readCount++;
-      group.startRead(
-          loop,
-          result -> {
-            readCount--;
-            startReads();
-            group.onResult(result);
-          });
-    }
+  private static void endFailedGroup(WatchGroup group, RuntimeException failure) {
+    LOGGER.error("The watches of {} keys failed", group.getRequest().keys().size(), failure);
+    group.endWatches(
+        new Problem(
+            HttpResponseStatus.INTERNAL_SERVER_ERROR,
+            "internal_error",
+            "the watch failed unexpectedly; the node's log has the stack trace"));
   }
 }

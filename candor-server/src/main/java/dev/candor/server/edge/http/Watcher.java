@@ -2,7 +2,6 @@ package dev.candor.server.edge.http;
 
 import dev.candor.client.Version;
 import dev.candor.core.read.ReadResult;
-import dev.candor.server.http.DirectResponse;
 import dev.candor.server.http.HttpExchange;
 import dev.candor.server.http.Problem;
 import dev.candor.server.http.ProblemException;
@@ -11,16 +10,22 @@ import io.netty.channel.ChannelFuture;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One client's event stream. At most one snapshot and one stale event wait for its socket, so a
- * slow client skips snapshots.
+ * slow client skips snapshots. Buffers beyond the socket can still delay events, so heartbeats say
+ * when the last snapshot was current (docs/browsers.md).
  */
 final class Watcher {
-  private static final byte[] HEARTBEAT = DirectResponse.encodeFragment(":\n\n");
+  static final String LAST_EVENT_ID = "last-event-id";
+  private static final String COMMENT = ":\n\n";
 
   private final HttpExchange exchange;
   private final Runnable tokenCheck;
+  private final long startNanos;
+  private @Nullable ChannelFuture snapshotWrite;
   private Runnable lagListener = () -> {};
   private List<Version> sentVersions = List.of();
   private int pendingWriteCount;
@@ -29,7 +34,8 @@ final class Watcher {
   private boolean isEnded;
 
   /** Creates a watcher whose {@code tokenCheck} throws once its token has expired or is revoked. */
-  Watcher(HttpExchange exchange, Runnable tokenCheck) {
+  Watcher(HttpExchange exchange, Runnable tokenCheck, long startNanos) {
+    this.startNanos = startNanos;
     this.exchange = exchange;
     this.tokenCheck = tokenCheck;
     exchange.setAbortListener(() -> isEnded = true);
@@ -48,7 +54,7 @@ final class Watcher {
     return isNeeded && pendingWriteCount == 0;
   }
 
-  void sendSnapshot(List<Version> versions, byte[] event) {
+  void sendSnapshot(List<Version> versions, byte[] event, long stampNanos) {
     if (!checkToken()) {
       return;
     }
@@ -59,7 +65,9 @@ final class Watcher {
     } else {
       sentVersions = versions;
       isStale = false;
+      snapshotWrite = written;
       trackWrite(written);
+      sendText(formatHeartbeat(versions, stampNanos));
     }
   }
 
@@ -67,28 +75,51 @@ final class Watcher {
     if (!isStale && !isEnded) {
       isStale = true;
       sentVersions = List.of();
-      sendProblem(
-          Problem.createRefusal(cause.name().toLowerCase(Locale.ROOT), cause.getDescription()));
+      sendText(formatStale(describeCause(cause), ""));
     }
   }
 
-  /** Returns false once the watch has ended. */
-  boolean sendHeartbeat() {
+  /**
+   * Ends a watch that resumed after a version which no shard has, with an empty {@code id}. An
+   * {@code EventSource} would otherwise send that version forever.
+   */
+  void rejectLastEventId(ReadResult.Cause cause) {
+    if (!exchange.getHeaders().get(LAST_EVENT_ID, "").isEmpty()) {
+      endStream(formatStale(describeCause(cause), "id:\n"));
+    }
+  }
+
+  /** Confirms that {@code versions} were current at {@code stampNanos}, if the client has them. */
+  void sendRenewal(List<Version> versions, long stampNanos) {
+    String event = formatHeartbeat(versions, stampNanos);
+    if (!event.isEmpty() && !isEnded && pendingWriteCount == 0) {
+      sendText(event);
+    }
+  }
+
+  /**
+   * As {@link #sendRenewal}, with a comment in any case. Returns false once the watch has ended.
+   */
+  boolean sendHeartbeat(List<Version> versions, long stampNanos) {
     if (exchange.isDraining()) {
       endWatch(Problem.createRefusal("stopping", "the edge is stopping"));
     }
     if (checkToken() && pendingWriteCount == 0) {
-      trackWrite(exchange.writeChunk(Unpooled.wrappedBuffer(HEARTBEAT)));
+      sendText(COMMENT + formatHeartbeat(versions, stampNanos));
     }
     return !isEnded;
   }
 
   /** Ends the stream with a stale event, because nothing keeps its last snapshot fresh. */
   void endWatch(Problem reason) {
+    endStream(formatStale(reason, ""));
+  }
+
+  private void endStream(String lastEvent) {
     if (!isEnded) {
       isEnded = true;
-      sendProblem(reason);
-      exchange.endResponse();
+      sendText(lastEvent);
+      runAfterSnapshot(exchange::endResponse);
     }
   }
 
@@ -102,11 +133,35 @@ final class Watcher {
     return !isEnded;
   }
 
-  private void sendProblem(Problem problem) {
+  private String formatHeartbeat(List<Version> versions, long stampNanos) {
+    return sentVersions.isEmpty() || !sentVersions.equals(versions)
+        ? ""
+        : "event: heartbeat\ndata: {\"current_at_ms\":"
+            + TimeUnit.NANOSECONDS.toMillis(stampNanos - startNanos)
+            + "}\n\n";
+  }
+
+  private static Problem describeCause(ReadResult.Cause cause) {
+    return Problem.createRefusal(cause.name().toLowerCase(Locale.ROOT), cause.getDescription());
+  }
+
+  private static String formatStale(Problem problem, String idLine) {
     String data = problem.toResponse().content().toString(StandardCharsets.UTF_8);
-    trackWrite(
-        exchange.writeChunk(
-            Unpooled.copiedBuffer("event: stale\ndata: " + data + "\n\n", StandardCharsets.UTF_8)));
+    return "event: stale\n" + idLine + "data: " + data + "\n\n";
+  }
+
+  private void sendText(String text) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    runAfterSnapshot(() -> trackWrite(exchange.writeChunk(Unpooled.wrappedBuffer(bytes))));
+  }
+
+  /** A large snapshot is written in slices, and nothing may come between them. */
+  private void runAfterSnapshot(Runnable write) {
+    if (snapshotWrite == null) {
+      write.run();
+    } else {
+      var _ = snapshotWrite.addListener(_ -> write.run());
+    }
   }
 
   private void trackWrite(ChannelFuture written) {

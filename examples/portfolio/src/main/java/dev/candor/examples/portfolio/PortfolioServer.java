@@ -32,7 +32,7 @@ public final class PortfolioServer implements AutoCloseable {
       Pattern.compile("/pages/portfolio/([\\w-]{1,64})/([\\w-]{1,64})");
   private static final ObjectMapper JSON = new ObjectMapper();
 
-  /** Keeps the table current. The browser reconnects by itself, with {@code Last-Event-ID}. */
+  /** Keeps the table current. docs/browsers.md explains {@code watchKeys}. */
   private static final String LIVE_UPDATES =
       """
       <p id="status" role="status">connecting</p>
@@ -40,16 +40,49 @@ public final class PortfolioServer implements AutoCloseable {
         const rows = [...document.querySelectorAll("tr")];
         const query = new URLSearchParams(rows.map((row) => ["key", row.cells[0].textContent]));
         const showStatus = (text) => (document.getElementById("status").textContent = text);
-        const watch = new EventSource(`/_candor/watch?${query}`);
-        watch.addEventListener("snapshot", (event) => {
-          JSON.parse(event.data).entries.forEach((entry, index) => {
+        const showWarning = () => showStatus("stale");
+        function showEntries(entries) {
+          entries.forEach((entry, index) => {
             rows[index].cells[1].textContent = entry.value ?? "none";
             rows[index].cells[2].textContent = entry.version;
           });
           showStatus("live");
-        });
-        watch.addEventListener("stale", () => showStatus("stale"));
-        watch.addEventListener("error", () => showStatus("stale"));
+        }
+        function watchKeys(url) {
+          const watch = new EventSource(url);
+          let startMs, entries, timer;
+          const setTimer = (action, delayMs) => {
+            clearTimeout(timer);
+            timer = setTimeout(action, delayMs);
+          };
+          const reconnect = () => {
+            watch.close();
+            // After 1 s, no edge serves a version that the last snapshot had replaced.
+            setTimer(() => watchKeys(url), 1000 + Math.random() * 500);
+            showWarning();
+          };
+          setTimer(reconnect, 1000);
+          watch.addEventListener("open", () => {
+            startMs = Date.now();
+            setTimer(reconnect, 30000);
+          });
+          watch.addEventListener("snapshot", (event) => (entries = JSON.parse(event.data).entries));
+          watch.addEventListener("heartbeat", (event) => {
+            const currentAtMs = JSON.parse(event.data).current_at_ms;
+            startMs = Math.min(startMs, Date.now() - currentAtMs);
+            const remainingMs = startMs + currentAtMs + 1000 - Date.now();
+            if (remainingMs <= 0) return;
+            setTimer(reconnect, remainingMs);
+            if (entries) showEntries(entries);
+            entries = null;
+          });
+          watch.addEventListener("stale", () => {
+            setTimer(reconnect, 5000);
+            showWarning();
+          });
+          watch.addEventListener("error", reconnect);
+        }
+        watchKeys(`/_candor/watch?${query}`);
       </script>
       """;
 

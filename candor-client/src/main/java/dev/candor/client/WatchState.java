@@ -1,0 +1,147 @@
+package dev.candor.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the events of one connection prove (docs/browsers.md). It keeps only the latest snapshot.
+ * Times are milliseconds since the request was sent. Not thread-safe.
+ */
+final class WatchState {
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final long MAX_AGE_MILLIS = 1_000;
+
+  /** Twice the interval of an edge's comments. */
+  private static final long SILENCE_TIMEOUT_MILLIS = 1_000;
+
+  private static final long STALE_TIMEOUT_MILLIS = 2_000;
+
+  /** A longer time to connect and answer counts toward the age of every event. */
+  private static final long MAX_START_MILLIS = 1_000;
+
+  private final String request;
+  private ByteArrayOutputStream line = new ByteArrayOutputStream();
+  private String eventName = "";
+  private String eventData = "";
+
+  /** The time at which the edge's count of {@code current_at_ms} began. */
+  private long startMillis;
+
+  private long lastByteMillis;
+  private long staleSinceMillis;
+  private long freshUntilMillis;
+  private @Nullable String unconfirmedSnapshot;
+  private @Nullable String freshSnapshot;
+  private long changeCount;
+
+  /** Creates the state of a response whose head arrived at {@code nowMillis}. */
+  WatchState(String request, long nowMillis) {
+    this.request = request;
+    startMillis = Math.min(nowMillis, MAX_START_MILLIS);
+    lastByteMillis = nowMillis;
+    staleSinceMillis = nowMillis;
+  }
+
+  /**
+   * Takes the next part of the body.
+   *
+   * @throws IOException if an event is malformed
+   * @throws CandorException if the edge refuses the watch for good
+   */
+  void addBytes(byte[] bytes, long nowMillis) throws IOException {
+    lastByteMillis = nowMillis;
+    int lineStart = 0;
+    for (int index = 0; index < bytes.length; index++) {
+      if (bytes[index] == '\n') {
+        line.write(bytes, lineStart, index - lineStart);
+        addLine(line.toString(StandardCharsets.UTF_8), nowMillis);
+        line = new ByteArrayOutputStream();
+        lineStart = index + 1;
+      }
+    }
+    line.write(bytes, lineStart, bytes.length - lineStart);
+  }
+
+  /** Returns the JSON of the snapshot that is fresh until the deadline, or null if none is. */
+  @Nullable String getFreshSnapshot() {
+    return freshSnapshot;
+  }
+
+  /** Returns the number of confirmed snapshots and {@code stale} events. */
+  long getChangeCount() {
+    return changeCount;
+  }
+
+  /** Returns the time at which the watch must leave this connection, unless more events arrive. */
+  long getDeadlineMillis() {
+    if (freshSnapshot != null) {
+      return freshUntilMillis;
+    }
+    long silenceDeadlineMillis = lastByteMillis + SILENCE_TIMEOUT_MILLIS;
+    // On a slow link, the first snapshot may take any time to arrive.
+    return eventName.equals("snapshot") && unconfirmedSnapshot == null
+        ? silenceDeadlineMillis
+        : Math.min(silenceDeadlineMillis, staleSinceMillis + STALE_TIMEOUT_MILLIS);
+  }
+
+  private void addLine(String text, long nowMillis) throws IOException {
+    if (text.startsWith("event:")) {
+      eventName = text.substring("event:".length()).strip();
+    } else if (text.startsWith("data:")) {
+      eventData = text.substring("data:".length());
+    } else if (text.isBlank()) {
+      dispatchEvent(nowMillis);
+      eventName = "";
+      eventData = "";
+    }
+  }
+
+  private void dispatchEvent(long nowMillis) throws IOException {
+    switch (eventName) {
+      case "snapshot" -> {
+        staleSinceMillis = unconfirmedSnapshot == null ? nowMillis : staleSinceMillis;
+        unconfirmedSnapshot = eventData;
+      }
+      case "heartbeat" -> confirmSnapshot(parseNumber("current_at_ms"), nowMillis);
+      case "stale" -> {
+        // After any other status, another edge or a new token may succeed.
+        if (parseNumber("status") == 400) {
+          throw RequestExecutor.describeFailure(
+              request, 400, eventData.getBytes(StandardCharsets.UTF_8));
+        }
+        staleSinceMillis = freshSnapshot != null ? nowMillis : staleSinceMillis;
+        freshSnapshot = null;
+        unconfirmedSnapshot = null;
+        changeCount++;
+      }
+      default -> {}
+    }
+  }
+
+  private void confirmSnapshot(long currentAtMillis, long nowMillis) {
+    // No event arrives before the time that it names.
+    startMillis = Math.min(startMillis, nowMillis - currentAtMillis);
+    long expiryMillis = startMillis + currentAtMillis + MAX_AGE_MILLIS;
+    if (expiryMillis <= nowMillis) {
+      return;
+    }
+    freshUntilMillis = expiryMillis;
+    if (unconfirmedSnapshot != null) {
+      freshSnapshot = unconfirmedSnapshot;
+      unconfirmedSnapshot = null;
+      changeCount++;
+    }
+  }
+
+  private long parseNumber(String name) throws IOException {
+    JsonNode number = JSON.readTree(eventData).path(name);
+    if (!number.isIntegralNumber()) {
+      throw new IOException("the event " + eventName + " has no integer " + name);
+    }
+    return number.asLong();
+  }
+}

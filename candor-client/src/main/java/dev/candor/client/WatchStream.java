@@ -1,0 +1,163 @@
+package dev.candor.client;
+
+import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Flow;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection of a watch. The HTTP client's threads drain it, so a slow listener queues no
+ * events. Thread-safe.
+ */
+final class WatchStream implements HttpResponse.BodySubscriber<Void>, AutoCloseable {
+  private static final int MAX_PROBLEM_BYTES = 64 << 10;
+
+  private final long sentNanos = System.nanoTime();
+  private final String description;
+  private final long timeoutMillis;
+  private final ByteArrayOutputStream problem = new ByteArrayOutputStream();
+  private int status;
+
+  /** Null until the head of a 200 has arrived. */
+  private @Nullable WatchState state;
+
+  private Flow.@Nullable Subscription subscription;
+  private @Nullable Throwable failure;
+  private long seenChangeCount;
+  private boolean isClosed;
+
+  private WatchStream(HttpRequest request) {
+    description = request.method() + " " + request.uri();
+    timeoutMillis = request.timeout().orElseThrow().toMillis();
+  }
+
+  /** Sends {@code request}, which must have a timeout. */
+  static WatchStream open(HttpClient http, HttpRequest request) {
+    WatchStream stream = new WatchStream(request);
+    var _ =
+        http.sendAsync(request, stream::onHead)
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure != null) {
+                    stream.onError(failure);
+                  }
+                });
+    return stream;
+  }
+
+  /**
+   * Waits for a change, and returns the JSON of the fresh snapshot, or null if the edge has none.
+   *
+   * @throws IOException if the connection has ended, or has proved nothing for too long
+   * @throws CandorException if the edge refused the watch
+   */
+  synchronized @Nullable String awaitChange() throws IOException, InterruptedException {
+    while (failure == null) {
+      long remainingMillis =
+          (state == null ? timeoutMillis : state.getDeadlineMillis()) - getElapsedMillis();
+      if (remainingMillis <= 0) {
+        throw new HttpTimeoutException(description + ": no fresh snapshot");
+      }
+      if (state != null && state.getChangeCount() != seenChangeCount) {
+        seenChangeCount = state.getChangeCount();
+        return state.getFreshSnapshot();
+      }
+      wait(remainingMillis);
+    }
+    if (failure instanceof CandorException refusal) {
+      throw refusal;
+    }
+    throw new IOException(failure);
+  }
+
+  /**
+   * Closes the connection now, or when its body begins. Cancelling the exchange instead can lose a
+   * response that has just arrived, and {@link HttpClient#close} would wait for that forever.
+   */
+  @Override
+  public void close() {
+    Flow.Subscription started;
+    synchronized (this) {
+      isClosed = true;
+      started = subscription;
+    }
+    if (started != null) {
+      started.cancel();
+    }
+  }
+
+  /**
+   * Is complete at once, because {@link HttpClient#close} waits for it even after a cancellation.
+   */
+  @Override
+  public CompletionStage<Void> getBody() {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public void onSubscribe(Flow.Subscription started) {
+    boolean isCancelled;
+    synchronized (this) {
+      subscription = started;
+      isCancelled = isClosed;
+    }
+    if (isCancelled) {
+      started.cancel();
+    } else {
+      started.request(Long.MAX_VALUE);
+    }
+  }
+
+  @Override
+  public synchronized void onNext(List<ByteBuffer> buffers) {
+    try {
+      for (ByteBuffer buffer : buffers) {
+        byte[] bytes = new byte[buffer.remaining()];
+        buffer.get(bytes);
+        if (state != null) {
+          state.addBytes(bytes, getElapsedMillis());
+        } else if (problem.size() < MAX_PROBLEM_BYTES) {
+          problem.writeBytes(bytes);
+        }
+      }
+      notifyAll();
+    } catch (IOException | CandorException exception) {
+      onError(exception);
+    }
+  }
+
+  @Override
+  public synchronized void onError(Throwable cause) {
+    failure = failure == null ? cause : failure;
+    notifyAll();
+  }
+
+  @Override
+  public synchronized void onComplete() {
+    onError(
+        state != null
+            ? new EOFException(description + ": the stream ended")
+            : RequestExecutor.describeFailure(description, status, problem.toByteArray()));
+  }
+
+  private synchronized HttpResponse.BodySubscriber<Void> onHead(HttpResponse.ResponseInfo head) {
+    status = head.statusCode();
+    state = status == 200 ? new WatchState(description, getElapsedMillis()) : null;
+    notifyAll();
+    return this;
+  }
+
+  private long getElapsedMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sentNanos);
+  }
+}

@@ -1,0 +1,36 @@
+package dev.candor.client;
+
+import java.util.stream.IntStream;
+
+/**
+ * Covers a session's writes of unknown outcome. Only the origins know a key's shard, so the fence
+ * has a version of every shard: the last tick at which such a write can take effect. Thread-safe.
+ */
+final class WriteFence {
+  private VersionVector versions = VersionVector.EMPTY;
+
+  synchronized void raiseTo(long tick, int shardCount) {
+    versions =
+        versions.merge(
+            new VersionVector(
+                IntStream.range(0, shardCount)
+                    .mapToObj(shard -> new Version(shard, tick, Version.WHOLE_TICK_INDEX))
+                    .toList()));
+  }
+
+  /** Empties the fence once the session has the version of a write that {@code declared} it. */
+  synchronized void clearIfEqual(VersionVector declared) {
+    if (versions.equals(declared)) {
+      versions = VersionVector.EMPTY;
+    }
+  }
+
+  synchronized VersionVector getVersions() {
+    return versions;
+  }
+
+  /** Returns the fence's tick, or 0 if it is empty. */
+  synchronized long getTick() {
+    return versions.isEmpty() ? 0 : versions.versions().getFirst().tick();
+  }
+}

@@ -1,0 +1,90 @@
+package dev.candor.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class UnknownOutcomeTest {
+  @AutoClose private final ScriptedNode node = new ScriptedNode();
+  @AutoClose private final CandorClient client = configureClient().build();
+  private final Session session = client.openSession();
+
+  @Test
+  void nextWriteDependsOnTheLastPossibleTickOfEveryShard() {
+    node.addAnswer(504, "")
+        .addAnswer(401, "")
+        .addVersion(404, "0:7:0")
+        .addVersion(204, "1:60000:0");
+    assertThatThrownBy(() -> session.put("/price", "2"))
+        .isInstanceOf(OutcomeUnknownException.class);
+    long lastTick = TickRange.parse(getHeader(0, "Candor-Ticks")).maxTick();
+    String fence = "0:%1$d:999999999, 1:%1$d:999999999".formatted(lastTick);
+
+    assertThat(session.getVersions()).hasToString(fence);
+    session.get("/other");
+    session.put("/balance", "2");
+
+    assertThat(getHeader(2, "Candor-After")).isNull();
+    assertThat(getHeader(3, "Candor-After")).isEqualTo(fence);
+    assertThat(session.getVersions()).hasToString("0:7:0, 1:60000:0");
+  }
+
+  @Test
+  void continuedSessionWaitsForAFenceButNotForAnotherFutureVersion() {
+    String refusal = "{\"cause\":\"unknown_dependency\"}";
+    node.addAnswer(400, refusal).addAnswer(400, refusal).addVersion(204, "0:60000:0");
+
+    assertThatThrownBy(() -> client.openSession(VersionVector.parse("0:50000:0")).put("/a", "x"))
+        .isExactlyInstanceOf(CandorException.class);
+    assertThat(client.openSession(VersionVector.parse("0:50000:999999999")).put("/a", "x"))
+        .hasToString("0:60000:0");
+  }
+
+  @Test
+  void firstAttemptThatCanTakeEffectHasTheTicksOfTheShard() {
+    node.addVersion(204, "0:40000:0");
+    session.put("/a", "x");
+    assertThat(TickRange.parse(getHeader(0, "Candor-Ticks")).maxTick())
+        .isBetween(ScriptedNode.INITIAL_TICK, ScriptedNode.INITIAL_TICK + 10_000);
+  }
+
+  @Test
+  void failureOfTheTokenSupplierDoesNotHideAnUnansweredAttempt() {
+    node.addAnswer(504, "");
+    var failure = new IllegalStateException("the token service is unreachable");
+    try (CandorClient other =
+        configureClient()
+            .bearerTokenSupplier(
+                () -> {
+                  if (!node.requests.isEmpty()) {
+                    throw failure;
+                  }
+                  return "token";
+                })
+            .build()) {
+      assertThatThrownBy(() -> other.openSession().put("/a", "x"))
+          .isInstanceOf(OutcomeUnknownException.class)
+          .hasRootCause(failure);
+      assertThatThrownBy(() -> other.openSession().put("/a", "x")).isSameAs(failure);
+    }
+  }
+
+  @Test
+  void successWithoutAValidVersionIsAnUnknownOutcome() {
+    node.addAnswer(204, "").addVersion(204, "malformed");
+    assertThatThrownBy(() -> session.put("/a", "x")).isInstanceOf(OutcomeUnknownException.class);
+    assertThatThrownBy(() -> client.openSession().put("/a", "x"))
+        .isInstanceOf(OutcomeUnknownException.class);
+  }
+
+  private String getHeader(int requestIndex, String name) {
+    return node.requests.get(requestIndex).headers().getFirst(name);
+  }
+
+  private CandorClient.Builder configureClient() {
+    return CandorClient.builder().edges(List.of(node.getUrl())).origins(List.of(node.getUrl()));
+  }
+}

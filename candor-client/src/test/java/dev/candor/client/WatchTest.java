@@ -1,0 +1,104 @@
+package dev.candor.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(20)
+class WatchTest implements Watch.Listener {
+  private final BlockingQueue<HttpExchange> exchanges = new LinkedBlockingQueue<>();
+  private final BlockingQueue<String> events = new LinkedBlockingQueue<>();
+  private volatile Runnable snapshotAction = () -> {};
+
+  @AutoClose private final ScriptedNode edge = new ScriptedNode().addHandler(exchanges::add);
+
+  @AutoClose
+  private final CandorClient client = CandorClient.builder().edges(List.of(edge.getUrl())).build();
+
+  @Override
+  public void onSnapshot(Snapshot snapshot) {
+    events.add(snapshot.entries().getFirst().getText());
+    snapshotAction.run();
+  }
+
+  @Override
+  public void onStale() {
+    events.add("stale");
+  }
+
+  @Override
+  public void onFailure(CandorException failure) {
+    events.add("failure " + failure.getProblemCause());
+  }
+
+  @Test
+  void slowListenerGetsNoSnapshotThatExpiredWhileItRan() throws Exception {
+    var release = new CompletableFuture<Void>();
+    snapshotAction = release::join;
+    HttpExchange exchange = openWatch();
+    sendSnapshot(exchange, 1);
+    assertThat(events.take()).isEqualTo("1");
+    sendSnapshot(exchange, 2);
+    Thread.sleep(2_100);
+    release.complete(null);
+    assertThat(events.take()).isEqualTo("stale");
+  }
+
+  @Test
+  void transientExceptionOfTheListenerEndsTheWatch() throws Exception {
+    snapshotAction =
+        () -> {
+          Thread.currentThread().setUncaughtExceptionHandler((_, _) -> events.add("uncaught"));
+          throw new CandorException("a write of the listener failed", 503, null);
+        };
+    sendSnapshot(openWatch(), 1);
+    assertThat(List.of(events.take(), events.take())).containsExactly("1", "uncaught");
+  }
+
+  @Test
+  void oversizedEventEndsTheWatch() throws Exception {
+    sendText(openWatch(), "event: stale\ndata: {\"status\":400,\"cause\":\"event_too_large\"}\n\n");
+    assertThat(List.of(events.take(), events.take()))
+        .containsExactly("stale", "failure event_too_large");
+  }
+
+  @Test
+  void clientClosesAfterAWatchWasClosedBeforeItsResponse() throws Exception {
+    Watch watch = client.openSession().watchKeys(List.of("/a"), this);
+    HttpExchange exchange = exchanges.take();
+    watch.close();
+    exchange.sendResponseHeaders(200, 0);
+    exchange.getResponseBody().flush();
+    client.close();
+    assertThat(events).isEmpty();
+  }
+
+  private HttpExchange openWatch() throws IOException, InterruptedException {
+    client.openSession().watchKeys(List.of("/a"), this);
+    HttpExchange exchange = exchanges.take();
+    exchange.sendResponseHeaders(200, 0);
+    return exchange;
+  }
+
+  /** Every snapshot names one distant time, which the client maps to the arrival of the first. */
+  private static void sendSnapshot(HttpExchange exchange, int value) throws IOException {
+    String json =
+        "{\"entries\":[{\"key\":\"/a\",\"version\":\"0:%1$d:0\",\"value\":\"%1$d\"}]}"
+            .formatted(value);
+    sendText(exchange, WatchStateTest.formatSnapshot(json, 60_000));
+  }
+
+  private static void sendText(HttpExchange exchange, String text) throws IOException {
+    exchange.getResponseBody().write(text.getBytes(StandardCharsets.UTF_8));
+    exchange.getResponseBody().flush();
+  }
+}

@@ -1,0 +1,207 @@
+package dev.candor.server.edge.http;
+
+import static dev.candor.server.http.RawClient.formatHead;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.candor.client.Version;
+import dev.candor.core.cache.Entry;
+import dev.candor.core.causal.CausalState;
+import dev.candor.core.causal.ShardStream;
+import dev.candor.core.fill.Value;
+import dev.candor.core.lease.LeaseClock;
+import dev.candor.core.read.HitPath;
+import dev.candor.core.read.ReadRequest;
+import dev.candor.core.read.ReadResult;
+import dev.candor.server.access.AccessControl;
+import dev.candor.server.config.ConfigLoader;
+import dev.candor.server.edge.CaffeineEntryCache;
+import dev.candor.server.http.HttpHandler;
+import dev.candor.server.http.HttpOptions;
+import dev.candor.server.http.HttpServer;
+import dev.candor.server.http.Problem;
+import dev.candor.server.http.RawClient;
+import dev.candor.server.http.Responses;
+import dev.candor.server.http.TestServers;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Watches on a real port, with a fake clock and a scripted read rule. */
+@Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class WatchLoopTest implements EdgeReader {
+  private static final Version LOST_VERSION = new Version(0, 0, 1);
+  private static final Version FUTURE_VERSION = new Version(0, 9_000, 0);
+
+  @AutoClose private final TestServers servers = new TestServers();
+
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  private final AtomicLong nowMillis = new AtomicLong();
+  private final AtomicInteger futureReadCount = new AtomicInteger();
+  private final CausalState state = new CausalState(1, 0);
+  private final WatchSource source =
+      new WatchSource(
+          this,
+          new HitPath(state, new CaffeineEntryCache(1 << 20)),
+          state,
+          ConfigLoader.parse("{}").toTopology(),
+          new LeaseClock(() -> nowMillis.get() * 1_000_000, nowMillis::get));
+  private HttpServer server = startServer(new WatchHandler(source, AccessControl.OPEN, _ -> {}));
+
+  @AfterEach
+  void stopClient() {
+    http.shutdownNow();
+  }
+
+  @Override
+  public Entry findHit(String key, List<Version> after) {
+    if (key.equals("/defect")) {
+      throw new IllegalStateException("a scripted defect");
+    }
+    return null;
+  }
+
+  @Override
+  public void read(ReadRequest request, Executor executor, Consumer<ReadResult> callback) {
+    if (request.after().contains(FUTURE_VERSION)) {
+      futureReadCount.incrementAndGet();
+      return;
+    }
+    byte[] body = "x".repeat(200_000).getBytes(StandardCharsets.UTF_8);
+    ReadResult result =
+        request.after().contains(LOST_VERSION)
+            ? new ReadResult.Refused(ReadResult.Cause.LOST_VERSION, 0)
+            : new ReadResult.Served(
+                List.of(new Value(new Version(0, 5, 0), "", body)), ReadResult.Source.HIT);
+    executor.execute(() -> callback.accept(result));
+  }
+
+  @Test
+  void heartbeatsNameTheStampOfTheSnapshotAndRenewItBeforeItExpires() throws Exception {
+    setTimes(10_000, 9_600);
+    Iterator<String> lines = openWatch("/a", "");
+    assertThat(readEvent(lines)).isEqualTo(":");
+    assertThat(readEvent(lines)).startsWith("event: snapshot").endsWith("}]}");
+    assertThat(readEvent(lines)).isEqualTo("event: heartbeat|data: {\"current_at_ms\":-400}");
+
+    setTimes(10_200, 9_800);
+    assertThat(readEvent(lines)).isEqualTo("event: heartbeat|data: {\"current_at_ms\":-200}");
+
+    setTimes(11_000, 9_800);
+    assertThat(readEvent(lines)).startsWith("event: stale");
+    assertThat(readEvent(lines)).isEqualTo(":");
+    setTimes(11_500, 9_800);
+    assertThat(readEvent(lines)).isEqualTo(":");
+  }
+
+  @Test
+  void pipelinedWatchThatStartsInsideAPollDoesNotStopTheLoop() throws Exception {
+    var loop = new AtomicReference<WatchLoop>();
+    server =
+        startServer(
+            exchange -> {
+              loop.compareAndSet(null, new WatchLoop(source, exchange.getEventLoop()));
+              exchange.startResponse(Responses.create(HttpResponseStatus.OK));
+              Runnable tokenCheck =
+                  () -> {
+                    if (exchange.getPath().equals("/expired")) {
+                      throw Problem.createRefusal("invalid_token", "expired").toException();
+                    }
+                  };
+              loop.get()
+                  .addWatcher(
+                      new ReadRequest(List.of("/a"), List.of()),
+                      new Watcher(exchange, tokenCheck, 0));
+            });
+    RawClient client = servers.connectClient(server);
+    client.sendText(formatHead("GET /expired").repeat(3));
+    for (int index = 0; index < 3; index++) {
+      assertThat(client.readResponse().body()).contains("invalid_token");
+    }
+    assertSnapshotArrives();
+  }
+
+  @Test
+  void defectEndsOnlyTheWatchesOfItsGroup() throws Exception {
+    assertThat(servers.connectClient(server).sendRequest("GET /_candor/watch?key=/defect").body())
+        .contains("event: stale", "internal_error");
+    assertSnapshotArrives();
+  }
+
+  @Test
+  void watchesAfterAFutureTickDoNotTakeTheReadsOfOthers() throws Exception {
+    for (int index = 0; index < 260; index++) {
+      RawClient client = servers.connectClient(server);
+      client.sendText(
+          formatHead("GET /_candor/watch?key=/" + index, "Last-Event-ID: " + FUTURE_VERSION));
+      assertThat(client.readHead().status()).isEqualTo(200);
+    }
+    await().until(() -> futureReadCount.get() == 256);
+    assertSnapshotArrives();
+  }
+
+  @Test
+  void lostLastEventIdIsClearedAndTheStreamEnds() throws Exception {
+    Iterator<String> lines = openWatch("/a", LOST_VERSION.toString());
+    assertThat(readEvent(lines)).isEqualTo(":");
+    assertThat(readEvent(lines)).startsWith("event: stale|id:|").contains("lost_version");
+    assertThat(lines).isExhausted();
+  }
+
+  private void assertSnapshotArrives() throws IOException, InterruptedException {
+    Iterator<String> lines = openWatch("/other", "");
+    String event = readEvent(lines);
+    assertThat(event.equals(":") ? readEvent(lines) : event).startsWith("event: snapshot");
+  }
+
+  private HttpServer startServer(HttpHandler handler) {
+    return servers.startServer(HttpOptions.createDefault(), handler);
+  }
+
+  private Iterator<String> openWatch(String key, String lastEventId)
+      throws IOException, InterruptedException {
+    URI url =
+        URI.create(
+            "http://127.0.0.1:" + server.getAddress().getPort() + "/_candor/watch?key=" + key);
+    return http.send(
+            HttpRequest.newBuilder(url).header("Last-Event-ID", lastEventId).build(),
+            HttpResponse.BodyHandlers.ofLines())
+        .body()
+        .iterator();
+  }
+
+  /** Returns the lines of the next event, separated by {@code |}. */
+  private static String readEvent(Iterator<String> lines) {
+    StringBuilder event = new StringBuilder(lines.next());
+    for (String line = lines.next(); !line.isEmpty(); line = lines.next()) {
+      event.append('|').append(line);
+    }
+    return event.toString();
+  }
+
+  private void setTimes(long clockMillis, long leaseStampMillis)
+      throws ReflectiveOperationException {
+    Field stamp = ShardStream.class.getDeclaredField("stampNanos");
+    stamp.setAccessible(true);
+    stamp.setLong(state.getStream(0), leaseStampMillis * 1_000_000);
+    nowMillis.set(clockMillis);
+  }
+}

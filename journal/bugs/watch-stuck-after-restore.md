@@ -1,0 +1,13 @@
+# A browser's watch never resumed after a restore
+
+Found by a model that tested other systems' reported bugs and wrote none of the code.
+
+**Symptom.** `EventSource` sent a lost version as `Last-Event-ID` at every reconnection, and got only `stale`.
+
+**Cause.** The ID became a permanent `Candor-After`, and a script cannot clear it.
+
+**Fix.** After `lost_version` or `unknown_version`, such a watch ends with a `stale` event whose `id` is empty. An explicit `Candor-After` is still refused.
+
+**Test.** `WatchLoopTest.lostLastEventIdIsClearedAndTheStreamEnds`.
+
+**Cost.** None.
