@@ -31,11 +31,10 @@ The first 200 seeds had found none; 1,300 found two. `CommitCutTest` has both.
   renewal of the old leader then restored its open instant, so the inherited commits counted as older than every other.
   An edge now ignores a delta of a superseded epoch that brings no new tick. Wrong guess: that this seed had the first cause too.
 
-## The origin's clock is an assumption too
+## Wrong clocks
 
-The fleet audit stepped an origin's clock by a day, and counted 61 inverted snapshots although the databases agreed. An origin cannot tell which of the two clocks is wrong, so it marks its
-answers `Candor-Order: declared`. The promise now names that assumption, and the audit exempts only marked snapshots inside a clock step. Trusting the database instead was not built:
-a database clock that had been ahead would then freeze the running maximum.
+Snapshots under a wrong clock were first served with a mark, `Candor-Order: declared`. They are now
+[proven by stamps or refused](bugs/clock-offset-inverts-commit-order.md).
 
 ## Cost
 

@@ -149,7 +149,7 @@ tests:
   - name: databases whose clocks disagree
     interval: 15s
     input_series:
-      - {series: 'candor_edge_unordered_snapshots_total', values: 0+1x80}
+      - {series: 'candor_edge_refusals_total{cause="clock_skew"}', values: 0+1x80}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m

@@ -99,7 +99,7 @@ groups:
         annotations:
           summary: "An unlisted PostgreSQL standby of {{ $labels.instance }} has stopped replicating, so its shard is refused while idle."
       - alert: CandorCommitOrderLost
-        expr: sum(rate(candor_edge_unordered_snapshots_total[1m])) > 0
+        expr: sum(rate(candor_edge_refusals_total{cause="clock_skew"}[1m])) > 0
         labels: {severity: critical}
         annotations:
-          summary: "The PostgreSQL clocks disagree, so snapshots follow only declared dependencies."
+          summary: "The PostgreSQL clocks disagree, so snapshots of changing rows are refused."

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.bench.clock.RunClock;
 import dev.candor.checker.Event;
-import dev.candor.checker.HistoryWriter;
 import dev.candor.checker.Item;
 import dev.candor.checker.Promise;
 import dev.candor.checker.Read;
@@ -53,9 +52,6 @@ final class SqlWorkload implements AutoCloseable {
   private static final int WRITER_COUNT = 4;
   private static final int PGBENCH_CLIENT_COUNT = 2;
 
-  /** Where an audit that steps clocks records the snapshots that are exempt from commit order. */
-  private static final String DECLARED_ORDER_FILE = System.getProperty("audit.declared-order-file");
-
   private interface Step {
     void run(RandomGenerator random) throws Exception;
   }
@@ -83,9 +79,6 @@ final class SqlWorkload implements AutoCloseable {
   private volatile List<String> lastChain = List.of("/items/0", "/items/1");
 
   private volatile boolean isRunning = true;
-
-  /** Null without {@link #DECLARED_ORDER_FILE}. */
-  private HistoryWriter declaredOrderHistory;
 
   SqlWorkload(
       PostgresCluster cluster,
@@ -116,10 +109,7 @@ final class SqlWorkload implements AutoCloseable {
     writeClient = client.timeout(Duration.ofMillis(500)).build();
   }
 
-  void startLoops(Path directory, SplittableRandom seeds) throws IOException {
-    if (DECLARED_ORDER_FILE != null) {
-      declaredOrderHistory = new HistoryWriter(Path.of(DECLARED_ORDER_FILE));
-    }
+  void startLoops(Path directory, SplittableRandom seeds) {
     for (int index = 0; index < WRITER_COUNT; index++) {
       startLoop(seeds, this::writeChain);
     }
@@ -211,13 +201,6 @@ final class SqlWorkload implements AutoCloseable {
     isRunning = false;
     threads.close();
     writeClient.close();
-    if (declaredOrderHistory != null) {
-      try {
-        declaredOrderHistory.close();
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    }
   }
 
   private void startLoop(SplittableRandom seeds, Step step) {
@@ -397,11 +380,7 @@ final class SqlWorkload implements AutoCloseable {
               .map(entry -> Item.of(entry.key(), entry.version(), entry.body()))
               .toList();
     }
-    boolean isExempt =
-        declaredOrderHistory != null
-            && response.headers().allValues("Candor-Order").contains("declared");
-    Consumer<Event> destination = isExempt ? declaredOrderHistory : history;
-    destination.accept(
+    history.accept(
         new Read(
             edge.name(),
             invokedNanos,

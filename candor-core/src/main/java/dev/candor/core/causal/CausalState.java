@@ -5,6 +5,7 @@ import dev.candor.core.delta.Delta;
 import dev.candor.core.delta.KeySet;
 import dev.candor.core.lease.Stamps;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -85,6 +86,27 @@ public final class CausalState {
             && streams[shard].getLeaseAgeNanos(nowNanos) < nowNanos - arrivalNanos);
   }
 
+  /**
+   * Returns a tick of {@code shard} that has every database commit that returned before one of
+   * {@code versions} was committed on another shard. This needs no database's clock: a commit
+   * precedes its receipt, and a tick has every commit that returned before its stamp.
+   *
+   * @return 0 if there are no such commits; {@link Long#MAX_VALUE} until a stamp is late enough
+   */
+  public long findCommitOrderTick(int shard, List<Version> versions) {
+    long receivedNanos = Stamps.NONE;
+    for (Version version : versions) {
+      CommitTimeline other = streams[version.shard()].timeline;
+      if (other != null && version.shard() != shard) {
+        receivedNanos = Math.max(receivedNanos, other.stamps.findReceivedNanos(version.tick()));
+      }
+    }
+    CommitTimeline timeline = streams[shard].timeline;
+    return timeline == null || receivedNanos == Stamps.NONE
+        ? 0
+        : timeline.stamps.findTickStampedAfter(receivedNanos);
+  }
+
   /** Returns whether the store of the version's shard lacks it. Thread-safe. */
   public boolean isLost(Version version) {
     EpochChain chain = streams[version.shard()].getChain();
@@ -126,7 +148,7 @@ public final class CausalState {
     stream.recentDeltas.addInOrder(
         tick, hasNewTicks ? delta.keyIds() : KeySet.EMPTY, stampNanos, nowNanos);
     if (delta.commitTimes() != null) {
-      stream.addCommitTimes(delta, delta.commitTimes(), nowNanos);
+      stream.addCommitTimes(delta, delta.commitTimes(), stampNanos, nowNanos);
     }
     stream.advancedNanos = nowNanos;
     stream.publishReceived(tick, stampNanos);

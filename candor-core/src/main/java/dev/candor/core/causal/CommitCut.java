@@ -30,7 +30,7 @@ public final class CommitCut {
   public enum Status {
     WAITING,
     FOUND,
-    /** The clocks disagree, so only declared dependencies can order the snapshot. */
+    /** The clocks disagree, so instants cannot order the snapshot. */
     UNORDERED
   }
 
@@ -60,25 +60,28 @@ public final class CommitCut {
   /**
    * Returns whether all {@code shards} have closed the instants of the current {@code versions}.
    */
-  public static boolean areClosed(CausalState state, int[] shards, List<Version> versions) {
+  public static boolean areClosed(
+      CausalState state, int[] shards, List<Version> versions, long nowNanos) {
     long latest = 0;
     for (Version version : versions) {
       CommitTimeline timeline = state.getStream(version.shard()).timeline;
       latest = timeline == null ? latest : Math.max(latest, timeline.findInstant(version.tick()));
     }
     for (int shard : shards) {
-      CommitTimeline timeline = getTimeline(state, shard);
-      if (!timeline.isClockTrusted() || !timeline.isClosed(latest)) {
+      if (!getTimeline(state, shard).isClosed(latest)) {
         return false;
       }
     }
-    return true;
+    return !hasClockSkew(state, shards, nowNanos);
   }
 
   /** Continues the search with what the streams have received. */
   public Status advanceSearch(long nowNanos) {
+    if (hasClockSkew(state, shards, nowNanos)) {
+      return Status.UNORDERED;
+    }
     while (true) {
-      Status status = alignInstants(nowNanos);
+      Status status = alignInstants();
       if (status != Status.FOUND) {
         return status;
       }
@@ -90,6 +93,8 @@ public final class CommitCut {
       alignedTicks = ticks.clone();
       alignedNanos = nowNanos;
       if (roundCount > 1 && nowNanos - pursuitStartNanos > MAX_PURSUIT_NANOS) {
+        Arrays.stream(shards)
+            .forEach(shard -> getTimeline(state, shard).clock.recordContradiction(nowNanos));
         return Status.UNORDERED;
       }
       status = closeDependencies(nowNanos);
@@ -104,15 +109,25 @@ public final class CommitCut {
     return ticks[shard];
   }
 
-  private Status alignInstants(long nowNanos) {
+  private static boolean hasClockSkew(CausalState state, int[] shards, long nowNanos) {
+    for (int shard : shards) {
+      ClockEvidence clock = getTimeline(state, shard).clock;
+      for (int other : shards) {
+        if (clock.isAheadOf(getTimeline(state, other).clock, nowNanos)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private Status alignInstants() {
     raiseInstant();
     do {
       Status status = Status.FOUND;
       for (int shard : shards) {
         CommitTimeline timeline = getTimeline(state, shard);
-        if (!timeline.isClockTrusted() || timeline.isClockBehind(instant, nowNanos)) {
-          return Status.UNORDERED;
-        } else if (!timeline.isClosed(instant)
+        if (!timeline.isClosed(instant)
             || state.getStream(shard).getReceivedTick() < ticks[shard]) {
           status = Status.WAITING;
         } else {

@@ -3,7 +3,6 @@ package dev.candor.core.causal;
 import dev.candor.core.delta.CommitTimes;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.delta.Dependencies;
-import dev.candor.core.lease.Stamps;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
@@ -13,11 +12,11 @@ final class CommitTimeline {
   /** Longer than any read waits. */
   private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  /** A snapshot waits out a smaller offset between two databases' clocks. */
-  private static final long MAX_SKEW_MICROS = 100_000;
-
   /** The ticks {@code (fromTick, toTick]} depend on {@code dependencies}. */
   record Step(long fromTick, long toTick, Dependencies dependencies, long receivedNanos) {}
+
+  final ClockEvidence clock = new ClockEvidence();
+  final StampHistory stamps = new StampHistory();
 
   /** The first one starts at tick 0. */
   private final Deque<CommitTimes.Span> spans = new ArrayDeque<>();
@@ -25,9 +24,6 @@ final class CommitTimeline {
   private final Deque<Step> steps = new ArrayDeque<>();
   private long forgottenTick;
   private long openInstant;
-  private boolean isClockTrusted;
-  private long stampNanos = Stamps.NONE;
-  private long stampedInstant;
 
   /** Starts with the delta at which the stream is joined. */
   CommitTimeline(Delta delta, CommitTimes times) {
@@ -41,11 +37,7 @@ final class CommitTimeline {
       return;
     }
     openInstant = times.openInstant();
-    isClockTrusted = times.isClockTrusted();
-    if (delta.stampNanos() > stampNanos && openInstant != 0) {
-      stampNanos = delta.stampNanos();
-      stampedInstant = openInstant;
-    }
+    clock.addTimes(times, delta.stampNanos());
     for (CommitTimes.Span span : times.spans()) {
       if (span.toTick() > Math.max(receivedTick, spans.getLast().toTick())) {
         spans.add(spans.getLast().sharesInstant(span) ? spans.removeLast().join(span) : span);
@@ -62,16 +54,6 @@ final class CommitTimeline {
       oldest = oldest.join(spans.removeFirst());
     }
     spans.addFirst(oldest);
-  }
-
-  boolean isClockTrusted() {
-    return isClockTrusted;
-  }
-
-  /** Returns whether the database's clock is provably far from reaching {@code pastInstant}. */
-  boolean isClockBehind(long pastInstant, long nowNanos) {
-    return pastInstant - stampedInstant
-        > ((nowNanos - stampNanos) / 1_000 + MAX_SKEW_MICROS) / CommitTimes.INSTANT_MICROS;
   }
 
   /** Returns whether every commit through {@code instant} has been received. */

@@ -177,13 +177,14 @@ public final class ShardStream {
     currentEpoch = chain.getCurrentEpoch();
   }
 
-  void addCommitTimes(Delta delta, CommitTimes times, long nowNanos) {
+  void addCommitTimes(Delta delta, CommitTimes times, long newStampNanos, long nowNanos) {
     CommitTimeline current = timeline;
     if (current == null || receivedTick == 0) {
       current = new CommitTimeline(delta, times);
       timeline = current;
     }
     current.addDelta(delta, times, receivedTick, nowNanos);
+    current.stamps.addSample(Math.max(receivedTick, delta.toTick()), newStampNanos, nowNanos);
   }
 
   void publishReceived(long tick, long newStampNanos) {

@@ -12,10 +12,10 @@ import org.jspecify.annotations.Nullable;
  * a period of {@link #INSTANT_MICROS} since 1970, so all shards share the boundaries.
  *
  * @param openInstant every commit of an earlier instant is sealed; 0 before a leader's first fence
- * @param isClockTrusted whether the database's clock agrees with its origin's
+ * @param clockOffset the offset of the database's clock from its origin's
  * @param spans the ticks that stored commits, in order
  */
-public record CommitTimes(long openInstant, boolean isClockTrusted, List<Span> spans) {
+public record CommitTimes(long openInstant, ClockOffset clockOffset, List<Span> spans) {
   public static final long INSTANT_MICROS = 25_000;
 
   /** A merge joins older spans. Only a snapshot that arrived before them could cut between them. */
@@ -39,7 +39,7 @@ public record CommitTimes(long openInstant, boolean isClockTrusted, List<Span> s
 
   /** Returns these times with one span for the whole history through {@code tick}. */
   public CommitTimes withoutHistory(long tick) {
-    return new CommitTimes(openInstant, isClockTrusted, List.of(new Span(0, tick, 0, openInstant)));
+    return new CommitTimes(openInstant, clockOffset, List.of(new Span(0, tick, 0, openInstant)));
   }
 
   /** Returns null if the last delta has no times. */
@@ -65,13 +65,13 @@ public record CommitTimes(long openInstant, boolean isClockTrusted, List<Span> s
     while (spans.size() > MAX_SPAN_COUNT) {
       spans.addFirst(spans.removeFirst().join(spans.removeFirst()));
     }
-    return new CommitTimes(last.openInstant, last.isClockTrusted, List.copyOf(spans));
+    return new CommitTimes(last.openInstant, last.clockOffset, List.copyOf(spans));
   }
 
   /** Ticks follow the wall clock roughly, so an instant is sent as its difference from one. */
   void encode(WireWriter writer, long toTick) {
-    writer.writeSignedVarLong(
-        2 * (openInstant - estimateInstant(toTick)) + (isClockTrusted ? 1 : 0));
+    writer.writeSignedVarLong(openInstant - estimateInstant(toTick));
+    clockOffset.encode(writer);
     writer.writeList(
         spans,
         (span, output) -> {
@@ -83,11 +83,10 @@ public record CommitTimes(long openInstant, boolean isClockTrusted, List<Span> s
   }
 
   static CommitTimes decode(WireReader reader, long toTick) {
-    long header = reader.readSignedVarLong();
-    long openInstant = (header >> 1) + estimateInstant(toTick);
+    long openInstant = reader.readSignedVarLong() + estimateInstant(toTick);
     return new CommitTimes(
         openInstant,
-        (header & 1) == 1,
+        ClockOffset.decode(reader),
         reader.readList(
             input -> {
               long endTick = toTick - input.readVarLong(toTick);

@@ -81,7 +81,7 @@ public record Delta(
     return 32
         + keyIds.getEncodedBytes()
         + 3 * dependencies.size()
-        + (commitTimes == null ? 0 : 24 + 8 * commitTimes.spans().size());
+        + (commitTimes == null ? 0 : 36 + 8 * commitTimes.spans().size());
   }
 
   /** Returns an estimate of the retained heap, with compressed references. */
@@ -89,6 +89,6 @@ public record Delta(
     return 176
         + keyIds.estimateHeapBytes()
         + Integer.BYTES * dependencies.size()
-        + (commitTimes == null ? 0 : 56 + 52 * commitTimes.spans().size());
+        + (commitTimes == null ? 0 : 88 + 52 * commitTimes.spans().size());
   }
 }

@@ -111,7 +111,9 @@ final class DeltaQueue implements DeltaSink {
             if (isOlder && target.getReceivedTick(delta.shard()) == 0) {
               return;
             }
-            long acceptNanos = outcome == Outcome.JOINED ? nowNanos : applyNanos;
+            // applyNanos can precede the delta's arrival, and commit order needs a later time.
+            long acceptNanos =
+                outcome == Outcome.JOINED ? nowNanos : Math.max(nowNanos, applyNanos);
             if (target.acceptDelta(delta, acceptNanos) == Outcome.UNKNOWN_EPOCH) {
               divergedShards.set(delta.shard());
             }

@@ -1,6 +1,7 @@
 package dev.candor.core.edge;
 
 import dev.candor.client.Version;
+import dev.candor.client.VersionVector;
 import dev.candor.core.cache.Entry;
 import dev.candor.core.cache.EntryStore;
 import dev.candor.core.causal.CausalState;
@@ -30,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>Once the streams cover {@code Candor-After}, each key gets its required tick. A snapshot
  *       raises those ticks to the applied vector, which is causally closed, and if its shards
- *       follow databases, further to a {@link CommitCut}.
+ *       follow databases, further to a {@link CommitCut}. If their clocks disagree, each version
+ *       must instead stay current until a stamp after the receipt of the others.
  *   <li>Each key needs a version that was current at its tick, or, in a plain read, after it.
  *   <li>The answer leaves when each version is applied, and the stamp of the last tick at which it
  *       was current is fresh. If that stamp is too old, the read starts again.
@@ -162,7 +164,7 @@ final class PendingRead {
         return new ReadResult.Refused(ReadResult.Cause.LOST_VERSION, version.shard());
       }
     }
-    cause = ReadResult.Cause.TIMEOUT;
+    cause = isUnordered ? ReadResult.Cause.CLOCK_SKEW : ReadResult.Cause.TIMEOUT;
     if (phase == Phase.CHOOSE_TICKS && (nowNanos < retryNanos || !chooseTicks(nowNanos))) {
       return null;
     }
@@ -180,10 +182,31 @@ final class PendingRead {
       return null;
     }
     if (isBlocked(input -> !isFresh(input, nowNanos))) {
-      phase = Phase.CHOOSE_TICKS;
-      return advance(nowNanos);
+      return restartRead(nowNanos);
     }
-    return createAnswer();
+    return isUnordered ? proveCommitOrder(nowNanos) : createAnswer();
+  }
+
+  private @Nullable ReadResult restartRead(long nowNanos) {
+    phase = Phase.CHOOSE_TICKS;
+    return advance(nowNanos);
+  }
+
+  /** Answers once stamps prove the order, and starts again if a key changes before that. */
+  private @Nullable ReadResult proveCommitOrder(long nowNanos) {
+    List<Version> versions = new VersionVector(listVersions()).versions();
+    boolean isProven = true;
+    for (Input input : inputs) {
+      long throughTick = context.store.getCurrentThrough(getEntry(input));
+      if (throughTick < state.findCommitOrderTick(input.shard, versions)) {
+        if (throughTick < input.stream.getReceivedTick()) {
+          return restartRead(nowNanos);
+        }
+        blockingShard = input.shard;
+        isProven = false;
+      }
+    }
+    return isProven ? createAnswer() : null;
   }
 
   private boolean chooseTicks(long nowNanos) {
@@ -209,8 +232,7 @@ final class PendingRead {
       }
     }
     cut = null;
-    isUnordered = false;
-    if (isSnapshot() && inputs.getFirst().stream.hasDatabase()) {
+    if (isSnapshot() && inputs.stream().anyMatch(input -> input.stream.hasDatabase())) {
       databaseShards =
           inputs.stream()
               .mapToInt(input -> input.shard)
@@ -234,10 +256,11 @@ final class PendingRead {
       }
     }
     return databaseShards.length < 2
-        || CommitCut.areClosed(
-            state,
-            databaseShards,
-            inputs.stream().map(input -> getEntry(input).getVersion()).toList());
+        || CommitCut.areClosed(state, databaseShards, listVersions(), nowNanos);
+  }
+
+  private List<Version> listVersions() {
+    return inputs.stream().map(input -> getEntry(input).getVersion()).toList();
   }
 
   private boolean closeSnapshot(long nowNanos) {
@@ -362,7 +385,7 @@ final class PendingRead {
     }
     List<Value> values = new ArrayList<>(inputs.size());
     inputs.forEach(input -> values.add(getEntry(input).getValue()));
-    return new ReadResult.Served(values, source, isUnordered);
+    return new ReadResult.Served(values, source);
   }
 
   private static Entry getEntry(Input input) {

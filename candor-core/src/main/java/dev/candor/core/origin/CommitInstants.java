@@ -75,13 +75,13 @@ final class CommitInstants {
             : getLatestInstant();
     return isFirst && openInstant != 0
         ? describeHistory(toTick)
-        : new CommitTimes(openInstant, authority.isClockTrusted(), spans);
+        : new CommitTimes(openInstant, authority.getClockOffset(), spans);
   }
 
   /** Returns the times of a delta that ends at the sealed {@code tick}, and may start anywhere. */
   @Nullable CommitTimes describeHistory(long tick) {
     return authority.hasDatabase()
-        ? new CommitTimes(openInstant, authority.isClockTrusted(), List.of()).withoutHistory(tick)
+        ? new CommitTimes(openInstant, authority.getClockOffset(), List.of()).withoutHistory(tick)
         : null;
   }
 

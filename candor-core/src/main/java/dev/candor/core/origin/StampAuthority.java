@@ -1,5 +1,7 @@
 package dev.candor.core.origin;
 
+import dev.candor.core.delta.ClockOffset;
+
 /** Proves that no other process has acknowledged a write that this origin has not sealed. */
 public interface StampAuthority {
   /** A single copy is the only process that acknowledges writes. */
@@ -29,10 +31,8 @@ public interface StampAuthority {
     return 0;
   }
 
-  /**
-   * Returns whether the source's clock is close enough to order its commits among other shards'.
-   */
-  default boolean isClockTrusted() {
-    return true;
+  /** Returns the offset of the source's clock from this origin's wall clock. */
+  default ClockOffset getClockOffset() {
+    return ClockOffset.ZERO;
   }
 }

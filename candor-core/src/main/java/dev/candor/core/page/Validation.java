@@ -11,7 +11,9 @@ import dev.candor.core.read.ReadResult;
 import dev.candor.core.region.FetchRequest;
 import dev.candor.core.region.FillStatus;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +57,18 @@ final class Validation {
       return PurgeKeys.isPathKey(dependency.key());
     }
 
+    boolean isInput() {
+      return !PurgeKeys.isPurgeKey(dependency.key());
+    }
+
+    /** Returns whether the key had another version than the page shows at its tick. */
+    boolean isForeign() {
+      return entry != null
+          && isInput()
+          && !isChanged()
+          && !entry.getVersion().equals(dependency.version());
+    }
+
     boolean isChanged() {
       return entry != null && entry.getVersion().tick() > dependency.throughTick();
     }
@@ -91,6 +105,7 @@ final class Validation {
       lookups.add(
           new Lookup(dependency, context.environment().topology().getShard(dependency.key())));
     }
+    hasPastTicks = dependencies.stream().allMatch(dependency -> dependency.joinedTick() == 0);
   }
 
   Verdict advance(long nowNanos) {
@@ -108,7 +123,11 @@ final class Validation {
       if (isBlocked(Validation::isUnresolved)) {
         lookups.forEach(lookup -> fetchEntry(lookup, nowNanos));
       } else if (awaitApplied(nowNanos)) {
-        return raisePastTicks() ? advance(nowNanos) : Verdict.CURRENT;
+        if (hasPastTicks) {
+          return Verdict.CURRENT;
+        } else if (raisePastTicks()) {
+          return advance(nowNanos);
+        }
       }
     }
     return cause == ReadResult.Cause.TIMEOUT && nowNanos < deadlineNanos
@@ -130,6 +149,11 @@ final class Validation {
     return hasFetched;
   }
 
+  /** Returns whether an input of a superseded page has a version that its key did not have here. */
+  boolean hasForeignInput() {
+    return lookups.stream().anyMatch(Lookup::isForeign);
+  }
+
   /** Returns whether a dependency names a tick that its live shard has not reached. */
   boolean hasUnknownVersion(long nowNanos) {
     for (Lookup lookup : lookups) {
@@ -146,7 +170,7 @@ final class Validation {
   VersionVector getVersions() {
     List<Version> versions = new ArrayList<>();
     for (Lookup lookup : lookups) {
-      if (!PurgeKeys.isPurgeKey(lookup.dependency.key())) {
+      if (lookup.isInput()) {
         versions.add(lookup.dependency.version());
       } else if (lookup.entry != null && !lookup.isChanged() && !lookup.isPath()) {
         versions.add(lookup.entry.getVersion());
@@ -180,24 +204,46 @@ final class Validation {
   }
 
   /**
-   * Makes a page that joins snapshots consistent, and returns whether a key needs another lookup.
-   * The past of an applied version is below both its own tick and the applied vector.
+   * Makes a page that joins snapshots consistent, or returns false if that needs a later stamp. The
+   * past of an applied version is below both its own tick and the applied vector.
    */
   private boolean raisePastTicks() {
-    if (hasPastTicks) {
-      return false;
-    }
-    hasPastTicks = true;
-    boolean isRaised = false;
-    for (Lookup lookup : lookups) {
-      long pastTick = Math.min(lookup.dependency.joinedTick(), state.getAppliedTick(lookup.shard));
-      if (pastTick > getLookupTick(lookup)) {
-        lookup.pastTick = pastTick;
-        lookup.entry = null;
-        isRaised = true;
+    Map<Long, List<Version>> versionsByJoinedTick = new HashMap<>();
+    long[] pastTicks = new long[lookups.size()];
+    for (int index = 0; index < pastTicks.length; index++) {
+      Lookup lookup = lookups.get(index);
+      long joinedTick = lookup.dependency.joinedTick();
+      List<Version> joined =
+          versionsByJoinedTick.computeIfAbsent(joinedTick, this::listInputVersions);
+      pastTicks[index] =
+          Math.max(
+              Math.min(joinedTick, state.getAppliedTick(lookup.shard)),
+              state.findCommitOrderTick(lookup.shard, joined));
+      if (pastTicks[index] == Long.MAX_VALUE) {
+        blockingShard = lookup.shard;
+        return false;
       }
     }
-    return isRaised;
+    for (int index = 0; index < pastTicks.length; index++) {
+      Lookup lookup = lookups.get(index);
+      if (pastTicks[index] > getLookupTick(lookup)) {
+        lookup.pastTick = pastTicks[index];
+        lookup.entry = null;
+      }
+    }
+    hasPastTicks = true;
+    return true;
+  }
+
+  /** Returns the highest version per shard of the inputs that were written by {@code maxTick}. */
+  private List<Version> listInputVersions(long maxTick) {
+    return new VersionVector(
+            lookups.stream()
+                .filter(Lookup::isInput)
+                .map(lookup -> lookup.dependency.version())
+                .filter(version -> version.tick() > 0 && version.tick() <= maxTick)
+                .toList())
+        .versions();
   }
 
   private long getRequiredTick(Lookup lookup) {
@@ -220,7 +266,8 @@ final class Validation {
   }
 
   private boolean isSuperseded(Lookup lookup) {
-    return lookup.isChanged() && getRequiredTick(lookup) > lookup.dependency.throughTick();
+    return lookup.isForeign()
+        || (lookup.isChanged() && getRequiredTick(lookup) > lookup.dependency.throughTick());
   }
 
   private void findEntry(Lookup lookup, long nowNanos) {

@@ -26,7 +26,9 @@ public sealed interface ReadResult {
         "Candor-After names a write that its shard's store lacks: restart that origin on its current data directory, or begin a new session"),
     ROW_WITHHELD("the key's database row cannot be served"),
     INTERNAL_ERROR("the read failed unexpectedly; the node's log has the stack trace"),
-    OVERLOADED("the limit on waiting reads or on origin fills is reached");
+    OVERLOADED("the limit on waiting reads or on origin fills is reached"),
+    CLOCK_SKEW(
+        "the clocks of the PostgreSQL databases or their origins disagree, and the rows change too often to prove their commit order without clocks; candor_postgres_clock_offset_seconds shows the offsets");
 
     private final String description;
 
@@ -39,15 +41,8 @@ public sealed interface ReadResult {
     }
   }
 
-  /**
-   * One value for each requested key, in request order. {@code isUnordered} marks a snapshot that
-   * ignores commit times, because the clocks of its databases disagree.
-   */
-  record Served(List<Value> values, Source source, boolean isUnordered) implements ReadResult {
-    public Served(List<Value> values, Source source) {
-      this(values, source, false);
-    }
-  }
+  /** One value for each requested key, in request order. */
+  record Served(List<Value> values, Source source) implements ReadResult {}
 
   /** A refusal, with a shard that the read was waiting for. */
   record Refused(Cause cause, int shard, String description) implements ReadResult {

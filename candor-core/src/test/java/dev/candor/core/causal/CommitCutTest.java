@@ -2,6 +2,7 @@ package dev.candor.core.causal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.candor.core.delta.ClockOffset;
 import dev.candor.core.delta.CommitTimes;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.delta.Dependencies;
@@ -34,7 +35,12 @@ class CommitCutTest {
   void joinStreams() {
     for (int shard = 0; shard < 3; shard++) {
       receiver.acceptChain(shard, new EpochChain(1, List.of(FIRST_EPOCH)), getNowNanos());
-      receiveDelta(shard, 1, 1_000, Dependencies.NONE, new CommitTimes(instant, true, List.of()));
+      receiveDelta(
+          shard,
+          1,
+          1_000,
+          Dependencies.NONE,
+          new CommitTimes(instant, ClockOffset.ZERO, List.of()));
     }
   }
 
@@ -68,10 +74,15 @@ class CommitCutTest {
     receiver.acceptChain(
         0, new EpochChain(1, List.of(FIRST_EPOCH, new EpochChain.Link(2, 1_500, 0))), 0);
     receiveDelta(
-        0, 2, 1_500, Dependencies.NONE, new CommitTimes(0, true, List.of()).withoutHistory(1_500));
+        0,
+        2,
+        1_500,
+        Dependencies.NONE,
+        new CommitTimes(0, ClockOffset.ZERO, List.of()).withoutHistory(1_500));
     instant += 10;
     receiveCommit(1, 1_250, Dependencies.NONE);
-    receiveDelta(0, 1, 1_500, Dependencies.NONE, new CommitTimes(instant, true, List.of()));
+    receiveDelta(
+        0, 1, 1_500, Dependencies.NONE, new CommitTimes(instant, ClockOffset.ZERO, List.of()));
 
     assertThat(new CommitCut(state, new int[] {0, 1}).advanceSearch(getNowNanos()))
         .isEqualTo(CommitCut.Status.WAITING);
@@ -80,7 +91,8 @@ class CommitCutTest {
   /** Receives one commit of the previous instant. */
   private void receiveCommit(int shard, long tick, Dependencies dependencies) {
     var span = new CommitTimes.Span(tick - 1, tick, instant - 1, instant - 1);
-    receiveDelta(shard, 1, tick, dependencies, new CommitTimes(instant, true, List.of(span)));
+    receiveDelta(
+        shard, 1, tick, dependencies, new CommitTimes(instant, ClockOffset.ZERO, List.of(span)));
   }
 
   private void receiveDelta(

@@ -21,7 +21,7 @@ class CommitTimesTest {
     }
     Delta delta = createDelta(0, INSTANT);
     assertThat(encodeDelta(delta).length - encodeDelta(delta.withCommitTimes(null)).length)
-        .isLessThanOrEqualTo(7);
+        .isLessThanOrEqualTo(10);
   }
 
   @Test
@@ -51,7 +51,7 @@ class CommitTimesTest {
         0,
         new CommitTimes(
             instant,
-            index % 2 == 0,
+            new ClockOffset(-index, 300 - 100L * index),
             List.of(new CommitTimes.Span(toTick - 1, toTick, instant, instant))));
   }
 

@@ -1,19 +1,35 @@
 package dev.candor.server.postgres;
 
+import dev.candor.core.delta.ClockOffset;
 import dev.candor.core.delta.CommitTimes;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
+import org.jspecify.annotations.Nullable;
 
-/** Converts commit timestamps to instants, and compares the database's clock with this host's. */
+/**
+ * Converts commit timestamps to instants, and compares the database's clock with this host's.
+ * Thread-safe.
+ */
 final class DatabaseClock {
-  private static final long MAX_OFFSET_MICROS = 100_000;
+  /** A sample counts for one to two periods: longer than a lease can hide a misdated commit. */
+  private static final long PERIOD_MICROS = 2_000_000;
+
+  /** The most that one sample advances a period, so that no clock step or stall ends it. */
+  private static final long MAX_SAMPLE_INTERVAL_MICROS = 250_000;
 
   /** The WAL counts from the year 2000. */
   private static final long WAL_EPOCH_MICROS = 946_684_800_000_000L;
 
   private final InstantSource wallClock;
-  private volatile long offsetMicros;
+  private @Nullable ClockOffset lastSample;
+  private long lastSampleMicros;
+  private long periodAgeMicros;
+  private ClockOffset periodOffset = ClockOffset.ZERO;
+
+  /** Covers this period and the previous one. */
+  private ClockOffset recentOffset = ClockOffset.ZERO;
+
   private long latestCommitMicros;
 
   DatabaseClock(InstantSource wallClock) {
@@ -22,34 +38,55 @@ final class DatabaseClock {
 
   /**
    * Returns the instant of the stream's next commit: the running maximum of the timestamps, which
-   * the WAL has out of order. The limit keeps a clock that was ahead from freezing that maximum.
+   * the WAL has out of order. The maximum is limited to the database's present time, so that a
+   * clock that was ahead does not freeze it.
    */
-  long assignInstant(long walMicros) {
-    latestCommitMicros =
-        Math.min(
-            Math.max(latestCommitMicros, walMicros + WAL_EPOCH_MICROS),
-            readLocalMicros() + MAX_OFFSET_MICROS);
+  synchronized long assignInstant(long walMicros) {
+    long commitMicros = walMicros + WAL_EPOCH_MICROS;
+    if (lastSample != null) {
+      long localMicros = readLocalMicros();
+      // A commit can show a forward step before the next fence does.
+      addBounds(new ClockOffset(commitMicros - localMicros, Long.MAX_VALUE));
+      latestCommitMicros =
+          Math.min(
+              latestCommitMicros,
+              localMicros + lastSample.maxMicros() + CommitTimes.INSTANT_MICROS);
+    }
+    latestCommitMicros = Math.max(latestCommitMicros, commitMicros);
     return latestCommitMicros / CommitTimes.INSTANT_MICROS;
   }
 
   /** Records a reading of the database's clock from after the local {@code sentMicros}. */
-  void recordSample(long sentMicros, long databaseMicros) {
-    offsetMicros =
-        databaseMicros < sentMicros
-            ? databaseMicros - sentMicros
-            : Math.max(0, databaseMicros - readLocalMicros());
+  synchronized void recordSample(long sentMicros, long databaseMicros) {
+    var sample = new ClockOffset(databaseMicros - readLocalMicros(), databaseMicros - sentMicros);
+    periodAgeMicros += Math.clamp(sentMicros - lastSampleMicros, 0, MAX_SAMPLE_INTERVAL_MICROS);
+    if (lastSample == null || periodAgeMicros >= PERIOD_MICROS) {
+      recentOffset = lastSample == null ? sample : periodOffset;
+      periodOffset = sample;
+      periodAgeMicros = 0;
+    }
+    addBounds(sample);
+    lastSample = sample;
+    lastSampleMicros = sentMicros;
   }
 
   /** Returns how far the database's clock is provably ahead, or if negative behind. */
-  long getOffsetMicros() {
-    return offsetMicros;
+  synchronized long getOffsetMicros() {
+    return lastSample == null
+        ? 0
+        : Math.min(lastSample.maxMicros(), Math.max(0, lastSample.minMicros()));
   }
 
-  boolean isTrusted() {
-    return Math.abs(offsetMicros) <= MAX_OFFSET_MICROS;
+  synchronized ClockOffset getRecentOffset() {
+    return recentOffset;
   }
 
   long readLocalMicros() {
     return ChronoUnit.MICROS.between(Instant.EPOCH, wallClock.instant());
+  }
+
+  private void addBounds(ClockOffset bounds) {
+    periodOffset = periodOffset.intersect(bounds);
+    recentOffset = recentOffset.intersect(bounds);
   }
 }

@@ -1,6 +1,7 @@
 package dev.candor.server.postgres;
 
 import dev.candor.client.Version;
+import dev.candor.core.delta.ClockOffset;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.origin.StampAuthority;
 import dev.candor.server.http.Problem;
@@ -62,8 +63,8 @@ final class FenceAuthority implements StampAuthority {
   }
 
   @Override
-  public boolean isClockTrusted() {
-    return databaseClock.isTrusted();
+  public ClockOffset getClockOffset() {
+    return databaseClock.getRecentOffset();
   }
 
   DatabaseClock getDatabaseClock() {

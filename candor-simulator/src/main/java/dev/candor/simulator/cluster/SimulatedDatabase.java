@@ -1,6 +1,7 @@
 package dev.candor.simulator.cluster;
 
 import dev.candor.client.Version;
+import dev.candor.core.delta.ClockOffset;
 import dev.candor.core.delta.CommitTimes;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.origin.Change;
@@ -33,6 +34,7 @@ public final class SimulatedDatabase {
   private final long decodingNanos;
   private final List<Commit> log = new ArrayList<>();
   private long clockOffsetNanos;
+  private ClockOffset measuredOffset = ClockOffset.ZERO;
 
   SimulatedDatabase(Scheduler scheduler, SimulatedDisk disk, long decodingNanos) {
     this.scheduler = scheduler;
@@ -53,6 +55,11 @@ public final class SimulatedDatabase {
   /** Steps the clock without the origin noticing, as when both share a host. */
   public void stepClock(long offsetNanos) {
     clockOffsetNanos += offsetNanos;
+  }
+
+  /** Sets the offset that the origin measures between this clock and its own. */
+  public void setMeasuredOffset(ClockOffset offset) {
+    measuredOffset = offset;
   }
 
   /** Follows the log until {@code host} is killed, and returns the authority of that term. */
@@ -110,6 +117,11 @@ public final class SimulatedDatabase {
     @Override
     public long getFenceInstant() {
       return completedFence.instant;
+    }
+
+    @Override
+    public ClockOffset getClockOffset() {
+      return measuredOffset;
     }
 
     void poll(long nowNanos) {

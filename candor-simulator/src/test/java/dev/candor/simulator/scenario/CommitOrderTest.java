@@ -8,12 +8,14 @@ import dev.candor.checker.CheckReport;
 import dev.candor.checker.HistoryChecker;
 import dev.candor.checker.Promise;
 import dev.candor.client.Version;
+import dev.candor.core.delta.ClockOffset;
 import dev.candor.core.edge.EdgeSettings;
 import dev.candor.core.origin.Change;
 import dev.candor.core.read.ReadRequest;
 import dev.candor.core.read.ReadResult;
 import dev.candor.simulator.cluster.Cluster;
 import dev.candor.simulator.cluster.ClusterSpec;
+import dev.candor.simulator.cluster.SimulatedDatabase;
 import dev.candor.simulator.cluster.SimulatedEdge;
 import dev.candor.simulator.engine.CpuCosts;
 import dev.candor.simulator.engine.Geography;
@@ -23,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -31,7 +34,7 @@ class CommitOrderTest {
   private static final int SNAPSHOT_COUNT = 500;
 
   private final HistoryChecker checker = new HistoryChecker();
-  private int unorderedCount;
+  private int refusedCount;
 
   @ParameterizedTest
   @CsvSource({"1, NONE, false", "2, MIXED, true", "3, LAG, false", "4, FAILOVER, false"})
@@ -45,33 +48,48 @@ class CommitOrderTest {
   @ParameterizedTest
   @CsvSource({"1, 1, 0", "2, 12, 0", "3, 60, 0", "4, 3, 30"})
   void snapshotsFollowCommitTime(long seed, long commitMillis, int dependentPercent) {
-    CheckReport report = runWorkload(seed, commitMillis, dependentPercent, 0);
+    CheckReport report = runWorkload(seed, commitMillis, dependentPercent, 0, 0);
     assertThat(report.violations()).isEmpty();
     assertThat(report.getCheckedCount(Promise.COMMIT_ORDER)).isGreaterThan(SNAPSHOT_COUNT / 2);
-    assertThat(unorderedCount).isZero();
+    assertThat(refusedCount).isZero();
+  }
+
+  /** An offset of 0 stands for an origin that shares its database's wrong clock. */
+  @ParameterizedTest
+  @CsvSource({
+    "5, 3600000, 0",
+    "6, -3600000, 0",
+    "7, 600, 0",
+    "8, -200, 0",
+    "9, 60, 60",
+    "10, -5, -5"
+  })
+  void provenSkewRefusesOnlyWhatStampsCannotOrder(long seed, long stepMillis, long offsetMillis) {
+    CheckReport report = runWorkload(seed, 1, 30, stepMillis, offsetMillis);
+    assertThat(report.violations()).isEmpty();
+    assertThat(refusedCount).isPositive();
+  }
+
+  @Test
+  void wrongOriginClockRefusesNothingIfStampsExcludeItsOffset() {
+    assertThat(runWorkload(11, 1, 30, 0, -86_400_000).violations()).isEmpty();
+    assertThat(refusedCount).isZero();
   }
 
   /** The inversions also show that the checker detects them. */
-  @ParameterizedTest
-  @CsvSource({
-    "5, 3600000, true",
-    "6, -3600000, true",
-    "7, 600, true",
-    "8, -200, false",
-    "9, 60, false"
-  })
-  void steppedClockRefusesNothingAndKeepsDeclaredDependencies(
-      long seed, long stepMillis, boolean isDetectable) {
-    CheckReport report = runWorkload(seed, 1, 30, stepMillis);
-    assertThat(report.violations())
+  @Test
+  void unmeasuredSkewKeepsDeclaredDependencies() {
+    assertThat(runWorkload(9, 1, 30, 60, 0).violations())
         .isNotEmpty()
         .allMatch(violation -> violation.promise() == Promise.COMMIT_ORDER);
-    assertThat(unorderedCount).isGreaterThanOrEqualTo(isDetectable ? 100 : 0);
   }
 
-  /** Commits each millisecond to one of 12 keys, and requires every snapshot to be served. */
+  /**
+   * Commits each millisecond to one of 12 keys. The first database's clock steps by {@code
+   * stepMillis}, and its origin then measures {@code offsetMillis}.
+   */
   private CheckReport runWorkload(
-      long seed, long commitMillis, int dependentPercent, long stepMillis) {
+      long seed, long commitMillis, int dependentPercent, long stepMillis, long offsetMillis) {
     SplittableRandom random = new SplittableRandom(seed);
     Cluster cluster =
         new Cluster(
@@ -91,13 +109,14 @@ class CommitOrderTest {
     Scheduler scheduler = cluster.getScheduler();
     scheduler.runFor(10 * SECOND);
     RecordingClient client = new RecordingClient(cluster, checker);
-    client.requireAvailability();
     List<String> keys = IntStream.range(0, 12).mapToObj(index -> "/rows/" + index).toList();
     List<Version> sealedVersions = new ArrayList<>();
     List<Long> latencies = new ArrayList<>();
-    for (int millis = 0; latencies.size() < SNAPSHOT_COUNT; millis++) {
+    for (int millis = 0; latencies.size() + refusedCount < SNAPSHOT_COUNT; millis++) {
       if (millis == 2_500) {
-        cluster.getShards().getFirst().getDatabase().stepClock(stepMillis * MILLISECOND);
+        SimulatedDatabase database = cluster.getShards().getFirst().getDatabase();
+        database.stepClock(stepMillis * MILLISECOND);
+        database.setMeasuredOffset(new ClockOffset(1_000 * offsetMillis, 1_000 * offsetMillis));
       }
       byte[] body = Integer.toString(millis).getBytes(StandardCharsets.UTF_8);
       List<Version> after =
@@ -120,12 +139,7 @@ class CommitOrderTest {
                 .mapToObj(keys::get)
                 .toList();
         client.readThrough(
-            (request, callback) ->
-                edge.readKeys(
-                    request,
-                    callback.andThen(
-                        result ->
-                            unorderedCount += ((ReadResult.Served) result).isUnordered() ? 1 : 0)),
+            (request, callback) -> edge.readKeys(request, callback.andThen(this::countRefusal)),
             edge,
             new ReadRequest(inputs, List.of()),
             _ -> {
@@ -138,13 +152,20 @@ class CommitOrderTest {
     }
     latencies.sort(null);
     System.out.printf(
-        "%d ms commits, %d%% dependent, step of %d ms: simulated snapshot p50 %d ms, p99 %d ms; %d marked%n",
+        "%d ms commits, %d%% dependent, step of %d ms: simulated snapshot p50 %d ms, p99 %d ms; %d refused%n",
         commitMillis,
         dependentPercent,
         stepMillis,
-        latencies.get(SNAPSHOT_COUNT / 2),
-        latencies.get(SNAPSHOT_COUNT * 99 / 100),
-        unorderedCount);
+        latencies.get(latencies.size() / 2),
+        latencies.get(latencies.size() * 99 / 100),
+        refusedCount);
     return checker.check();
+  }
+
+  private void countRefusal(ReadResult result) {
+    if (result instanceof ReadResult.Refused refused) {
+      assertThat(refused.cause()).isEqualTo(ReadResult.Cause.CLOCK_SKEW);
+      refusedCount++;
+    }
   }
 }

@@ -237,10 +237,6 @@ public final class EdgeHandler implements HttpHandler {
     if (served.values().stream().mapToLong(Value::getBodyLength).sum() > HttpExchange.SLICE_BYTES) {
       served.values().stream().map(ValueResponses::getBody).forEach(exchange::retainBody);
     }
-    if (served.isUnordered()) {
-      head.headers().set("Candor-Order", "declared");
-      metrics.recordUnorderedSnapshot();
-    }
     metrics.recordServed(served.source());
     exchange.respond(head, new SnapshotBody(keys, served.values()));
   }

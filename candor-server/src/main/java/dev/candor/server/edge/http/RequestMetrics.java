@@ -16,7 +16,6 @@ public final class RequestMetrics {
   private final Map<ReadResult.Source, CounterDataPoint> servedBySource;
   private final Map<ReadResult.Cause, CounterDataPoint> refusedByCause;
   private final CounterDataPoint refused;
-  private final Counter unorderedSnapshots;
 
   RequestMetrics(PrometheusRegistry registry) {
     Counter requests =
@@ -27,20 +26,11 @@ public final class RequestMetrics {
             registry, "candor_edge_refusals_total", "Refused reads by cause.", "cause");
     servedBySource = createSeries(requests, ReadResult.Source.class);
     refusedByCause = createSeries(refusals, ReadResult.Cause.class);
-    unorderedSnapshots =
-        Meters.registerCounter(
-            registry,
-            "candor_edge_unordered_snapshots_total",
-            "Snapshots that ignored commit times, because the databases' clocks disagree.");
     refused = requests.labelValues("refused");
   }
 
   public void recordServed(ReadResult.Source source) {
     Objects.requireNonNull(servedBySource.get(source)).inc();
-  }
-
-  void recordUnorderedSnapshot() {
-    unorderedSnapshots.inc();
   }
 
   public void recordRefused(ReadResult.Cause cause) {
