@@ -15,6 +15,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Iterator;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.LongSupplier;
 import javax.net.ssl.SSLHandshakeException;
 
 /** Sends requests to admin ports. */
@@ -34,8 +40,9 @@ public final class AdminClient {
   public JsonNode fetchDocument(String pathAndQuery) throws IOException, InterruptedException {
     for (Iterator<URI> urls = target.resolveUrls(TargetOptions.Port.ADMIN).iterator(); ; ) {
       try {
-        return sendRequest(
-            HttpRequest.newBuilder(urls.next().resolve(pathAndQuery)).timeout(target.timeout));
+        return readDocument(
+            openResponse(
+                HttpRequest.newBuilder(urls.next().resolve(pathAndQuery)).timeout(target.timeout)));
       } catch (IOException e) {
         if (!urls.hasNext()) {
           throw e;
@@ -51,18 +58,66 @@ public final class AdminClient {
    */
   public JsonNode sendRequest(HttpRequest.Builder builder)
       throws IOException, InterruptedException {
-    return readDocument(openResponse(builder));
+    return runUntilSilence(
+        builder.build().uri(), () -> readDocument(openResponse(builder)), () -> 0);
   }
 
-  /** Streams the body at {@code url} into the existing {@code file}, however long that takes. */
+  /**
+   * Streams the body at {@code url} into the existing, empty {@code file}, for as long as it grows.
+   */
   public void downloadFile(URI url, Path file) throws IOException, InterruptedException {
+    var _ = runUntilSilence(url, () -> copyBody(url, file), file.toFile()::length);
+  }
+
+  /**
+   * Runs a request of any duration. Within each timeout, {@code receivedBytes} must grow, or while
+   * it is 0, the node must answer a health check.
+   */
+  private <T> T runUntilSilence(URI url, Callable<T> request, LongSupplier receivedBytes)
+      throws IOException, InterruptedException {
+    FutureTask<T> task = new FutureTask<>(request);
+    Thread.startVirtualThread(task);
+    try {
+      for (long previousBytes = 0; ; ) {
+        try {
+          return task.get(target.timeout.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (TimeoutException _) {
+          long byteCount = receivedBytes.getAsLong();
+          if ((byteCount == 0 ? !isAnswering(url) : byteCount == previousBytes) && !task.isDone()) {
+            throw new IOException(url + " did not answer for " + target.timeout.toMillis() + " ms");
+          }
+          previousBytes = byteCount;
+        }
+      }
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof RuntimeException cause) {
+        throw cause;
+      }
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
+    } finally {
+      task.cancel(true);
+    }
+  }
+
+  private boolean isAnswering(URI url) throws InterruptedException {
+    try {
+      client.send(
+          HttpRequest.newBuilder(url.resolve("/healthz")).HEAD().timeout(target.timeout).build(),
+          HttpResponse.BodyHandlers.discarding());
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private long copyBody(URI url, Path file) throws IOException, InterruptedException {
     HttpResponse<InputStream> response = openResponse(HttpRequest.newBuilder(url));
     if (response.statusCode() != 200) {
       throw new CommandException(url + " sent no file: " + readDocument(response));
     }
     try (InputStream body = response.body();
         OutputStream output = Files.newOutputStream(file, StandardOpenOption.WRITE)) {
-      body.transferTo(output);
+      return body.transferTo(output);
     }
   }
 

@@ -38,6 +38,7 @@ public final class StoreCommand {
     URI url = resolveOrigin(target).resolve(StoreAdmin.BACKUP_PATH);
     Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
     Path partial = Files.createTempFile(directory, "candor-backup", ".partial");
+    partial.toFile().deleteOnExit();
     try {
       new AdminClient(target).downloadFile(url, partial);
       DataDirectory.sync(partial);
