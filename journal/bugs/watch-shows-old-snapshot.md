@@ -10,6 +10,8 @@ Found by a model that tested the clients, the example and the load balancers and
 
 The client maps the edge's count to its own clock by the connection's fastest message, and allows that at most 1 s. Counting from the request would be exact, but would include the handshakes, so a distant client would never see a fresh snapshot. Clock drift ends in a reconnection, which starts a new count.
 
+The load balancers' settings are unchanged. Send buffers of 64 KiB only cut the delay on a 512 kbit/s link from 17 s to under 6 s, and would limit every other response.
+
 **Test.** `WatchStateTest`, `WatchTest`, `WatchLoopTest` and `BrowserClientIT.portfolioPageUpdatesAndTurnsStaleInAPartitionOrPause`.
 
 **Cost.** One more write of about 50 bytes per snapshot. With a lease over 100 ms old, heartbeats are more frequent: 3 a second at 300 ms, and 20 at most. A Java client that needs over about 1.4 s to connect, or a browser that needs over 1 s, reports stale. Scripts that ignore `heartbeat` keep working, without the check.

@@ -50,13 +50,14 @@ public final class PortfolioServer implements AutoCloseable {
         }
         function watchKeys(url) {
           const watch = new EventSource(url);
-          let startMs, entries, timer;
+          let startMs, received, confirmed, timer;
           const setTimer = (action, delayMs) => {
             clearTimeout(timer);
             timer = setTimeout(action, delayMs);
           };
           const reconnect = () => {
             watch.close();
+            confirmed = null;
             // After 1 s, no edge serves a version that the last snapshot had replaced.
             setTimer(() => watchKeys(url), 1000 + Math.random() * 500);
             showWarning();
@@ -66,17 +67,22 @@ public final class PortfolioServer implements AutoCloseable {
             startMs = Date.now();
             setTimer(reconnect, 30000);
           });
-          watch.addEventListener("snapshot", (event) => (entries = JSON.parse(event.data).entries));
+          watch.addEventListener("snapshot", (event) => (received = JSON.parse(event.data).entries));
           watch.addEventListener("heartbeat", (event) => {
             const currentAtMs = JSON.parse(event.data).current_at_ms;
             startMs = Math.min(startMs, Date.now() - currentAtMs);
             const remainingMs = startMs + currentAtMs + 1000 - Date.now();
             if (remainingMs <= 0) return;
             setTimer(reconnect, remainingMs);
-            if (entries) showEntries(entries);
-            entries = null;
+            [confirmed, received] = [received ?? confirmed, null];
+            // Of the snapshots that arrive together, only the last is shown.
+            setTimeout(() => {
+              if (confirmed) showEntries(confirmed);
+              confirmed = null;
+            });
           });
           watch.addEventListener("stale", () => {
+            confirmed = null;
             setTimer(reconnect, 5000);
             showWarning();
           });
