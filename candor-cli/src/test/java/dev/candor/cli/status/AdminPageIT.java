@@ -144,6 +144,37 @@ class AdminPageIT {
     browser.awaitElementCount("#regions rect.silent", 0);
   }
 
+  @Test
+  void datesAnExplanationAndDropsAReportFromBeforeASilence() {
+    openPage("edge-0-0");
+    browser.awaitText("#legend", "square-root scale");
+    browser.evaluateExpression("key.value = '/a', explain.requestSubmit()");
+    browser.awaitPattern("#explanation", "^At \\d\\d:\\d\\d:\\d\\d, miss: ");
+
+    // Holds one report until a heartbeat has failed and a later one has succeeded.
+    Object summary =
+        browser.evaluateExpression(
+            """
+            new Promise((resolve) => {
+              const send = fetch;
+              const resumed = Promise.withResolvers();
+              let reportCount = 0, heartbeatCount = 0;
+              fetch = async (path, options) => {
+                if (path === "healthz" && reportCount > 0 && ++heartbeatCount === 1) throw new Error();
+                if (heartbeatCount === 3) resumed.resolve();
+                if (path === "cluster" && ++reportCount === 1) {
+                  const report = await (await send(path)).json();
+                  await resumed.promise;
+                  return Response.json({ ...report, summary: "outdated" });
+                }
+                if (reportCount === 2) resolve(health.textContent);
+                return send(path, options);
+              };
+            })""");
+    assertThat(summary).isNotEqualTo("outdated");
+    browser.awaitText("#health", "Healthy");
+  }
+
   private static int countMembers(String edge) throws IOException {
     String status = cluster.getAdmin(cluster.getNode(edge), "/status").body();
     return Json.MAPPER.readTree(status).get("member_count").asInt();

@@ -128,10 +128,12 @@ class LargeClusterStatusIT {
                 shard,
                 replica == 0,
                 1,
-                "");
+                "",
+                false);
         if (shard != 51 || replica != 2) {
           answers.add(
-              new NodeSummary(origin.name(), origin.region(), address, null, origin, List.of(), 0));
+              new NodeSummary(
+                  origin.name(), origin.region(), address, null, origin, List.of(), 0, List.of()));
         }
       }
     }
@@ -157,7 +159,14 @@ class LargeClusterStatusIT {
             isLapsed ? 5_000 : 30.0 + 9 * region,
             10);
     return new NodeSummary(
-        edge.name(), "region-" + region, address, edge, null, List.of(), region == 8 ? 20 : 0);
+        edge.name(),
+        "region-" + region,
+        address,
+        edge,
+        null,
+        List.of(),
+        region == 8 ? 20 : 0,
+        List.of());
   }
 
   private static byte[] readAsset(String name) throws IOException {

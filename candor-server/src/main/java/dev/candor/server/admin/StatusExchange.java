@@ -12,16 +12,20 @@ import dev.candor.server.status.CrashLog;
 import dev.candor.server.status.NodeReport;
 import dev.candor.server.status.NodeSummary;
 import dev.candor.server.status.RegionDirectory;
+import dev.candor.server.status.RegionMemory;
 import dev.candor.server.status.ReportBuilder;
 import dev.candor.server.status.StatusRound;
 import dev.candor.server.transport.MeshTransport;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +41,9 @@ final class StatusExchange implements StateMachine {
   /** An edge that has run for less is not expected to have its leases. */
   private static final long STARTUP_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** The first members of a region keep a {@link RegionMemory}. Every round asks them. */
+  private static final int REMEMBERING_EDGE_COUNT = 2;
+
   private final StateMachine delegate;
   private final MeshTransport transport;
   private final Topology topology;
@@ -44,11 +51,14 @@ final class StatusExchange implements StateMachine {
   private final long startNanos;
   private final @Nullable CrashLog crashLog;
   private final RegionDirectory regionDirectory = new RegionDirectory();
+  private final RegionMemory regionMemory;
+  private final BooleanSupplier isRemembering;
 
   /** At an edge, the origins whose {@link RegionDirectory} may list it. */
   private final Set<Address> contactedOrigins = new HashSet<>();
 
   private int queuedConversionCount;
+  private boolean isDeparting;
   private @Nullable StatusRound round;
 
   StatusExchange(NodeContext context, ManagedNode node, LongFunction<NodeReport> ownReport) {
@@ -58,6 +68,15 @@ final class StatusExchange implements StateMachine {
     this.ownReport = ownReport;
     startNanos = context.clock().readNanos();
     crashLog = node.findMembership().map(CrashLog::new).orElse(null);
+    Peer self = context.self();
+    regionMemory = new RegionMemory(transport, topology, self.region(), startNanos);
+    isRemembering =
+        () ->
+            !isDeparting
+                && node.findMembership().stream()
+                    .flatMap(membership -> membership.getLiveMembers().stream())
+                    .limit(REMEMBERING_EDGE_COUNT)
+                    .anyMatch(member -> member.address().equals(self.address()));
   }
 
   /** Starts a round, or joins the one in progress. */
@@ -79,6 +98,7 @@ final class StatusExchange implements StateMachine {
 
   /** Tells the origins that this edge stops on purpose. */
   void announceDeparture() {
+    isDeparting = true;
     contactedOrigins.forEach(origin -> transport.send(origin, new StatusMessage.Departure()));
   }
 
@@ -102,7 +122,9 @@ final class StatusExchange implements StateMachine {
           convertOnWorker(
               () -> Json.MAPPER.readValue(response.json(), NodeSummary.class),
               summary -> {
-                if (round != null) {
+                if (response.requestId() == RegionMemory.REQUEST_ID) {
+                  regionMemory.addAnswer(summary, nowNanos);
+                } else if (round != null) {
                   round.addAnswer(response.requestId(), summary, nowNanos);
                 }
               });
@@ -115,6 +137,7 @@ final class StatusExchange implements StateMachine {
   public long poll(long nowNanos) {
     if (crashLog != null) {
       crashLog.poll(nowNanos);
+      regionMemory.poll(isRemembering, nowNanos);
     }
     return Math.min(round == null ? Long.MAX_VALUE : round.poll(nowNanos), delegate.poll(nowNanos));
   }
@@ -123,12 +146,21 @@ final class StatusExchange implements StateMachine {
     NodeReport report = ownReport.apply(nowNanos);
     boolean isStarting = nowNanos - startNanos < STARTUP_NANOS;
     return crashLog == null
-        ? NodeSummary.create(report, isStarting, regionDirectory.listContacts(nowNanos), 0)
+        ? NodeSummary.create(
+            report,
+            isStarting,
+            regionDirectory.listContacts(nowNanos),
+            0,
+            regionDirectory.listDepartedRegions())
         : NodeSummary.create(
             report,
             isStarting,
-            crashLog.listContacts(includesMembers, nowNanos),
-            crashLog.getCrashCount());
+            Stream.concat(
+                    crashLog.listContacts(includesMembers, nowNanos).stream(),
+                    regionMemory.listContacts(nowNanos).stream())
+                .toList(),
+            crashLog.getCrashCount(),
+            List.of());
   }
 
   private <T> void convertOnWorker(Callable<T> conversion, Consumer<T> continuation) {

@@ -64,13 +64,18 @@ public record ClusterReport(
     boolean isRefusing() {
       return !isStarting && !lapsedShards.isEmpty();
     }
+
+    Edge asStarted() {
+      return new Edge(
+          name, address, state, false, memberCount, lapsedShards, leaseAgeMillis, lagMillis);
+    }
   }
 
   /**
    * A shard.
    *
    * @param leader the name of the leader, or null if none answered
-   * @param isServing whether that leader is ready
+   * @param isServing whether that leader is ready and takes writes, or is silent but renews leases
    * @param lapsedEdgeCount the edges that answered and have no lease of it
    */
   public record Shard(
@@ -92,7 +97,8 @@ public record ClusterReport(
       int shard,
       boolean leader,
       long sealedTick,
-      String problem) {}
+      String problem,
+      boolean refusesWrites) {}
 
   /**
    * A node that did not answer.

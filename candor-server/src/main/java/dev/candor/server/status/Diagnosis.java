@@ -37,7 +37,7 @@ final class Diagnosis {
       List<Unreachable> unreachable) {
     this.regions = regions;
     this.unreachable = unreachable;
-    if (isCutOff(reporter, origins)) {
+    if (isCutOff(reporter, origins) && shards.stream().noneMatch(Shard::isServing)) {
       headlines.add(reporter.region() + " is cut off, or everything else is down");
       addFinding(
           Health.FAILING,
@@ -47,7 +47,10 @@ final class Diagnosis {
       return;
     }
     List<Integer> unservedShards = listShards(shards, shard -> !shard.isServing());
-    addHeadline("no leader of", "shard", listShards(shards, shard -> shard.leader() == null));
+    addHeadline(
+        "no leader of",
+        "shard",
+        listShards(shards, shard -> shard.leader() == null && !shard.isServing()));
     addHeadline(
         "refusals by the leader of",
         "shard",
@@ -116,7 +119,13 @@ final class Diagnosis {
             ? ""
             : ". No answer from "
                 + formatList("", silent.stream().map(Diagnosis::getReplicaName).toList());
-    if (shard.leader() == null) {
+    if (shard.leader() == null && shard.isServing()) {
+      addFinding(
+          Health.DEGRADED,
+          "Shard %d renews leases, but this node does not reach its leader%s"
+              .formatted(shard.shard(), silence),
+          silent);
+    } else if (shard.leader() == null) {
       addFinding(
           Health.FAILING,
           "Shard %d has no leader that answers, and is refused at %s%s"

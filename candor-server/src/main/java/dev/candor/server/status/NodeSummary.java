@@ -9,8 +9,10 @@ import org.jspecify.annotations.Nullable;
  * A node's answer to a status request. Either {@code edge} or {@code origin} is set.
  *
  * @param contacts at an origin, some edges of each region that it has heard from. At an edge, the
- *     members of its region that seem to be down, and on request some of the others
+ *     members of its region that seem to be down, on request some of the others, and those of its
+ *     {@link RegionMemory}
  * @param crashCount the crashed members, of which {@code contacts} may have only some
+ * @param departedRegions at an origin, the regions that were stopped on purpose
  */
 public record NodeSummary(
     String name,
@@ -19,9 +21,14 @@ public record NodeSummary(
     ClusterReport.@Nullable Edge edge,
     ClusterReport.@Nullable Origin origin,
     List<Contact> contacts,
-    int crashCount) {
+    int crashCount,
+    List<String> departedRegions) {
   public static NodeSummary create(
-      NodeReport report, boolean isStarting, List<Contact> contacts, int crashCount) {
+      NodeReport report,
+      boolean isStarting,
+      List<Contact> contacts,
+      int crashCount,
+      List<String> departedRegions) {
     return new NodeSummary(
         report.name(),
         report.region(),
@@ -29,7 +36,8 @@ public record NodeSummary(
         report.isEdge() ? summarizeEdge(report, isStarting) : null,
         report.isEdge() ? null : summarizeOrigin(report),
         contacts,
-        crashCount);
+        crashCount,
+        departedRegions);
   }
 
   private static ClusterReport.Origin summarizeOrigin(NodeReport report) {
@@ -42,7 +50,8 @@ public record NodeSummary(
         shard.shard(),
         shard.serving() || report.details().getOrDefault("leader", false).equals(true),
         shard.receivedTick(),
-        Objects.toString(report.details().get("problem"), ""));
+        Objects.toString(report.details().get("problem"), ""),
+        report.details().getOrDefault("refuses_writes", false).equals(true));
   }
 
   private static ClusterReport.Edge summarizeEdge(NodeReport report, boolean isStarting) {

@@ -12,9 +12,9 @@ import java.util.concurrent.TimeUnit;
  * to every leader, so this finds regions without seeds, and still names one that is cut off.
  */
 public final class RegionDirectory {
-  private static final int MAX_REGION_COUNT = 256;
+  static final int MAX_REGION_COUNT = 256;
   private static final int CONTACTS_PER_REGION = 3;
-  private static final long RETENTION_NANOS = TimeUnit.DAYS.toNanos(1);
+  static final long RETENTION_NANOS = TimeUnit.DAYS.toNanos(1);
   private static final long REPLACEMENT_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final class Sender {
@@ -72,6 +72,14 @@ public final class RegionDirectory {
             sender ->
                 Contact.create(
                     sender.peer, TimeUnit.NANOSECONDS.toMillis(nowNanos - sender.lastMessageNanos)))
+        .toList();
+  }
+
+  /** Lists the regions whose known edges were all stopped on purpose. */
+  public List<String> listDepartedRegions() {
+    return sendersByRegion.entrySet().stream()
+        .filter(region -> region.getValue().stream().allMatch(sender -> sender.hasLeft))
+        .map(Map.Entry::getKey)
         .toList();
   }
 

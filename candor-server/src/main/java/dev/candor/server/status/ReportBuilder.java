@@ -83,10 +83,14 @@ public final class ReportBuilder {
   private Region summarizeRegion(String name) {
     List<NodeSummary> members =
         answers.stream().filter(answer -> answer.region().equals(name)).toList();
+    // A starting edge is excused only while another one can serve the region's reads.
+    boolean hasStartedEdge =
+        members.stream().anyMatch(member -> member.edge() != null && !member.edge().isStarting());
     List<Edge> edges =
         members.stream()
             .map(NodeSummary::edge)
             .filter(Objects::nonNull)
+            .map(edge -> hasStartedEdge ? edge : edge.asStarted())
             .sorted(
                 Comparator.comparingInt((Edge edge) -> -edge.lapsedShards().size())
                     .thenComparing(edge -> !hasHighLeaseAge(edge))
@@ -140,8 +144,14 @@ public final class ReportBuilder {
     Optional<Origin> leading =
         replicas.stream().filter(Origin::leader).max(Comparator.comparing(ReportBuilder::isReady));
     String leader = leading.map(Origin::name).orElse(null);
-    boolean isServing = leading.filter(ReportBuilder::isReady).isPresent();
     int replicaCount = topology.origins().get(shard).size();
+    boolean hasSilentLeader =
+        leader == null
+            && replicas.size() < replicaCount
+            && edges.stream().anyMatch(edge -> !edge.lapsedShards().contains(shard));
+    boolean isServing =
+        hasSilentLeader
+            || leading.filter(origin -> isReady(origin) && !origin.refusesWrites()).isPresent();
     int lapsedCount =
         (int)
             edges.stream()
@@ -152,9 +162,11 @@ public final class ReportBuilder {
     if (!isServing || lapsedCount > 0) {
       health = Health.FAILING;
       state =
-          replicas.isEmpty()
-              ? "no answer"
-              : leader == null ? "no leader" : isServing ? "leases lapsed" : "leader refuses";
+          isServing
+              ? "leases lapsed"
+              : replicas.isEmpty() ? "no answer" : leader == null ? "no leader" : "leader refuses";
+    } else if (hasSilentLeader) {
+      state = "leader not reached";
     } else if (replicas.size() < replicaCount) {
       state = "replica down";
     } else if (replicas.stream().anyMatch(Diagnosis::needsAttention)) {

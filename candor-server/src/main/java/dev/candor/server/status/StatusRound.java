@@ -29,7 +29,10 @@ public final class StatusRound {
   private static final int MAX_ENTRY_POINTS_PER_REGION = 8;
   private static final int MAX_SUSPECTS_PER_REGION = 2 * CrashLog.MAX_LISTED_COUNT;
 
-  /** After a longer time between rounds, a node's last answer says little about its failure. */
+  /** An older answer says too little about when a node failed. */
+  private static final long MAX_DATING_AGE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** After a longer time between rounds, a silent node may have answered in between. */
   private static final long MEMORY_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   /** Separates the request IDs of consecutive rounds. */
@@ -66,6 +69,12 @@ public final class StatusRound {
     int entryPointCount;
     long latestMessageNanos = Stamps.NONE;
     boolean hasAnswered;
+    boolean isReportedDeparted;
+
+    /** An origin's contact outweighs another's report of a departure; an edge's copy does not. */
+    boolean isSilent() {
+      return !hasAnswered && !(isReportedDeparted && latestMessageNanos == Stamps.NONE);
+    }
   }
 
   private final long firstRequestId;
@@ -172,13 +181,14 @@ public final class StatusRound {
       target.region = answer.region();
       getSample(answer.region()).hasAnswered = true;
     }
+    answer.departedRegions().forEach(region -> getSample(region).isReportedDeparted = true);
     for (Contact contact : answer.contacts()) {
       Long silentMillis = contact.silentMillis();
       long lastMessageNanos =
           silentMillis == null
               ? Stamps.NONE
               : nowNanos - TimeUnit.MILLISECONDS.toNanos(silentMillis);
-      if (answer.edge() == null) {
+      if (answer.edge() == null || !contact.region().equals(answer.region())) {
         addEntryPoint(contact, lastMessageNanos, nowNanos);
       } else {
         addMember(contact, lastMessageNanos, nowNanos);
@@ -228,8 +238,11 @@ public final class StatusRound {
           if (previous != null) {
             target.name = previous.name;
             target.region = previous.region;
-            target.lastMessageNanos = previous.lastMessageNanos;
-            target.isDated = previous.lastMessageNanos != Stamps.NONE;
+            if (!previous.hasAnswered
+                || nowNanos - previous.lastMessageNanos < MAX_DATING_AGE_NANOS) {
+              target.lastMessageNanos = previous.lastMessageNanos;
+              target.isDated = previous.lastMessageNanos != Stamps.NONE;
+            }
           }
           network.send(
               address, new StatusMessage.Request(firstRequestId + targets.size(), includesMembers));
@@ -245,7 +258,7 @@ public final class StatusRound {
 
   private boolean isMissing(Target target) {
     return !target.hasAnswered
-        && (target.isExpected || !getSample(Objects.requireNonNull(target.region)).hasAnswered);
+        && (target.isExpected || getSample(Objects.requireNonNull(target.region)).isSilent());
   }
 
   private ClusterReport.Unreachable describeSilence(Target target) {

@@ -33,6 +33,8 @@ const expandedLists = new Set();
 let reportError = "";
 let lastAnswerMs = Date.now();
 let isNodeSilent = false;
+let silenceCount = 0;
+let reportRequestMs = 0;
 
 /** An error that the node answered with, as opposed to its silence. */
 class ResponseError extends Error {}
@@ -177,7 +179,7 @@ function renderTables({ reporter, shard_count: shardCount, regions, shards, orig
   const knownCount = regions.reduce((sum, region) => sum + region.silent_count, liveCount);
   const edgeCount = knownCount > liveCount ? `${liveCount.toLocaleString("en")} of ${knownCount.toLocaleString("en")}` : memberCount;
   getElement("summary").textContent =
-    `Regions: ${regions.length} · Edges: ${edgeCount} · Shards: ${shardCount} · Seen from ${reporter} at ${new Date(lastAnswerMs).toLocaleTimeString("en-GB", { timeStyle: "long" })}`;
+    `Regions: ${regions.length} · Edges: ${edgeCount} · Shards: ${shardCount} · Seen from ${reporter} at ${new Date(reportRequestMs).toLocaleTimeString("en-GB", { timeStyle: "long" })}`;
   renderTable("regions", regions, (region) => ({
     health: region.health,
     cells: [
@@ -257,12 +259,18 @@ function renderPage() {
 }
 
 async function pollReport() {
+  const requestMs = Date.now();
+  const initialSilenceCount = silenceCount;
   try {
     const answer = /** @type {ClusterReport} */ (await fetchJson("cluster"));
-    report = answer;
-    reportError = "";
     lastAnswerMs = Date.now();
-    recordSample(answer.regions);
+    // A report that spans a pause of the node has answers from before the pause.
+    if (silenceCount === initialSilenceCount) {
+      report = answer;
+      reportRequestMs = requestMs;
+      reportError = "";
+      recordSample(answer.regions);
+    }
   } catch (failure) {
     isNodeSilent ||= !(failure instanceof ResponseError);
     reportError = `Cannot read the status: ${/** @type {Error} */ (failure).message}`;
@@ -277,6 +285,7 @@ async function pollHeartbeat() {
     (response) => !response.ok,
     () => true,
   );
+  if (isNodeSilent) silenceCount++;
   if (isNodeSilent) reportError = "Connecting…";
   else lastAnswerMs = Date.now();
   if (isNodeSilent !== wasSilent) renderPage();
@@ -303,10 +312,11 @@ getElement("token").addEventListener("input", () => getElement("token").setCusto
 
 getElement("explain").addEventListener("submit", async (event) => {
   event.preventDefault();
+  const time = formatTime(Date.now());
   getElement("explanation").textContent = await fetchJson(
     `explain?key=${encodeURIComponent(getElement("key").value)}`,
   ).then(
-    ({ verdict, reason }) => `${verdict}: ${reason}`,
+    ({ verdict, reason }) => `At ${time}, ${verdict}: ${reason}`,
     (failure) => failure.message,
   );
 });

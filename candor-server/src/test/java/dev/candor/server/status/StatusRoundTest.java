@@ -17,6 +17,7 @@ import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -38,14 +39,20 @@ class StatusRoundTest {
           return true;
         }
       };
-  private final RegionDirectory directory = new RegionDirectory();
+  private RegionDirectory directory = new RegionDirectory();
   private List<Address> seeds = List.of();
+  private final RegionMemory memory =
+      new RegionMemory(network, new Topology(List.of(List.of(ORIGIN)), List.of(), _ -> 0), "eu", 0);
+  private boolean hasLeases = true;
+  private boolean isStarting;
+  private Map<String, Object> details = Map.of();
   private @Nullable StatusRound round;
   private long nowNanos;
 
   @Test
   void samplesLargeRegionsAndListsSilentNodes() {
     seeds = List.of(new Address("us", 500));
+    hasLeases = false;
     ClusterReport report = runRound(address -> !address.equals(ORIGIN));
 
     assertThat(report.reporter()).isEqualTo("eu-900");
@@ -99,13 +106,68 @@ class StatusRoundTest {
   @Test
   void datesASilenceByTheLastAnswer() {
     assertThat(runRound(_ -> true).unreachable()).isEmpty();
-    for (int minute = 1; minute <= 20; minute++) {
+    for (int minute = 0; minute <= 20; minute++) {
       nowNanos = TimeUnit.MINUTES.toNanos(minute);
       // The origin still hears the edge that the reporter cannot reach.
       directory.recordMessage(createPeer(new Address("eu", 5)), nowNanos);
       assertThat(runRound(address -> address.port() != 5).unreachable())
           .containsExactly(new ClusterReport.Unreachable("eu:5", "eu-5", "eu", null, UNIX_MILLIS));
     }
+  }
+
+  @Test
+  void doesNotDateASilenceByAnOldAnswer() {
+    assertThat(runRound(_ -> true).unreachable()).isEmpty();
+    nowNanos = TimeUnit.SECONDS.toNanos(50);
+    assertThat(runRound(address -> !address.equals(ORIGIN)).unreachable())
+        .containsExactly(new ClusterReport.Unreachable("origin:1", "origin", null, 0, null));
+  }
+
+  @Test
+  void edgesNameACutOffRegionThatNoOriginReports() {
+    directory.recordMessage(createPeer(new Address("us", 700)), 0);
+    memory.addAnswer(createSummary(ORIGIN, false), 0);
+    directory = new RegionDirectory();
+    assertThat(runRound(address -> !address.host().equals("us")).summary())
+        .isEqualTo("Failing: no answer from us");
+    assertThat(runRound(address -> address.host().equals("eu")).regions())
+        .extracting(ClusterReport.Region::name)
+        .contains("us");
+
+    nowNanos = TimeUnit.HOURS.toNanos(25);
+    assertThat(runRound(address -> !address.host().equals("us")).summary()).isEqualTo("Healthy");
+  }
+
+  @Test
+  void edgesDoNotNameARegionThatLeft() {
+    Peer edge = createPeer(new Address("us", 700));
+    directory.recordMessage(edge, 0);
+    memory.addAnswer(createSummary(ORIGIN, false), 0);
+    directory.recordDeparture(edge);
+    assertThat(runRound(address -> !address.host().equals("us")).summary()).isEqualTo("Healthy");
+
+    memory.addAnswer(createSummary(ORIGIN, false), 0);
+    assertThat(memory.listContacts(0)).isEmpty();
+  }
+
+  @Test
+  void regionWhoseEdgesAreAllStartingRefusesReads() {
+    hasLeases = false;
+    isStarting = true;
+    assertThat(runRound(_ -> true).summary()).isEqualTo("Failing: reads refused in eu");
+  }
+
+  @Test
+  void silentLeaderThatRenewsLeasesIsNoFailure() {
+    assertThat(runRound(address -> !address.equals(ORIGIN)).summary())
+        .isEqualTo("Degraded: leader not reached in shard 0");
+  }
+
+  @Test
+  void leaderThatRefusesWritesIsAFailure() {
+    details = Map.of("problem", "the disk is full", "refuses_writes", true);
+    assertThat(runRound(_ -> true).summary())
+        .isEqualTo("Failing: refusals by the leader of shard 0");
   }
 
   @Test
@@ -157,18 +219,24 @@ class StatusRoundTest {
         IntStream.range(0, isOrigin ? 0 : REGION_SIZE)
             .mapToObj(port -> createPeer(new Address(address.host(), port)))
             .toList();
-    var shard = new MeshStatus.Shard(0, 2_000, 2_000, 30.0, true);
+    var shard = new MeshStatus.Shard(0, 2_000, 2_000, 30.0, isOrigin || hasLeases);
     return NodeSummary.create(
         NodeReport.create(
-            self, true, false, new MeshStatus(members, List.of(), List.of(shard), Map.of())),
-        false,
+            self,
+            isOrigin || !isStarting,
+            false,
+            new MeshStatus(members, List.of(), List.of(shard), details)),
+        isStarting,
         isOrigin
             ? directory.listContacts(nowNanos)
-            : members.stream()
-                .limit(includesMembers ? StatusRound.MAX_EDGES_PER_REGION : 0)
-                .map(peer -> Contact.create(peer, null))
+            : Stream.concat(
+                    members.stream()
+                        .limit(includesMembers ? StatusRound.MAX_EDGES_PER_REGION : 0)
+                        .map(peer -> Contact.create(peer, null)),
+                    memory.listContacts(nowNanos).stream())
                 .toList(),
-        0);
+        0,
+        isOrigin ? directory.listDepartedRegions() : List.of());
   }
 
   private static Peer createPeer(Address address) {

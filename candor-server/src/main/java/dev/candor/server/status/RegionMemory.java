@@ -1,0 +1,86 @@
+package dev.candor.server.status;
+
+import dev.candor.core.node.Address;
+import dev.candor.core.node.Network;
+import dev.candor.core.node.Topology;
+import dev.candor.core.status.StatusMessage;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+
+/**
+ * An edge's copy of an origin's {@link RegionDirectory}. It names the other regions while the
+ * origins are cut off, and after their restart.
+ */
+public final class RegionMemory {
+  /** No {@link StatusRound} reaches this ID. */
+  public static final long REQUEST_ID = 1L << 60;
+
+  private static final long REQUEST_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private record Region(List<Contact> contacts, long lastMessageNanos) {}
+
+  private final Network network;
+  private final List<Address> origins;
+  private final String ownRegion;
+  private final Map<String, Region> regions = new HashMap<>();
+  private int originIndex;
+  private long nextRequestNanos;
+
+  public RegionMemory(Network network, Topology topology, String ownRegion, long startNanos) {
+    // Until an edge has joined its region, it is the first member.
+    nextRequestNanos = startNanos + REQUEST_INTERVAL_NANOS;
+    this.network = network;
+    this.ownRegion = ownRegion;
+    origins = topology.origins().stream().flatMap(List::stream).toList();
+  }
+
+  /**
+   * Asks the first origin that answers, which thereby hears from every region even as a follower.
+   */
+  public void poll(BooleanSupplier isResponsible, long nowNanos) {
+    if (nowNanos >= nextRequestNanos) {
+      nextRequestNanos = nowNanos + REQUEST_INTERVAL_NANOS;
+      if (isResponsible.getAsBoolean()) {
+        network.send(origins.get(originIndex), new StatusMessage.Request(REQUEST_ID, false));
+        originIndex = (originIndex + 1) % origins.size();
+      }
+    }
+  }
+
+  public void addAnswer(NodeSummary origin, long nowNanos) {
+    originIndex = 0;
+    origin.departedRegions().forEach(regions::remove);
+    origin.contacts().stream()
+        .filter(contact -> !contact.region().equals(ownRegion))
+        .collect(Collectors.groupingBy(Contact::region))
+        .forEach((name, contacts) -> addRegion(name, contacts, nowNanos));
+  }
+
+  /** Lists the contacts without a time, because the copy may be older than their last message. */
+  public List<Contact> listContacts(long nowNanos) {
+    regions
+        .values()
+        .removeIf(region -> nowNanos - region.lastMessageNanos > RegionDirectory.RETENTION_NANOS);
+    return regions.values().stream()
+        .flatMap(region -> region.contacts.stream())
+        .map(contact -> new Contact(contact.name(), contact.region(), contact.address(), null))
+        .toList();
+  }
+
+  private void addRegion(String name, List<Contact> contacts, long nowNanos) {
+    long silentMillis =
+        contacts.stream()
+            .mapToLong(contact -> Objects.requireNonNullElse(contact.silentMillis(), 0L))
+            .min()
+            .orElseThrow();
+    if (regions.size() < RegionDirectory.MAX_REGION_COUNT || regions.containsKey(name)) {
+      regions.put(
+          name, new Region(contacts, nowNanos - TimeUnit.MILLISECONDS.toNanos(silentMillis)));
+    }
+  }
+}
