@@ -33,7 +33,14 @@ public final class ConfigLoader {
   public ConfigLoader addFile(Path file) throws IOException {
     ConfigException.require(
         !Files.isDirectory(file), file.toString(), "is a directory, not a YAML file");
-    return addYaml(new String(Files.readAllBytes(file), StandardCharsets.UTF_8), file.toString());
+    byte[] bytes = Files.readAllBytes(file);
+    StrictText.findMalformedLine(bytes, StandardCharsets.UTF_8)
+        .ifPresent(
+            line -> {
+              throw new ConfigException(
+                  file + ":" + line, "is not UTF-8 text; save the file as UTF-8");
+            });
+    return addYaml(new String(bytes, StandardCharsets.UTF_8), file.toString());
   }
 
   public ConfigLoader addYaml(String yaml, String fileName) {
@@ -157,9 +164,21 @@ public final class ConfigLoader {
     } else if (error instanceof MismatchedInputException mismatch
         && mismatch.getTargetType() != null) {
       return new ConfigException(
-          setting, "expected " + describeType(mismatch.getTargetType()) + ", but found " + value);
+          setting,
+          "expected "
+              + describeType(mismatch.getTargetType())
+              + ", but found "
+              + describeValue(value));
     }
     return new ConfigException(setting, error.getOriginalMessage());
+  }
+
+  /** A URL can contain a password. */
+  private static String describeValue(JsonNode value) {
+    if (!value.toString().matches("(?is).*(://|password).*")) {
+      return value.toString();
+    }
+    return value.isArray() ? "a list" : value.isObject() ? "a mapping" : "a URL";
   }
 
   private static String describeType(Class<?> type) {

@@ -6,6 +6,8 @@ import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +17,10 @@ import org.jspecify.annotations.Nullable;
  * allocate.
  */
 public final class PathPattern {
+  /** A space or invisible character at either end of a segment, or a decoder's replacement. */
+  private static final Pattern STRAY_CHARACTER =
+      Pattern.compile("^[\\p{Z}\\p{Cf}]|[\\p{Z}\\p{Cf}]$|\\uFFFD");
+
   private final String text;
   private final List<String> segments;
   private final boolean matchesSuffix;
@@ -107,6 +113,13 @@ public final class PathPattern {
   private static String normalizeSegment(String segment) {
     if (isWildcard(segment)) {
       return segment;
+    }
+    Matcher stray = STRAY_CHARACTER.matcher(segment);
+    if (stray.find()) {
+      throw new ConfigException(
+          "",
+          "segment '%s' has the invisible or undecodable character U+%04X; remove it, or percent-encode the segment"
+              .formatted(segment, stray.group().codePointAt(0)));
     }
     try {
       String normalized = Keys.normalizePath("/" + segment).substring(1);

@@ -8,13 +8,18 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.candor.core.fill.Value;
 import dev.candor.core.origin.Change;
+import dev.candor.server.config.StrictText;
 import dev.candor.server.http.Problem;
 import dev.candor.server.http.ProblemException;
 import dev.candor.server.http.Requests;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -38,7 +43,8 @@ final class BatchFormat {
   static List<ConditionalChange> parse(byte[] body) {
     List<ConditionalChange> changes = new ArrayList<>();
     Set<String> conditionalKeys = new HashSet<>();
-    try (JsonParser parser = JSON.createParser(body)) {
+    try (JsonParser parser = JSON.createParser(new ByteArrayInputStream(body))) {
+      checkEncoding(parser, body);
       while (parser.nextToken() != null) {
         int lineNumber = parser.currentTokenLocation().getLineNr();
         try {
@@ -109,6 +115,23 @@ final class BatchFormat {
       throw Problem.createBadRequest("malformed_content_type", detail).toException();
     }
     return contentType.strip();
+  }
+
+  /** The parser accepts overlong UTF-8, and replaces an unpaired surrogate of UTF-16. */
+  private static void checkEncoding(JsonParser parser, byte[] body) {
+    Object source = parser.getInputSource();
+    // The parser reads UTF-8 without a reader, and UTF-32 with a strict one of its own.
+    if (source instanceof InputStream || source instanceof InputStreamReader) {
+      Charset charset =
+          source instanceof InputStreamReader reader
+              ? Charset.forName(reader.getEncoding())
+              : StandardCharsets.UTF_8;
+      StrictText.findMalformedLine(body, charset)
+          .ifPresent(
+              line -> {
+                throw createSyntaxError("line " + line + ": the text is not valid " + charset);
+              });
+    }
   }
 
   private static ConditionalChange parseLine(JsonParser parser) throws IOException {
