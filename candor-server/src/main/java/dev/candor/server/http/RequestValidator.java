@@ -7,12 +7,14 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The checks that every request passes before a handler sees it. */
 final class RequestValidator {
   static final int FIELD_OVERHEAD_BYTES = 128;
+  private static final List<String> SINGLETON_NAMES = List.of("Authorization", "Content-Length");
   private static final Pattern ABSOLUTE_FORM = Pattern.compile("(?i)https?://([^/?#@]+)/?(.*)");
 
   private static final Problem TARGET_TOO_LONG =
@@ -70,8 +72,18 @@ final class RequestValidator {
       throw Problem.createBadRequest("malformed_request", "a request needs exactly one Host field")
           .toException();
     }
-    if (request.headers().getAll(HttpHeaderNames.AUTHORIZATION).size() > 1) {
-      throw Problem.createBadRequest("malformed_request", "the Authorization field is repeated")
+    for (String name : SINGLETON_NAMES) {
+      if (request.headers().getAll(name).size() > 1) {
+        throw Problem.createBadRequest("malformed_request", "the " + name + " field is repeated")
+            .toException();
+      }
+    }
+    // Netty takes the 8 bytes after these fields for a body, which no other server does.
+    if (request.headers().contains(HttpHeaderNames.SEC_WEBSOCKET_KEY1)
+        && request.headers().contains(HttpHeaderNames.SEC_WEBSOCKET_KEY2)) {
+      throw Problem.createBadRequest(
+              "malformed_request",
+              "Sec-WebSocket-Key1 and Sec-WebSocket-Key2 make the body's length ambiguous")
           .toException();
     }
     String coding = String.join(",", request.headers().getAll(HttpHeaderNames.TRANSFER_ENCODING));

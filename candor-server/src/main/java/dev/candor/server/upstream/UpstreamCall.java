@@ -8,6 +8,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -16,7 +17,9 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.concurrent.Future;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +50,10 @@ public final class UpstreamCall {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(UpstreamCall.class);
 
+  /** No request offers these with TE, and Netty would pass the body on without decoding it. */
+  private static final Set<String> COMPRESSING_CODINGS =
+      Set.of("gzip", "x-gzip", "deflate", "compress", "x-compress", "br", "zstd");
+
   private final HttpRequest request;
   private final EventLoop loop;
   private final ConnectionPool pool;
@@ -57,6 +64,7 @@ public final class UpstreamCall {
   private @Nullable Channel channel;
   private @Nullable Future<?> timeout;
   private @Nullable ResponseBody body;
+  private long sentBodyBytes;
   private boolean isRetriable;
   private boolean isRequestSent;
   private boolean isKeepAlive;
@@ -79,6 +87,10 @@ public final class UpstreamCall {
 
   /** Sends and releases a part of the request body. The future completes when it is written. */
   public Future<?> writeBody(HttpContent content) {
+    sentBodyBytes += content.content().readableBytes();
+    if (!isFramed(content instanceof LastHttpContent)) {
+      fail(PageFailure.UPSTREAM_UNREACHABLE);
+    }
     Channel current = channel;
     if (current == null) {
       content.release();
@@ -149,6 +161,15 @@ public final class UpstreamCall {
     }
   }
 
+  /**
+   * On a pooled connection, a body of another length than the head's would alter the next request.
+   */
+  private boolean isFramed(boolean isComplete) {
+    long declaredBytes = HttpUtil.getContentLength(request, 0L);
+    return HttpUtil.isTransferEncodingChunked(request)
+        || (isComplete ? sentBodyBytes == declaredBytes : sentBodyBytes <= declaredBytes);
+  }
+
   private void onAcquired(@Nullable Channel connected) {
     if (connected == null || !connected.isActive()) {
       fail(PageFailure.UPSTREAM_UNREACHABLE);
@@ -174,6 +195,11 @@ public final class UpstreamCall {
         status == 101
             && ProxyHeaders.isWebSocketUpgrade(head.headers())
             && ProxyHeaders.isWebSocketUpgrade(request.headers());
+    List<String> codings =
+        ProxyHeaders.parseNames(head.headers(), HttpHeaderNames.TRANSFER_ENCODING);
+    if (codings.contains("chunked")) {
+      head.headers().remove(HttpHeaderNames.CONTENT_LENGTH);
+    }
     ProxyHeaders.removeHopByHop(head.headers());
     if (isUpgrade) {
       Channel upgraded = Objects.requireNonNull(channel);
@@ -181,7 +207,10 @@ public final class UpstreamCall {
       end(false);
       UpstreamConnection.of(upgraded).uninstall(upgraded);
       listener.onUpgraded(head, upgraded);
-    } else if (status < 100 || status > 999 || status == 101) {
+    } else if (status < 100
+        || status > 999
+        || status == 101
+        || codings.stream().anyMatch(COMPRESSING_CODINGS::contains)) {
       fail(PageFailure.UPSTREAM_MALFORMED);
     } else if (status >= 200) {
       body = new ResponseBody(this);
