@@ -148,6 +148,32 @@ class PageProxyIT {
         .isEqualTo("10");
   }
 
+  @Test
+  void renewalKeepsTheFieldsThatSelectedTheStoredBody() {
+    application.addPath(
+        "/pages/renewed",
+        (exchange, _) -> {
+          if (exchange.getRequestHeaders().containsKey("If-None-Match")) {
+            send(exchange, 304, "", "Vary", "Origin", "Cache-Control", "max-age=600");
+          } else {
+            send(
+                exchange,
+                200,
+                exchange.getRequestHeaders().getFirst("X-Language"),
+                "Vary",
+                "Origin, X-Language",
+                "ETag",
+                "\"1\"",
+                "Cache-Control",
+                "max-age=0");
+          }
+        });
+    pages.get("/pages/renewed", "X-Language", "de");
+    assertThat(getField(pages.get("/pages/renewed", "X-Language", "de"), "Cache-Status"))
+        .contains("fwd-status=304");
+    assertThat(pages.get("/pages/renewed", "X-Language", "en").body()).isEqualTo("en");
+  }
+
   @ParameterizedTest
   @EnumSource(HttpClient.Version.class)
   void bodiesLargerThanTheHeapAreStreamedBothWays(HttpClient.Version version) throws Exception {

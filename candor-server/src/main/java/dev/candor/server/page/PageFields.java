@@ -90,6 +90,11 @@ final class PageFields {
             .remove(HttpHeaderNames.ETAG);
     updates.names().forEach(headers::remove);
     headers.add(updates);
+    // The stored body still depends on the fields that selected it.
+    List<String> varyNames = StoragePolicy.parseVaryNames(headers);
+    headers.add(
+        HttpHeaderNames.VARY,
+        expired.varyNames().stream().filter(name -> !varyNames.contains(name)).toList());
     return new DefaultHttpResponse(
         HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(expired.status()), headers);
   }

@@ -8,7 +8,10 @@ import org.greenbytes.http.sfv.ListElement;
 import org.greenbytes.http.sfv.Parser;
 import org.greenbytes.http.sfv.StringItem;
 
-/** The header fields that name tags. All of them share one case-sensitive namespace. */
+/**
+ * The header fields that name tags. All of them share one case-sensitive namespace. A comma
+ * separates tags in each, because proxies and libraries join repeated fields with it.
+ */
 public final class Tags {
   public static final int MAX_COUNT = 256;
   public static final int MAX_LENGTH = 1_024;
@@ -20,7 +23,7 @@ public final class Tags {
   private static final String GROUP_INVALIDATION = "cache-group-invalidation";
   static final List<String> FIELD_NAMES = List.of(SURROGATE_KEY, XKEY, CACHE_TAG, CACHE_GROUPS);
 
-  private static final Pattern SPACES = Pattern.compile("[ \t]+");
+  private static final Pattern COMMA = Pattern.compile(", *");
   private static final Pattern SPACES_OR_COMMAS = Pattern.compile("[ \t,]+");
 
   private Tags() {}
@@ -35,12 +38,11 @@ public final class Tags {
       return List.of();
     }
     return checkLimits(
-        Stream.of(
-                headers.getAll(SURROGATE_KEY).stream().flatMap(SPACES::splitAsStream),
-                headers.getAll(XKEY).stream().flatMap(SPACES_OR_COMMAS::splitAsStream),
-                headers.getAll(CACHE_TAG).stream().flatMap(SPACES_OR_COMMAS::splitAsStream),
-                parseGroups(headers, CACHE_GROUPS))
-            .flatMap(tags -> tags));
+        Stream.concat(
+            Stream.of(SURROGATE_KEY, XKEY, CACHE_TAG)
+                .flatMap(name -> headers.getAll(name).stream())
+                .flatMap(SPACES_OR_COMMAS::splitAsStream),
+            parseGroups(headers, CACHE_GROUPS)));
   }
 
   static boolean hasTagField(HttpHeaders headers) {
@@ -57,7 +59,8 @@ public final class Tags {
 
   private static Stream<String> parseGroups(HttpHeaders headers, String name) {
     return Parser.parseList(String.join(",", headers.getAll(name))).get().stream()
-        .map(member -> toGroup(member, name));
+        .map(member -> toGroup(member, name))
+        .flatMap(COMMA::splitAsStream);
   }
 
   private static String toGroup(ListElement<?> member, String name) {
