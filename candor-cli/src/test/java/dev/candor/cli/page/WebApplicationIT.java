@@ -168,6 +168,43 @@ class WebApplicationIT {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"/raw/a%5Cb\\c, /raw/a%5Cb%5Cc", "/raw/a/b/%2e%2e;/..;/c, /raw/a/b/..;/..;/c"})
+  void ambiguousSpellingIsForwardedAsItWasAuthorized(String path, String expectedPath)
+      throws IOException {
+    try (Socket client = sendHead("GET " + path, "");
+        Socket server = pages.rawApplication.accept()) {
+      assertThat(readHead(server)).startsWith("GET " + expectedPath + " ");
+      writeText(server, "HTTP/1.1 204 No Content\r\nConnection: close\r\n\r\n");
+      assertThat(readHead(client)).startsWith("HTTP/1.1 204");
+    }
+  }
+
+  @Test
+  void bodyThatOnlyWebSocketKeysAnnounceIsRefused() throws IOException {
+    AtomicInteger requestCount = application.addCounter("/pages/unframed");
+    try (Socket client =
+        sendHead(
+            "GET /pages/unframed",
+            "Connection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Key1: 1\r\nSec-WebSocket-Key2: 2\r\n")) {
+      writeText(client, "SMUGGLED");
+      assertThat(readHead(client)).startsWith("HTTP/1.1 400").contains("connection: close");
+    }
+    assertThat(requestCount).hasValue(0);
+  }
+
+  @Test
+  void responseInACompressingTransferCodingIsMalformed() throws IOException {
+    try (Socket client = sendHead("GET /raw/coded", "");
+        Socket server = pages.rawApplication.accept()) {
+      readHead(server);
+      writeText(
+          server,
+          "HTTP/1.1 200 OK\r\nConnection: close\r\nTransfer-Encoding: gzip, chunked\r\n\r\n1\r\na\r\n0\r\n\r\n");
+      assertThat(readHead(client)).startsWith("HTTP/1.1 502");
+    }
+  }
+
   @Test
   void pathLongerThanAKeyIsStoredAndPurged() {
     String path = "/pages/long/" + "x".repeat(2_100);

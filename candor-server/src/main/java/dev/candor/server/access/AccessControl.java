@@ -44,6 +44,9 @@ public final class AccessControl implements AutoCloseable {
   /** Allows everything, like a loopback node without settings. */
   public static final AccessControl OPEN = create(ConfigLoader.parse("{}"));
 
+  /** The entry of {@code cors_origins} that admits every origin, without cookies. */
+  public static final String ANY_ORIGIN = "*";
+
   private static final String BEARER_PREFIX = "Bearer ";
   private static final List<AsciiString> PROXY_FIELD_NAMES =
       Stream.of("forwarded", "x-forwarded-for", "x-real-ip", "via")
@@ -51,8 +54,6 @@ public final class AccessControl implements AutoCloseable {
           .toList();
   private static final Pattern LOOPBACK_ORIGIN =
       Pattern.compile("https?://(?:localhost|127(?:\\.[0-9]+){3}|\\[::1])(?::[0-9]+)?");
-
-  private record Route(RouteConfig config, int index, int ownerSegment) {}
 
   private final @Nullable JwtConfig jwt;
   private final InstantSource clock;
@@ -128,6 +129,7 @@ public final class AccessControl implements AutoCloseable {
 
   /** Authorizes a read of all {@code keys}, and returns a check that it is still authorized. */
   public Runnable authorizeWatch(List<String> keys, HttpHeaders headers) {
+    Runnable originCheck = createOriginCheck(keys, headers);
     Runnable check =
         new Runnable() {
           private Route @Nullable [] checkedRoutes;
@@ -137,6 +139,7 @@ public final class AccessControl implements AutoCloseable {
           @SuppressWarnings("ReferenceEquality")
           public void run() {
             if (checkedRoutes != routes) {
+              originCheck.run();
               privateKeys = keys.stream().filter(key -> checkRead(key, headers) != null).toList();
               checkedRoutes = routes;
             } else if (!privateKeys.isEmpty()) {
@@ -154,51 +157,72 @@ public final class AccessControl implements AutoCloseable {
     return route == null ? null : route.config();
   }
 
-  /** Authorizes a read. Returns the reader's principal on a JWT route, and null on a public one. */
-  public @Nullable String checkRead(String key, HttpHeaders headers) {
-    if (isOpenOnlyLocally(key) && isRelayed(headers::get)) {
-      throw createNoRoute(key);
+  /**
+   * Returns the value of Access-Control-Allow-Origin that the routes of all {@code paths} permit
+   * for {@code origin}, or null if there is none.
+   */
+  public @Nullable String findAllowedOrigin(List<String> paths, String origin) {
+    List<List<String>> originLists = paths.stream().map(this::getCorsOrigins).toList();
+    if (originLists.stream().allMatch(origins -> origins.contains(origin))) {
+      return origin;
     }
-    return checkRead(key, getAuthorization(headers));
-  }
-
-  public @Nullable String checkRead(String key, DirectRequest request) {
-    if (isOpenOnlyLocally(key) && isRelayed(request::getField)) {
-      throw createNoRoute(key);
-    }
-    return checkRead(key, getAuthorization(request));
-  }
-
-  /** Authorizes a read, given the result of {@link #getAuthorization}. */
-  public @Nullable String checkRead(String key, @Nullable String authorization) {
-    return checkPath(key, key, authorization);
+    return originLists.stream()
+            .allMatch(origins -> origins.contains(origin) || origins.contains(ANY_ORIGIN))
+        ? ANY_ORIGIN
+        : null;
   }
 
   /**
-   * Authorizes every reading of a path, and returns the principal if one of them is on a JWT route.
+   * Returns a check that {@code cors_origins} still grants the request's origin what it does now. A
+   * browser applies CORS only to a response's head, and would go on reading its body.
+   */
+  public Runnable createOriginCheck(List<String> paths, HttpHeaders headers) {
+    String origin = headers.get(HttpHeaderNames.ORIGIN);
+    String grantedOrigin = origin == null ? null : findAllowedOrigin(paths, origin);
+    if (origin == null || grantedOrigin == null) {
+      return () -> {};
+    }
+    return () -> {
+      String allowedOrigin = findAllowedOrigin(paths, origin);
+      if (!origin.equals(allowedOrigin) && !grantedOrigin.equals(allowedOrigin)) {
+        throw describeForbiddenOrigin(origin).toException();
+      }
+    };
+  }
+
+  public List<String> getCorsOrigins(String path) {
+    RouteConfig route = findRoute(path);
+    return route == null ? List.of() : route.corsOrigins();
+  }
+
+  public static Problem describeForbiddenOrigin(String origin) {
+    return new Problem(
+        HttpResponseStatus.FORBIDDEN,
+        "origin_not_allowed",
+        "the route's cors_origins does not list " + origin);
+  }
+
+  /**
+   * Authorizes a read of a stored key. Returns the reader's principal, or null if the key is
+   * public.
+   */
+  public @Nullable String checkRead(String key, HttpHeaders headers) {
+    return checkStoredKey(key, headers::get, getAuthorization(headers));
+  }
+
+  public @Nullable String checkRead(String key, DirectRequest request) {
+    return checkStoredKey(key, request::getField, getAuthorization(request));
+  }
+
+  /**
+   * Authorizes every reading of a path. If any is on a JWT route, it returns the principal: the
+   * name and value of each claim that those routes use.
    *
    * @param forwardedPath the spelling of the normalized {@code path} that an application receives
    */
   public @Nullable String checkPath(
       String path, String forwardedPath, @Nullable String authorization) {
-    Route route = requireRoute(path);
-    boolean isProxied = route != null && route.config().upstream() != null;
-    String principal = authorizeReader(route, path, authorization);
-    if (PathReadings.isAmbiguous(path)) {
-      for (String reading : PathReadings.listReadings(path, isProxied)) {
-        Route match = matchRoute(reading);
-        if (match == null && isProxied && (hasPrivateRoutes || !clientPortIsLoopback)) {
-          throw createNoRoute(reading);
-        }
-        principal = joinPrincipals(principal, authorizeReader(match, reading, authorization));
-        if (isProxied) {
-          principal =
-              joinPrincipals(principal, authorizeLooseMatches(match, reading, authorization));
-        }
-      }
-    } else if (isProxied) {
-      principal = joinPrincipals(principal, authorizeLooseMatches(route, path, authorization));
-    }
+    String principal = authorizeReadings(requireRoute(path), path, authorization);
     // Some routers compare their literals with the undecoded path.
     return forwardedPath.equals(path)
         ? principal
@@ -228,11 +252,11 @@ public final class AccessControl implements AutoCloseable {
 
   /** Authorizes a write, a batch or a purge. */
   public void checkWrite(HttpHeaders headers) {
-    checkToken(writeTokens, clientPortIsLoopback, "access.write_token_file", headers);
+    checkToken(writeTokens, clientPortIsLoopback, "access.write_token_file", headers::get);
   }
 
   public void checkAdmin(HttpHeaders headers) {
-    checkToken(adminTokens, adminPortIsLoopback, "access.admin_token_file", headers);
+    checkToken(adminTokens, adminPortIsLoopback, "access.admin_token_file", headers::get);
   }
 
   @Override
@@ -244,8 +268,7 @@ public final class AccessControl implements AutoCloseable {
 
   private static Route[] compileRoutes(List<RouteConfig> configs) {
     return IntStream.range(0, configs.size())
-        .mapToObj(
-            index -> new Route(configs.get(index), index, configs.get(index).findOwnerSegment()))
+        .mapToObj(index -> Route.compile(configs.get(index), index))
         .toArray(Route[]::new);
   }
 
@@ -285,9 +308,66 @@ public final class AccessControl implements AutoCloseable {
     return route;
   }
 
-  /** On a node with private data, a key without a route may be private too. */
-  private boolean isOpenOnlyLocally(String key) {
-    return clientPortIsLoopback && hasPrivateRoutes && matchRoute(key) == null;
+  private @Nullable String checkStoredKey(
+      String key, Function<AsciiString, @Nullable String> fields, @Nullable String authorization) {
+    Route route = requireRoute(key);
+    if (route != null && route.isProxied()) {
+      return authorizeWriter(route, key, fields);
+    }
+    // On a node with private data, a key without a route may be private too.
+    if (route == null && hasPrivateRoutes && isRelayed(fields)) {
+      throw createNoRoute(key);
+    }
+    return authorizeReadings(route, key, authorization);
+  }
+
+  /**
+   * The {@code access} of an upstream route is about its pages, and admits nobody to stored keys.
+   */
+  private @Nullable String authorizeWriter(
+      Route route, String key, Function<AsciiString, @Nullable String> fields) {
+    boolean isOpenLocally =
+        clientPortIsLoopback && route.config().access() == RouteConfig.Access.PUBLIC;
+    try {
+      checkToken(writeTokens, isOpenLocally, "access.write_token_file", fields);
+    } catch (ProblemException e) {
+      throw createForbidden(
+          "no_route",
+          "the route "
+              + route.config().path()
+              + " has an upstream, so the stored key "
+              + key
+              + " needs an earlier route or a write token");
+    }
+    return writeTokens == null ? null : "";
+  }
+
+  /** Authorizes every reading of {@code path}, whose own route is {@code route}. */
+  private @Nullable String authorizeReadings(
+      @Nullable Route route, String path, @Nullable String authorization) {
+    Route proxied = route != null && route.isProxied() ? route : null;
+    String principal = authorizeReader(route, path, authorization);
+    if (!PathReadings.isAmbiguous(path)) {
+      return joinPrincipals(principal, authorizeAliases(proxied, route, path, authorization));
+    }
+    Set<String> readings = PathReadings.listReadings(path, proxied != null);
+    for (String reading : readings) {
+      Route match = matchRoute(reading);
+      if (match == null && proxied != null && (hasPrivateRoutes || !clientPortIsLoopback)) {
+        throw createNoRoute(reading);
+      }
+      principal = joinPrincipals(principal, authorizeReader(match, reading, authorization));
+      principal =
+          joinPrincipals(principal, authorizeAliases(proxied, match, reading, authorization));
+    }
+    if (proxied != null
+        && !proxied.pathPrefix().isEmpty()
+        && readings.stream().anyMatch(PathReadings::leavesRoot)) {
+      throw Problem.createBadRequest(
+              "ambiguous_path", "a reading of the path has a .. that leaves the upstream's prefix")
+          .toException();
+    }
+    return principal;
   }
 
   private static ProblemException createNoRoute(String key) {
@@ -310,21 +390,40 @@ public final class AccessControl implements AutoCloseable {
     return tokens.size() == 1 ? BEARER_PREFIX + tokens.getFirst() : null;
   }
 
-  /** Applies the routes before {@code exact} that match but for case, escapes or a final slash. */
-  private @Nullable String authorizeLooseMatches(
-      @Nullable Route exact, String path, @Nullable String authorization) {
+  /**
+   * Applies the earlier JWT routes that lead to the same resource of an application.
+   *
+   * @param proxied the route that forwards the request; null for a stored key, which has no aliases
+   * @param exact the route of the reading {@code path}
+   */
+  private @Nullable String authorizeAliases(
+      @Nullable Route proxied, @Nullable Route exact, String path, @Nullable String authorization) {
+    if (proxied == null) {
+      return null;
+    }
     String principal = null;
     for (int index = 0; index < (exact == null ? routes.length : exact.index()); index++) {
       Route route = routes[index];
       if (route.config().access() == RouteConfig.Access.JWT) {
-        String alias = path.endsWith("/") ? path.substring(0, path.length() - 1) : path + "/";
-        PathPattern pattern = route.config().path();
-        if (pattern.matchesLoosely(path) || pattern.matchesLoosely(alias)) {
-          principal = joinPrincipals(principal, authorizeReader(route, path, authorization));
+        principal = joinPrincipals(principal, authorizeLooseMatch(route, path, authorization));
+        String translated = route.translatePath(proxied, path);
+        if (translated != null) {
+          principal =
+              joinPrincipals(principal, authorizeLooseMatch(route, translated, authorization));
         }
       }
     }
     return principal;
+  }
+
+  /** Applies {@code route} if it matches but for case, escapes or a final slash. */
+  private @Nullable String authorizeLooseMatch(
+      Route route, String path, @Nullable String authorization) {
+    String alias = path.endsWith("/") ? path.substring(0, path.length() - 1) : path + "/";
+    PathPattern pattern = route.config().path();
+    return pattern.matchesLoosely(path) || pattern.matchesLoosely(alias)
+        ? authorizeReader(route, path, authorization)
+        : null;
   }
 
   /**
@@ -349,9 +448,7 @@ public final class AccessControl implements AutoCloseable {
     if (verified == null) {
       String token = parseBearerToken(fieldValue, "a JWT");
       // A rendered page belongs to a principal, and a write token names none.
-      if (route.config().upstream() == null
-          && writeTokens != null
-          && writeTokens.getValue().contains(token)) {
+      if (!route.isProxied() && writeTokens != null && writeTokens.getValue().contains(token)) {
         return "";
       }
       verified = currentVerifier.verify(token, fieldValue);
@@ -366,7 +463,7 @@ public final class AccessControl implements AutoCloseable {
       throw createForbidden(
           "claim_mismatch", "the JWT's claim " + claim + " does not match " + key);
     }
-    return principal;
+    return route.claimPrefix() + principal;
   }
 
   private static boolean isSameSegment(String first, String second) {
@@ -387,14 +484,14 @@ public final class AccessControl implements AutoCloseable {
       @Nullable FileReloader<TokenSet> tokens,
       boolean isLoopback,
       String setting,
-      HttpHeaders headers) {
+      Function<AsciiString, @Nullable String> fields) {
     if (tokens == null) {
       if (!isLoopback) {
         throw createForbidden(
             "no_tokens_configured",
             "this port listens beyond loopback and " + setting + " is unset");
       }
-      if (isRelayed(headers::get)) {
+      if (isRelayed(fields)) {
         throw createForbidden(
             "no_tokens_configured",
             "the request comes through a proxy or from another site's page, and "
@@ -405,7 +502,7 @@ public final class AccessControl implements AutoCloseable {
         .getValue()
         .contains(
             parseBearerToken(
-                headers.get(HttpHeaderNames.AUTHORIZATION), "a token from " + setting))) {
+                fields.apply(HttpHeaderNames.AUTHORIZATION), "a token from " + setting))) {
       throw new Problem(
               HttpResponseStatus.UNAUTHORIZED, "invalid_token", "the token is not in " + setting)
           .toException();

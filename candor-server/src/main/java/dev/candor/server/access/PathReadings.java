@@ -76,6 +76,14 @@ final class PathReadings {
     return readings;
   }
 
+  /**
+   * Returns whether a {@code ..} of {@code reading} would remove a segment of a prefix before it.
+   */
+  static boolean leavesRoot(String reading) {
+    return !Keys.normalizeUrlPath("/prefix" + reading)
+        .equals("/prefix" + Keys.normalizeUrlPath(reading));
+  }
+
   private static UnaryOperator<String> createReplacement(String regex, String replacement) {
     Pattern pattern = Pattern.compile(regex);
     return path -> pattern.matcher(path).replaceAll(replacement);

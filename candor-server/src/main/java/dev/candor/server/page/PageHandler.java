@@ -1,6 +1,5 @@
 package dev.candor.server.page;
 
-import dev.candor.client.Keys;
 import dev.candor.client.Version;
 import dev.candor.client.VersionVector;
 import dev.candor.core.edge.EdgeNode;
@@ -18,23 +17,15 @@ import dev.candor.server.http.DirectRequest;
 import dev.candor.server.http.DirectResponse;
 import dev.candor.server.http.HttpExchange;
 import dev.candor.server.http.HttpHandler;
-import dev.candor.server.http.Problem;
 import dev.candor.server.http.ProblemException;
 import dev.candor.server.http.Requests;
 import dev.candor.server.http.Responses;
 import dev.candor.server.upstream.ProxyHeaders;
-import dev.candor.server.upstream.UpstreamServer;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.AsciiString;
-import java.net.URI;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Semaphore;
-import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The client port of an edge that has upstream routes. Other paths go to the stored-key handler.
@@ -51,16 +42,13 @@ public final class PageHandler implements HttpHandler {
     HttpHeaderNames.IF_UNMODIFIED_SINCE
   };
 
-  private static final Pattern DOT_SEGMENT = Pattern.compile("(?i)/(?:\\.|%2e){1,2}(?:/|$)");
-
   private final PageServices services;
   private final EdgeHandler keyHandler;
   private final AccessControl access;
   private final int shardCount;
-  private final String ownPortSuffix;
+  private final PageRouter router;
 
   private final Semaphore missPermits = new Semaphore(MAX_MISS_COUNT);
-  private volatile Map<URI, UpstreamServer> upstreams = Map.of();
 
   /** Must run before the mesh thread starts, or on it. */
   public PageHandler(NodeContext context, EdgeNode node, EdgeHandler keyHandler) {
@@ -68,69 +56,36 @@ public final class PageHandler implements HttpHandler {
     CaffeinePageCache cache = new CaffeinePageCache(config.pages().cacheSize().bytes());
     var bufferedBytes =
         new Semaphore((int) Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 16));
+    router = new PageRouter(config, context.access());
     services =
         new PageServices(
             context,
             config.toTopology(),
             node.getCausalState(),
             node.enablePages(cache),
+            router,
             keyHandler,
             new PageMetrics(context.metrics(), cache),
             bufferedBytes);
     this.keyHandler = keyHandler;
     access = context.access();
     shardCount = config.shards().size();
-    ownPortSuffix = ":" + config.getHttpBindAddress().getPort();
   }
 
   /**
    * Returns an action that switches to the upstreams of {@code routes}, keeping those that remain.
    */
   public Runnable prepareUpstreams(List<RouteConfig> routes) {
-    Map<URI, UpstreamServer> servers = new HashMap<>();
-    for (RouteConfig route : routes) {
-      if (route.upstream() != null) {
-        servers.computeIfAbsent(
-            route.upstream(),
-            url ->
-                Objects.requireNonNullElseGet(
-                    upstreams.get(url), () -> new UpstreamServer(url, services.getConfig())));
-      }
-    }
-    return () -> upstreams = servers;
+    return router.prepareUpstreams(routes);
   }
 
   @Override
   public void handle(HttpExchange exchange) {
-    String path = Requests.parseUrlPath(exchange.getPath());
-    RouteConfig route = findUpstreamRoute(path);
-    if (route == null) {
+    RoutedRequest routed = router.routeRequest(exchange);
+    if (routed == null) {
       keyHandler.handle(exchange);
       return;
     }
-    // Some servers do not resolve dot segments, and would choose another route than this edge.
-    String forwardedPath =
-        !path.equals(exchange.getPath()) && DOT_SEGMENT.matcher(exchange.getPath()).find()
-            ? path
-            : exchange.getPath();
-    String principal = access.checkPath(path, forwardedPath, getAuthorization(exchange, route));
-    String query = exchange.getTarget().substring(exchange.getPath().length());
-    // HTTP/2 can carry characters that would end an HTTP/1.1 request line.
-    if ((query + exchange.getHeaders().get(HttpHeaderNames.HOST, ""))
-        .chars()
-        .anyMatch(code -> code <= ' ' || code == 0x7F)) {
-      throw Problem.createBadRequest(
-              "malformed_request", "the query or Host has a space or a control character")
-          .toException();
-    }
-    var routed =
-        new RoutedRequest(
-            exchange,
-            route,
-            Objects.requireNonNull(upstreams.get(route.upstream())),
-            path,
-            forwardedPath + query,
-            principal);
     switch (exchange.getMethod().name()) {
       case "GET", "HEAD" -> {
         if (isPlainRead(exchange.getHeaders())) {
@@ -152,7 +107,7 @@ public final class PageHandler implements HttpHandler {
     try {
       String rawPath = request.getPath();
       String path = Requests.parsePath(rawPath);
-      RouteConfig route = findUpstreamRoute(path);
+      RouteConfig route = router.findUpstreamRoute(path);
       if (route == null) {
         keyHandler.respondDirectly(path, request, response);
       } else if (path.equals(rawPath) && !hasCondition(request)) {
@@ -165,12 +120,12 @@ public final class PageHandler implements HttpHandler {
 
   private void encodeHit(
       RouteConfig route, String path, DirectRequest request, DirectResponse response) {
-    String principal = access.checkRead(path, request);
+    String principal = access.checkPath(path, path, access.getAuthorization(request));
     if (principal == null && request.hasField(HttpHeaderNames.AUTHORIZATION)) {
       return;
     }
     String key =
-        createKey(
+        router.createKey(
             route,
             request.getTarget(),
             principal,
@@ -205,13 +160,7 @@ public final class PageHandler implements HttpHandler {
     if ((principal != null || !routed.isAuthorized())
         && !headers.contains(HttpHeaderNames.IF_MATCH)
         && !headers.contains(HttpHeaderNames.IF_UNMODIFIED_SINCE)) {
-      String key =
-          createKey(
-              routed.route(),
-              routed.target(),
-              principal,
-              headers.get(ProxyHeaders.FORWARDED_PROTO),
-              headers.get(HttpHeaderNames.HOST));
+      String key = router.createKey(routed);
       request = new PageRequest(key, PageFields.combine(ProxyHeaders.copyEndToEnd(exchange)));
       CachedPage hit =
           services.pages().findHit(key, request, afterTags, services.node().clock().readNanos());
@@ -226,52 +175,6 @@ public final class PageHandler implements HttpHandler {
       throw PageServices.describeFailure(PageFailure.UPSTREAM_OVERLOADED).toException();
     }
     miss.start(after, afterTags, missPermits::release);
-  }
-
-  /**
-   * Only the last part of a key can contain a space, so different requests have different keys. The
-   * edge's own port becomes {@code *}, so that edges on different ports share their pages. The
-   * route's claim and cookie rule are included, so that a change of them hides the pages stored
-   * before.
-   */
-  private String createKey(
-      RouteConfig route,
-      String target,
-      @Nullable String principal,
-      @Nullable String forwardedProto,
-      @Nullable String host) {
-    String authority = Objects.requireNonNullElse(host, "");
-    boolean hasOwnPort = authority.endsWith(ownPortSuffix);
-    return target
-        + (principal == null ? " " : " " + Keys.encodeSegment(route.claim()) + "@" + principal)
-        + (ProxyHeaders.isHttps(false, forwardedProto) ? " s" : " -")
-        + (route.cacheWithCookies() ? 'c' : '-')
-        + (hasOwnPort ? '*' : '-')
-        + (hasOwnPort
-            ? authority.substring(0, authority.length() - ownPortSuffix.length())
-            : authority);
-  }
-
-  private @Nullable RouteConfig findUpstreamRoute(String path) {
-    RouteConfig route = access.findRoute(path);
-    return route == null || route.upstream() == null || Keys.isReserved(path) ? null : route;
-  }
-
-  /**
-   * A browser attaches cookies to the forms and WebSockets of any site, so the JWT cookie counts
-   * only for reads, and for WebSockets from this host or from one of the route's origins.
-   */
-  private @Nullable String getAuthorization(HttpExchange exchange, RouteConfig route) {
-    HttpHeaders headers = exchange.getHeaders();
-    String origin = headers.get(HttpHeaderNames.ORIGIN);
-    boolean isForeignSocket =
-        origin != null
-            && ProxyHeaders.isWebSocketUpgrade(headers)
-            && !origin.endsWith("://" + headers.get(HttpHeaderNames.HOST))
-            && !route.corsOrigins().contains(origin);
-    return Requests.isRead(exchange.getMethod()) && !isForeignSocket
-        ? access.getAuthorization(headers)
-        : headers.get(HttpHeaderNames.AUTHORIZATION);
   }
 
   private static boolean isPlainRead(HttpHeaders headers) {

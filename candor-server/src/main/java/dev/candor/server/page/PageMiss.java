@@ -14,6 +14,7 @@ import dev.candor.core.page.SealedTicks;
 import dev.candor.core.read.ReadResult;
 import dev.candor.server.edge.http.EdgeHandler;
 import dev.candor.server.http.HttpExchange;
+import dev.candor.server.http.ProblemException;
 import dev.candor.server.upstream.ProxyHeaders;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -75,8 +76,25 @@ final class PageMiss implements Renderer {
     exchange.execute(
         () -> {
           discardRender();
-          lastRender = new Render(services, routed, request, ticks, callback, this::startStreaming);
-          lastRender.start(forwardedHeaders, expired);
+          RoutedRequest current = updateRoute();
+          if (current == null) {
+            services.executeOnMesh(
+                nowNanos -> callback.onRendered(new RenderOutcome.Unshared(List.of()), nowNanos));
+            return;
+          }
+          boolean isShared =
+              request != null
+                  && (current.revision() == routed.revision()
+                      || services.router().createKey(current).equals(request.key()));
+          lastRender =
+              new Render(
+                  services,
+                  current,
+                  isShared ? request : null,
+                  ticks,
+                  callback,
+                  this::startStreaming);
+          lastRender.start(forwardedHeaders, isShared ? expired : null);
         });
   }
 
@@ -96,6 +114,27 @@ final class PageMiss implements Renderer {
     PageHead.addResult(response.headers(), versions, EdgeHandler.getCacheStatus(source));
     services.keyHandler().getMetrics().recordServed(source);
     routed.exchange().respondFromCache(Conditions.apply(routed.exchange().getHeaders(), response));
+  }
+
+  /**
+   * Returns the request under the present routes, or answers it and returns null if they no longer
+   * forward it. A render covers the purges before it, so it must not use an upstream from before
+   * them.
+   */
+  private @Nullable RoutedRequest updateRoute() {
+    try {
+      RoutedRequest current = services.router().updateRoute(routed);
+      if (current != null) {
+        return current;
+      }
+      if (!isFinished) {
+        services.keyHandler().handle(exchange);
+      }
+    } catch (ProblemException e) {
+      exchange.respond(e.getProblem());
+    }
+    isFinished = true;
+    return null;
   }
 
   /**

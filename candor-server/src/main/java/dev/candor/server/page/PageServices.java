@@ -24,6 +24,7 @@ record PageServices(
     Topology topology,
     CausalState state,
     EdgePages pages,
+    PageRouter router,
     EdgeHandler keyHandler,
     PageMetrics metrics,
     Semaphore bufferedBytes) {

@@ -4,7 +4,6 @@ import dev.candor.client.VersionVector;
 import dev.candor.core.page.PageFailure;
 import dev.candor.server.http.CandorHeaders;
 import dev.candor.server.http.HttpExchange;
-import dev.candor.server.http.ProblemException;
 import dev.candor.server.http.Requests;
 import dev.candor.server.upstream.ProxyHeaders;
 import dev.candor.server.upstream.ResponseBody;
@@ -22,8 +21,6 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import java.util.Set;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Streams a request that cannot use the cache to the application, and its response back: another
@@ -32,8 +29,6 @@ import java.util.concurrent.TimeUnit;
 final class PassThrough implements UpstreamCall.Listener {
   private static final Set<HttpMethod> SAFE_METHODS =
       Set.of(HttpMethod.GET, HttpMethod.HEAD, HttpMethod.OPTIONS, HttpMethod.TRACE);
-
-  private static final long TOKEN_CHECK_MILLIS = 500;
 
   private final PageServices services;
   private final RoutedRequest routed;
@@ -129,35 +124,8 @@ final class PassThrough implements UpstreamCall.Listener {
       var _ = channel.close();
     } else {
       exchange.switchProtocols(ProxyHeaders.addWebSocketUpgrade(head.headers()), channel);
-      if (routed.principal() != null) {
-        closeWithToken(channel);
-      }
+      StreamGuard.guardWebSocket(services, routed, channel);
     }
-  }
-
-  /** Closes a WebSocket once its JWT has expired or is revoked. */
-  private void closeWithToken(Channel channel) {
-    Runnable tokenCheck =
-        () -> {
-          try {
-            var _ =
-                services
-                    .node()
-                    .access()
-                    .checkPath(
-                        routed.path(),
-                        routed.path(),
-                        services.node().access().getAuthorization(exchange.getHeaders()));
-          } catch (ProblemException e) {
-            var _ = channel.close();
-          }
-        };
-    Future<?> task =
-        channel
-            .eventLoop()
-            .scheduleWithFixedDelay(
-                tokenCheck, TOKEN_CHECK_MILLIS, TOKEN_CHECK_MILLIS, TimeUnit.MILLISECONDS);
-    var _ = channel.closeFuture().addListener(_ -> task.cancel(false));
   }
 
   private void sendResponse(HttpResponse head, ResponseBody body, VersionVector purgeVersions) {
@@ -176,6 +144,7 @@ final class PassThrough implements UpstreamCall.Listener {
     if (!purgeVersions.isEmpty()) {
       headers.add(CandorHeaders.VERSION, purgeVersions.toString());
     }
+    StreamGuard.guardResponse(services, routed, head, body);
     body.streamTo(exchange, head, () -> {});
   }
 }

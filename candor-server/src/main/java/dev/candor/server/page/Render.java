@@ -10,8 +10,6 @@ import dev.candor.core.page.PurgeKeys;
 import dev.candor.core.page.RenderOutcome;
 import dev.candor.core.page.Renderer;
 import dev.candor.core.page.SealedTicks;
-import dev.candor.core.read.ReadRequest;
-import dev.candor.server.edge.http.InputsHeader;
 import dev.candor.server.http.CandorHeaders;
 import dev.candor.server.http.HttpDate;
 import dev.candor.server.http.HttpExchange;
@@ -33,7 +31,6 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.concurrent.Future;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -41,7 +38,6 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One request to the application for a page, up to its outcome. It runs on the client's loop. */
@@ -154,7 +150,9 @@ final class Render implements UpstreamCall.Listener {
     }
     if (complete == null) {
       isStreaming = true;
-      Objects.requireNonNull(body).streamTo(exchange, response, this::releaseBytes);
+      ResponseBody streamed = Objects.requireNonNull(body);
+      StreamGuard.guardResponse(services, routed, response, streamed);
+      streamed.streamTo(exchange, response, this::releaseBytes);
     } else {
       discard();
       exchange.respondFromCache(complete);
@@ -194,7 +192,11 @@ final class Render implements UpstreamCall.Listener {
         renewed == null ? received : PageFields.renew(renewed, received.headers());
     head = response;
     try {
-      inputs = parseInputs(response.headers());
+      inputs =
+          DeclaredInputs.parse(
+              response.headers(),
+              renewed == null ? List.of() : renewed.dependencies(),
+              services.topology());
     } catch (IllegalArgumentException e) {
       onFailure(PageFailure.MALFORMED_INPUTS);
       return;
@@ -224,40 +226,6 @@ final class Render implements UpstreamCall.Listener {
                 timeoutNanos,
                 TimeUnit.NANOSECONDS);
     slowBodyListener.accept(dependencies);
-  }
-
-  /** Returns the declared inputs, and all dependencies of a page whose body a 304 has kept. */
-  private List<Dependency> parseInputs(HttpHeaders headers) {
-    if (renewed == null && !headers.contains(CandorHeaders.INPUTS)) {
-      return List.of();
-    }
-    Set<Dependency> parsed =
-        new LinkedHashSet<>(renewed == null ? List.of() : renewed.dependencies());
-    Set<String> keptKeys = parsed.stream().map(Dependency::key).collect(Collectors.toSet());
-    List<List<InputsHeader.Input>> snapshots =
-        InputsHeader.parse(String.join(",", headers.getAll(CandorHeaders.INPUTS)));
-    if (snapshots.stream().mapToInt(List::size).sum() > ReadRequest.MAX_KEY_COUNT) {
-      throw new IllegalArgumentException(
-          "a page has at most " + ReadRequest.MAX_KEY_COUNT + " inputs");
-    }
-    for (List<InputsHeader.Input> snapshot : snapshots) {
-      long joinedTick =
-          snapshots.stream()
-              .filter(other -> !other.equals(snapshot))
-              .flatMap(List::stream)
-              .mapToLong(input -> input.version().tick())
-              .max()
-              .orElse(0);
-      for (InputsHeader.Input input : snapshot) {
-        if (input.version().shard() != services.topology().getShard(input.key())) {
-          throw new IllegalArgumentException("no snapshot has the input " + input);
-        }
-        if (!keptKeys.contains(input.key())) {
-          parsed.add(new Dependency(input.key(), input.version(), input.afterTick(), joinedTick));
-        }
-      }
-    }
-    return List.copyOf(parsed);
   }
 
   /** Returns the function from the body to a storable outcome, or null if it cannot be stored. */

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param path normalized
  * @param target the path and query that the application receives
  * @param principal the reader on a JWT route; null on a public one
+ * @param revision the number of times that the routes had been loaded
+ * @param originCheck throws once {@code cors_origins} no longer admits the request's origin
  */
 record RoutedRequest(
     HttpExchange exchange,
@@ -22,7 +24,9 @@ record RoutedRequest(
     UpstreamServer upstream,
     String path,
     String target,
-    @Nullable String principal) {
+    @Nullable String principal,
+    int revision,
+    Runnable originCheck) {
   boolean isAuthorized() {
     return principal != null || exchange.getHeaders().contains(HttpHeaderNames.AUTHORIZATION);
   }

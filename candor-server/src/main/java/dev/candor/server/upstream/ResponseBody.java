@@ -25,6 +25,7 @@ public final class ResponseBody {
   private @Nullable Runnable collectListener;
   private @Nullable HttpExchange client;
   private Runnable drainListener = () -> {};
+  private Runnable endListener = () -> {};
   private long collectedBytes;
   private long unsentBytes;
   private boolean isComplete;
@@ -39,6 +40,13 @@ public final class ResponseBody {
   /** Reads without a limit, and runs {@code listener} after each change, until told to stop. */
   public void startBuffering(Runnable listener) {
     collectListener = listener;
+  }
+
+  /**
+   * Sets an action that runs, possibly repeatedly, once the client's copy has ended or is dropped.
+   */
+  public void setEndListener(Runnable listener) {
+    endListener = listener;
   }
 
   public void stopBuffering() {
@@ -97,6 +105,7 @@ public final class ResponseBody {
   public void cancel() {
     client = null;
     isClientGone = true;
+    endListener.run();
     if (collectListener == null) {
       unsentChunks.clear();
       call.cancel();

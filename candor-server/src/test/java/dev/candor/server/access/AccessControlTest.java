@@ -20,6 +20,7 @@ import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
 import dev.candor.server.config.ConfigLoader;
+import dev.candor.server.edge.http.EdgeHandler;
 import dev.candor.server.http.ProblemException;
 import dev.candor.server.http.Requests;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
@@ -83,10 +84,9 @@ class AccessControlTest {
   void allowsPublicKeysAndOwnAccount() throws Exception {
     assertThat(getReadVerdict("/prices/BTC%2FUSD", null)).isEqualTo("allowed");
     String authorization = "Bearer " + signJwt(createClaims());
-    assertThat(access.checkRead(ALICE_KEY, authorization)).isEqualTo("alice");
-    assertThat(access.checkRead("/accounts/alice/orders/BTC%2FUSD", authorization))
-        .isEqualTo("alice");
-    assertThat(access.checkRead("/portfolio", authorization)).isEqualTo("alice");
+    assertThat(List.of(ALICE_KEY, "/accounts/alice/orders/BTC%2FUSD", "/portfolio"))
+        .map(path -> access.checkPath(path, path, authorization))
+        .containsOnly("sub#alice");
   }
 
   @Test
@@ -205,11 +205,11 @@ class AccessControlTest {
             """)) {
       assertThat(getVerdict(headers -> local.checkRead("/orders/7", headers), null))
           .isEqualTo("allowed");
-      assertThat(getVerdict(headers -> local.checkRead("/pages/7", headers.set("Via", "a")), null))
+      assertThat(getVerdict(headers -> checkGet(local, "/pages/7", headers.set("Via", "a")), null))
           .isEqualTo("allowed");
       assertThat(getVerdict(headers -> local.checkRead("/orders/7", headers.set("Via", "a")), null))
           .isEqualTo("403 no_route");
-      assertThat(getVerdict(headers -> local.checkRead("/pages/..%2Forders", headers), null))
+      assertThat(getVerdict(headers -> checkGet(local, "/pages/..%2Forders", headers), null))
           .isEqualTo("403 no_route");
     }
   }
@@ -252,8 +252,8 @@ class AccessControlTest {
               - {path: "/**", access: public, upstream: "http://localhost:1"}
             """);
     assertThat(getReadVerdict(path, null)).isEqualTo("401 missing_token");
-    assertThat(access.checkRead(path, "Bearer " + signJwt(createClaims().subject("7"))))
-        .isEqualTo("7");
+    assertThat(access.checkPath(path, path, "Bearer " + signJwt(createClaims().subject("7"))))
+        .isEqualTo("sub#7");
     assertThat(getReadVerdict("/images/https%3A%2F%2Fa.example%2Fb%2520c%3Fd;e", null))
         .isEqualTo("allowed");
   }
@@ -266,7 +266,8 @@ class AccessControlTest {
             new JWSHeader(JWSAlgorithm.ES256),
             new Payload(createClaims().build().toString().replace("\"alice\"", digits)));
     token.sign(new ECDSASigner(signingKey));
-    assertThat(access.checkRead("/portfolio", "Bearer " + token.serialize())).isEqualTo(digits);
+    assertThat(access.checkPath("/portfolio", "/portfolio", "Bearer " + token.serialize()))
+        .isEqualTo("sub#" + digits);
   }
 
   @ParameterizedTest
@@ -315,9 +316,9 @@ class AccessControlTest {
   void acceptsOneJwtCookie() throws Exception {
     String cookies = "theme=dark; session=" + signJwt(createClaims());
     HttpHeaders headers = new DefaultHttpHeaders().set("Cookie", cookies);
-    assertThat(access.checkRead(ALICE_KEY, headers)).isEqualTo("alice");
+    assertThat(access.checkRead(ALICE_KEY, headers)).isEqualTo("sub#alice");
     headers.add("Cookie", "session=" + signJwt(createClaims().subject("bob")));
-    assertThatThrownBy(() -> access.checkRead("/portfolio", headers))
+    assertThatThrownBy(() -> checkGet(access, "/portfolio", headers))
         .isInstanceOf(ProblemException.class);
   }
 
@@ -340,6 +341,78 @@ class AccessControlTest {
     Files.delete(directory.resolve("write"));
     await().until(() -> getReadVerdict(ALICE_KEY, token).equals("401 invalid_token"));
     await().until(() -> getVerdict(access::checkWrite, WRITE_TOKEN).equals("401 invalid_token"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/..%2Fapp/accounts/bob/portfolio, 400 ambiguous_path",
+    "/..;/internal, 400 ambiguous_path",
+    "/a/%252e%252e%5C..%2Fprefix/b, 400 ambiguous_path",
+    "/a/..%2Fb, allowed"
+  })
+  void refusesAReadingThatLeavesTheUpstreamsPrefix(String path, String expectedVerdict) {
+    reloadRoutes("{path: /**, access: public, upstream: 'http://localhost:1/app'}");
+    assertThat(getReadVerdict(path, null)).isEqualTo(expectedVerdict);
+  }
+
+  @Test
+  void privateRouteCoversItsPagesUnderAnotherPrefixOfTheServer() throws Exception {
+    reloadRoutes(
+        "{path: '/accounts/{id}/**', access: jwt, upstream: 'http://localhost:1/app/'}, {path: /**, access: public, upstream: 'http://localhost:1'}");
+    String token = signJwt(createClaims());
+    assertThat(getReadVerdict("/app/accounts/bob/x", null)).isEqualTo("401 missing_token");
+    assertThat(getReadVerdict("/app%2Faccounts/bob/x", token)).isEqualTo("403 claim_mismatch");
+    assertThat(getReadVerdict("/app/accounts/alice/x", token)).isEqualTo("allowed");
+    assertThat(getReadVerdict("/app/news", null)).isEqualTo("allowed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/pages/7", "/portfolio"})
+  void upstreamRouteGrantsAStoredKeyOnlyToAWriteToken(String key) throws Exception {
+    Consumer<HttpHeaders> read = headers -> access.checkRead(key, headers);
+    assertThat(getVerdict(read, null)).isEqualTo("403 no_route");
+    assertThat(getVerdict(read, signJwt(createClaims()))).isEqualTo("403 no_route");
+    assertThat(getVerdict(read, WRITE_TOKEN)).isEqualTo("allowed");
+  }
+
+  @Test
+  void publicUpstreamRouteWithoutTokensGrantsAStoredKeyOnlyToLocalSenders() {
+    try (AccessControl local =
+        createAccess("routes: [{path: /**, access: public, upstream: 'http://localhost:1'}]")) {
+      assertThat(getVerdict(headers -> local.checkRead("/a", headers), null)).isEqualTo("allowed");
+      assertThat(getVerdict(headers -> local.checkRead("/a", headers.set("Via", "a")), null))
+          .isEqualTo("403 no_route");
+    }
+  }
+
+  @Test
+  void principalNamesTheClaimOfTheRouteThatGovernsAReading() throws Exception {
+    String routes =
+        "{path: /portfolio, access: jwt, claim: CLAIM, upstream: 'http://localhost:1'}, {path: /**, access: public, upstream: 'http://localhost:1'}";
+    List<String> principals = new ArrayList<>();
+    for (String claim : List.of("user_id", "account_id")) {
+      reloadRoutes(routes.replace("CLAIM", claim));
+      principals.add(
+          access.checkPath(
+              "/portfolio/", "/portfolio/", "Bearer " + signJwt(createClaims().claim(claim, 7))));
+    }
+    assertThat(principals).doesNotContainNull().doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "https://a.example, allowed",
+    "https://b.example, 403 origin_not_allowed",
+    "*, 403 origin_not_allowed"
+  })
+  void watchEndsWhenAReloadRemovesItsOrigin(String newOrigin, String expectedVerdict) {
+    String routes = "{path: /**, access: public, cors_origins: ['ORIGIN']}";
+    reloadRoutes(routes.replace("ORIGIN", "https://a.example"));
+    Runnable check =
+        access.authorizeWatch(
+            List.of("/a"), new DefaultHttpHeaders().set("Origin", "https://a.example"));
+    reloadRoutes(routes.replace("ORIGIN", newOrigin));
+    assertThat(getVerdict(_ -> check.run(), null)).isEqualTo(expectedVerdict);
   }
 
   private AccessControl createAccess(String yaml) {
@@ -367,7 +440,20 @@ class AccessControlTest {
   }
 
   private String getReadVerdict(String path, String token) {
-    return getVerdict(headers -> access.checkRead(Requests.parseKey(path), headers), token);
+    return getVerdict(headers -> checkGet(access, Requests.parseKey(path), headers), token);
+  }
+
+  /** Authorizes a GET at an edge: of a page on an upstream route, and otherwise of a stored key. */
+  private static void checkGet(AccessControl access, String path, HttpHeaders headers) {
+    if (EdgeHandler.isKeyRead(path, access)) {
+      access.checkRead(path, headers);
+    } else {
+      access.checkPath(path, path, access.getAuthorization(headers));
+    }
+  }
+
+  private void reloadRoutes(String routes) {
+    access.replaceRoutes(ConfigLoader.parse("routes: [" + routes + "]").routes(), Runnable::run);
   }
 
   private static String getVerdict(Consumer<HttpHeaders> check, String token) {

@@ -6,7 +6,6 @@ import dev.candor.server.http.DirectRequest;
 import dev.candor.server.http.DirectResponse;
 import dev.candor.server.http.HttpExchange;
 import dev.candor.server.http.HttpHandler;
-import dev.candor.server.http.Problem;
 import dev.candor.server.http.ProblemException;
 import dev.candor.server.http.Requests;
 import dev.candor.server.http.Responses;
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Lets the scripts of a route's {@code cors_origins} read it. Other routes are left untouched. */
 public final class CorsHandler implements HttpHandler {
-  private static final String ANY_ORIGIN = "*";
+
   private static final String EXPOSED_NAMES =
       "Cache-Status, Candor-Inputs, Candor-Version, ETag, Retry-After";
   private static final int PREFLIGHT_LIFETIME_SECONDS = 7_200;
@@ -54,25 +53,19 @@ public final class CorsHandler implements HttpHandler {
         exchange.getMethod().equals(HttpMethod.OPTIONS)
             && Set.of("GET", "HEAD")
                 .contains(request.get(HttpHeaderNames.ACCESS_CONTROL_REQUEST_METHOD, ""));
-    List<List<String>> originLists =
-        isPreflight || Requests.isRead(exchange.getMethod())
-            ? listPaths(exchange).stream().map(this::getOrigins).toList()
-            : List.of();
-    if (originLists.isEmpty() || originLists.contains(List.<String>of())) {
+    List<String> paths =
+        isPreflight || Requests.isRead(exchange.getMethod()) ? listPaths(exchange) : List.of();
+    if (paths.isEmpty() || paths.stream().map(access::getCorsOrigins).anyMatch(List::isEmpty)) {
       next.handle(exchange);
       return;
     }
     String origin = request.get(HttpHeaderNames.ORIGIN, "");
-    String allowed = selectAllowedOrigin(originLists, origin);
+    String allowed = access.findAllowedOrigin(paths, origin);
     exchange.setHeadDecorator(response -> addFields(response, allowed));
     if (!isPreflight) {
       next.handle(exchange);
     } else if (allowed == null) {
-      exchange.respond(
-          new Problem(
-              HttpResponseStatus.FORBIDDEN,
-              "origin_not_allowed",
-              "the route's cors_origins does not list " + origin));
+      exchange.respond(AccessControl.describeForbiddenOrigin(origin));
     } else {
       FullHttpResponse response = Responses.create(HttpResponseStatus.NO_CONTENT);
       response
@@ -110,23 +103,6 @@ public final class CorsHandler implements HttpHandler {
         : List.of(path);
   }
 
-  private List<String> getOrigins(String path) {
-    RouteConfig route = access.findRoute(path);
-    return route == null ? List.of() : route.corsOrigins();
-  }
-
-  /** Returns the value of Access-Control-Allow-Origin that every list permits, if there is one. */
-  private static @Nullable String selectAllowedOrigin(
-      List<List<String>> originLists, String origin) {
-    if (originLists.stream().allMatch(origins -> origins.contains(origin))) {
-      return origin;
-    }
-    return originLists.stream()
-            .allMatch(origins -> origins.contains(origin) || origins.contains(ANY_ORIGIN))
-        ? ANY_ORIGIN
-        : null;
-  }
-
   private static void addFields(HttpHeaders response, @Nullable String allowedOrigin) {
     response
         .add(HttpHeaderNames.VARY, "Origin")
@@ -136,7 +112,7 @@ public final class CorsHandler implements HttpHandler {
       response
           .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, allowedOrigin)
           .add(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, EXPOSED_NAMES);
-      if (!allowedOrigin.equals(ANY_ORIGIN)) {
+      if (!allowedOrigin.equals(AccessControl.ANY_ORIGIN)) {
         response.set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_CREDENTIALS, "true");
       }
     }

@@ -1,0 +1,117 @@
+package dev.candor.cli.page;
+
+import static dev.candor.cli.page.PageCluster.getField;
+import static dev.candor.cli.page.ScriptedApplication.send;
+import static dev.candor.cli.page.WebApplicationIT.readHead;
+import static dev.candor.cli.page.WebApplicationIT.writeText;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.awaitility.Awaitility.await;
+
+import dev.candor.cli.LocalCluster;
+import dev.candor.cli.SeparateEdge;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** What SIGHUP does to the requests that an edge process is proxying. */
+@Timeout(60)
+class PageReloadIT {
+  private static final String UPGRADE = "Connection: Upgrade\r\nUpgrade: websocket\r\n";
+
+  @TempDir static Path directory;
+  @AutoClose private static LocalCluster cluster;
+  @AutoClose private static SeparateEdge edge;
+
+  @BeforeAll
+  static void startNodes() throws IOException {
+    Files.writeString(directory.resolve("jwks.json"), "{\"keys\": []}");
+    cluster = LocalCluster.start(directory, "--regions=1", "--edges-per-region=1", "--shards=1");
+    edge = SeparateEdge.start(cluster, createSettings(""));
+  }
+
+  static List<Arguments> listStreams() {
+    return List.of(
+        Arguments.of(UPGRADE, "101 Switching Protocols\r\nSec-WebSocket-Accept: key\r\n" + UPGRADE),
+        Arguments.of("", "200 OK\r\nContent-Type: text/event-stream\r\n"),
+        Arguments.of("", "200 OK\r\nContent-Type: application/jsonl\r\n"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listStreams")
+  void streamEndsOnlyIfTheNewRoutesForbidIt(String requestFields, String responseHead)
+      throws Exception {
+    try (var listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        var client = new Socket(InetAddress.getLoopbackAddress(), edge.getHttpPort())) {
+      String upstream = "http://127.0.0.1:" + listener.getLocalPort();
+      reloadRoute("public", upstream);
+      writeText(client, "GET /app/stream HTTP/1.1\r\nHost: test\r\n" + requestFields + "\r\n");
+      try (Socket server = listener.accept()) {
+        readHead(server);
+        writeText(server, "HTTP/1.1 " + responseHead + "\r\n");
+        readHead(client);
+
+        reloadRoute("public", upstream);
+        Thread.sleep(600);
+        writeText(server, "allowed\r\n\r\n");
+        assertThat(readHead(client)).contains("allowed");
+
+        reloadRoute("jwt", upstream);
+        assertThatCode(client.getInputStream()::readAllBytes).doesNotThrowAnyException();
+      }
+    }
+  }
+
+  @Test
+  void readThatWaitedDuringAReloadRendersAtTheNewUpstream() throws Exception {
+    try (var former = new ScriptedApplication();
+        var current = new ScriptedApplication()) {
+      String outdatedInputs = getField(edge.get("/_candor/snapshot?key=/price"), "Candor-Inputs");
+      String version = getField(cluster.put("/price", "1"), "Candor-Version");
+      // The outdated inputs make the edge repeat the render after the reload.
+      former.addPath(
+          "/app/page",
+          (exchange, number) -> {
+            if (number == 1) {
+              reloadRoute("public", current.getUrl());
+              exchange.getResponseHeaders().set("Candor-Inputs", outdatedInputs);
+            }
+            send(exchange, 200, "former", "Surrogate-Key", "page");
+          });
+      current.addCounter("/app/page", "Surrogate-Key", "page");
+      reloadRoute("public", former.getUrl());
+
+      assertThat(edge.get("/app/page", "Candor-After", version).body()).isEqualTo("1");
+      assertThat(edge.get("/app/page").body()).isEqualTo("1");
+    }
+  }
+
+  private static void reloadRoute(String access, String upstream) throws IOException {
+    int logLength = edge.readLog().length();
+    edge.writeSettings(
+        createSettings("{path: /app/**, access: %s, upstream: '%s'}".formatted(access, upstream)));
+    edge.sendSighup();
+    await().until(() -> edge.readLog().substring(logLength).contains("Reloaded 1 routes"));
+  }
+
+  private static String createSettings(String routes) {
+    return """
+        region: reload
+        access: {jwt: {jwks_file: %s, issuer: login, audience: candor}}
+        routes: [%s]
+        """
+        .formatted(directory.resolve("jwks.json"), routes);
+  }
+}

@@ -1,0 +1,55 @@
+package dev.candor.server.page;
+
+import dev.candor.core.node.Topology;
+import dev.candor.core.page.Dependency;
+import dev.candor.core.read.ReadRequest;
+import dev.candor.server.edge.http.InputsHeader;
+import dev.candor.server.http.CandorHeaders;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Converts the {@code Candor-Inputs} of an application's response to dependencies. */
+final class DeclaredInputs {
+  private DeclaredInputs() {}
+
+  /**
+   * Returns {@code kept}, and the declared inputs with other keys.
+   *
+   * @param kept the dependencies of a page whose body a 304 has kept
+   * @throws IllegalArgumentException if no snapshot of this cluster has such inputs
+   */
+  static List<Dependency> parse(HttpHeaders headers, List<Dependency> kept, Topology topology) {
+    if (!headers.contains(CandorHeaders.INPUTS)) {
+      return kept;
+    }
+    Set<Dependency> parsed = new LinkedHashSet<>(kept);
+    Set<String> keptKeys = parsed.stream().map(Dependency::key).collect(Collectors.toSet());
+    List<List<InputsHeader.Input>> snapshots =
+        InputsHeader.parse(String.join(",", headers.getAll(CandorHeaders.INPUTS)));
+    if (snapshots.stream().mapToInt(List::size).sum() > ReadRequest.MAX_KEY_COUNT) {
+      throw new IllegalArgumentException(
+          "a page has at most " + ReadRequest.MAX_KEY_COUNT + " inputs");
+    }
+    for (List<InputsHeader.Input> snapshot : snapshots) {
+      long joinedTick =
+          snapshots.stream()
+              .filter(other -> !other.equals(snapshot))
+              .flatMap(List::stream)
+              .mapToLong(input -> input.version().tick())
+              .max()
+              .orElse(0);
+      for (InputsHeader.Input input : snapshot) {
+        if (input.version().shard() != topology.getShard(input.key())) {
+          throw new IllegalArgumentException("no snapshot has the input " + input);
+        }
+        if (!keptKeys.contains(input.key())) {
+          parsed.add(new Dependency(input.key(), input.version(), input.afterTick(), joinedTick));
+        }
+      }
+    }
+    return List.copyOf(parsed);
+  }
+}
