@@ -10,14 +10,14 @@ final class PackedVersions {
   /** Above every version, and later than every time. */
   static final long NEVER = Long.MAX_VALUE;
 
-  private static final int INDEX_BITS = 20;
+  private static final int INDEX_BITS = 17;
   private static final int MAX_INDEX = (1 << INDEX_BITS) - 1;
   private static final long MAX_TICK = (Long.MAX_VALUE >> INDEX_BITS) - 1;
   static final int MAX_SHARD = 1_023;
 
   private PackedVersions() {}
 
-  /** Packs {@code version}. An index above 2^20 - 1 stands for the end of its tick. */
+  /** Packs {@code version}, without the part of its index that all writes of its tick share. */
   static long pack(@Nullable Version version) {
     if (version == null) {
       return UNKNOWN;
@@ -26,7 +26,11 @@ final class PackedVersions {
       throw new IllegalArgumentException(
           "version %s exceeds shard %d or tick %d".formatted(version, MAX_SHARD, MAX_TICK));
     }
-    return version.tick() << INDEX_BITS | Math.min(version.index(), MAX_INDEX);
+    int position =
+        version.index() >= Version.WHOLE_TICK_INDEX
+            ? MAX_INDEX
+            : version.index() % Version.MAX_WRITES_PER_TICK;
+    return version.tick() << INDEX_BITS | position;
   }
 
   static Version unpack(int shard, long packed) {

@@ -11,6 +11,9 @@ public record Version(int shard, long tick, int index) implements Comparable<Ver
   /** The index that stands for a whole tick, which need not have a write. */
   public static final int WHOLE_TICK_INDEX = 999_999_999;
 
+  /** A write's index is a multiple of this number, plus its position in its tick. */
+  public static final int MAX_WRITES_PER_TICK = 100_000;
+
   public Version {
     if (shard < 0 || tick < 0 || index < 0) {
       throw new IllegalArgumentException(

@@ -46,7 +46,8 @@ public sealed interface BroadcastMessage extends Message {
     int estimateBytes() {
       int byteCount = 16 + 2 * sourceRanks.size();
       for (ShardChain entry : chains) {
-        byteCount += 12 + 20 * entry.chain().links().size();
+        byteCount +=
+            13 + 23 * entry.chain().links().size() + 12 * entry.chain().coldStarts().size();
       }
       for (Delta delta : deltas) {
         byteCount += delta.estimateWireBytes();

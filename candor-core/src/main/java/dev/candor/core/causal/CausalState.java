@@ -109,8 +109,10 @@ public final class CausalState {
 
   /** Returns whether the store of the version's shard lacks it. Thread-safe. */
   public boolean isLost(Version version) {
+    // A chain is published before its ticks, so it is loaded after them.
+    long receivedTick = streams[version.shard()].receivedTick;
     EpochChain chain = streams[version.shard()].getChain();
-    return chain != null && chain.excludes(version);
+    return chain != null && chain.excludes(version, receivedTick);
   }
 
   /** Raises the floor to {@code tick}, which must come from an origin and never from a reader. */

@@ -7,10 +7,20 @@ import dev.candor.core.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The latest epochs of one incarnation of a shard, oldest first. The last one is current. */
-public record EpochChain(long incarnation, List<Link> links) {
-  /** A chain of this length fits in one datagram. */
+/**
+ * The latest epochs of one incarnation of a shard, oldest first. The last one is current.
+ *
+ * @param coldStarts the last one, and every earlier one that a write followed
+ */
+public record EpochChain(long incarnation, List<Link> links, List<ColdStart> coldStarts) {
+  /** This many links fit in one datagram. */
   public static final int MAX_LINK_COUNT = 32;
+
+  /**
+   * The jump at an accepted loss: about three years. The lost ticks may be above all that the
+   * witnesses saw, and above a corrected clock.
+   */
+  public static final long LOSS_JUMP_TICKS = 100_000_000_000L;
 
   /**
    * One start or leader term.
@@ -31,6 +41,22 @@ public record EpochChain(long incarnation, List<Link> links) {
       throw new IllegalArgumentException("an epoch chain needs at least one link");
     }
     links = List.copyOf(links);
+    coldStarts = List.copyOf(coldStarts);
+  }
+
+  public EpochChain(long incarnation, List<Link> links) {
+    this(incarnation, links, List.of());
+  }
+
+  /** Returns the index of the first write in each tick of the current epoch. */
+  public int getFirstWriteIndex() {
+    return coldStarts.getLast().tag() * Version.MAX_WRITES_PER_TICK;
+  }
+
+  /** Returns {@code tick} plus the jumps of accepted losses by which {@code otherTick} is ahead. */
+  public static long addLossJumps(long tick, long otherTick) {
+    return tick
+        + Math.max(0, Math.round((double) (otherTick - tick) / LOSS_JUMP_TICKS)) * LOSS_JUMP_TICKS;
   }
 
   public long getCurrentEpoch() {
@@ -48,8 +74,15 @@ public record EpochChain(long incarnation, List<Link> links) {
    */
   public boolean covers(Position position) {
     Lineage lineage = position.lineage();
-    if (!position.isKnown() || lineage.incarnation() < incarnation || isCurrent(lineage)) {
+    if (!position.isKnown() || isCurrent(lineage)) {
       return true;
+    }
+    if (lineage.incarnation() < incarnation) {
+      // A restore can continue an earlier incarnation after its loss was accepted.
+      return coldStarts.stream()
+          .limit(1)
+          .map(ColdStart::inheritedTick)
+          .allMatch(acceptedTick -> addLossJumps(position.tick(), acceptedTick) <= acceptedTick);
     }
     for (int index = links.size() - 2; index >= 0; index--) {
       if (links.get(index).epoch == lineage.epoch()) {
@@ -59,7 +92,14 @@ public record EpochChain(long incarnation, List<Link> links) {
             && position.tick() <= successor.startTick;
       }
     }
-    return false;
+    // An epoch that this chain lacks is no loss if it had no writes.
+    return lineage.incarnation() == incarnation
+        && links.stream()
+            .anyMatch(
+                link ->
+                    lineage.hasBaseOf(link.epoch)
+                        && lineage.writeCount() == link.startWriteCount
+                        && position.tick() <= link.startTick);
   }
 
   /**
@@ -82,28 +122,51 @@ public record EpochChain(long incarnation, List<Link> links) {
 
   /**
    * Returns whether {@code version} cannot belong to this history: an epoch began after it, on a
-   * store whose last write was before it.
+   * store whose last write was before it, or its tick has another tag.
+   *
+   * @param sealedTick a tick of this chain; a later one may follow a cold start that it lacks
    */
-  public boolean excludes(Version version) {
+  public boolean excludes(Version version, long sealedTick) {
+    if (version.index() == Version.WHOLE_TICK_INDEX) {
+      return false;
+    }
     for (int index = links.size() - 1;
         index >= 0 && version.tick() < links.get(index).startTick;
         index--) {
       if (version.tick() > links.get(index).inheritedTick) {
-        return version.index() != Version.WHOLE_TICK_INDEX;
+        return true;
+      }
+    }
+    for (int index = coldStarts.size() - 1; index >= 0; index--) {
+      ColdStart start = coldStarts.get(index);
+      if (version.tick() > start.inheritedTick()) {
+        return version.tick() <= start.startTick()
+            || (version.tick() <= sealedTick && start.hasOtherTag(version));
       }
     }
     return false;
   }
 
   public static EpochChain decode(WireReader reader) {
-    return decodeLinks(reader).addInheritedTicks(reader);
+    return decodeLinks(reader).addInheritedTicks(reader).addColdStarts(reader);
   }
 
-  /** Decodes a store's chain, which in format 2 ends before the inherited ticks. */
+  /**
+   * Decodes a store's chain, which ends before the inherited ticks in format 2, and before the cold
+   * starts in format 3.
+   */
   public static EpochChain decodeStored(byte[] encoded) {
     WireReader reader = new WireReader(encoded);
     EpochChain chain = decodeLinks(reader);
-    return reader.getRemainingBytes() == 0 ? chain : chain.addInheritedTicks(reader);
+    chain = reader.getRemainingBytes() == 0 ? chain : chain.addInheritedTicks(reader);
+    if (reader.getRemainingBytes() > 0) {
+      return chain.addColdStarts(reader);
+    }
+    List<ColdStart> possibleColdStarts =
+        chain.links.stream()
+            .map(link -> new ColdStart(ColdStart.NO_TAG, link.startTick, link.inheritedTick))
+            .toList();
+    return new EpochChain(chain.incarnation, chain.links, possibleColdStarts);
   }
 
   public void encode(WireWriter writer) {
@@ -116,6 +179,11 @@ public record EpochChain(long incarnation, List<Link> links) {
           out.writeVarLong(link.startWriteCount);
         });
     links.forEach(link -> writer.writeVarLong(link.startTick - link.inheritedTick));
+    writer.writeList(coldStarts, ColdStart::encode);
+  }
+
+  private EpochChain addColdStarts(WireReader reader) {
+    return new EpochChain(incarnation, links, reader.readList(ColdStart::decode));
   }
 
   private static EpochChain decodeLinks(WireReader reader) {

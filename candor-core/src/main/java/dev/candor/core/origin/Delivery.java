@@ -12,8 +12,11 @@ import org.jspecify.annotations.Nullable;
  */
 public record Delivery(
     long arrivalNanos, TickRange allowedTicks, @Nullable IdempotencyKey idempotencyKey) {
-  /** A write whose commit has not begun this long after its arrival is refused. */
-  public static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  /**
+   * A write whose commit has not begun this long after its arrival is refused. With the commit
+   * timeout and one lease, that is under 15 s on a clock that runs 8.3% slow.
+   */
+  public static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(4_800);
 
   /** A write that originates in this process, and so arrives when it is submitted. */
   public static final Delivery LOCAL = new Delivery(Long.MAX_VALUE, TickRange.ALL, null);

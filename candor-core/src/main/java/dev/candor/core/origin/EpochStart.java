@@ -1,6 +1,8 @@
 package dev.candor.core.origin;
 
+import dev.candor.core.causal.ColdStart;
 import dev.candor.core.causal.EpochChain;
+import dev.candor.core.causal.Position;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.delta.Lineage;
 import dev.candor.core.fill.ShardReader;
@@ -23,39 +25,62 @@ record EpochStart(EpochChain chain, ShardMetadata metadata, Delta firstDelta) {
    * The parameters of that commit.
    *
    * @param clockTick the lowest start tick
-   * @param lostIncarnation if positive, the highest incarnation whose loss an operator accepts
+   * @param lostPosition if known, the furthest position whose loss an operator accepts
+   * @param isColdStart see {@link ColdStart}
    */
-  record Plan(int shard, int shardCount, long epoch, long clockTick, long lostIncarnation) {}
+  record Plan(
+      int shard,
+      int shardCount,
+      long epoch,
+      long clockTick,
+      Position lostPosition,
+      boolean isColdStart) {}
 
   static EpochStart build(Plan plan, TickClock clock, StoreView view, Mutations mutations) {
     ShardMetadata metadata = ShardMetadata.load(view);
     byte[] storedChain = view.get(StoreKeys.forEpochChain());
-    long startTick = Math.max(plan.clockTick, clock.getTickAbove(metadata.ceilingTick));
+    // The clock keeps the jumps of accepted losses, so that ticks still count the downtime.
+    long clockTick = EpochChain.addLossJumps(plan.clockTick, metadata.ceilingTick);
+    long startTick = clock.getTickAbove(Math.max(clockTick - 1, metadata.ceilingTick));
     long incarnation = 1;
     List<EpochChain.Link> links = new ArrayList<>();
+    List<ColdStart> coldStarts = new ArrayList<>();
     if (storedChain != null) {
       EpochChain previous = EpochChain.decodeStored(storedChain);
       incarnation = previous.incarnation();
       links.addAll(previous.links());
+      coldStarts.addAll(previous.coldStarts());
     }
-    if (plan.lostIncarnation > 0) {
-      incarnation = Math.max(incarnation, plan.lostIncarnation) + 1;
+    if (plan.lostPosition.isKnown()) {
+      incarnation = Math.max(incarnation, plan.lostPosition.lineage().incarnation()) + 1;
       links.clear();
-      startTick = clock.getTickAbove(startTick);
+      coldStarts.clear();
+      long lostTick = EpochChain.addLossJumps(plan.lostPosition.tick(), startTick);
+      startTick = clock.getTickAbove(Math.max(startTick, lostTick) + EpochChain.LOSS_JUMP_TICKS);
       metadata.minimumTick = startTick;
     }
+    long epoch = plan.epoch;
     if (links.isEmpty()) {
       metadata.sealedTick = startTick;
+    } else {
+      EpochChain.Link last = links.getLast();
+      epoch |=
+          new Lineage(incarnation, last.epoch(), last.startWriteCount())
+              .computeSuccessorBase(metadata.writeCount);
     }
     long inheritedTick = Math.max(metadata.lastWriteTick, metadata.minimumTick);
     if (inheritedTick == 0) {
       inheritedTick = Math.min(EARLIEST_ISSUED_TICK, startTick);
     }
-    links.add(new EpochChain.Link(plan.epoch, startTick, metadata.writeCount, inheritedTick));
+    links.add(new EpochChain.Link(epoch, startTick, metadata.writeCount, inheritedTick));
+    if (plan.isColdStart || coldStarts.isEmpty()) {
+      addColdStart(coldStarts, links.getLast());
+    }
     EpochChain chain =
         new EpochChain(
             incarnation,
-            links.subList(Math.max(0, links.size() - EpochChain.MAX_LINK_COUNT), links.size()));
+            links.subList(Math.max(0, links.size() - EpochChain.MAX_LINK_COUNT), links.size()),
+            coldStarts);
     WireWriter writer = new WireWriter();
     chain.encode(writer);
     mutations.put(StoreKeys.forEpochChain(), writer);
@@ -63,12 +88,20 @@ record EpochStart(EpochChain chain, ShardMetadata metadata, Delta firstDelta) {
 
     metadata.save(mutations);
 
-    Lineage lineage = new Lineage(incarnation, plan.epoch, metadata.writeCount);
+    Lineage lineage = new Lineage(incarnation, epoch, metadata.writeCount);
     ShardReader.Seal seal = new ShardReader.Seal(lineage, startTick, Stamps.NONE);
     GapDeltaFactory factory =
         new GapDeltaFactory(plan.shard, plan.shardCount, seal, metadata.lastWriteTick);
     long fromTick = metadata.sealedTick;
     return new EpochStart(
         chain, metadata, factory.createDelta(fromTick, ChangeIndex.loadChangedIds(view, fromTick)));
+  }
+
+  private static void addColdStart(List<ColdStart> coldStarts, EpochChain.Link link) {
+    int tag =
+        ColdStart.selectTag(link.epoch(), coldStarts.isEmpty() ? 0 : coldStarts.getLast().tag());
+    // The new one excludes all the ticks of those that no write followed.
+    coldStarts.removeIf(start -> start.inheritedTick() == link.inheritedTick());
+    coldStarts.add(new ColdStart(tag, link.startTick(), link.inheritedTick()));
   }
 }

@@ -27,6 +27,7 @@ final class GroupCommit {
   private final int shard;
   private final long sealedTick;
   private final long tick;
+  private final int firstIndex;
   private final List<PendingWrite> writes;
   private final List<WriteResult> results = new ArrayList<>();
   private final long[] dependencyTicks;
@@ -36,10 +37,17 @@ final class GroupCommit {
   private List<Fill> changes = List.of();
   private byte @Nullable [] sourcePosition;
 
-  GroupCommit(int shard, int shardCount, long sealedTick, long tick, List<PendingWrite> writes) {
+  GroupCommit(
+      int shard,
+      int shardCount,
+      long sealedTick,
+      long tick,
+      int firstIndex,
+      List<PendingWrite> writes) {
     this.shard = shard;
     this.sealedTick = sealedTick;
     this.tick = tick;
+    this.firstIndex = firstIndex;
     this.writes = writes;
     this.dependencyTicks = new long[shardCount];
   }
@@ -59,7 +67,7 @@ final class GroupCommit {
     if (indexes.nextTagKey != null && hasWrites()) {
       indexes.nextTagKey = records.deleteTagRecords(indexes.nextTagKey);
     }
-    idempotencyLog.finish(tick, nowNanos, mutations);
+    idempotencyLog.finish(tick, mutations);
     if (sourcePosition != null) {
       mutations.put(StoreKeys.forSourcePosition(), sourcePosition);
     }
@@ -129,7 +137,7 @@ final class GroupCommit {
   }
 
   private Version apply(WriteRequest request, RecordWriter records) {
-    Version version = new Version(shard, tick, results.size());
+    Version version = new Version(shard, tick, firstIndex + results.size());
     for (Change change : request.changes()) {
       records.apply(change, version);
     }

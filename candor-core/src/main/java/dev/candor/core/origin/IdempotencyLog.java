@@ -2,6 +2,7 @@ package dev.candor.core.origin;
 
 import dev.candor.client.TickRange;
 import dev.candor.client.Version;
+import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
 import java.util.ArrayDeque;
@@ -26,8 +27,10 @@ final class IdempotencyLog {
   /** The most heap that a key takes: a slot of 16 bytes in a table that is a third full. */
   static final int BYTES_PER_KEY = 50;
 
+  /** Lasts for the promised time on a clock that runs 8.3% fast. */
   private static final long RETENTION_NANOS =
-      TimeUnit.MILLISECONDS.toNanos(TickRange.IDEMPOTENCY_TICKS);
+      TimeUnit.MILLISECONDS.toNanos(TickRange.IDEMPOTENCY_TICKS) * 1_083 / 1_000;
+
   private static final int DELETES_PER_COMMIT = 32;
   private static final long NO_TICK = -1;
 
@@ -58,6 +61,10 @@ final class IdempotencyLog {
   private final Map<Long, Outcome> uncommitted = new LinkedHashMap<>();
   private long keyCount;
   private boolean isLoaded;
+  private long lastBeginNanos;
+
+  /** The node's clock without its jumps, or less. Records expire by it. */
+  private long elapsedNanos;
 
   IdempotencyLog(int shard, long maxBytes) {
     this.shard = shard;
@@ -70,17 +77,19 @@ final class IdempotencyLog {
    * client reasons in ticks.
    */
   void begin(StoreView view, long tick, long nowNanos, Mutations mutations) {
+    elapsedNanos += (nowNanos - lastBeginNanos) % LeaseClock.JUMP_NANOS;
+    lastBeginNanos = nowNanos;
     if (!isLoaded) {
       isLoaded = true;
       view.scan(
           StoreKeys.forIdempotencyLog(0),
           StoreKeys.forIdempotencyLog(Long.MAX_VALUE),
-          (key, value) -> addCommit(StoreKeys.getNumber(key), decodeRecord(value), nowNanos));
+          (key, value) -> addCommit(StoreKeys.getNumber(key), decodeRecord(value)));
     }
     for (int count = 0; count < DELETES_PER_COMMIT; count++) {
       StoredCommit oldest = storedCommits.peek();
       if (oldest == null
-          || oldest.expiryNanos > nowNanos
+          || oldest.expiryNanos > elapsedNanos
           || oldest.tick + TickRange.IDEMPOTENCY_TICKS >= tick) {
         return;
       }
@@ -116,14 +125,14 @@ final class IdempotencyLog {
   }
 
   /** Stores the results of the commit at {@code tick}. */
-  void finish(long tick, long nowNanos, Mutations mutations) {
+  void finish(long tick, Mutations mutations) {
     if (!uncommitted.isEmpty()) {
       List<Outcome> outcomes = List.copyOf(uncommitted.values());
       uncommitted.clear();
       WireWriter writer = new WireWriter();
       writer.writeList(outcomes, Outcome::encode);
       mutations.put(StoreKeys.forIdempotencyLog(tick), writer);
-      addCommit(tick, outcomes, nowNanos);
+      addCommit(tick, outcomes);
     }
   }
 
@@ -143,8 +152,8 @@ final class IdempotencyLog {
     return null;
   }
 
-  private void addCommit(long tick, List<Outcome> outcomes, long nowNanos) {
-    storedCommits.add(new StoredCommit(tick, nowNanos + RETENTION_NANOS));
+  private void addCommit(long tick, List<Outcome> outcomes) {
+    storedCommits.add(new StoredCommit(tick, elapsedNanos + RETENTION_NANOS));
     keyCount += outcomes.size();
     outcomes.forEach(outcome -> getTable(outcome.key).put(outcome.key.firstHash(), tick));
   }

@@ -5,6 +5,7 @@ import dev.candor.core.causal.Position;
 import dev.candor.core.lease.Stamps;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +22,9 @@ final class Leadership {
   private final StampAuthority authority;
   private final PeerPositions peerPositions;
   private final LongSupplier epochs;
+  private final BooleanSupplier isColdStart;
   private boolean isEpochDue = true;
-  private long lostIncarnation;
+  private Position lostPosition = Position.NONE;
   private @Nullable Opened opened;
   private @Nullable EpochChain chain;
   private @Nullable Sequencer sequencer;
@@ -39,12 +41,14 @@ final class Leadership {
       Storage storage,
       StampAuthority authority,
       PeerPositions peerPositions,
-      LongSupplier epochs) {
+      LongSupplier epochs,
+      BooleanSupplier isColdStart) {
     this.context = context;
     this.storage = storage;
     this.authority = authority;
     this.peerPositions = peerPositions;
     this.epochs = epochs;
+    this.isColdStart = isColdStart;
   }
 
   /** Returns null unless this replica serves. */
@@ -101,7 +105,7 @@ final class Leadership {
       return false;
     }
     isRollbackProven = false;
-    lostIncarnation = Math.max(1, rollback.seenPosition().lineage().incarnation());
+    lostPosition = rollback.seenPosition();
     rollback = null;
     chain = null;
     isEpochDue = true;
@@ -136,7 +140,8 @@ final class Leadership {
             context.topology().shardCount(),
             epochs.getAsLong(),
             context.clock().getTick(nowNanos),
-            lostIncarnation);
+            lostPosition,
+            isColdStart.getAsBoolean());
     List<EpochStart> result = new ArrayList<>(1);
     storage.commit(
         view -> {

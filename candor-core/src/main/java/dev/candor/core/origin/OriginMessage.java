@@ -8,6 +8,7 @@ import dev.candor.core.wire.Protocol;
 import dev.candor.core.wire.TrafficKind;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
+import java.util.List;
 
 /**
  * The exchanges between shards: to confirm dependencies and placement rules, and report positions.
@@ -67,8 +68,24 @@ public sealed interface OriginMessage extends Message {
     }
   }
 
+  /**
+   * Names the sets of placement rules that the sender's shard stores, by their hashes. A leader
+   * answers with its own.
+   */
+  record StoredRules(long queryId, List<Long> ruleHashes, boolean isAnswer, boolean isServing)
+      implements OriginMessage {
+    @Override
+    public void encode(WireWriter writer) {
+      writer.writeVarLong(4);
+      writer.writeLong(queryId);
+      writer.writeList(ruleHashes, (hash, output) -> output.writeLong(hash));
+      writer.writeBoolean(isAnswer);
+      writer.writeBoolean(isServing);
+    }
+  }
+
   static OriginMessage decode(WireReader reader) {
-    return switch (reader.readVarInt(3)) {
+    return switch (reader.readVarInt(4)) {
       case 0 -> new TickQuery(reader.readSignedVarLong());
       case 1 ->
           new TickReport(
@@ -77,7 +94,13 @@ public sealed interface OriginMessage extends Message {
               reader.readVarLong(),
               reader.readSignedVarLong());
       case 2 -> new PlacementCheck(reader.readLong(), reader.readLong(), reader.readBoolean());
-      default -> new PositionReport(Topology.decodeShard(reader), Position.decode(reader));
+      case 3 -> new PositionReport(Topology.decodeShard(reader), Position.decode(reader));
+      default ->
+          new StoredRules(
+              reader.readLong(),
+              reader.readList(WireReader::readLong),
+              reader.readBoolean(),
+              reader.readBoolean());
     };
   }
 

@@ -48,6 +48,7 @@ public final class OriginNode implements StateMachine {
   private final PeerPositions peerPositions = new PeerPositions();
   private final SealedShard sealedShard = new SealedShard();
   private final StartupWait startupWait;
+  private final ServingLeaderProbe leaderProbe;
   private @Nullable Leadership leadership;
 
   /** The last time passed in, for calls that have none. An earlier stamp is always safe. */
@@ -73,6 +74,7 @@ public final class OriginNode implements StateMachine {
             this::onSealed);
     leaders = new LeaderDirectory(self.address(), context);
     startupWait = new StartupWait(context, settings.minStartupWaitNanos());
+    leaderProbe = new ServingLeaderProbe(self.address(), context);
     peerClocks = new PeerClocks(self, network);
     fillService =
         new FillService(settings.shard(), network, sealedShard, sealedShard, fillObserver);
@@ -82,7 +84,9 @@ public final class OriginNode implements StateMachine {
   public void startLeading(Storage storage, StampAuthority authority) {
     stopLeading();
     LongSupplier epochs = () -> Lineage.createEpoch(random, settings.replicaIndex());
-    leadership = new Leadership(context, storage, authority, peerPositions, epochs);
+    leadership =
+        new Leadership(
+            context, storage, authority, peerPositions, epochs, leaderProbe::isColdStart);
   }
 
   /** Stops serving, and completes every pending write. */
@@ -156,6 +160,20 @@ public final class OriginNode implements StateMachine {
         : leadership.getStatus();
   }
 
+  /** Returns whether no replica of this shard is known to have served since this one started. */
+  public boolean isColdStart() {
+    return leaderProbe.isColdStart();
+  }
+
+  /**
+   * Returns whether a replica of this shard has served since {@code sinceNanos}, and asks the
+   * others again.
+   */
+  public boolean confirmServingLeader(long sinceNanos, long nowNanos) {
+    leaderProbe.queryReplicas(nowNanos);
+    return leaderProbe.hasServedSince(sinceNanos);
+  }
+
   /**
    * Serves a rolled-back store as a new incarnation.
    *
@@ -183,6 +201,11 @@ public final class OriginNode implements StateMachine {
     long deadlineNanos = startupWait.poll(leadership != null, nowNanos);
     if (leadership != null && startupWait.isFinished()) {
       deadlineNanos = leadership.poll(nowNanos);
+    }
+    if (getSequencer() != null) {
+      leaderProbe.recordServing(nowNanos);
+    } else if (leaderProbe.isColdStart()) {
+      deadlineNanos = Math.min(deadlineNanos, leaderProbe.queryReplicas(nowNanos));
     }
     deadlineNanos = Math.min(deadlineNanos, publisher.poll(nowNanos));
     return Math.min(deadlineNanos, fillService.poll(nowNanos));
@@ -242,6 +265,10 @@ public final class OriginNode implements StateMachine {
     } else if (message instanceof OriginMessage.TickReport report
         && report.shard() < context.topology().shardCount()) {
       context.clock().advanceTo(report.sealedTick(), nowNanos);
+      if (report.shard() == settings.shard() && report.queryNanos() <= nowNanos) {
+        leaderProbe.recordServing(report.queryNanos());
+        startupWait.skipQueries();
+      }
       if (sequencer != null) {
         sequencer.getDependencies().onReport(report, nowNanos);
       }

@@ -94,7 +94,7 @@ final class Sequencer {
   void write(WriteRequest request, Consumer<WriteResult> callback, long nowNanos) {
     for (Version dependency : request.after()) {
       if (dependency.shard() == context.shard()
-          && chain.excludes(dependency)
+          && chain.excludes(dependency, sealedTick)
           && request.sourcePosition() == null) {
         callback.accept(new WriteResult.Refused(WriteResult.Cause.LOST_VERSION));
         return;
@@ -278,7 +278,12 @@ final class Sequencer {
     int shardCount = context.topology().shardCount();
     GroupCommit commit =
         new GroupCommit(
-            context.shard(), shardCount, sealedTick, tick, queue.takeCommit(tick, nowNanos));
+            context.shard(),
+            shardCount,
+            sealedTick,
+            tick,
+            chain.getFirstWriteIndex(),
+            queue.takeCommit(tick, nowNanos));
     runningCommit = commit;
     commitStartNanos = nowNanos;
     Function<StoreView, Mutations> builder =

@@ -13,9 +13,9 @@ import java.util.concurrent.TimeUnit;
  * Delays an origin's first epoch until its peers have reported their positions.
  *
  * <p>Edges that the configuration does not name get {@code minStartupWaitNanos} to reconnect. A
- * single copy also queries the other origins and the seeds, and waits until each has answered or
- * refused the connection. Only a silent peer is left to the timeout. Both durations exclude the
- * stalls of this process, during which it could not have received an answer.
+ * leader that succeeds no serving one also queries the other origins and the seeds, and waits until
+ * each has answered or refused the connection. Only a silent peer is left to the timeout. Both
+ * durations exclude the stalls of this process, during which it could not have received an answer.
  */
 final class StartupWait {
   /** The timeout for silent peers, as a multiple of {@code minStartupWaitNanos}. */
@@ -42,17 +42,21 @@ final class StartupWait {
     this.minStartupWaitNanos = minStartupWaitNanos;
     Topology topology = context.topology();
     List<Address> replicas = topology.origins().get(context.shard());
-    if (replicas.size() == 1) {
-      topology.origins().forEach(peers::addAll);
-      peers.addAll(topology.seeds());
-      peers.removeAll(replicas);
-      pendingQueryIds.set(0, peers.size());
-    }
+
+    topology.origins().forEach(peers::addAll);
+    peers.addAll(topology.seeds());
+    peers.removeAll(replicas);
+    pendingQueryIds.set(0, peers.size());
   }
 
   boolean isFinished() {
     return listeningNanos >= minStartupWaitNanos
         && (pendingQueryIds.isEmpty() || queryingNanos >= TIMEOUT_FACTOR * minStartupWaitNanos);
+  }
+
+  /** Ends the queries, because another replica has made them. */
+  void skipQueries() {
+    pendingQueryIds.clear();
   }
 
   void recordAnswer(int queryId) {

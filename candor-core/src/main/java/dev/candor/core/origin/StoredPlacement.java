@@ -35,6 +35,7 @@ public record StoredPlacement(String rules, List<String> previousRules, long tic
       ShardMetadata metadata = ShardMetadata.load(view);
       tick = ++metadata.ceilingTick;
       metadata.lastWriteTick = tick;
+      metadata.writeCount++;
       metadata.save(mutations);
       ByteBuffer absentIds = ByteBuffer.allocate(StoreKeys.FIRST_KEY_ID * Integer.BYTES);
       IntStream.range(0, StoreKeys.FIRST_KEY_ID).forEach(absentIds::putInt);

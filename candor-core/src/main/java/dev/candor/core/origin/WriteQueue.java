@@ -1,5 +1,6 @@
 package dev.candor.core.origin;
 
+import dev.candor.client.Version;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -103,6 +104,7 @@ final class WriteQueue {
     long takenBytes = 0;
     long lastInstant = instants.selectLastInstant(queue);
     while (takenBytes < maxBytes
+        && writes.size() < Version.MAX_WRITES_PER_TICK
         && isHeadReady(queue, tick)
         && queue.element().getRequest().instant() <= lastInstant) {
       PendingWrite write = queue.remove();

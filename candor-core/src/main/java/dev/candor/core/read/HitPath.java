@@ -58,13 +58,17 @@ public final class HitPath {
       if (version.tick() > stream.getReceivedTick() && !isApplied(version)) {
         return false;
       }
-      if (state.isLost(version)) {
+    }
+    if (!stream.isLeaseLive(nowNanos) || state.getFloor() > stream.getReceivedTick()) {
+      return false;
+    }
+    // A version is known to be lost only once its tick is received.
+    for (int index = 0; index < after.size(); index++) {
+      if (state.isLost(after.get(index))) {
         return false;
       }
     }
-    return stream.isLeaseLive(nowNanos)
-        && state.getFloor() <= stream.getReceivedTick()
-        && !entry.isInvalidated();
+    return !entry.isInvalidated();
   }
 
   /**

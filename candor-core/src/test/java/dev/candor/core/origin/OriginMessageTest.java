@@ -23,6 +23,7 @@ class OriginMessageTest {
     for (Message message :
         List.of(
             new OriginMessage.TickQuery(queryNanos),
+            new OriginMessage.StoredRules(queryNanos, List.of(tick, offsetNanos), true, false),
             new OriginMessage.PositionReport(shard, new Position(new Lineage(1, 2, 3), tick)),
             new OriginMessage.TickReport(queryNanos, shard, tick, offsetNanos))) {
       assertThat(WireCopies.copyMessage(message)).isEqualTo(message);

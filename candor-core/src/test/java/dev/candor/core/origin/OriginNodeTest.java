@@ -25,12 +25,22 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Two shards whose wall clocks are a minute apart, and an edge that reports what it has seen. */
 class OriginNodeTest {
   static final Topology TOPOLOGY =
       new Topology(
           List.of(List.of(new Address("origin", 0)), List.of(new Address("origin", 1))),
+          List.of(),
+          key -> 0);
+  private static final Address OTHER_REPLICA = new Address("origin", 2);
+  private static final Topology REPLICATED_TOPOLOGY =
+      new Topology(
+          List.of(
+              List.of(new Address("origin", 0), OTHER_REPLICA, new Address("origin", 3)),
+              TOPOLOGY.origins().get(1)),
           List.of(),
           key -> 0);
   private static final Peer EDGE = new Peer("edge", Role.EDGE, "r", new Address("edge", 9), 9);
@@ -47,6 +57,7 @@ class OriginNodeTest {
   private Topology topology = TOPOLOGY;
   private final List<Message> seedMessages = new ArrayList<>();
   private long nowNanos;
+  private long wallOffsetMillis;
 
   @BeforeEach
   void startOrigins() {
@@ -135,6 +146,126 @@ class OriginNodeTest {
       assertThat(write(0, new Version(0, lost.tick(), Version.WHOLE_TICK_INDEX)))
           .isInstanceOf(Written.class);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 40", "3000, 0", "3000, 40"})
+  void lostVersionIsRefusedAfterAnyClockOffsetAndRestartCount(int offsetMillis, int restartCount) {
+    isPartitioned = true;
+    isRefusing = true;
+    restartWithClockOffset(new MemoryStore(), 0);
+    List<Version> saved = new ArrayList<>(List.of(((Written) write(0)).version()));
+    MemoryStore oldDisk = storages[0].store.createCopy();
+    restartWithClockOffset(storages[0].store, offsetMillis);
+    Version lost = ((Written) write(0)).version();
+    advanceMillis(1_000);
+
+    restartWithClockOffset(oldDisk, 0);
+    for (int count = 0; count < restartCount; count++) {
+      advanceMillis(3_000);
+      saved.add(((Written) write(0)).version());
+      restartWithClockOffset(oldDisk, 0);
+    }
+    advanceMillis(offsetMillis);
+
+    assertThat(write(0, lost)).isEqualTo(new Refused(Cause.LOST_VERSION));
+    assertThat(saved).allMatch(version -> write(0, version) instanceof Written);
+  }
+
+  @Test
+  void acceptedLossExceedsLostVersionsThatNoWitnessSaw() {
+    isPartitioned = true;
+    isRefusing = true;
+    MemoryStore oldDisk = storages[0].store.createCopy();
+    restartWithClockOffset(storages[0].store, 86_400_000);
+    write(0);
+    Position seenPosition = nodes[0].getStatus().position();
+    advanceMillis(15_000);
+    Version lost = ((Written) write(0)).version();
+
+    wallOffsetMillis = 0;
+    restartWithSeenPosition(oldDisk, seenPosition);
+    assertThat(nodes[0].acceptLoss()).isTrue();
+    advanceMillis(10);
+
+    assertThat(readVersion("/key")).isGreaterThan(lost);
+    assertThat(write(0, lost)).isInstanceOf(Written.class);
+  }
+
+  @Test
+  void acceptedLossDoesNotCoverLaterWritesOfTheEarlierIncarnation() {
+    isPartitioned = true;
+    isRefusing = true;
+    MemoryStore acceptedDisk = storages[0].store.createCopy();
+    MemoryStore currentDisk = storages[0].store;
+    write(0);
+    restartWithSeenPosition(acceptedDisk, nodes[0].getStatus().position());
+    assertThat(nodes[0].acceptLoss()).isTrue();
+    advanceMillis(120_000);
+    restartWithClockOffset(currentDisk, 0);
+    Version saved = ((Written) write(0)).version();
+
+    restartWithSeenPosition(acceptedDisk, nodes[0].getStatus().position());
+
+    assertThat(nodes[0].getStatus().state()).isEqualTo(State.ROLLED_BACK);
+    assertThat(nodes[0].acceptLoss()).isTrue();
+    advanceMillis(10);
+    assertThat(readVersion("/key")).isGreaterThan(saved);
+  }
+
+  @Test
+  void missingEpochsWithoutWritesAreNoRollback() {
+    write(0);
+    MemoryStore backup = storages[0].store.createCopy();
+    restartWithClockOffset(storages[0].store, 0);
+    restartWithClockOffset(storages[0].store, 0);
+
+    restartWithSeenPosition(backup, nodes[0].getStatus().position());
+
+    assertThat(nodes[0].getStatus().state()).isEqualTo(State.SERVING);
+  }
+
+  @Test
+  void missingEpochAfterAsManyOtherWritesIsARollback() {
+    isPartitioned = true;
+    isRefusing = true;
+    MemoryStore otherDisk = storages[0].store.createCopy();
+    write(0);
+    MemoryStore firstDisk = storages[0].store;
+    restartWithClockOffset(otherDisk, 0);
+    write(0);
+    restartWithClockOffset(otherDisk, 0);
+
+    restartWithSeenPosition(firstDisk, nodes[0].getStatus().position());
+
+    assertThat(nodes[0].getStatus().state()).isEqualTo(State.ROLLED_BACK);
+  }
+
+  @Test
+  void firstLeaderOfAReplicatedShardWaitsForItsWitnesses() {
+    write(0);
+    topology = REPLICATED_TOPOLOGY;
+    isPartitioned = true;
+    start(0, new MemoryStore());
+
+    assertNotServingForMillis(300);
+    isPartitioned = false;
+    assertNotServingForMillis(300);
+
+    assertThat(nodes[0].getStatus().state()).isEqualTo(State.ROLLED_BACK);
+  }
+
+  @Test
+  void successorOfAServingLeaderWaitsForNoWitness() {
+    topology = REPLICATED_TOPOLOGY;
+    isPartitioned = true;
+    start(0, storages[0].store);
+    Peer leader = new Peer("leader", Role.ORIGIN, "r", OTHER_REPLICA, 1);
+
+    nodes[0].onMessage(leader, new OriginMessage.TickReport(nowNanos, 0, 1, 0), nowNanos);
+    advanceMillis(110);
+
+    assertThat(nodes[0].getStatus().state()).isEqualTo(State.SERVING);
   }
 
   @Test
@@ -261,6 +392,12 @@ class OriginNodeTest {
     advanceMillis(100);
   }
 
+  private void restartWithClockOffset(MemoryStore store, long offsetMillis) {
+    wallOffsetMillis = offsetMillis;
+    start(0, store);
+    advanceMillis(200);
+  }
+
   private void reportSeenPosition(Position seenPosition) {
     nodes[0].onMessage(
         EDGE, new BroadcastMessage.SeenPosition(0, seenPosition, seenPosition.tick()), nowNanos);
@@ -275,7 +412,7 @@ class OriginNodeTest {
           public void send(Address destination, Message message) {
             if (destination.equals(SEED_ALIAS)) {
               seedMessages.add(message);
-            } else if (!isPartitioned) {
+            } else if (!isPartitioned && destination.port() < nodes.length) {
               deliveries.add(() -> nodes[destination.port()].onMessage(self, message, nowNanos));
             }
           }
@@ -290,7 +427,9 @@ class OriginNodeTest {
             return true;
           }
         };
-    var settings = new OriginSettings(shard, 0, 10, 1_000_000 + shard * 60_000L, 100_000_000);
+    var settings =
+        new OriginSettings(
+            shard, 0, 10, 1_000_000 + wallOffsetMillis + shard * 60_000L, 100_000_000);
     nodes[shard] = new OriginNode(self, settings, topology, network, (_, _, _, _, _) -> {}, random);
     storages[shard] = new ManualStorage(store);
     nodes[shard].startLeading(storages[shard], StampAuthority.SINGLE_COPY);

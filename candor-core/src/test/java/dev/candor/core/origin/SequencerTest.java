@@ -11,6 +11,8 @@ import dev.candor.core.fill.ShardReader;
 import dev.candor.core.fill.ShardReader.Lookup;
 import dev.candor.core.fill.ShardReader.StoredVersion;
 import dev.candor.core.fill.Value;
+import dev.candor.core.lease.LeaseClock;
+import dev.candor.core.lease.Stamps;
 import dev.candor.core.origin.WriteResult.Cause;
 import dev.candor.core.origin.WriteResult.Refused;
 import dev.candor.core.origin.WriteResult.Written;
@@ -26,6 +28,8 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SequencerTest {
   private final List<Delta> deltas = new ArrayList<>();
@@ -52,7 +56,12 @@ class SequencerTest {
     long epoch = deltas.size() + 1L;
     leadership =
         new Leadership(
-            context, storage, StampAuthority.SINGLE_COPY, new PeerPositions(), () -> epoch);
+            context,
+            storage,
+            StampAuthority.SINGLE_COPY,
+            new PeerPositions(),
+            () -> epoch,
+            () -> true);
     advanceMillis(1);
   }
 
@@ -266,8 +275,9 @@ class SequencerTest {
     leadership.getSequencer().write(request, dependent::add, nowNanos);
     isDiskStalled = false;
 
-    assertThat(put("/a", "2")).isEqualTo(new Version(0, nextTick, 1));
-    assertThat(dependent).containsExactly(new Written(new Version(0, nextTick, 0)));
+    int firstIndex = leadership.getSequencer().getChain().getFirstWriteIndex();
+    assertThat(put("/a", "2")).isEqualTo(new Version(0, nextTick, firstIndex + 1));
+    assertThat(dependent).containsExactly(new Written(new Version(0, nextTick, firstIndex)));
   }
 
   @Test
@@ -335,16 +345,42 @@ class SequencerTest {
     advanceMillis(119_000);
     List<WriteResult> repeat = submitKeyed(key, Precondition.NONE);
     List<WriteResult> reuse = submitKeyed(new IdempotencyKey(1, 2, 4), Precondition.NONE);
-    advanceMillis(2_000);
+    advanceMillis(12_000);
 
     assertThat(first)
-        .containsExactly(new Written(new Version(0, newer.tick(), 0)))
+        .containsExactly(new Written(new Version(0, newer.tick(), newer.index() - 2)))
         .isEqualTo(sameTick)
         .isEqualTo(repeat);
     assertThat(reuse).containsExactly(new Refused(Cause.IDEMPOTENCY_KEY_REUSED));
     assertThat(read("/a").value().version()).isEqualTo(newer);
     assertThat(storage.store.openSnapshot().get(StoreKeys.forIdempotencyLog(newer.tick())))
         .isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, 119000", "0, 129900"})
+  void idempotencyKeyOutlastsClockJumpsAndAFastClock(int jumpCount, int elapsedMillis) {
+    var key = new IdempotencyKey(1, 2, 3);
+    List<WriteResult> first = submitKeyed(key, Precondition.NONE);
+    Version newer = put("/a", "newer");
+    nowNanos += jumpCount * LeaseClock.JUMP_NANOS;
+    advanceMillis(elapsedMillis);
+    List<WriteResult> repeat = submitKeyed(key, Precondition.NONE);
+    advanceMillis(10);
+
+    assertThat(repeat).isEqualTo(first);
+    assertThat(read("/a").value().version()).isEqualTo(newer);
+  }
+
+  @Test
+  void noLeaseDeniesAStalledWriteAfter15SecondsOfASlowClock() {
+    advanceMillis((int) (Delivery.TIMEOUT_NANOS / 1_000_000) - 10);
+    submitDelivery(new Delivery(0, TickRange.ALL, null), Precondition.NONE);
+    isDiskStalled = true;
+    advanceMillis(12_000);
+
+    double lastDenialNanos = deltas.getLast().stampNanos() + Stamps.LEASE_NANOS;
+    assertThat(lastDenialNanos / 0.917).isLessThan(15e9);
   }
 
   @Test

@@ -23,6 +23,7 @@ import dev.candor.server.postgres.ShardLeader;
 import dev.candor.server.store.CommitLog;
 import dev.candor.server.store.ShardStore;
 import dev.candor.server.store.StorageThreads;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -213,6 +214,24 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
             });
   }
 
+  /**
+   * Returns whether a replica of this shard proves within {@code timeout} that it serves. Blocks.
+   */
+  boolean awaitServingLeader(Duration timeout) {
+    long startNanos = context.clock().readNanos();
+    while (context.clock().readNanos() - startNanos < timeout.toNanos()) {
+      if (context
+          .transport()
+          .submit(nowNanos -> node.confirmServingLeader(startNanos, nowNanos))
+          .completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS)
+          .join()) {
+        return true;
+      }
+      LockSupport.parkNanos(MAX_POLL_INTERVAL_NANOS);
+    }
+    return false;
+  }
+
   CompletableFuture<Boolean> acceptLoss() {
     return context.transport().submit(_ -> node.acceptLoss());
   }
@@ -246,9 +265,11 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
   }
 
   /** Returns whether {@code version} names a write to this shard that its store lacks. */
-  boolean isLost(Version version) {
+  boolean isLost(Version version, long sealedTick) {
     EpochChain current = chain;
-    return version.shard() == getShard() && current != null && current.excludes(version);
+    return version.shard() == getShard()
+        && current != null
+        && current.excludes(version, sealedTick);
   }
 
   /** Explains why this replica does not serve. */

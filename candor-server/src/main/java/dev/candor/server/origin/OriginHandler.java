@@ -213,7 +213,8 @@ final class OriginHandler implements HttpHandler {
           long nowNanos = context.clock().readNanos();
           if (result == null || !Stamps.isFresh(result.seal().stampNanos(), arrivalNanos)) {
             exchange.respond(localShard.describeUnavailability());
-          } else if (after.stream().anyMatch(localShard::isLost)) {
+          } else if (after.stream()
+              .anyMatch(version -> localShard.isLost(version, result.seal().tick()))) {
             exchange.respond(
                 Problem.createRefusal(
                     "lost_version", ReadResult.Cause.LOST_VERSION.getDescription()));

@@ -20,6 +20,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -34,6 +35,7 @@ public final class StoreAdmin implements AutoCloseable {
   public static final String BACKUP_PATH = "/store/backup";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreAdmin.class);
+  private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(2);
 
   private final LocalShard localShard;
   private final ShardStore store;
@@ -97,6 +99,13 @@ public final class StoreAdmin implements AutoCloseable {
     ChunkStream chunks = new ChunkStream(exchange);
     Runnable finish = exchange::abort;
     try {
+      // Only a leader that serves has compared the store with what other nodes have seen.
+      if (!localShard.awaitServingLeader(LEADER_TIMEOUT)) {
+        throw new IOException(
+            "no replica of shard "
+                + localShard.getShard()
+                + " serves, so its store may lack acknowledged writes");
+      }
       BackupArchive.write(
           store, directory, new BufferedOutputStream(chunks, HttpExchange.SLICE_BYTES));
       finish = exchange::endResponse;
