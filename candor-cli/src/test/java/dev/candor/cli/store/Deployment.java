@@ -39,9 +39,16 @@ final class Deployment implements AutoCloseable {
           .followRedirects(HttpClient.Redirect.NORMAL)
           .build();
   private final Path root;
+  private final Path memoryRoot;
   private int bootCount;
 
   Deployment(Path root) throws IOException {
+    this(root, root);
+  }
+
+  /** Replicas keep state across restarts only if {@code memoryRoot} is in a tmpfs. */
+  Deployment(Path root, Path memoryRoot) throws IOException {
+    this.memoryRoot = memoryRoot;
     this.root = root;
   }
 
@@ -52,6 +59,14 @@ final class Deployment implements AutoCloseable {
         .pollInterval(Duration.ofMillis(20))
         .ignoreExceptionsInstanceOf(IOException.class)
         .untilAsserted(assertion);
+  }
+
+  static void assertForSeconds(int seconds, ThrowingRunnable assertion) {
+    await()
+        .during(Duration.ofSeconds(seconds))
+        .atMost(TIMEOUT)
+        .failFast(assertion)
+        .until(() -> true);
   }
 
   String getAddress(int nodeIndex) {
@@ -90,7 +105,7 @@ final class Deployment implements AutoCloseable {
                 shards.indexOf(replicas),
                 replicas.indexOf(address),
                 root.resolve(directoryName),
-                Files.createDirectories(root.resolve("memory-" + bootCount))));
+                Files.createDirectories(memoryRoot.resolve("memory-" + bootCount))));
   }
 
   void startEdge(int nodeIndex, String settings) throws IOException {
@@ -103,7 +118,11 @@ final class Deployment implements AutoCloseable {
 
   /** Stops every node, and empties {@code replication.memory_dir}. */
   void rebootHosts() {
-    List.copyOf(hosts.keySet()).forEach(this::stopNode);
+    rebootHosts(List.copyOf(hosts.keySet()));
+  }
+
+  void rebootHosts(List<Integer> nodeIndexes) {
+    nodeIndexes.forEach(this::stopNode);
     bootCount++;
   }
 

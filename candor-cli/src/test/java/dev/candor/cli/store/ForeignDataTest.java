@@ -1,10 +1,12 @@
 package dev.candor.cli.store;
 
+import static dev.candor.cli.store.Deployment.assertForSeconds;
 import static dev.candor.cli.store.Deployment.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.candor.cli.Candor;
+import dev.candor.server.origin.StoreAdmin;
 import dev.candor.server.store.BackupArchive;
 import dev.candor.server.store.DataDirectory;
 import java.io.IOException;
@@ -16,7 +18,10 @@ import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.AnnotatedElementContext;
+import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.io.TempDirFactory;
 
 /** Data directories, backups and nodes of one cluster meet those of another. */
 class ForeignDataTest {
@@ -117,6 +122,100 @@ class ForeignDataTest {
   }
 
   @Test
+  void emptiedReplicaDoesNotSideWithADiskFromBeforeTheRestore(
+      @TempDir(factory = TmpfsDirectoryFactory.class) Path memoryRoot) throws Exception {
+    nodes.close();
+    nodes = new Deployment(root, memoryRoot);
+    String settings = "shards: [" + nodes.formatAddresses(0, 1, 2) + "]";
+    Path backup = root.resolve("backup.zip");
+    startReplicas("old", settings);
+    writeValue(0, KEY, "saved");
+    nodes.saveBackup(0, backup);
+    writeValue(0, KEY, "discarded");
+    List.of(0, 1, 2).forEach(nodes::stopNode);
+    restoreBackup(backup, "new-0");
+
+    nodes.startOrigin(2, "old-2", settings);
+    nodes.startOrigin(1, "new-1", settings);
+    waitUntilAsserted(() -> assertThat(readClusterId("new-1")).isNotEmpty());
+    assertForSeconds(
+        2,
+        () ->
+            assertThat(root.resolve("new-1").resolve(DataDirectory.IDENTITY_FILE))
+                .content()
+                .doesNotContain("history_id"));
+    nodes.startOrigin(0, "new-0", settings);
+    nodes.stopNode(2);
+    nodes.startOrigin(2, "new-2", settings);
+
+    waitUntilServed(1, KEY, "saved");
+  }
+
+  @Test
+  void emptyReplicasAdoptNoForeignDirectoryAlthoughNoOtherNodeRuns() throws Exception {
+    String settings = "shards: [" + nodes.formatAddresses(0, 1, 2) + "]";
+    createStagingDirectories("shards: [" + nodes.formatAddresses(3, 4, 5) + "]", 3);
+
+    nodes.startOrigin(0, "staging-0", settings);
+    nodes.startOrigin(1, "empty-1", settings);
+    nodes.startOrigin(2, "empty-2", settings);
+    assertForSeconds(5, () -> assertThat(nodes.get(1, KEY).statusCode()).isEqualTo(503));
+    assertThat(nodes.getAdmin(1, "/status").body()).contains("no node has confirmed");
+
+    nodes.stopNode(0);
+    restoreBackup(root.resolve("staging.zip"), "restored");
+    nodes.startOrigin(0, "restored", settings);
+    waitUntilServed(1, KEY, "staging");
+  }
+
+  @Test
+  void edgeAdoptsNoClusterIdFromALoneForeignReplica() throws Exception {
+    String settings =
+        "shards: [%s]\nseeds: %s"
+            .formatted(nodes.formatAddresses(0, 1, 2), nodes.formatAddresses(3));
+    createStagingDirectories(settings, 0);
+    startReplicas("production", settings);
+    writeValue(0, KEY, "production");
+    waitUntilAsserted(
+        () ->
+            assertThat(readClusterId("production-1"))
+                .isNotEmpty()
+                .isEqualTo(readClusterId("production-2")));
+    nodes.rebootHosts();
+
+    nodes.startOrigin(0, "staging-0", settings);
+    nodes.startEdge(3, settings);
+    assertForSeconds(2, () -> assertThat(nodes.get(3, KEY).statusCode()).isEqualTo(503));
+    nodes.startOrigin(1, "production-1", settings);
+    nodes.startOrigin(2, "production-2", settings);
+    nodes.stopNode(0);
+    nodes.startOrigin(0, "empty", settings);
+
+    waitUntilServed(3, KEY, "production");
+  }
+
+  @Test
+  void noReplicaOfARolledBackShardGivesABackup() throws Exception {
+    String settings =
+        "shards: [%s]\nseeds: %s"
+            .formatted(nodes.formatAddresses(0, 1, 2), nodes.formatAddresses(3));
+    startReplicas("mounted", settings);
+    nodes.startEdge(3, settings);
+    writeValue(0, KEY, "saved");
+    waitUntilServed(3, KEY, "saved");
+    nodes.rebootHosts(List.of(0, 1, 2));
+
+    for (int replica = 0; replica < 3; replica++) {
+      nodes.startOrigin(replica, "unmounted-" + replica, settings);
+    }
+
+    for (int replica : List.of(0, 1, 2)) {
+      waitUntilAsserted(() -> assertThat(nodes.get(replica, KEY).body()).contains("rolled_back"));
+      assertThat(nodes.getAdmin(replica, StoreAdmin.BACKUP_PATH).statusCode()).isEqualTo(503);
+    }
+  }
+
+  @Test
   void copyThatRanAtOtherAddressesIsAStrangerToItsSource() throws Exception {
     String production = "shards: [" + nodes.formatAddresses(0, 1, 2) + "]";
     String staging = "shards: [" + nodes.formatAddresses(3, 4, 5) + "]";
@@ -214,6 +313,24 @@ class ForeignDataTest {
     assertWritesAreRefused(0, "belongs to cluster");
     assertThat(nodes.get(0, KEY).statusCode()).isEqualTo(503);
     assertThat(nodes.getAdmin(1, "/readyz").statusCode()).isEqualTo(200);
+  }
+
+  static final class TmpfsDirectoryFactory implements TempDirFactory {
+    @Override
+    public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext extension)
+        throws IOException {
+      return Files.createTempDirectory(Path.of("/dev/shm"), "candor-test");
+    }
+  }
+
+  private void createStagingDirectories(String settings, int firstNodeIndex) throws IOException {
+    for (int replica = 0; replica < 3; replica++) {
+      nodes.startOrigin(firstNodeIndex + replica, "staging-" + replica, settings);
+    }
+    writeValue(firstNodeIndex, KEY, "staging");
+    waitUntilAsserted(() -> assertThat(readClusterId("staging-0")).isNotEmpty());
+    nodes.saveBackup(firstNodeIndex, root.resolve("staging.zip"));
+    nodes.rebootHosts();
   }
 
   private List<String> readClusterId(String directoryName) throws IOException {

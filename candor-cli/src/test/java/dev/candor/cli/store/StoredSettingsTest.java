@@ -1,5 +1,6 @@
 package dev.candor.cli.store;
 
+import static dev.candor.cli.store.Deployment.assertForSeconds;
 import static dev.candor.cli.store.Deployment.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -7,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.candor.client.Keys;
 import dev.candor.core.origin.Mutations;
 import dev.candor.core.origin.StoreKeys;
+import dev.candor.server.store.BackupArchive;
 import dev.candor.server.store.DataDirectory;
 import dev.candor.server.store.SingleCopyStore;
 import java.io.IOException;
@@ -89,6 +91,31 @@ class StoredSettingsTest {
     for (int edge : List.of(2, 3)) {
       waitUntilAsserted(() -> assertThat(nodes.get(edge, MOVED_KEY).body()).isEqualTo("new"));
     }
+  }
+
+  @Test
+  void storeFromBeforeAPlacementChangeServesOnlyOnceEveryShardHasItsRules() throws Exception {
+    Path backup = root.resolve("backup.zip");
+    nodes.saveBackup(1, backup);
+    restartOrigin(0, settings + RULE);
+    restartOrigin(1, settings + RULE);
+    waitUntilAsserted(() -> assertThat(nodes.get(0, MOVED_KEY).statusCode()).isEqualTo(404));
+    nodes.rebootHosts();
+    try (DataDirectory directory = DataDirectory.lock(root.resolve("restored"))) {
+      BackupArchive.restore(backup, directory);
+    }
+    nodes.startOrigin(0, "shard-0", settings + RULE);
+    waitUntilAsserted(() -> assertThat(nodes.get(0, MOVED_KEY).statusCode()).isEqualTo(404));
+
+    nodes.startOrigin(1, "restored", settings);
+
+    assertForSeconds(
+        3, () -> assertThat(nodes.put(1, MOVED_KEY, "lost").statusCode()).isEqualTo(503));
+    assertThat(nodes.get(1, MOVED_KEY).body()).contains("settings_conflict", "shard 0 has other");
+    assertThat(nodes.get(0, MOVED_KEY).statusCode()).isEqualTo(404);
+    restartOrigin(0, settings);
+    waitUntilAsserted(
+        () -> assertThat(nodes.put(1, MOVED_KEY, "saved").statusCode()).isEqualTo(204));
   }
 
   @Test

@@ -8,7 +8,6 @@ import dev.candor.server.store.ShardStore;
 import dev.candor.server.store.StoreIdentity;
 import dev.candor.server.transport.ClusterAdmission;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -19,32 +18,45 @@ import org.slf4j.LoggerFactory;
 /**
  * Passes a leadership on only while the cluster admits this origin; see {@link ClusterAdmission}.
  */
-final class AdmissionGate implements ShardStore.Listener {
+final class AdmissionGate implements ShardStore.Listener, ClusterAdmission.IdStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(AdmissionGate.class);
 
   private final Executor meshThread;
   private final ClusterAdmission admission;
   private final StoreIdentity identity;
+  private final ShardStore store;
   private final ShardStore.Listener next;
   private @Nullable Runnable leadershipStart;
   private boolean isStarted;
 
-  AdmissionGate(NodeContext context, StoreIdentity identity, ShardStore.Listener next) {
+  AdmissionGate(
+      NodeContext context, StoreIdentity identity, ShardStore store, ShardStore.Listener next) {
+    this.store = store;
     this.next = next;
     this.identity = identity;
     meshThread = context.transport();
     admission = context.transport().getAdmission();
-    admission.attachStore(
-        identity.getId(StoreIdentity.Field.CLUSTER_ID),
-        clusterId -> {
-          try {
-            identity.saveIds(Map.of(StoreIdentity.Field.CLUSTER_ID, List.of(clusterId)));
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          }
-        },
-        context.config().origin().witnessWait(),
-        this::updateLeadership);
+    admission.attachStore(this, context.config().origin().witnessWait(), this::updateLeadership);
+  }
+
+  @Override
+  public long getClusterId() {
+    return identity.getId(StoreIdentity.Field.CLUSTER_ID);
+  }
+
+  @Override
+  public void saveClusterId(long clusterId) throws IOException {
+    identity.saveIds(Map.of(StoreIdentity.Field.CLUSTER_ID, List.of(clusterId)));
+  }
+
+  @Override
+  public boolean isPossiblyForeign() {
+    return identity.isPossiblyForeign();
+  }
+
+  @Override
+  public boolean hasQuorum() {
+    return store.getLeaderIndex() != ShardStore.NO_LEADER;
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.candor.core.fill.FillObserver;
 import dev.candor.core.fill.ShardReader;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.StateMachine;
+import dev.candor.core.origin.KeyOwnership;
 import dev.candor.core.origin.OriginNode;
 import dev.candor.core.origin.OriginSettings;
 import dev.candor.core.origin.OriginStatus;
@@ -110,8 +111,8 @@ public final class OriginServer implements ManagedNode {
         ConfigException.require(conflict == null, "", String.valueOf(conflict));
       }
     }
-    placementGate = new PlacementGate(context, threads, store, localShard, node.getReader());
-    admissionGate = new AdmissionGate(context, identity, placementGate);
+    placementGate = new PlacementGate(context, threads, store, localShard, node);
+    admissionGate = new AdmissionGate(context, identity, store, placementGate);
     store.setHandoverAction(localShard::handOverLeadership);
     store.start(admissionGate);
   }
@@ -183,6 +184,7 @@ public final class OriginServer implements ManagedNode {
       details.put("queued_bytes", status.queuedBytes());
     }
     details.putAll(store.getDetails());
+    details.put("refuses_writes", store.getFailure() != null);
     String problem =
         status.rollback() == null
             ? store.getFailure()
@@ -194,6 +196,8 @@ public final class OriginServer implements ManagedNode {
     }
     Problem conflict = findConflict();
     problem = conflict == null ? problem : conflict.detail();
+    problem =
+        problem == null && placementGate.isChangingRules() ? KeyOwnership.REFUSAL_REASON : problem;
     problem = history == null ? problem : history.findConflict().orElse(problem);
     details.put("cluster_id", "%016x".formatted(identity.getId(StoreIdentity.Field.CLUSTER_ID)));
     details.put("history_id", "%016x".formatted(identity.getId(StoreIdentity.Field.HISTORY_ID)));

@@ -7,6 +7,7 @@ import dev.candor.core.node.Peer;
 import dev.candor.core.node.StateMachine;
 import dev.candor.core.origin.KeyOwnership;
 import dev.candor.core.origin.OriginMessage;
+import dev.candor.core.origin.OriginNode;
 import dev.candor.core.origin.StampAuthority;
 import dev.candor.core.origin.Storage;
 import dev.candor.core.origin.StoreSnapshot;
@@ -50,7 +51,7 @@ final class PlacementGate implements ShardStore.Listener, StateMachine {
   private final StorageThreads threads;
   private final ShardStore store;
   private final LocalShard shard;
-  private final ShardReader reader;
+  private final OriginNode node;
   private final String rules;
   private final long fingerprint;
   private @Nullable Term term;
@@ -61,12 +62,12 @@ final class PlacementGate implements ShardStore.Listener, StateMachine {
       StorageThreads threads,
       ShardStore store,
       LocalShard shard,
-      ShardReader reader) {
+      OriginNode node) {
     this.context = context;
     this.threads = threads;
     this.store = store;
     this.shard = shard;
-    this.reader = reader;
+    this.node = node;
     settings = new StoredSettings(context.config());
     rules = context.config().toPlacement().formatRules();
     fingerprint = context.config().computePlacementFingerprint();
@@ -76,6 +77,11 @@ final class PlacementGate implements ShardStore.Listener, StateMachine {
   @Nullable Problem findProblem() {
     String detail = conflict;
     return detail == null ? null : Problem.createRefusal("settings_conflict", detail);
+  }
+
+  /** Returns whether this leader refuses the keys that change shard. */
+  boolean isChangingRules() {
+    return term != null && !term.unconfirmedShards.isEmpty();
   }
 
   @Override
@@ -89,6 +95,8 @@ final class PlacementGate implements ShardStore.Listener, StateMachine {
         .transport()
         .execute(
             () -> {
+              // Only a leader can find out that another shard agrees again.
+              conflict = term != null && term.agreement != null ? null : conflict;
               term = null;
               shard.onLeadershipEnded();
             });
@@ -96,10 +104,14 @@ final class PlacementGate implements ShardStore.Listener, StateMachine {
 
   @Override
   public void onMessage(Peer sender, Message message, long nowNanos) {
-    if (!(message instanceof OriginMessage.PlacementCheck check)) {
+    if (message instanceof OriginMessage.StoredRules storedRules) {
+      if (term != null && term.agreement != null) {
+        term.agreement.onMessage(sender.address(), storedRules, node.getReader().getSeal() != null);
+      }
+    } else if (!(message instanceof OriginMessage.PlacementCheck check)) {
       shard.onMessage(sender, message, nowNanos);
     } else if (term != null && check.fingerprint() == fingerprint) {
-      ShardReader.Seal seal = reader.getSeal();
+      ShardReader.Seal seal = node.getReader().getSeal();
       if (check.isConfirmation() && check.queryId() == term.queryId) {
         term.addConfirmation(sender.address());
       } else if (!check.isConfirmation()
@@ -123,6 +135,9 @@ final class PlacementGate implements ShardStore.Listener, StateMachine {
           .flatMap(List::stream)
           .forEach(replica -> context.transport().send(replica, query));
     }
+    if (term != null) {
+      term.checkAgreement(nowNanos);
+    }
     return shard.poll(nowNanos);
   }
 
@@ -134,6 +149,8 @@ final class PlacementGate implements ShardStore.Listener, StateMachine {
     final StampAuthority authority;
     final Storage storage;
     long nextQueryNanos = Long.MAX_VALUE;
+    @Nullable PlacementAgreement agreement;
+    Runnable leadershipStart = () -> {};
 
     Term(CommitLog log, StampAuthority authority) {
       this.log = log;
@@ -169,6 +186,20 @@ final class PlacementGate implements ShardStore.Listener, StateMachine {
         LOGGER.info("Every shard has stored the new placement rules");
         restart(true);
       }
+    }
+
+    void checkAgreement(long nowNanos) {
+      if (agreement == null) {
+        return;
+      }
+      String found = agreement.pollConflict(node.isColdStart(), nowNanos);
+      if (found != null && conflict == null) {
+        LOGGER.warn("Refusing all requests, because {}", found);
+        shard.onLeadershipEnded();
+      } else if (found == null && conflict != null) {
+        leadershipStart.run();
+      }
+      conflict = found;
     }
 
     Inspection inspectStore() {
@@ -208,7 +239,10 @@ final class PlacementGate implements ShardStore.Listener, StateMachine {
         }
         KeyOwnership ownership = settings.createOwnership(stored);
         shard.setWritableKeys(stored.previousRules().isEmpty() ? null : ownership.ownedKeys());
-        shard.onLeadershipStarted(new OwnedKeysLog(log, ownership), authority);
+        leadershipStart =
+            () -> shard.onLeadershipStarted(new OwnedKeysLog(log, ownership), authority);
+        leadershipStart.run();
+        agreement = new PlacementAgreement(context, stored);
       }
     }
   }

@@ -45,7 +45,7 @@ record StoredSettings(NodeConfig config) {
           if (placement.applyAsInt(key) != shard
               && !Keys.isReserved(key)
               && tables.stream().noneMatch(table -> table.key().matches(key))) {
-            return "shard %d stores the key %s, but this origin's 'routes[].placement' puts it on shard %d; Candor does not move data, so restore the earlier rules"
+            return "shard %d stores the key %s, but this origin's 'routes[].placement' puts it on shard %d; Candor does not move data, so restore the earlier rules on every node"
                 .formatted(shard, key, placement.applyAsInt(key));
           }
         }

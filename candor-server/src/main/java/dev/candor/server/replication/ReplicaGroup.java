@@ -42,7 +42,6 @@ public record ReplicaGroup(
     ShardHistory history =
         new ShardHistory(
             identity,
-            VolatileReplicaState.openInTmpfs(getMemoryFile(config)),
             config.origin().replica(),
             config.shards().get(config.origin().shard()).size());
     return new ReplicaGroup(config, history, credentials, shaper);

@@ -21,14 +21,14 @@ import org.slf4j.LoggerFactory;
  * pass as their equal. Thread-safe.
  *
  * <p>Only replicas with the same history ID exchange calls. One without an ID adopts that of a
- * majority, the one that its host remembers, or the only one among all the others, but never one of
- * another cluster. If none of them has one, replica 0 creates it.
+ * majority, or the only one among all the others, but never one of another cluster. If none of them
+ * has one, replica 0 creates it.
  */
 public final class ShardHistory {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardHistory.class);
 
   private final StoreIdentity identity;
-  private final VolatileReplicaState memory;
+
   private final int ownIndex;
   private final int replicaCount;
   private final long runId = StoreIdentity.createId();
@@ -36,10 +36,9 @@ public final class ShardHistory {
   private final Map<Integer, Long> replacedRunIds = new HashMap<>();
   private final Set<Integer> duplicatedIndexes = new HashSet<>();
 
-  ShardHistory(
-      StoreIdentity identity, VolatileReplicaState memory, int ownIndex, int replicaCount) {
+  ShardHistory(StoreIdentity identity, int ownIndex, int replicaCount) {
     this.identity = identity;
-    this.memory = memory;
+
     this.ownIndex = ownIndex;
     this.replicaCount = replicaCount;
   }
@@ -94,7 +93,6 @@ public final class ShardHistory {
     }
     if (claim.historyId() != 0 && claim.historyId() == getClaim().historyId()) {
       identity.saveOrigins();
-      memory.setHistoryId(claim.historyId());
     }
     if (!claim.equals(previous)) {
       findConflict(peerIndex)
@@ -119,9 +117,7 @@ public final class ShardHistory {
     for (List<HistoryClaim> claims : claimsById.values()) {
       HistoryClaim claim = claims.getFirst();
       boolean isDetermined =
-          claims.size() > replicaCount / 2
-              || (hasAllClaims && claimsById.size() == 1)
-              || claim.historyId() == memory.getHistoryId();
+          claims.size() > replicaCount / 2 || (hasAllClaims && claimsById.size() == 1);
       if (isDetermined && claim.isAdoptableBy(getClaim()) && !claim.excludes(getClaim())) {
         saveHistory(claim.historyId(), claim.upgradedReplicas());
         return;

@@ -37,7 +37,9 @@ public final class StoreIdentity {
     /** Random for a directory that held data before it had a history ID. */
     UPGRADE_ID,
     /** The upgrade IDs of the replicas that were present when the history ID was created. */
-    UPGRADED_REPLICAS;
+    UPGRADED_REPLICAS,
+    /** Random for a restored directory that has not been admitted yet. */
+    RESTORE_ID;
 
     private String getName() {
       return name().toLowerCase(Locale.ROOT);
@@ -47,6 +49,7 @@ public final class StoreIdentity {
   private final DataDirectory directory;
   private volatile Map<String, String> properties;
   private boolean hasUnsavedOrigins;
+  private volatile boolean isPossiblyForeign;
 
   private StoreIdentity(DataDirectory directory, Path file) throws IOException {
     this.directory = directory;
@@ -129,8 +132,20 @@ public final class StoreIdentity {
       deriveIdIfMoved(updated, Field.HISTORY_ID, previousReplicas, current.get(shard));
       deriveIdIfMoved(updated, Field.CLUSTER_ID, previous, joined);
     }
-    hasUnsavedOrigins = !joined.equals(previous);
+    boolean isRestored = updated.remove(Field.RESTORE_ID.getName()) != null;
+    String clusterIdName = Field.CLUSTER_ID.getName();
+    isPossiblyForeign =
+        !isRestored && !Objects.equals(updated.get(clusterIdName), properties.get(clusterIdName));
+    hasUnsavedOrigins = isRestored || !joined.equals(previous);
     properties = updated;
+  }
+
+  /**
+   * Returns whether this directory last ran among other origins, and neither a restore nor another
+   * replica shows that it belongs here.
+   */
+  public boolean isPossiblyForeign() {
+    return isPossiblyForeign;
   }
 
   /** Stores the result of {@link #bindOrigins}, once this directory has been admitted. */
@@ -152,7 +167,9 @@ public final class StoreIdentity {
 
   /** Gives {@code directory} the identity in a backup's {@code file}, with a new history ID. */
   static void restore(Path file, DataDirectory directory) throws IOException {
-    new StoreIdentity(directory, file).startHistory();
+    StoreIdentity identity = new StoreIdentity(directory, file);
+    identity.startHistory();
+    identity.saveIds(Map.of(Field.RESTORE_ID, List.of(createId())));
   }
 
   /** Stores a new history ID. */
@@ -203,5 +220,6 @@ public final class StoreIdentity {
     directory.writeFile(DataDirectory.IDENTITY_FILE, text.toString());
     properties = updated;
     hasUnsavedOrigins = false;
+    isPossiblyForeign = false;
   }
 }

@@ -3,17 +3,18 @@ package dev.candor.server.transport;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.Role;
-import java.io.UncheckedIOException;
+import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,8 +25,9 @@ import org.slf4j.LoggerFactory;
  * thread unless a method says otherwise.
  *
  * <p>The first replica of shard 0 creates the ID once every other origin has said that it has none.
- * Origins store it. An edge has no disk, so at each start it takes the ID from a configured origin,
- * and never from an edge. A probe is a handshake that is made only for this purpose.
+ * Origins store it. An edge has no disk, so at each start it takes the ID from a configured origin
+ * whose shard has a leader, and never from an edge. A probe is a handshake that is made only for
+ * this purpose.
  *
  * <p>Writers do not use the mesh, so a refusal does not stop a misconfigured origin from taking
  * writes. An origin is therefore in conflict from the moment that another shard or an edge
@@ -38,13 +40,27 @@ public final class ClusterAdmission {
   private static final int PROBE_TIMEOUT_SWEEPS = Sweeps.fromSeconds(2);
   private static final int MAX_PROBE_INTERVAL_SWEEPS = Sweeps.fromSeconds(8);
 
+  /** An origin's data directory. */
+  public interface IdStore {
+    long getClusterId();
+
+    void saveClusterId(long clusterId) throws IOException;
+
+    /** Returns whether the directory may be a copy of another cluster's. */
+    boolean isPossiblyForeign();
+
+    /** Returns whether a majority of the shard's replicas has this directory's history. */
+    boolean hasQuorum();
+  }
+
   private final MeshSettings settings;
   private final ClusterClaim configuredClaim;
   private final List<Address> otherOrigins = new ArrayList<>();
   private final Set<Address> originsWithoutId = new HashSet<>();
   private final List<Connection> firstProbes = new ArrayList<>();
   private final List<Runnable> deferredTasks = new ArrayList<>();
-  private LongConsumer idStore = _ -> {};
+  private final Map<Address, Integer> shardsByOriginWithOtherRules = new HashMap<>();
+  private @Nullable IdStore idStore;
   private Runnable changeListener = () -> {};
   private volatile long clusterId;
   private volatile @Nullable String conflict;
@@ -79,11 +95,10 @@ public final class ClusterAdmission {
    * @param creationDelay how long edges have to report an ID that the store has lost
    * @param changeListener runs when {@link #isAdmitted} may have changed
    */
-  public void attachStore(
-      long storedId, LongConsumer idStore, Duration creationDelay, Runnable changeListener) {
+  public void attachStore(IdStore idStore, Duration creationDelay, Runnable changeListener) {
     this.idStore = idStore;
     this.changeListener = changeListener;
-    clusterId = storedId;
+    clusterId = idStore.getClusterId();
     earliestCreationSweep = creationDelay.toMillis() / Sweeps.INTERVAL_MILLIS;
   }
 
@@ -102,14 +117,27 @@ public final class ClusterAdmission {
     return isProbed && conflict == null;
   }
 
+  /** Returns the origins whose last hello named other placement rules than this node's. */
+  public Map<Address, Integer> getShardsByOriginWithOtherRules() {
+    return shardsByOriginWithOtherRules;
+  }
+
+  private ClusterClaim.Status getClaimStatus() {
+    if (conflict != null || (idStore != null && idStore.isPossiblyForeign())) {
+      return ClusterClaim.Status.IN_CONFLICT;
+    }
+    if (elapsedSweeps < createdStatusEndSweep) {
+      return ClusterClaim.Status.CREATED;
+    }
+    return idStore == null || idStore.hasQuorum()
+        ? ClusterClaim.Status.NORMAL
+        : ClusterClaim.Status.WITHOUT_QUORUM;
+  }
+
   ClusterClaim getClaim() {
-    ClusterClaim.Status status =
-        elapsedSweeps < createdStatusEndSweep
-            ? ClusterClaim.Status.CREATED
-            : ClusterClaim.Status.NORMAL;
     return new ClusterClaim(
         clusterId,
-        conflict == null ? status : ClusterClaim.Status.IN_CONFLICT,
+        getClaimStatus(),
         placementFingerprint,
         configuredClaim.shard(),
         configuredClaim.originHashes());
@@ -156,6 +184,11 @@ public final class ClusterAdmission {
     if (peer.role() == Role.ORIGIN && claim.clusterId() == 0) {
       originsWithoutId.add(peer.address());
     }
+    if (peer.role() == Role.ORIGIN && claim.placementFingerprint() != placementFingerprint) {
+      shardsByOriginWithOtherRules.put(peer.address(), claim.shard());
+    } else {
+      shardsByOriginWithOtherRules.remove(peer.address());
+    }
     if (!isConfirmed && claim.clusterId() == clusterId && !isOwnShard(peer.address())) {
       isConfirmed = true;
       conflict = null;
@@ -168,7 +201,9 @@ public final class ClusterAdmission {
     return isOwnShard(hello.peer().address())
         ? hello.claim().status() == ClusterClaim.Status.CREATED
             || (isProbed && elapsedSweeps >= earliestCreationSweep)
-        : isOrigin() || hello.peer().role() == Role.ORIGIN;
+        : isOrigin()
+            || (hello.peer().role() == Role.ORIGIN
+                && hello.claim().status() != ClusterClaim.Status.WITHOUT_QUORUM);
   }
 
   /** Returns whether {@code hello}, which may be old, names another cluster. */
@@ -247,8 +282,10 @@ public final class ClusterAdmission {
 
   private void setClusterId(long newId) {
     try {
-      idStore.accept(newId);
-    } catch (UncheckedIOException e) {
+      if (idStore != null) {
+        idStore.saveClusterId(newId);
+      }
+    } catch (IOException e) {
       LOGGER.warn("The cluster ID was not stored, and will be learned again: {}", e.getMessage());
     }
     clusterId = newId;

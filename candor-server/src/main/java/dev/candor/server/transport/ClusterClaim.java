@@ -30,7 +30,9 @@ record ClusterClaim(
     /** The sender has just created the ID, because no origin's store had one. */
     CREATED,
     /** The sender may run on another cluster's store, so its ID is not adopted. */
-    IN_CONFLICT
+    IN_CONFLICT,
+    /** No majority of the sender's shard has shown the same history, so no edge adopts its ID. */
+    WITHOUT_QUORUM
   }
 
   /** Returns the claim of a node that knows only its settings. */
