@@ -243,7 +243,10 @@ final class ResponseWriter {
     }
     if (allowsBody(head) && !isHead && !HttpUtil.isContentLengthSet(head)) {
       HttpUtil.setTransferEncodingChunked(head, isHttp11);
-      reusable &= isHttp11;
+      if (!isHttp11) {
+        reusable = false;
+        connection.getChannel().pipeline().addLast(new TruncationGuard());
+      }
     }
     // A client that was denied its 100 may or may not send the body, so framing is ambiguous.
     reusable &= !awaitsContinue && !connection.isSendingFinalResponse();
