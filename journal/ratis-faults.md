@@ -12,6 +12,9 @@ changes that concerned votes, appends and step-down, and enforce the missing rul
 | RATIS-2646: a deposed leader waits for its appenders under a lock that they need | `FollowerAppender.stopAsync` completes at once. |
 | RATIS-2843: a restarted appender is not counted | The appender never restarts. Our earlier handling of a wiped follower forced that restart. |
 | RATIS-2834: a transfer that fails at once stays pending | The call returns a rejection. |
+| A repeated append succeeds although its entries are only cached | `CallHandler` compares the flush index. |
+| A failed write leaves `raft-meta` or `raft-meta.conf` empty | `MetadataFiles` repairs them at the start. |
+| An open segment that ends before the snapshot is kept, and blocks every append | `LogSegments` deletes it. |
 | RATIS-2719: closing the log joins the eviction thread under a lock that it needs | `RaftReplica` stops that thread first, by reflection. |
 
 `RatisGuardTest` provokes 2644, 2646, 2719, 2834 and 2843 in real servers, and each test fails with its guard
@@ -41,8 +44,7 @@ like the end of the file. Its `WARN_AND_RETURN` policy would accept both. `LogSe
 only if no valid entry follows, and its end or a whole sector is zero. A power cut that persists a later
 entry before an earlier one therefore counts as damage, and costs a rebuild.
 
-Emptying a damaged replica at once could destroy the last copies of a write. It first waits for a peer
-whose log reaches its remembered bound, or after a reboot for all peers.
+Emptying a damaged replica at once could destroy the last copies of a write. [The rule](bugs/rebuild-discarded-the-only-copy.md) says when it may.
 
 RocksDB's recovery modes cannot tell a torn record from damage either. A single copy records its synced
 sequence number in a separate file, synced once a second, and refuses a log that ends below it.

@@ -26,6 +26,19 @@ The cost is availability: after a reboot a replica of three needs both others.
 Check: three rounds each of `STALE_MAJORITY`, `OLD_DISK` and `EMPTY_DISK` on real processes, 461,836
 operations and 33 faults, with no violation.
 
+## The invariant
+
+1. **Entries.** A replica votes only for a log that holds every entry that was committed, or can still be committed, with the help of its copy.
+2. **Votes.** A vote that it may have lost is never counted together with anything that it does after its recovery.
+3. **Files.** It deletes no log entry before other replicas are shown to hold every acknowledged write.
+4. **Progress.** A majority whose disks and memory are intact elects a leader.
+
+1 asks for a high bound and 4 for a low one. They meet at the *synced* entries: only those are ever counted, and an intact disk has them all. So the memory holds two positions.
+The bound may come from a peer's report, and then name an entry that existed only in a leader's cache; any other proof may lower it. The synced entry was on a disk, and only
+three things lower it: a leader's truncation, another history, or an operator's `accept-loss`.
+
+A lost `raft-meta` is an old disk as far as votes go, and a log that ends before its snapshot holds nothing, so both are repaired in place. Only a missing or unreadable entry or table needs a rebuild.
+
 ## What Ratis needed
 
 Every vote must pass the rule above, so Ratis runs on a small transport of ours instead of its gRPC module.

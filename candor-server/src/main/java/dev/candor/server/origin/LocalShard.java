@@ -233,7 +233,7 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
   }
 
   CompletableFuture<Boolean> acceptLoss() {
-    return context.transport().submit(_ -> node.acceptLoss());
+    return context.transport().submit(_ -> store.acceptLoss() || node.acceptLoss());
   }
 
   /** Returns the status as of the last poll. */
@@ -274,7 +274,10 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
 
   /** Explains why this replica does not serve. */
   Problem describeUnavailability() {
-    return problems.describeUnavailability(status);
+    String loss = store.findLoss();
+    return loss == null
+        ? problems.describeUnavailability(status)
+        : Problem.createRefusal("rolled_back", loss);
   }
 
   ShardProblems getProblems() {

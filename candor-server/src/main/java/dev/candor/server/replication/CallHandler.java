@@ -7,6 +7,7 @@ import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -14,7 +15,6 @@ import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.protocol.RaftServerProtocol;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
 /**
  * Passes the other replicas' calls to Ratis, and enforces the rules of Raft that it can break under
@@ -24,25 +24,41 @@ import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
  *   <li>Calls run one at a time. Ratis checks an append's term under its lock but stores the
  *       entries outside it, so a vote or a successor's append could run in between (RATIS-2644).
  *   <li>An append succeeds only if the term is unchanged after its entries are synced.
+ *   <li>An append succeeds only if its entries are synced. Ratis also confirms those that are
+ *       merely cached, as after a failed write.
  *   <li>Every vote, for this replica too, passes the {@link RecoveryGate}.
  * </ul>
  */
 final class CallHandler implements ReplicaLinks.Handler {
+  /** This replica's term and log. */
+  interface Disk {
+    /** Includes the entries that are not yet synced. */
+    LogBounds getBounds();
+
+    LogBounds getSyncedBounds();
+
+    /** Throws unless the log is synced up to {@code index}. */
+    void checkSynced(long index) throws IOException;
+  }
+
   private final RecoveryGate gate;
   private final ElectionTimer electionTimer;
   private final Supplier<RaftServerProtocol> raftServer;
-  private final Supplier<LogBounds> disk;
+  private final Disk disk;
+  private final SnapshotTransfers transfers;
   private final Lock callLock = new ReentrantLock(true);
 
   CallHandler(
       RecoveryGate gate,
       ElectionTimer electionTimer,
       Supplier<RaftServerProtocol> raftServer,
-      Supplier<LogBounds> disk) {
+      Disk disk,
+      SnapshotTransfers transfers) {
     this.gate = gate;
     this.electionTimer = electionTimer;
     this.raftServer = raftServer;
     this.disk = disk;
+    this.transfers = transfers;
   }
 
   @Override
@@ -50,13 +66,13 @@ final class CallHandler implements ReplicaLinks.Handler {
     if (type == RaftTransport.PROBE) {
       ReplicaProbe probe = ReplicaProbe.decode(payload);
       electionTimer.recordView(probe.leaderView());
-      return gate.answerProbe(probe, disk, electionTimer.getView()).encode();
+      return gate.answerProbe(probe, disk::getBounds, electionTimer.getView()).encode();
     }
     callLock.lock();
     try {
-      MessageLite reply = handleRaftCall(type, payload);
-      gate.rememberBounds(disk.get());
-      return reply.toByteArray();
+      byte[] reply = handleRaftCall(type, payload);
+      gate.rememberBounds(disk.getSyncedBounds());
+      return reply;
     } finally {
       callLock.unlock();
     }
@@ -77,19 +93,30 @@ final class CallHandler implements ReplicaLinks.Handler {
     return reply.setTerm(gate.getTerm()).build();
   }
 
-  private MessageLite handleRaftCall(int type, byte[] payload) throws IOException {
+  private byte[] handleRaftCall(int type, byte[] payload) throws IOException {
     RaftServerProtocol server = raftServer.get();
     return switch (type) {
-      case RaftTransport.VOTE -> handleVote(server, RequestVoteRequestProto.parseFrom(payload));
+      case RaftTransport.VOTE -> {
+        RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(payload);
+        RequestVoteReplyProto reply = handleVote(server, request);
+        RaftPeerId ownId = RaftPeerId.valueOf(request.getServerRequest().getReplyId());
+        yield new VoteReply(gate.listMemoryIds(ReplicaGroup.toIndex(ownId)), reply).encode();
+      }
       case RaftTransport.APPEND ->
-          handleAppend(server, AppendEntriesRequestProto.parseFrom(payload));
+          handleAppend(server, AppendEntriesRequestProto.parseFrom(payload)).toByteArray();
       case RaftTransport.SNAPSHOT -> {
         InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(payload);
         checkLeader(request.getLeaderTerm());
-        yield server.installSnapshot(request);
+        InstallSnapshotReplyProto reply = server.installSnapshot(request);
+        if (reply.getServerReply().getSuccess()) {
+          transfers.recordChunk(request.getSnapshotChunk());
+        }
+        yield reply.toByteArray();
       }
       case RaftTransport.ELECT ->
-          server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(payload));
+          server
+              .startLeaderElection(StartLeaderElectionRequestProto.parseFrom(payload))
+              .toByteArray();
       default -> throw new IOException("unknown call type " + type);
     };
   }
@@ -109,8 +136,15 @@ final class CallHandler implements ReplicaLinks.Handler {
     if (request.getLeaderTerm() >= term) {
       checkLeader(request.getLeaderTerm());
       AppendEntriesReplyProto reply = server.appendEntries(request);
-      term = disk.get().term();
+      term = disk.getBounds().term();
       if (request.getLeaderTerm() == term) {
+        if (reply.getResult() == AppendResult.SUCCESS) {
+          disk.checkSynced(
+              request.getEntriesCount() == 0
+                  ? request.getPreviousLog().getIndex()
+                  : request.getEntriesList().getLast().getIndex());
+          transfers.recordCommitIndex(reply.getFollowerCommit());
+        }
         return reply;
       }
     }

@@ -7,8 +7,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.FileUtils;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,19 +24,70 @@ final class DamageRepair {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(DamageRepair.class);
 
+  /** See {@link RaftReplica#replayLog}. */
+  private static final int MAX_UNCOMMITTED_COUNT = 2;
+
+  enum Decision {
+    /** The others may lack an acknowledged write. */
+    REFUSE,
+    /** The others lack only the last entries, and none of them is known to have lost those. */
+    REBUILD_AND_KEEP_FILES,
+    /** The others hold every acknowledged write of this replica. */
+    REBUILD
+  }
+
   private DamageRepair() {}
 
   /**
-   * Moves the store and the log to {@link #DAMAGED_DIRECTORY}, whose contents they replace.
+   * Decides whether the senders of {@code reports} can replace a disk.
+   *
+   * @param diskEntry the last entry on that disk
+   * @param remembered the bounds of the {@link VolatileReplicaState}
+   */
+  static Decision decideRepair(
+      int replicaCount,
+      TermIndex diskEntry,
+      @Nullable LogBounds remembered,
+      List<ReplicaReport> reports) {
+    int majority = replicaCount / 2 + 1;
+    if (reports.stream().filter(report -> report.state() == RecoveryGate.State.CURRENT).count()
+        >= majority) {
+      return Decision.REBUILD;
+    }
+    LogBounds required = new LogBounds(0, diskEntry);
+    required = remembered == null ? required : required.max(remembered);
+    TermIndex peerEntry =
+        reports.stream()
+            .map(report -> report.bounds().lastEntry())
+            .max(Comparator.naturalOrder())
+            .orElse(LogBounds.NO_ENTRY);
+    boolean hasAllReports = reports.size() == replicaCount - 1;
+    boolean hasIntactMajority =
+        hasAllReports
+            && reports.stream().filter(report -> !report.hasLostEntries()).count() >= majority;
+    if (required.isReachedBy(peerEntry)) {
+      // Without remembered bounds, the damage may hide later entries.
+      return peerEntry.getIndex() > 0 && (remembered != null || hasIntactMajority)
+          ? Decision.REBUILD
+          : Decision.REFUSE;
+    }
+    return hasIntactMajority
+            && required.lastEntry().getIndex() - peerEntry.getIndex() <= MAX_UNCOMMITTED_COUNT
+        ? Decision.REBUILD_AND_KEEP_FILES
+        : Decision.REFUSE;
+  }
+
+  /**
+   * Moves the store and the log to {@link #DAMAGED_DIRECTORY}, whose contents they replace. Files
+   * that must be kept go to a directory that is named after their last entry.
    *
    * @throws IOException if the other replicas cannot replace them now
    */
   static void discardFiles(
       ReplicaGroup group, DataDirectory directory, DamagedStoreException damage)
       throws IOException {
-    RecoveryGate gate =
-        new RecoveryGate(
-            group.getReplicaCount(), VolatileReplicaState.openInTmpfs(group.getMemoryFile()));
+    VolatileReplicaState memory = group.memory();
+    RecoveryGate gate = new RecoveryGate(group.getReplicaCount(), memory);
     List<ReplicaReport> reports = new ArrayList<>();
     try (ReplicaLinks links = new ReplicaLinks(group)) {
       for (int peerIndex : group.getPeerIndexes()) {
@@ -46,14 +100,23 @@ final class DamageRepair {
         }
       }
     }
-    if (!gate.allowsDiscard(reports)) {
+    TermIndex diskEntry =
+        LogSegments.findLastEntry(directory.resolve(DataDirectory.RAFT_DIRECTORY));
+    Decision decision =
+        decideRepair(group.getReplicaCount(), diskEntry, memory.getBounds(), reports);
+    if (decision == Decision.REFUSE) {
       throw new IOException(
           damage.getMessage()
               + "; the replica is rebuilt once others that hold all of its writes answer. If none"
               + " does, restore a backup",
           damage);
     }
-    Path target = directory.resolve(DAMAGED_DIRECTORY);
+    Path target =
+        directory.resolve(
+            decision == Decision.REBUILD
+                ? DAMAGED_DIRECTORY
+                : "%s-%d_%d"
+                    .formatted(DAMAGED_DIRECTORY, diskEntry.getTerm(), diskEntry.getIndex()));
     FileUtils.deleteFully(target);
     Files.createDirectory(target);
     // The store goes first: without a log it would be taken for a restored backup.
@@ -63,6 +126,6 @@ final class DamageRepair {
         DataDirectory.sync(directory.getRoot());
       }
     }
-    LOGGER.warn("Rebuilding this replica from the others; until then its files are in {}", target);
+    LOGGER.warn("Rebuilding this replica from the others; its damaged files are in {}", target);
   }
 }

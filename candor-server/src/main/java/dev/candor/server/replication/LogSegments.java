@@ -1,19 +1,24 @@
 package dev.candor.server.replication;
 
 import dev.candor.server.store.DamagedStoreException;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
@@ -37,30 +42,115 @@ final class LogSegments {
   /** The protobuf tag of an entry's first field, its term. */
   private static final int TERM_TAG = LogEntryProto.TERM_FIELD_NUMBER << 3;
 
+  /** The entries of {@code file}, from {@code firstIndex} up to but excluding {@code nextIndex}. */
+  record Segment(Path file, long firstIndex, long nextIndex) {}
+
   private LogSegments() {}
 
   /**
-   * Removes an incomplete last entry, and syncs what a killed process had written.
+   * Removes an incomplete last entry, syncs what a killed process had written, and returns the
+   * segments in order.
    *
    * @throws DamagedStoreException if an entry that was complete is invalid
    */
-  static void recover(Path raftDirectory) throws IOException {
-    try (Stream<Path> files = Files.walk(raftDirectory)) {
-      for (Path file : files.toList()) {
-        Matcher name = NAME.matcher(file.getFileName().toString());
-        if (name.matches()) {
-          recoverSegment(file, name);
-        }
+  static List<Segment> recover(Path raftDirectory) throws IOException {
+    List<Segment> segments = new ArrayList<>();
+    for (Path file : listSegmentFiles(raftDirectory)) {
+      segments.add(recoverSegment(file, matchName(file)));
+    }
+    return segments;
+  }
+
+  /**
+   * Deletes the segments that do not lead up to the verified snapshot at {@code snapshotIndex}, as
+   * an interrupted installation leaves them.
+   *
+   * @throws DamagedStoreException if an entry after the snapshot is missing
+   */
+  static void alignWithSnapshot(List<Segment> segments, long snapshotIndex) throws IOException {
+    long requiredIndex = snapshotIndex + 1;
+    int obsoleteCount = 0;
+    for (int index = 0; index < segments.size(); index++) {
+      Segment segment = segments.get(index);
+      if (segment.firstIndex > requiredIndex) {
+        throw new DamagedStoreException(
+            segment.file,
+            "the entries %d to %d before it are missing"
+                .formatted(requiredIndex, segment.firstIndex - 1));
       }
+      requiredIndex = Math.max(requiredIndex, segment.nextIndex);
+      if (segment.nextIndex
+          < (index + 1 < segments.size() ? segments.get(index + 1).firstIndex : requiredIndex)) {
+        obsoleteCount = index + 1;
+      }
+    }
+    for (Segment segment : segments.subList(0, obsoleteCount)) {
+      LOGGER.info("Deleting {}, which precedes the snapshot", segment.file);
+      Files.delete(segment.file);
     }
   }
 
-  private static void recoverSegment(Path file, Matcher name) throws IOException {
-    byte[] bytes = Files.readAllBytes(file);
+  /**
+   * Returns the last position of a log and snapshot that may be damaged. An unreadable end counts
+   * as one more entry.
+   */
+  static TermIndex findLastEntry(Path raftDirectory) throws IOException {
+    List<TermIndex> entries = new ArrayList<>(List.of(LogBounds.NO_ENTRY));
+    try (Stream<Path> paths = Files.walk(raftDirectory)) {
+      paths
+          .filter(path -> path.endsWith("sm/" + path.getFileName()))
+          .flatMap(path -> Stream.ofNullable(SnapshotDirectory.parsePosition(path)))
+          .forEach(entries::add);
+    }
+    boolean isEndUnreadable = false;
+    for (Path file : listSegmentFiles(raftDirectory).reversed()) {
+      byte[] bytes = Files.readAllBytes(file);
+      int writtenEnd = findWrittenEnd(bytes);
+      int lastOffset = -1;
+      int lastEnd = SegmentedRaftLogFormat.getHeaderLength();
+      for (int offset = lastEnd; offset < writtenEnd; offset = Math.max(offset + 1, lastEnd)) {
+        if (isValidEntry(bytes, offset)) {
+          lastOffset = offset;
+          lastEnd = findEntryEnd(bytes, offset);
+        }
+      }
+      isEndUnreadable |= lastEnd < writtenEnd;
+      if (lastOffset >= 0) {
+        var input = new ByteArrayInputStream(bytes, lastOffset, lastEnd - lastOffset);
+        entries.add(TermIndex.valueOf(LogEntryProto.parseDelimitedFrom(input)));
+        break;
+      }
+    }
+    TermIndex last = Collections.max(entries);
+    return TermIndex.valueOf(last.getTerm(), last.getIndex() + (isEndUnreadable ? 1 : 0));
+  }
+
+  private static List<Path> listSegmentFiles(Path raftDirectory) throws IOException {
+    try (Stream<Path> files = Files.walk(raftDirectory)) {
+      return files
+          .filter(file -> matchName(file).hasMatch())
+          .sorted(Comparator.comparingLong(file -> Long.parseLong(matchName(file).group(1))))
+          .toList();
+    }
+  }
+
+  private static Matcher matchName(Path file) {
+    Matcher name = NAME.matcher(file.getFileName().toString());
+    var _ = name.matches();
+    return name;
+  }
+
+  private static int findWrittenEnd(byte[] bytes) {
     int writtenEnd = bytes.length;
     while (writtenEnd > 0 && bytes[writtenEnd - 1] == 0) {
       writtenEnd--;
     }
+    return writtenEnd;
+  }
+
+  private static Segment recoverSegment(Path file, Matcher name) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    int writtenEnd = findWrittenEnd(bytes);
     int offset = Math.min(writtenEnd, SegmentedRaftLogFormat.getHeaderLength());
     if (SegmentedRaftLogFormat.matchHeader(bytes, 0, offset) < offset) {
       throw new DamagedStoreException(file, "its header is invalid");
@@ -78,13 +168,18 @@ final class LogSegments {
       throw new DamagedStoreException(
           file, "entry " + nextIndex + " at offset " + offset + " fails its checksum");
     }
-    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+    try (RandomAccessFile output = new RandomAccessFile(file.toFile(), "rw")) {
       if (offset < writtenEnd) {
         LOGGER.warn("Removing entry {} of {}, which was not completely written", nextIndex, file);
-        channel.truncate(offset);
+        output.setLength(offset);
       }
-      channel.force(true);
+      if (isOpen) {
+        // After a failed sync, Linux marks the pages as clean, so only a new write saves them.
+        output.write(bytes, 0, offset);
+      }
+      output.getFD().sync();
     }
+    return new Segment(file, Long.parseLong(name.group(1)), nextIndex);
   }
 
   private static boolean isIncompleteEntry(byte[] bytes, int offset, int writtenEnd)
@@ -98,7 +193,27 @@ final class LogSegments {
         return true;
       }
     }
-    return findEntryEnd(bytes, offset) > writtenEnd && !isLengthDamaged(bytes, offset, writtenEnd);
+    int entryEnd = findEntryEnd(bytes, offset);
+    // The checksum of a complete entry can end in zeros, which look as if they were not written.
+    for (int end = writtenEnd; end < writtenEnd + Integer.BYTES; end++) {
+      if (isLengthDamaged(bytes, offset, end)) {
+        return false;
+      }
+    }
+    return entryEnd > writtenEnd && matchesChecksum(bytes, offset, entryEnd, writtenEnd);
+  }
+
+  /** Compares those bytes of an entry's checksum that precede {@code writtenEnd}. */
+  private static boolean matchesChecksum(byte[] bytes, int offset, int entryEnd, int writtenEnd) {
+    int checksumOffset = entryEnd - Integer.BYTES;
+    if (writtenEnd <= checksumOffset) {
+      return true;
+    }
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, offset, checksumOffset - offset);
+    byte[] expected = ByteBuffer.allocate(Integer.BYTES).putInt((int) checksum.getValue()).array();
+    return Arrays.equals(
+        bytes, checksumOffset, writtenEnd, expected, 0, writtenEnd - checksumOffset);
   }
 
   /**
@@ -118,12 +233,7 @@ final class LogSegments {
 
   private static boolean isValidEntry(byte[] bytes, int offset) {
     int end = findEntryEnd(bytes, offset);
-    if (end <= offset || end > bytes.length) {
-      return false;
-    }
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes, offset, end - Integer.BYTES - offset);
-    return (int) checksum.getValue() == ByteBuffer.wrap(bytes).getInt(end - Integer.BYTES);
+    return end > offset && end <= bytes.length && matchesChecksum(bytes, offset, end, end);
   }
 
   /** Returns the offset after the entry at {@code offset}, or -1 if no entry can begin there. */

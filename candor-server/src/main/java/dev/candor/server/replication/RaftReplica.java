@@ -23,10 +23,12 @@ import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.util.JavaUtils;
 import org.apache.ratis.util.Timestamp;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,16 +64,24 @@ final class RaftReplica implements AutoCloseable {
     this.group = group;
     this.clock = clock;
     CommitFragment.loadLibrary(directory);
-    LogSegments.recover(Files.createDirectories(directory.resolve(DataDirectory.RAFT_DIRECTORY)));
-    gate =
-        new RecoveryGate(
-            group.getReplicaCount(), VolatileReplicaState.openInTmpfs(group.getMemoryFile()));
-    stateMachine = new ShardStateMachine(group.config(), directory, changeListener);
+    Path groupDirectory =
+        Files.createDirectories(directory.resolve(DataDirectory.RAFT_DIRECTORY))
+            .resolve(group.getGroupId().getUuid().toString());
+    MetadataFiles.repairFiles(directory, groupDirectory);
+    gate = new RecoveryGate(group.getReplicaCount(), group.memory());
+    stateMachine =
+        new ShardStateMachine(group.config(), directory, changeListener, gate::recordTruncation);
     links = new ReplicaLinks(group);
     electionTimer =
         new ElectionTimer(getElectionTimeoutNanos(), clock::readNanos, this::claimsLeadership);
     transport =
-        new RaftTransport(group.getReplicaCount(), links, gate, electionTimer, stateMachine);
+        new RaftTransport(
+            group.getReplicaCount(),
+            links,
+            gate,
+            electionTimer,
+            stateMachine,
+            new SnapshotTransfers(groupDirectory));
     lag = new ReplicationLag(group.getReplicaCount(), stateMachine::getLastAppliedTermIndex);
     prober =
         new QuorumProber(
@@ -238,7 +248,30 @@ final class RaftReplica implements AutoCloseable {
           "this replica cannot prove that its disk is current until the replicas %s answer; start them, with empty data directories if their disks are lost"
               .formatted(prober.getUnreachableIndexes()));
     }
+    String loss = findLoss();
+    if (loss != null) {
+      details.put("problem", loss);
+    }
     return details;
+  }
+
+  /** See {@link ShardStore#findLoss}. */
+  @Nullable String findLoss() {
+    TermIndex lostEntry = gate.findLostEntry();
+    return lostEntry == null
+        ? null
+        : ("most replicas of shard %d have lost log entries that they had synced, and none holds"
+                + " entry %d of term %d. Restart them on their current data directories, or accept"
+                + " the loss with: candor store accept-loss %s")
+            .formatted(
+                group.getShard(),
+                lostEntry.getIndex(),
+                lostEntry.getTerm(),
+                group.config().formatAdminFlags());
+  }
+
+  boolean acceptLoss() {
+    return gate.acceptLoss();
   }
 
   boolean isCurrent() {
@@ -373,7 +406,9 @@ final class RaftReplica implements AutoCloseable {
               .whenComplete((_, _) -> proposal.committed.complete(false));
       while (getLeadingTerm() == proposal.fragment.term()) {
         try {
-          return proposal.committed.get(POLL_MILLIS, TimeUnit.MILLISECONDS);
+          boolean isCommitted = proposal.committed.get(POLL_MILLIS, TimeUnit.MILLISECONDS);
+          gate.rememberBounds(stateMachine.getSyncedBounds());
+          return isCommitted;
         } catch (TimeoutException e) {
           // Ratis commits nothing that the leader's own disk lacks, whatever the followers hold.
           boolean isDiskBehind =

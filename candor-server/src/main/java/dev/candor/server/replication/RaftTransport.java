@@ -70,6 +70,7 @@ public final class RaftTransport implements RaftServerRpc, ServerFactory {
   private final RecoveryGate gate;
   private final ShardStateMachine stateMachine;
   private final CallHandler handler;
+  private final VoteCounter voteCounter = new VoteCounter();
   private final Map<RaftPeerId, FollowerInfo> followers = new ConcurrentHashMap<>();
 
   private final AtomicIntegerArray runningCallCounts;
@@ -79,14 +80,15 @@ public final class RaftTransport implements RaftServerRpc, ServerFactory {
       ReplicaLinks links,
       RecoveryGate gate,
       ElectionTimer electionTimer,
-      ShardStateMachine stateMachine) {
+      ShardStateMachine stateMachine,
+      SnapshotTransfers transfers) {
     this.runningCallCounts = new AtomicIntegerArray(replicaCount);
     this.links = links;
     this.gate = gate;
     this.stateMachine = stateMachine;
     handler =
         new CallHandler(
-            gate, electionTimer, () -> stateMachine.getServer().join(), stateMachine::getBounds);
+            gate, electionTimer, () -> stateMachine.getServer().join(), stateMachine, transfers);
   }
 
   Parameters toParameters() {
@@ -103,14 +105,20 @@ public final class RaftTransport implements RaftServerRpc, ServerFactory {
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     // A candidate votes for itself.
-    return handler.castVote(request)
-        ? RequestVoteReplyProto.parseFrom(call(request.getServerRequest(), VOTE, request))
+    if (!handler.castVote(request)) {
+      return handler.rejectVote(request);
+    }
+    VoteReply reply = VoteReply.decode(call(request.getServerRequest(), VOTE, request));
+    boolean isGranted = !request.getPreVote() && reply.message().getServerReply().getSuccess();
+    return !isGranted || voteCounter.tryCountVote(request.getCandidateTerm(), reply)
+        ? reply.message()
         : handler.rejectVote(request);
   }
 
   @Override
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
       throws IOException {
+    gate.recordLeadership(request.getLeaderTerm());
     return AppendEntriesReplyProto.parseFrom(call(request.getServerRequest(), APPEND, request));
   }
 
@@ -205,7 +213,7 @@ public final class RaftTransport implements RaftServerRpc, ServerFactory {
   private byte[] call(RaftRpcRequestProto header, int type, MessageLite request)
       throws IOException {
     int peerIndex = ReplicaGroup.toIndex(RaftPeerId.valueOf(header.getReplyId()));
-    gate.rememberBounds(stateMachine.getBounds());
+    gate.rememberBounds(stateMachine.getSyncedBounds());
     runningCallCounts.incrementAndGet(peerIndex);
     try {
       return links.call(

@@ -4,26 +4,31 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a replica with an old or empty disk from breaking Raft, which assumes that votes and
- * entries are never forgotten. Thread-safe.
+ * entries are never forgotten (journal/replica-recovery.md). Thread-safe.
  *
  * <p>A replica cannot tell an old disk from a current one, so every start is treated alike. It
  * takes no part until it has upper bounds on the term and the last entry that it may have
  * forgotten. It then follows no leader of an earlier term, and votes only in later terms and only
- * for logs that reach the bound. Either of two sources gives the bounds:
+ * for logs that reach the bound. Each of three sources gives the bounds:
  *
  * <ul>
- *   <li>The reports of enough other replicas to intersect every majority that this one belonged to:
- *       in a group of three, both.
- *   <li>The {@link VolatileReplicaState}, which is raised before any vote or entry leaves the
- *       process. It is obsolete if the replica has since run on another host. That run registered
- *       its own memory with the replicas that admitted it, so the rest of a majority must still
- *       name this one.
+ *   <li>The reports of all other replicas.
+ *   <li>The reports of a majority of current replicas, with the leader of their highest term. That
+ *       leader may still count a forgotten entry. A forgotten vote is void; see {@link VoteReply}.
+ *   <li>The {@link VolatileReplicaState}, which is raised before any vote or entry is counted. It
+ *       is obsolete if the replica has since run on another host. That run registered its own
+ *       memory with the replicas that admitted it, so the rest of a majority must still name this
+ *       one.
  * </ul>
+ *
+ * <p>No source lowers the bounds below an entry that is known to have been synced.
  */
 final class RecoveryGate {
   enum State {
@@ -37,10 +42,13 @@ final class RecoveryGate {
   private final VolatileReplicaState memory;
   private final Map<Integer, ReplicaReport> reports = new HashMap<>();
   private @Nullable LogBounds bounds;
+  private TermIndex acceptedLossEntry = LogBounds.NO_ENTRY;
+  private LogBounds lastDisk = new LogBounds(0, LogBounds.NO_ENTRY);
   private boolean isCurrent;
   private boolean isLeaving;
   private long votedTerm;
   private int votedIndex;
+  private long leaderTerm;
 
   RecoveryGate(int replicaCount, VolatileReplicaState memory) {
     this.majority = replicaCount / 2 + 1;
@@ -53,16 +61,21 @@ final class RecoveryGate {
   }
 
   ReplicaReport answerProbe(ReplicaProbe probe, Supplier<LogBounds> disk, LeaderView leaderView) {
-    // The disk is read after the state that it must justify.
-    State state = getState();
-    LogBounds stored = disk.get();
+    State state;
+    ReplicaReport.Evidence evidence;
     synchronized (this) {
       if (probe.isRegistration()) {
         memory.setPeerId(probe.senderIndex(), probe.memoryId());
       }
+      state = getState();
+      evidence = new ReplicaReport.Evidence(leaderTerm, memory.getSyncedEntry(), acceptedLossEntry);
+    }
+    // The disk must justify those values, and cover each vote that preceded the registration.
+    LogBounds stored = disk.get();
+    synchronized (this) {
       LogBounds reported = new LogBounds(Math.max(stored.term(), getTerm()), stored.lastEntry());
       return new ReplicaReport(
-          state, reported, memory.getPeerId(probe.senderIndex()), isLeaving, leaderView);
+          state, reported, evidence, memory.getPeerId(probe.senderIndex()), isLeaving, leaderView);
     }
   }
 
@@ -72,30 +85,79 @@ final class RecoveryGate {
 
   /** Takes a peer's report, or null if it did not answer, with the state of this replica's disk. */
   synchronized void update(int peerIndex, @Nullable ReplicaReport report, LogBounds disk) {
+    lastDisk = disk;
     reports.remove(peerIndex);
     if (report != null) {
       if (report.registeredMemoryId() == 0 || report.registeredMemoryId() == memory.getId()) {
         reports.put(peerIndex, report);
-      } else if (bounds == null) {
-        memory.clearBounds();
+        recordAcceptedLoss(report.evidence().acceptedLossEntry());
+      } else if (bounds == null && memory.getBounds() != null) {
+        memory.replaceId();
+        reports.clear();
       }
     }
     LogBounds proven = isCurrent ? null : findBounds(disk);
-    // Each result is sufficient alone, and a log cannot reach a bound that keeps rising.
-    if (proven != null && (bounds == null || !bounds.isReachedBy(proven.lastEntry()))) {
-      bounds = proven;
-      memory.clearBounds();
-      memory.raiseBounds(proven);
+    if (proven != null) {
+      if (memory.getBounds() == null && disk.lastEntry().getIndex() == 0) {
+        // The lost disk may have held the other copy of an entry that a peer has lost too.
+        reports.values().forEach(peer -> memory.raiseSyncedEntry(peer.evidence().syncedEntry()));
+      }
+      proven = proven.max(new LogBounds(memory.getTerm(), memory.getSyncedEntry()));
+      // Each result is sufficient alone, and a log cannot reach a bound that keeps rising.
+      if (bounds == null || !bounds.isReachedBy(proven.lastEntry())) {
+        bounds = proven;
+        memory.setBounds(proven);
+      }
     }
     isCurrent |= isReachedBy(disk.lastEntry());
   }
 
-  /** Must precede every message that carries a vote or counts an entry of {@code disk}. */
-  synchronized void rememberBounds(LogBounds disk) {
+  /** Must run before a vote in the term of {@code synced}, or one of its entries, is counted. */
+  synchronized void rememberBounds(LogBounds synced) {
     LogBounds remembered = memory.getBounds();
     if (remembered != null) {
-      memory.raiseBounds(remembered.max(disk));
+      memory.setBounds(remembered.max(synced));
+      memory.raiseSyncedEntry(synced.lastEntry());
     }
+  }
+
+  /** Records that a leader has removed the entries after {@code synced}, so none was committed. */
+  synchronized void recordTruncation(LogBounds synced) {
+    if (isCurrent) {
+      memory.clearSyncedEntry();
+      memory.setBounds(new LogBounds(memory.getTerm(), synced.lastEntry()));
+      rememberBounds(synced);
+    }
+  }
+
+  /** Must precede this replica's first append as the leader of {@code term}. */
+  synchronized void recordLeadership(long term) {
+    leaderTerm = Math.max(leaderTerm, term);
+  }
+
+  /**
+   * Returns the last synced entry if a majority has lost entries that no log holds, so that no
+   * leader can be elected; otherwise null.
+   */
+  synchronized @Nullable TermIndex findLostEntry() {
+    LogBounds longest = combineReports(lastDisk);
+    List<TermIndex> lostEntries =
+        Stream.concat(
+                Stream.of(memory.getSyncedEntry()),
+                reports.values().stream().map(report -> report.evidence().syncedEntry()))
+            .filter(entry -> entry.compareTo(longest.lastEntry()) > 0)
+            .sorted()
+            .toList();
+    return hasAllReports() && lostEntries.size() >= majority ? lostEntries.getLast() : null;
+  }
+
+  /** Makes every replica give up the result of {@link #findLostEntry}. False if there is none. */
+  synchronized boolean acceptLoss() {
+    TermIndex lostEntry = findLostEntry();
+    if (lostEntry != null) {
+      recordAcceptedLoss(lostEntry);
+    }
+    return lostEntry != null;
   }
 
   synchronized State getState() {
@@ -105,6 +167,13 @@ final class RecoveryGate {
   /** Returns the highest term in which this replica may have voted before it started, or 0. */
   synchronized long getTerm() {
     return bounds == null ? 0 : bounds.term();
+  }
+
+  /** Returns the registered memory ID of each replica, with this one's own at {@code ownIndex}. */
+  synchronized List<Long> listMemoryIds(int ownIndex) {
+    return IntStream.range(0, VolatileReplicaState.MAX_REPLICA_COUNT)
+        .mapToObj(index -> index == ownIndex ? memory.getId() : memory.getPeerId(index))
+        .toList();
   }
 
   synchronized boolean isReachedBy(TermIndex entry) {
@@ -135,21 +204,33 @@ final class RecoveryGate {
     return term == votedTerm && candidateIndex == votedIndex;
   }
 
-  /** Returns whether the senders of {@code peerReports} can replace this replica's disk. */
-  synchronized boolean allowsDiscard(List<ReplicaReport> peerReports) {
-    LogBounds remembered = memory.getBounds();
-    return remembered == null
-        ? peerReports.size() == 2 * (majority - 1)
-            && peerReports.stream().anyMatch(report -> report.bounds().lastEntry().getIndex() > 0)
-        : peerReports.stream()
-            .anyMatch(report -> remembered.isReachedBy(report.bounds().lastEntry()));
+  /** Entries that are synced after an accepted loss have later terms than {@code lostEntry}. */
+  private void recordAcceptedLoss(TermIndex lostEntry) {
+    if (lostEntry.compareTo(acceptedLossEntry) > 0) {
+      acceptedLossEntry = lostEntry;
+      if (!isCurrent && lostEntry.compareTo(memory.getSyncedEntry()) >= 0) {
+        memory.clearSyncedEntry();
+      }
+    }
+  }
+
+  private boolean hasAllReports() {
+    return reports.size() == 2 * (majority - 1);
+  }
+
+  private LogBounds combineReports(LogBounds disk) {
+    return reports.values().stream().map(ReplicaReport::bounds).reduce(disk, LogBounds::max);
   }
 
   private @Nullable LogBounds findBounds(LogBounds disk) {
-    long currentCount =
-        reports.values().stream().filter(report -> report.state() == State.CURRENT).count();
-    if (currentCount >= majority || reports.size() == 2 * (majority - 1)) {
-      return reports.values().stream().map(ReplicaReport::bounds).reduce(disk, LogBounds::max);
+    LogBounds reported = combineReports(disk);
+    List<ReplicaReport> currentReports =
+        reports.values().stream().filter(report -> report.state() == State.CURRENT).toList();
+    boolean hasLeader =
+        currentReports.stream()
+            .anyMatch(report -> report.evidence().leaderTerm() == reported.term());
+    if (hasAllReports() || (currentReports.size() >= majority && hasLeader)) {
+      return reported;
     }
     long confirmationCount =
         reports.values().stream()

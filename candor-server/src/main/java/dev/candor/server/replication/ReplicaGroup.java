@@ -6,6 +6,7 @@ import dev.candor.server.config.ReplicaConfig;
 import dev.candor.server.security.Credentials;
 import dev.candor.server.store.StoreIdentity;
 import dev.candor.server.transport.LinkShaper;
+import java.io.File;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 public record ReplicaGroup(
     NodeConfig config,
     ShardHistory history,
+    VolatileReplicaState memory,
     @Nullable Credentials credentials,
     @Nullable LinkShaper shaper) {
   public static ReplicaGroup create(
@@ -44,7 +46,12 @@ public record ReplicaGroup(
             identity,
             config.origin().replica(),
             config.shards().get(config.origin().shard()).size());
-    return new ReplicaGroup(config, history, credentials, shaper);
+    return new ReplicaGroup(
+        config,
+        history,
+        VolatileReplicaState.openInTmpfs(getMemoryFile(config)),
+        credentials,
+        shaper);
   }
 
   static RaftPeerId toPeerId(int replicaIndex) {
@@ -75,10 +82,6 @@ public record ReplicaGroup(
     return IntStream.range(0, getReplicaCount()).filter(index -> index != getOwnIndex()).toArray();
   }
 
-  Path getMemoryFile() {
-    return getMemoryFile(config);
-  }
-
   private static Path getMemoryFile(NodeConfig config) {
     Address address = config.getOwnReplica().getReplicationAddress();
     return config.replication().memoryDir().resolve("candor-replica-" + address);
@@ -97,9 +100,17 @@ public record ReplicaGroup(
   }
 
   RaftProperties toRaftProperties(Path raftDirectory) {
-    RaftProperties properties = new RaftProperties();
+    RaftProperties properties =
+        new RaftProperties() {
+          // As a property, the path would be split at commas and have its variables expanded.
+          @Override
+          public List<File> getFiles(String name, List<File> defaultValue) {
+            return name.equals(RaftServerConfigKeys.STORAGE_DIR_KEY)
+                ? List.of(raftDirectory.toFile())
+                : super.getFiles(name, defaultValue);
+          }
+        };
     RaftConfigKeys.Rpc.setType(properties, new RaftTransport.Type());
-    RaftServerConfigKeys.setStorageDir(properties, List.of(raftDirectory.toFile()));
 
     TimeDuration timeout =
         TimeDuration.valueOf(

@@ -14,15 +14,33 @@ import org.apache.ratis.server.protocol.TermIndex;
 record ReplicaReport(
     RecoveryGate.State state,
     LogBounds bounds,
+    Evidence evidence,
     long registeredMemoryId,
     boolean isLeaving,
     LeaderView leaderView) {
+  /**
+   * What the sender knows beyond its disk. An unknown value is 0, or {@link LogBounds#NO_ENTRY}.
+   *
+   * @param leaderTerm the last term that it has led since it started
+   * @param syncedEntry its {@link VolatileReplicaState#getSyncedEntry}
+   * @param acceptedLossEntry the entry up to which an operator has accepted a loss
+   */
+  record Evidence(long leaderTerm, TermIndex syncedEntry, TermIndex acceptedLossEntry) {}
+
+  /**
+   * Returns whether the sender's disk is empty, or lacks an entry that it is known to have held.
+   */
+  boolean hasLostEntries() {
+    return bounds.lastEntry().getIndex() == 0
+        || bounds.lastEntry().compareTo(evidence.syncedEntry) < 0;
+  }
+
   static ReplicaReport decode(byte[] encoded) {
     WireReader reader = new WireReader(encoded);
     return new ReplicaReport(
         reader.readEnum(RecoveryGate.State.values()),
-        new LogBounds(
-            reader.readVarLong(), TermIndex.valueOf(reader.readVarLong(), reader.readVarLong())),
+        new LogBounds(reader.readVarLong(), readEntry(reader)),
+        new Evidence(reader.readVarLong(), readEntry(reader), readEntry(reader)),
         reader.readLong(),
         reader.readBoolean(),
         reader.readEnum(LeaderView.values()));
@@ -32,11 +50,22 @@ record ReplicaReport(
     WireWriter writer = new WireWriter();
     writer.writeEnum(state);
     writer.writeVarLong(bounds.term());
-    writer.writeVarLong(bounds.lastEntry().getTerm());
-    writer.writeVarLong(bounds.lastEntry().getIndex());
+    writeEntry(writer, bounds.lastEntry());
+    writer.writeVarLong(evidence.leaderTerm);
+    writeEntry(writer, evidence.syncedEntry);
+    writeEntry(writer, evidence.acceptedLossEntry);
     writer.writeLong(registeredMemoryId);
     writer.writeBoolean(isLeaving);
     writer.writeEnum(leaderView);
     return writer.toByteArray();
+  }
+
+  private static TermIndex readEntry(WireReader reader) {
+    return TermIndex.valueOf(reader.readVarLong(), reader.readVarLong());
+  }
+
+  private static void writeEntry(WireWriter writer, TermIndex entry) {
+    writer.writeVarLong(entry.getTerm());
+    writer.writeVarLong(entry.getIndex());
   }
 }

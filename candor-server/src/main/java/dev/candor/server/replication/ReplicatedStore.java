@@ -82,6 +82,18 @@ public final class ReplicatedStore implements ShardStore {
   }
 
   @Override
+  public @Nullable String findLoss() {
+    RaftReplica current = replica;
+    return current == null ? null : current.findLoss();
+  }
+
+  @Override
+  public boolean acceptLoss() {
+    RaftReplica current = replica;
+    return current != null && current.acceptLoss();
+  }
+
+  @Override
   public Map<String, Object> getDetails() {
     RaftReplica current = replica;
     return current == null ? Map.of() : current.getDetails();
@@ -168,6 +180,7 @@ public final class ReplicatedStore implements ShardStore {
     long reportedTerm = 0;
     long electedNanos = 0;
     boolean wasCurrent = false;
+    String reportedLoss = null;
     try {
       while (closed.getCount() > 0) {
         long term = current.getLeadingTerm();
@@ -175,6 +188,11 @@ public final class ReplicatedStore implements ShardStore {
         if (!wasCurrent && current.isCurrent()) {
           wasCurrent = true;
           FileUtils.deleteFully(directory.resolve(DamageRepair.DAMAGED_DIRECTORY));
+        }
+        String loss = current.findLoss();
+        if (loss != null && !loss.equals(reportedLoss)) {
+          reportedLoss = loss;
+          LOGGER.error("Refusing all requests, because {}", loss);
         }
         if (term != reportedTerm) {
           reportedTerm = term;

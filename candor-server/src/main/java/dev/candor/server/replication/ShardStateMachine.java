@@ -18,12 +18,14 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Collection;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientRequest;
@@ -50,7 +52,7 @@ import org.slf4j.LoggerFactory;
  * start, so it needs no write-ahead log, and a commit is synced once on each replica. Snapshots are
  * taken in the background, because each commit waits until this class has applied the previous one.
  */
-final class ShardStateMachine extends BaseStateMachine {
+final class ShardStateMachine extends BaseStateMachine implements CallHandler.Disk {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardStateMachine.class);
 
   /** Bounds the replay at a restart to about 2 s, and fits in one RocksDB write buffer. */
@@ -67,6 +69,7 @@ final class ShardStateMachine extends BaseStateMachine {
   private final NodeConfig config;
   private final DataDirectory directory;
   private final Runnable changeListener;
+  private final Consumer<LogBounds> truncationListener;
   private final ExecutorService snapshotThread = StorageThreads.createPool("replica-snapshot", 1);
   private final AtomicBoolean isTakingSnapshot = new AtomicBoolean();
   private final StandbyKeyIndex standbyIndex =
@@ -82,8 +85,17 @@ final class ShardStateMachine extends BaseStateMachine {
   private double intervalFraction = ThreadLocalRandom.current().nextDouble(0.25, 1);
   private volatile long postponedSnapshotBytes;
 
-  /** Creates a state machine that runs {@code changeListener} when its role or health changes. */
-  ShardStateMachine(NodeConfig config, DataDirectory directory, Runnable changeListener) {
+  /**
+   * Creates a state machine that runs {@code changeListener} when its role or health changes.
+   *
+   * @param truncationListener receives what will remain before entries are removed from the disk
+   */
+  ShardStateMachine(
+      NodeConfig config,
+      DataDirectory directory,
+      Runnable changeListener,
+      Consumer<LogBounds> truncationListener) {
+    this.truncationListener = truncationListener;
     this.config = config;
     this.directory = directory;
     this.changeListener = changeListener;
@@ -94,16 +106,19 @@ final class ShardStateMachine extends BaseStateMachine {
       throws IOException {
     super.initialize(server, groupId, storage);
     StoreFiles.loadLibrary(directory);
-    FileUtils.deleteFully(storage.getStorageDir().getTmpDir());
+    Path groupDirectory = storage.getStorageDir().getRoot().toPath();
+    List<LogSegments.Segment> segments = LogSegments.recover(groupDirectory);
     snapshots = new SnapshotDirectory(storage.getStorageDir().getStateMachineDir().toPath());
     getSnapshots().refresh();
     if (getLatestSnapshot() == null) {
       createFirstSnapshot();
     }
     reinitialize();
-    long snapshotTerm = getLastAppliedTermIndex().getTerm();
-    if (storage.getMetadataFile().getMetadata().getTerm() < snapshotTerm) {
-      storage.getMetadataFile().persist(RaftStorageMetadata.valueOf(snapshotTerm, null));
+    LogSegments.alignWithSnapshot(segments, snapshotIndex);
+    new SnapshotTransfers(groupDirectory).deleteAll();
+    long lastTerm = LogSegments.findLastEntry(groupDirectory).getTerm();
+    if (storage.getMetadataFile().getMetadata().getTerm() < lastTerm) {
+      storage.getMetadataFile().persist(RaftStorageMetadata.valueOf(lastTerm, null));
     }
   }
 
@@ -196,6 +211,12 @@ final class ShardStateMachine extends BaseStateMachine {
   }
 
   @Override
+  public CompletableFuture<Void> truncate(long logIndex) {
+    truncationListener.accept(getSyncedBounds());
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
   public synchronized void close() {
     snapshotThread.shutdownNow();
     closeStore();
@@ -253,12 +274,29 @@ final class ShardStateMachine extends BaseStateMachine {
     }
   }
 
-  LogBounds getBounds() {
+  @Override
+  public LogBounds getBounds() {
+    return createBounds(getDivision().getRaftLog().getLastEntryTermIndex());
+  }
+
+  @Override
+  public LogBounds getSyncedBounds() {
+    RaftLog log = getDivision().getRaftLog();
+    return createBounds(log.getTermIndex(Math.min(log.getFlushIndex(), log.getNextIndex() - 1)));
+  }
+
+  @Override
+  public void checkSynced(long index) throws IOException {
+    // A failed log no longer lowers its flush index for a truncation.
+    if (failure != null || getDivision().getRaftLog().getFlushIndex() < index) {
+      throw new IOException("the log is not synced up to index " + index, failure);
+    }
+  }
+
+  private LogBounds createBounds(@Nullable TermIndex logEntry) {
     TermIndex snapshotEntry = Objects.requireNonNull(getLatestSnapshot()).getTermIndex();
-    RaftServer.Division division = getDivision();
-    TermIndex logEntry = division.getRaftLog().getLastEntryTermIndex();
     return new LogBounds(
-        division.getInfo().getCurrentTerm(),
+        getDivision().getInfo().getCurrentTerm(),
         logEntry == null || logEntry.compareTo(snapshotEntry) < 0 ? snapshotEntry : logEntry);
   }
 

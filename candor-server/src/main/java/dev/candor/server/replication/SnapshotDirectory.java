@@ -42,15 +42,21 @@ final class SnapshotDirectory {
     return latest;
   }
 
+  /** Returns the log position that names {@code directory}, or null if it is no snapshot. */
+  static @Nullable TermIndex parsePosition(Path directory) {
+    Matcher name = NAME.matcher(directory.getFileName().toString());
+    return name.matches()
+        ? TermIndex.valueOf(Long.parseLong(name.group(1)), Long.parseLong(name.group(2)))
+        : null;
+  }
+
   /** Finds the latest snapshot on the disk, and deletes the others. */
   void refresh() throws IOException {
     NavigableMap<TermIndex, Path> directories = new TreeMap<>();
     for (Path directory : listFiles(Files.createDirectories(root))) {
-      Matcher name = NAME.matcher(directory.getFileName().toString());
-      if (name.matches()) {
-        directories.put(
-            TermIndex.valueOf(Long.parseLong(name.group(1)), Long.parseLong(name.group(2))),
-            directory);
+      TermIndex position = parsePosition(directory);
+      if (position != null) {
+        directories.put(position, directory);
       }
     }
     Map.Entry<TermIndex, Path> newest = directories.pollLastEntry();

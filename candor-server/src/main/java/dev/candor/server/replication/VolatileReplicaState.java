@@ -35,14 +35,16 @@ final class VolatileReplicaState {
   private static final int ENTRY_INDEX_SLOT = 3;
   private static final int FIRST_PEER_SLOT = 4;
   private static final int HISTORY_SLOT = FIRST_PEER_SLOT + MAX_REPLICA_COUNT;
-  private static final int SLOT_COUNT = HISTORY_SLOT + 1;
+  private static final int SYNCED_TERM_SLOT = HISTORY_SLOT + 1;
+  private static final int SYNCED_INDEX_SLOT = HISTORY_SLOT + 2;
+  private static final int SLOT_COUNT = SYNCED_INDEX_SLOT + 1;
 
   private final MemorySegment segment;
 
   private VolatileReplicaState(MemorySegment segment) {
     this.segment = segment;
     if (getId() == 0) {
-      setSlot(ID_SLOT, new SecureRandom().nextLong() | 1);
+      replaceId();
     }
   }
 
@@ -88,30 +90,68 @@ final class VolatileReplicaState {
     return getSlot(ID_SLOT);
   }
 
+  /** Discards obsolete bounds. The new ID voids the votes that they covered. */
+  void replaceId() {
+    setSlot(ID_SLOT, 0);
+    clearBounds();
+    setSlot(ID_SLOT, new SecureRandom().nextLong() | 1);
+  }
+
+  /** Returns the term of the bounds, or 0 if there are none. */
+  long getTerm() {
+    return getSlot(TERM_SLOT);
+  }
+
   @Nullable LogBounds getBounds() {
-    long term = getSlot(TERM_SLOT);
+    long term = getTerm();
     return term == 0
         ? null
         : new LogBounds(
             term, TermIndex.valueOf(getSlot(ENTRY_TERM_SLOT), getSlot(ENTRY_INDEX_SLOT)));
   }
 
-  /** Stores bounds that are at least the stored ones. A crash in between leaves a valid bound. */
-  void raiseBounds(LogBounds bounds) {
+  /** A crash in between leaves at least the lower of the previous entry and the new one. */
+  void setBounds(LogBounds bounds) {
+    setSlot(ENTRY_INDEX_SLOT, Math.max(getSlot(ENTRY_INDEX_SLOT), bounds.lastEntry().getIndex()));
     setSlot(ENTRY_TERM_SLOT, bounds.lastEntry().getTerm());
     setSlot(ENTRY_INDEX_SLOT, bounds.lastEntry().getIndex());
     setSlot(TERM_SLOT, bounds.term());
   }
 
-  void clearBounds() {
+  /**
+   * Returns the last entry that was on a disk, and so may have been acknowledged. The entry of the
+   * bounds may have existed only in a leader's memory.
+   */
+  TermIndex getSyncedEntry() {
+    return TermIndex.valueOf(getSlot(SYNCED_TERM_SLOT), getSlot(SYNCED_INDEX_SLOT));
+  }
+
+  /** A crash in between leaves at most {@code entry}. */
+  void raiseSyncedEntry(TermIndex entry) {
+    if (entry.compareTo(getSyncedEntry()) > 0) {
+      setSlot(SYNCED_INDEX_SLOT, entry.getIndex());
+      setSlot(SYNCED_TERM_SLOT, entry.getTerm());
+    }
+  }
+
+  void clearSyncedEntry() {
+    setSlot(SYNCED_TERM_SLOT, 0);
+    setSlot(SYNCED_INDEX_SLOT, 0);
+  }
+
+  private void clearBounds() {
     setSlot(TERM_SLOT, 0);
+    clearSyncedEntry();
   }
 
-  long getHistoryId() {
-    return getSlot(HISTORY_SLOT);
-  }
-
-  void setHistoryId(long historyId) {
+  /**
+   * Discards the bounds of another history, as after a restore. Precedes any call, on any thread.
+   */
+  synchronized void setHistoryId(long historyId) {
+    long previousId = getSlot(HISTORY_SLOT);
+    if (previousId != 0 && previousId != historyId) {
+      clearBounds();
+    }
     setSlot(HISTORY_SLOT, historyId);
   }
 

@@ -33,6 +33,18 @@ public interface ShardStore extends AutoCloseable {
   /** Returns why the disk does not take writes now, or null if it does. */
   @Nullable String getFailure();
 
+  /** Describes the synced writes that no replica holds, if they prevent an election; else null. */
+  default @Nullable String findLoss() {
+    return null;
+  }
+
+  /**
+   * Allows an election without the writes of {@link #findLoss}. Returns false if there are none.
+   */
+  default boolean acceptLoss() {
+    return false;
+  }
+
   /** Returns figures for the status page. */
   default Map<String, Object> getDetails() {
     return Map.of();

@@ -31,7 +31,7 @@ class CallHandlerTest {
   private CallHandler handler;
 
   /** Like Ratis, stores entries some time after it has checked their term. */
-  private static final class StallingFollower implements RaftServerProtocol {
+  private static final class StallingFollower implements RaftServerProtocol, CallHandler.Disk {
     final Semaphore appendPermits = new Semaphore(0);
     volatile long term = TERM;
     volatile long lastIndex;
@@ -64,7 +64,16 @@ class CallHandlerTest {
       throw new UnsupportedOperationException();
     }
 
-    LogBounds getBounds() {
+    @Override
+    public LogBounds getSyncedBounds() {
+      return getBounds();
+    }
+
+    @Override
+    public void checkSynced(long index) {}
+
+    @Override
+    public LogBounds getBounds() {
       return new LogBounds(term, TermIndex.valueOf(TERM, lastIndex));
     }
   }
@@ -72,14 +81,16 @@ class CallHandlerTest {
   @BeforeEach
   void createHandler(@TempDir Path directory) throws IOException {
     RecoveryGate gate = new RecoveryGate(3, VolatileReplicaState.open(directory.resolve("memory")));
-    var report =
-        new ReplicaReport(
-            RecoveryGate.State.CURRENT, follower.getBounds(), 0, false, LeaderView.NONE);
+    var report = Reports.createReport(RecoveryGate.State.CURRENT, follower.getBounds());
     gate.update(1, report, follower.getBounds());
     gate.update(2, report, follower.getBounds());
     handler =
         new CallHandler(
-            gate, new ElectionTimer(1, () -> 0, () -> false), () -> follower, follower::getBounds);
+            gate,
+            new ElectionTimer(1, () -> 0, () -> false),
+            () -> follower,
+            follower,
+            new SnapshotTransfers(directory));
   }
 
   @Test
@@ -90,7 +101,7 @@ class CallHandlerTest {
 
     assertThat(AppendEntriesReplyProto.parseFrom(append.get()).getResult())
         .isEqualTo(AppendResult.SUCCESS);
-    assertThat(RequestVoteReplyProto.parseFrom(vote.get()).getServerReply().getSuccess()).isFalse();
+    assertThat(VoteReply.decode(vote.get()).message().getServerReply().getSuccess()).isFalse();
   }
 
   @Test
@@ -109,7 +120,7 @@ class CallHandlerTest {
 
     byte[] reply = handler.handle(RaftTransport.VOTE, createVoteRequest(2).toByteArray());
 
-    assertThat(RequestVoteReplyProto.parseFrom(reply).getServerReply().getSuccess()).isFalse();
+    assertThat(VoteReply.decode(reply).message().getServerReply().getSuccess()).isFalse();
   }
 
   private Future<byte[]> startAppend() {
@@ -133,6 +144,7 @@ class CallHandlerTest {
     RequestVoteRequestProto.Builder request = RequestVoteRequestProto.newBuilder();
     request
         .getServerRequestBuilder()
+        .setReplyId(ReplicaGroup.toPeerId(0).toByteString())
         .setRequestorId(ReplicaGroup.toPeerId(candidateIndex).toByteString());
     return request
         .setCandidateTerm(TERM + 1)

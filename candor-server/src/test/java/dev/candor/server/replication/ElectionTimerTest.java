@@ -87,7 +87,7 @@ class ElectionTimerTest {
 
   private void addLeaderlessPeer(int peerIndex, RecoveryGate.State state, long lastIndex) {
     var bounds = new LogBounds(1, TermIndex.valueOf(1, lastIndex));
-    timer.recordReport(peerIndex, new ReplicaReport(state, bounds, 0, false, LeaderView.NONE));
+    timer.recordReport(peerIndex, Reports.createReport(state, bounds));
   }
 
   private boolean isCandidate(int replicaCount) {

@@ -9,9 +9,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogOutputStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
@@ -80,6 +82,42 @@ class LogSegmentsTest {
     Files.move(getFile(), directory.resolve("log_1-3"));
 
     assertThatThrownBy(() -> LogSegments.recover(directory)).hasMessageContaining("entry 3");
+  }
+
+  @Test
+  void openSegmentIsWrittenAgainBeforeItIsSynced() throws IOException {
+    byte[] segment = writeSegment(3);
+    Files.setLastModifiedTime(getFile(), FileTime.fromMillis(0));
+
+    LogSegments.recover(directory);
+
+    assertThat(Files.getLastModifiedTime(getFile()).toMillis()).isPositive();
+    assertThat(getFile()).hasBinaryContent(segment);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 8, 100, -100})
+  void lastEntryIsFoundBehindDamage(int offset) throws IOException {
+    FileDamage.flipBit(getFile(), Math.floorMod(offset, writeSegment(3).length));
+
+    assertThat(LogSegments.findLastEntry(directory)).isEqualTo(TermIndex.valueOf(2, 3));
+  }
+
+  /** The offsets are in the last entry's length and data. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100})
+  void flippedBitIsDamageAlthoughTheChecksumEndsInZero(int entryOffset) throws IOException {
+    int entryCount = 1;
+    byte[] segment = writeSegment(entryCount);
+    int lastOffset = 0;
+    while (entryCount == 1 || segment[segment.length - 1] != 0) {
+      lastOffset = segment.length;
+      segment = writeSegment(++entryCount);
+    }
+    FileDamage.flipBit(getFile(), (long) lastOffset + entryOffset);
+
+    assertThatThrownBy(() -> LogSegments.recover(directory))
+        .isInstanceOf(DamagedStoreException.class);
   }
 
   private Path getFile() {

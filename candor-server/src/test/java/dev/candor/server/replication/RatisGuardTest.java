@@ -6,22 +6,29 @@ import static org.awaitility.Awaitility.await;
 import dev.candor.core.node.Address;
 import dev.candor.server.store.CommitLog;
 import dev.candor.server.transport.LinkRule;
+import java.io.Closeable;
+import java.io.File;
+import java.io.IOException;
 import java.lang.reflect.Field;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.metrics.SegmentedRaftLogMetrics;
 import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogOutputStream;
 import org.apache.ratis.thirdparty.com.google.common.util.concurrent.MoreExecutors;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.assertj.core.util.introspection.FieldSupport;
@@ -202,6 +209,67 @@ class RatisGuardTest extends ReplicaCluster {
 
     waitUntilApplied();
     assertThat(readCount).hasValueGreaterThan(2);
+  }
+
+  @Test
+  void majorityElectsALeaderAfterBothOfItsDisksRefusedAnEntry() throws Exception {
+    Replica leader = writeEverywhere();
+    Replica follower = getFollower(leader, 1);
+    getFollower(leader, 2).stop();
+    CompletableFuture<Boolean> sent = new CompletableFuture<>();
+    injectWriteFailure(leader, sent::join);
+    injectWriteFailure(follower, () -> sent.complete(true));
+
+    CommitLog log = leader.log;
+    var _ = startTask(() -> log.append(createPut(2, new byte[10])));
+    await().atMost(TIMEOUT).until(() -> leader.store.getFailure() != null);
+
+    assertThat(read(1)).hasSize(10);
+  }
+
+  @Test
+  void followerDoesNotConfirmARepeatedEntryThatItHasOnlyCached() throws Exception {
+    Replica leader = writeEverywhere();
+    Replica follower = getFollower(leader, 1);
+    getFollower(leader, 2).stop();
+    injectWriteFailure(follower, () -> {});
+    // Pauses the supervisor, so that the leader repeats its append before the replica restarts.
+    CompletableFuture<Boolean> released = new CompletableFuture<>();
+    CompletableFuture<Boolean> paused = new CompletableFuture<>();
+    Semaphore changes =
+        new Semaphore(0) {
+          @Override
+          public boolean tryAcquire(long timeout, TimeUnit unit) {
+            paused.complete(true);
+            return released.join();
+          }
+        };
+    writeField(follower.store, ReplicatedStore.class, "changes", changes);
+    paused.join();
+
+    CommitLog log = leader.log;
+    FutureTask<Boolean> append = startTask(() -> log.append(createPut(2, new byte[10])));
+    try {
+      assertThat(append.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS)).isFalse();
+    } finally {
+      released.complete(true);
+    }
+  }
+
+  /** Makes the next write of the log run {@code action} and fail, as on a full disk. */
+  private void injectWriteFailure(Replica replica, Runnable action) throws Exception {
+    Object worker = readField(getRaftLog(replica), "fileLogWorker", Object.class);
+    readField(worker, "out", Closeable.class).close();
+    File file = root.resolve("unused-" + replica.index).toFile();
+    var output =
+        new SegmentedRaftLogOutputStream(file, false, 1024, 1024, ByteBuffer.allocate(1024)) {
+          @Override
+          public void write(LogEntryProto entry) throws IOException {
+            action.run();
+            throw new IOException("No space left on device");
+          }
+        };
+    writeField(worker, worker.getClass(), "out", output);
   }
 
   private Replica writeEverywhere() {

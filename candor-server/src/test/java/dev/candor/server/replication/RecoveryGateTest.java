@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,12 +44,18 @@ class RecoveryGateTest {
       disk = new LogBounds(disk.term(), TermIndex.valueOf(disk.term(), lastIndex));
       gate.rememberBounds(disk);
     }
+
+    VoteReply grantVote() throws IOException {
+      RequestVoteReplyProto.Builder reply = RequestVoteReplyProto.newBuilder();
+      reply.getServerReplyBuilder().setReplyId(ReplicaGroup.toPeerId(index).toByteString());
+      return VoteReply.decode(new VoteReply(gate.listMemoryIds(index), reply.build()).encode());
+    }
   }
 
   @Test
   void boundsAreRememberedOnlyInATmpfs() throws IOException {
     VolatileReplicaState.openInTmpfs(directory.resolve("a"))
-        .raiseBounds(new LogBounds(2, TermIndex.valueOf(2, 10)));
+        .setBounds(new LogBounds(2, TermIndex.valueOf(2, 10)));
 
     assertThat(VolatileReplicaState.openInTmpfs(directory.resolve("a")).getBounds() != null)
         .isEqualTo(Files.getFileStore(directory).type().equals("tmpfs"));
@@ -118,6 +125,89 @@ class RecoveryGateTest {
       run.probePeers(
           Arrays.stream(runs).filter(peer -> peer.index != run.index).toArray(Run[]::new));
     }
+    runs[1].gate.recordLeadership(2);
     assertThat(runs[0].probePeers(runs[1], runs[2], runs[3])).isEqualTo(State.CURRENT);
+  }
+
+  @Test
+  void groupOfFiveNeedsTheLeaderThatMayCountAForgottenEntry() throws IOException {
+    Run[] runs = startGroup(5);
+    runs[0].appendThrough(11);
+    runs[1].appendThrough(11);
+
+    Run rebooted = new Run(5, 1, "rebooted", 1, 0);
+    assertThat(rebooted.probePeers(runs[2], runs[3], runs[4])).isEqualTo(State.RECOVERING);
+    rebooted.gate.update(4, null, rebooted.disk);
+    assertThat(rebooted.probePeers(runs[0])).isEqualTo(State.CATCHING_UP);
+    assertThat(rebooted.gate.allowsVote(3, TermIndex.valueOf(2, 10))).isFalse();
+    assertThat(rebooted.gate.allowsVote(3, TermIndex.valueOf(2, 11))).isTrue();
+  }
+
+  @Test
+  void forgottenVoteDoesNotCountBesideALaterOne() throws IOException {
+    Run[] runs = startGroup(5);
+    VoteReply forgottenVote = runs[1].grantVote();
+    Run rebooted = new Run(5, 1, "rebooted", 2, 10);
+    assertThat(rebooted.probePeers(runs[0], runs[2], runs[3])).isEqualTo(State.CURRENT);
+    VoteCounter counter = new VoteCounter();
+
+    assertThat(counter.tryCountVote(3, forgottenVote)).isTrue();
+    assertThat(counter.tryCountVote(3, runs[2].grantVote())).isFalse();
+    assertThat(counter.tryCountVote(4, runs[2].grantVote())).isTrue();
+    assertThat(counter.tryCountVote(4, forgottenVote)).isFalse();
+    runs[2].probePeers(rebooted);
+    assertThat(counter.tryCountVote(4, rebooted.grantVote())).isTrue();
+  }
+
+  @Test
+  void reportsDoNotLowerTheBoundBelowASyncedEntry() throws IOException {
+    Run[] runs = startGroup(3);
+    runs[0].appendThrough(11);
+    runs[1].appendThrough(11);
+
+    Run emptied = new Run(3, 0, "host-0", 1, 0);
+    Run rebooted = new Run(3, 1, "rebooted", 1, 0);
+    rebooted.probePeers(emptied, runs[2]);
+    emptied.probePeers(rebooted, runs[2]);
+
+    assertThat(emptied.gate.allowsVote(3, runs[2].disk.lastEntry())).isFalse();
+    assertThat(rebooted.gate.allowsVote(3, runs[2].disk.lastEntry())).isFalse();
+    assertThat(emptied.gate.findLostEntry()).isEqualTo(TermIndex.valueOf(2, 11));
+  }
+
+  @Test
+  void entryThatOnlyOneLostDiskHeldIsNoLoss() throws IOException {
+    Run[] runs = startGroup(3);
+    runs[0].appendThrough(11);
+
+    Run emptied = new Run(3, 0, "host-0", 1, 0);
+    Run rebooted = new Run(3, 1, "rebooted", 2, 10);
+
+    assertThat(rebooted.probePeers(emptied, runs[2])).isEqualTo(State.CURRENT);
+    emptied.probePeers(rebooted, runs[2]);
+    assertThat(emptied.gate.acceptLoss()).isFalse();
+  }
+
+  @Test
+  void truncatedEntryIsNotRequiredAfterARestart() throws IOException {
+    Run[] runs = startGroup(3);
+    runs[0].appendThrough(11);
+    runs[0].gate.recordTruncation(runs[1].disk);
+
+    assertThat(new Run(3, 0, "host-0", 2, 10).probePeers(runs[1])).isEqualTo(State.CURRENT);
+  }
+
+  /** Starts current replicas whose logs end at index 10. Replica 0 leads term 2. */
+  private Run[] startGroup(int replicaCount) throws IOException {
+    Run[] runs = new Run[replicaCount];
+    for (int index = 0; index < replicaCount; index++) {
+      runs[index] = new Run(replicaCount, index, "host-" + index, 2, 10);
+    }
+    for (Run run : runs) {
+      run.probePeers(
+          Arrays.stream(runs).filter(peer -> peer.index != run.index).toArray(Run[]::new));
+    }
+    runs[0].gate.recordLeadership(2);
+    return runs;
   }
 }

@@ -55,6 +55,8 @@ class ReplicationCodecTest {
         new ReplicaReport(
             state,
             new LogBounds(term + 1, TermIndex.valueOf(term, index)),
+            new ReplicaReport.Evidence(
+                term, TermIndex.valueOf(index, term), TermIndex.valueOf(term + 2, index)),
             memoryId,
             index % 2 == 0,
             leaderView);
