@@ -112,7 +112,7 @@ class FillCodecTest {
               random.nextBoolean());
       case REQUEST -> request;
       case SEGMENT -> new LogMessage.Segment(shard, 1, 2, 3, body);
-      case DETOUR -> new LogMessage.Detour(peer, request);
+      case DETOUR -> new LogMessage.Detour(peer, List.of(peer.address()), request);
       case QUERY -> new RegionMessage.Query(shard, 1, 2, query);
       case ANSWER -> new RegionMessage.Answer(shard, position, fill);
       case REFUSAL -> new RegionMessage.Refusal(shard, "/key");

@@ -78,10 +78,15 @@ public sealed interface BroadcastMessage extends Message {
    * @param number orders the messages of one subscriber
    * @param sequence the highest {@link Push#sequence} that the subscriber has processed
    * @param isReserve whether the subscriber stands in for its region's gateways
+   * @param isUnserved whether no other reserve has given this one a lease in time
    */
-  record Subscribe(long number, long sequence, boolean isReserve, List<Cursor> cursors)
+  record Subscribe(long number, long sequence, boolean isReserve, boolean isUnserved, List<Cursor> cursors)
       implements BroadcastMessage {
     private static final int TYPE = 1;
+
+    public Subscribe(long number, long sequence, boolean isReserve, List<Cursor> cursors) {
+      this(number, sequence, isReserve, false, cursors);
+    }
 
     @Override
     public void encode(WireWriter writer) {
@@ -89,6 +94,7 @@ public sealed interface BroadcastMessage extends Message {
       writer.writeVarLong(number);
       writer.writeVarLong(sequence);
       writer.writeBoolean(isReserve);
+      writer.writeBoolean(isUnserved);
       writer.writeList(cursors, Cursor::encode);
     }
   }
@@ -173,6 +179,7 @@ public sealed interface BroadcastMessage extends Message {
           new Subscribe(
               reader.readVarLong(),
               reader.readVarLong(),
+              reader.readBoolean(),
               reader.readBoolean(),
               reader.readList(Cursor::decode));
       case SeenPosition.TYPE ->

@@ -1,5 +1,6 @@
 package dev.candor.core.broadcast;
 
+import java.util.stream.Stream;
 import dev.candor.core.causal.DeltaSink;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.lease.PeerClocks;
@@ -131,6 +132,7 @@ public final class Disseminator implements StateMachine {
       Delta delta = remote.withStamp(context.clocks().translate(sender, remote.stampNanos()));
       Stripe stripe = getStripe(shard);
       upstream.deliveredTicks[shard] = Math.max(upstream.deliveredTicks[shard], delta.toTick());
+      upstream.stampsNanos[shard] = Math.max(upstream.stampsNanos[shard], delta.stampNanos());
       stripe.selector.recordDelta(delta, nowNanos);
       if (sender.role() == Role.ORIGIN) {
         stripe.getDetour(shard).recordDirectDelta(lane != Lane.DATAGRAM, nowNanos);
@@ -144,8 +146,9 @@ public final class Disseminator implements StateMachine {
     DeltaSink sink = context.sink();
     boolean acceptsFollower =
         relay.getSubscribers().size() < context.settings().fanout() + MAX_FOLLOWER_COUNT;
+    List<Integer> shards = context.listShards(probe.stripe(), probe.stripeCount());
     List<Long> ticks =
-        context.listShards(probe.stripe(), probe.stripeCount()).stream()
+        shards.stream()
             .map(
                 shard ->
                     acceptsFollower && Stamps.isFresh(sink.getStampNanos(shard), nowNanos)
@@ -166,6 +169,7 @@ public final class Disseminator implements StateMachine {
                 probe.lane(),
                 probe.stripe(),
                 ticks,
+ shards.stream().map(shard -> RepairMessage.Digest.computeAgeMillis(sink.getStampNanos(shard), nowNanos)).toList(), probe.sentNanos(),
                 stripe.selector.getSourceRank(),
                 referrals,
                 stripe.listImpairedShards(nowNanos)));
@@ -226,9 +230,9 @@ public final class Disseminator implements StateMachine {
     }
   }
 
-  /** Lists edges of other regions through which {@code shard} can be reached, best first. */
+  /** Lists the upstream that yields the lease of {@code shard}, and then edges of other regions. */
   public List<Address> getDetours(int shard) {
-    return getStripe(shard).listDetours(shard, lastPollNanos);
+    return Stream.concat(upstreams.findFreshest(shard, lastPollNanos).stream(), getStripe(shard).listDetours(shard, lastPollNanos).stream()).distinct().toList();
   }
 
   public BroadcastStatus getStatus() {

@@ -29,7 +29,7 @@ final class Relay implements StateMachine {
   /** Further edges are ignored, and follow others. */
   static final int MAX_SUBSCRIBERS = 512;
 
-  /** The reserve gateways of one region that an origin admits. */
+  /** The reserve gateways of one region that an origin admits at once. */
   static final int MAX_RESERVES = 4;
 
   static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -147,7 +147,7 @@ final class Relay implements StateMachine {
       removeSubscribers(other -> other.peer.address().equals(sender.address()));
       if (subscribe.cursors().isEmpty()
           || subscribers.size() >= MAX_SUBSCRIBERS
-          || (subscribe.isReserve() && !admitReserve(sender, nowNanos))) {
+          || (subscribe.isReserve() && !admitReserve(sender, subscribe.isUnserved(), nowNanos))) {
         return;
       }
       subscriber = new Subscriber(this, sender, createChannel(sender));
@@ -189,13 +189,16 @@ final class Relay implements StateMachine {
     return lastPush;
   }
 
-  /** A reserve that has missed two renewals loses its subscription to one that is running. */
-  private boolean admitReserve(Peer peer, long nowNanos) {
+  /**
+   * A reserve that has missed two renewals loses its subscription to one that is running. One that
+   * the others do not serve is admitted beside them, while that leaves room for every gateway.
+   */
+  private boolean admitReserve(Peer peer, boolean isUnserved, long nowNanos) {
     Predicate<Subscriber> isRival =
         other -> other.isReserve && other.peer.region().equals(peer.region());
     removeSubscribers(
         isRival.and(other -> nowNanos - other.renewedNanos > 2 * settings.renewNanos()));
-    return subscribers.values().stream().filter(isRival).count() < MAX_RESERVES;
+    return subscribers.values().stream().filter(isRival).count() < MAX_RESERVES || (isUnserved && subscribers.size() < MAX_SUBSCRIBERS / 2);
   }
 
   private void removeSubscribers(Predicate<Subscriber> condition) {

@@ -77,7 +77,7 @@ final class RemoteContacts {
     }
   }
 
-  /** An edge that gets a shard over a detour itself can relay its stream, but not its fills. */
+  /** An edge that gets a shard over a detour itself is a longer path to it. */
   Comparator<Address> compareByImpairment(int shard) {
     return Comparator.comparing(
             (Address address) ->

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The edge always subscribes to its parent, or as a gateway to the other gateways. A digest that
  * shows a tick which they then fail to deliver makes it follow that digest's sender too: a peer, or
- * as a reserve gateway the origins. It stops once the parent has kept up for a hold time. No node
+ * as a reserve gateway the origins. So does a digest that offers a later stamp for a lease that is
+ * about to lapse. It stops once the parent has kept up for a hold time. No node
  * judges its own health, so a slow edge is bypassed whatever the cause.
  */
 final class SourceSelector {
@@ -26,6 +27,9 @@ final class SourceSelector {
 
   /** The hold time doubles with each relapse, up to this. */
   private static final long MAX_HOLD_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** The time for a reserve that an origin has admitted to pass a long gap on to the others. */
+  private static final long RESERVE_TIMEOUT_NANOS = EdgeContext.LONG_GAP_NANOS * 3 / 4;
 
   /** A tick that {@code sender} had, and by when the present upstreams must deliver it. */
   private static final class Lead {
@@ -54,6 +58,11 @@ final class SourceSelector {
   private @Nullable Address followed;
   private @Nullable Lead peerLead;
   private @Nullable Lead originLead;
+
+  /** The cause of the last failover, until it is delivered with a lease or its deadline passes. */
+  private @Nullable Lead awaitedLead;
+
+  private long reserveStartNanos;
   private long switchNanos = Stamps.NONE;
   private long returnNanos = Stamps.NONE;
   private long parentLagNanos;
@@ -84,6 +93,7 @@ final class SourceSelector {
       }
       parents = newParents;
       isActingReserve = isGateway() && position.depth() > 0;
+      reserveStartNanos = isRankedGateway ? nowNanos : reserveStartNanos;
       isRankedGateway = position.depth() == 0;
       parentLagNanos = nowNanos;
       followedLagNanos = nowNanos;
@@ -104,6 +114,13 @@ final class SourceSelector {
 
   boolean isActingReserve() {
     return isActingReserve;
+  }
+
+  /** Returns whether this reserve has waited in vain for a lease of {@code shard}. */
+  boolean isUnserved(int shard, long nowNanos) {
+    return isActingReserve
+        && nowNanos - reserveStartNanos > RESERVE_TIMEOUT_NANOS
+        && context.isFarBehind(shard, nowNanos);
   }
 
   /**
@@ -166,8 +183,14 @@ final class SourceSelector {
     return nowNanos < stormEndNanos;
   }
 
-  void onOriginDigest(Address origin, int shard, long tick, long nowNanos) {
-    if (originLead == null && !isGateway() && monitor.lacksTick(shard, tick, nowNanos)) {
+  void onOriginDigest(Address origin, int shard, long tick, long stampNanos, long nowNanos) {
+    // A peer with a better lease gets the first turn.
+    if (!isGateway()
+        && isBetterLease(shard, tick, stampNanos, nowNanos)
+        && monitor.getOldLeaseDurationNanos(shard, nowNanos) > Stamps.LEASE_NANOS) {
+      awaitLead(origin, shard, tick, nowNanos);
+      actAsReserve(nowNanos);
+    } else if (originLead == null && !isGateway() && monitor.lacksTick(shard, tick, nowNanos)) {
       // After a partition there is no lease to save, and the gateways are about to fetch the gap.
       long delayNanos =
           (context.isFarBehind(shard, nowNanos) || isInStorm(nowNanos))
@@ -186,9 +209,12 @@ final class SourceSelector {
     int leadIndex = -1;
     long leadTicks = 0;
     boolean isComplete = true;
+    boolean hasBetterLease = false;
     for (int index = 0; index < monitor.shards.size(); index++) {
       int shard = monitor.shards.get(index);
-      long tick = digest.ticks().get(index);
+      long stampNanos = digest.estimateStampNanos(index);
+      long tick = Stamps.isFresh(stampNanos, nowNanos) ? digest.ticks().get(index) : 0;
+      hasBetterLease |= isBetterLease(shard, tick, stampNanos, nowNanos);
       // A lease that can still be saved comes first.
       long aheadTicks =
           hasLongGap(shard, nowNanos) ? 1 : 1 + tick - context.sink().getReceivedTick(shard);
@@ -204,9 +230,9 @@ final class SourceSelector {
         && nowNanos - switchNanos > holdNanos
         && !keepsUp(followed, nowNanos)) {
       followPeer(peer, nowNanos);
-    } else if (leadIndex >= 0
+    } else if ((hasBetterLease && nowNanos - switchNanos > settings.renewNanos()) || (leadIndex >= 0
         && nowNanos >= getSilenceDeadlineNanos()
-        && !hasLongGap(monitor.shards.get(leadIndex), nowNanos)) {
+        && !hasLongGap(monitor.shards.get(leadIndex), nowNanos))) {
       recordFailover(nowNanos);
       followPeer(peer, nowNanos);
     } else if (leadIndex >= 0) {
@@ -223,18 +249,26 @@ final class SourceSelector {
     }
   }
 
+  /** As {@link StreamMonitor#isBetterLease}, but in a storm only once the lease has lapsed. */
+  boolean isBetterLease(int shard, long tick, long stampNanos, long nowNanos) {
+    return monitor.isBetterLease(shard, tick, stampNanos, nowNanos)
+        && !(isInStorm(nowNanos) && hasLease(shard, nowNanos));
+  }
+
   /** Follows the sender of a tick that is overdue, and returns the next deadline. */
   long checkLeads(long nowNanos) {
     if (peerLead != null && !monitor.lacksTick(peerLead.shard, peerLead.tick, nowNanos)) {
       peerLead = null;
     } else if (peerLead != null && nowNanos >= peerLead.deadlineNanos) {
       Address sender = peerLead.sender;
+      awaitLead(sender, peerLead.shard, peerLead.tick, nowNanos);
       recordFailover(nowNanos);
       followPeer(sender, nowNanos);
     }
     if (originLead != null && !monitor.lacksTick(originLead.shard, originLead.tick, nowNanos)) {
       originLead = null;
     } else if (originLead != null && peerLead == null && nowNanos >= originLead.deadlineNanos) {
+      awaitLead(originLead.sender, originLead.shard, originLead.tick, nowNanos);
       actAsReserve(nowNanos);
     }
     Lead next = peerLead == null ? originLead : peerLead;
@@ -252,13 +286,22 @@ final class SourceSelector {
 
   /** Drops the sources that are no longer needed. Runs before each sample of the monitor. */
   void checkReturn(long nowNanos) {
+    if (awaitedLead != null && !isAwaited(awaitedLead, nowNanos)) {
+      awaitedLead = null;
+    }
+    if (awaitedLead != null) {
+      // Every upstream of a stalled shard seems current, and a long gap takes several round trips.
+      parentLagNanos = nowNanos;
+      followedLagNanos = nowNanos;
+      return;
+    }
     boolean isDefaultCurrent =
         isRankedGateway
             ? monitor.shards.stream()
                 .allMatch(
                     shard ->
-                        isOriginCurrent(shard)
-                            || parents.stream().anyMatch(parent -> isCurrent(parent, shard)))
+                        isOriginCurrent(shard, nowNanos)
+                            || parents.stream().anyMatch(parent -> isCurrent(parent, shard, nowNanos)))
             : !parents.isEmpty() && keepsUp(parents.getFirst(), nowNanos);
     parentLagNanos = isDefaultCurrent ? parentLagNanos : nowNanos;
     followedLagNanos = keepsUp(followed, nowNanos) ? followedLagNanos : nowNanos;
@@ -272,18 +315,31 @@ final class SourceSelector {
     }
   }
 
-  boolean isOriginCurrent(int shard) {
+  boolean isOriginCurrent(int shard, long nowNanos) {
     return context.topology().origins().get(shard).stream()
-        .anyMatch(origin -> isCurrent(origin, shard));
+        .anyMatch(origin -> isCurrent(origin, shard, nowNanos));
+  }
+
+  private void awaitLead(Address sender, int shard, long tick, long nowNanos) {
+    awaitedLead = new Lead(sender, shard, tick, nowNanos + RESERVE_TIMEOUT_NANOS + EdgeContext.LONG_GAP_NANOS);
+  }
+
+  private boolean isAwaited(Lead lead, long nowNanos) {
+    return (context.sink().getReceivedTick(lead.shard) < lead.tick || !hasLease(lead.shard, nowNanos))
+        && (nowNanos < lead.deadlineNanos || monitor.awaitsLongGap(lead.shard, nowNanos));
+  }
+
+  private boolean hasLease(int shard, long nowNanos) {
+    return Stamps.isFresh(context.sink().getStampNanos(shard), nowNanos);
   }
 
   private boolean hasLongGap(int shard, long nowNanos) {
     return context.sink().getReceivedTick(shard) > 0 && context.isFarBehind(shard, nowNanos);
   }
 
-  private boolean isCurrent(Address address, int shard) {
+  private boolean isCurrent(Address address, int shard, long nowNanos) {
     Upstream upstream = upstreams.find(address);
-    return upstream != null && monitor.isCurrent(upstream, shard);
+    return upstream != null && monitor.isCurrent(upstream, shard, nowNanos);
   }
 
   private boolean keepsUp(@Nullable Address address, long nowNanos) {
@@ -292,7 +348,7 @@ final class SourceSelector {
         && nowNanos - upstream.activeNanos < settings.silenceNanos()
         // A stream from the same reserve may have passed through this edge.
         && upstream.getSourceRank(stripe) < Math.max(1, getSourceRank())
-        && monitor.shards.stream().allMatch(shard -> monitor.isCurrent(upstream, shard));
+        && monitor.shards.stream().allMatch(shard -> monitor.isCurrent(upstream, shard, nowNanos));
   }
 
   private long getActiveNanos(@Nullable Address address) {

@@ -1,5 +1,6 @@
 package dev.candor.core.broadcast;
 
+import java.util.concurrent.TimeUnit;
 import dev.candor.core.lease.Stamps;
 import java.util.Arrays;
 import java.util.List;
@@ -14,6 +15,12 @@ final class StreamMonitor {
    */
   static final int AGE_GROWTH_DIVISOR = 50;
 
+  /** An older lease is about to lapse, so its age matters in the choice of an upstream. */
+  private static final long OLD_LEASE_NANOS = Stamps.LEASE_NANOS * 2 / 3;
+
+  /** Exceeds what a tick and one translation add to the age of a stamp. */
+  private static final long MIN_GAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   final List<Integer> shards;
   private final EdgeContext context;
   private final List<ShardReceiver> receivers;
@@ -24,6 +31,9 @@ final class StreamMonitor {
 
   private final long[] earlierTicks;
 
+  /** The time of the last sample at which each lease was not old. */
+  private final long[] youngLeaseNanos;
+
   StreamMonitor(EdgeContext context, List<Integer> shards, List<ShardReceiver> receivers) {
     this.context = context;
     this.shards = shards;
@@ -31,6 +41,7 @@ final class StreamMonitor {
     usualAgesNanos = new long[receivers.size()];
     sampledTicks = new long[receivers.size()];
     earlierTicks = new long[receivers.size()];
+    youngLeaseNanos = new long[receivers.size()];
     Arrays.fill(usualAgesNanos, Stamps.LEASE_NANOS / 2);
   }
 
@@ -38,6 +49,9 @@ final class StreamMonitor {
   void takeSample(long nowNanos) {
     long growthNanos = context.settings().silenceNanos() / AGE_GROWTH_DIVISOR;
     for (int shard : shards) {
+      if (!isOld(context.sink().getStampNanos(shard), nowNanos)) {
+        youngLeaseNanos[shard] = nowNanos;
+      }
       earlierTicks[shard] = sampledTicks[shard];
       sampledTicks[shard] = context.sink().getReceivedTick(shard);
       usualAgesNanos[shard] =
@@ -59,16 +73,50 @@ final class StreamMonitor {
     return shards.stream().filter(shard -> isLagging(shard, nowNanos)).toList();
   }
 
-  /** Returns whether {@code upstream} has delivered what this edge had at the last sample. */
-  boolean isCurrent(Upstream upstream, int shard) {
-    return upstream.deliveredTicks[shard] >= sampledTicks[shard]
+  /**
+   * Returns whether {@code upstream} has delivered what this edge had at the last sample, and could
+   * maintain its lease alone.
+   */
+  boolean isCurrent(Upstream upstream, int shard, long nowNanos) {
+    long stampNanos = context.sink().getStampNanos(shard);
+    boolean hasWorseStamps =
+        Stamps.isFresh(stampNanos, nowNanos)
+            && isOld(upstream.stampsNanos[shard], nowNanos)
+            && stampNanos - upstream.stampsNanos[shard] > MIN_GAIN_NANOS / 2;
+    return (upstream.deliveredTicks[shard] >= sampledTicks[shard] && !hasWorseStamps)
         || sampledTicks[shard] == earlierTicks[shard];
+  }
+
+  /**
+   * Returns whether the lease is old, and a node at {@code tick} would yield a stamp that is later by
+   * more than its lead in ticks explains. Deltas can be on time while the clock samples are slow.
+   */
+  boolean isBetterLease(int shard, long tick, long offeredStampNanos, long nowNanos) {
+    long stampNanos = context.sink().getStampNanos(shard);
+    long receivedTick = context.sink().getReceivedTick(shard);
+    long leadNanos = TimeUnit.MILLISECONDS.toNanos(Math.max(0, tick - receivedTick));
+    return isOld(stampNanos, nowNanos)
+        && Stamps.isFresh(offeredStampNanos, nowNanos)
+        && receivedTick > earlierTicks[shard]
+        && offeredStampNanos - stampNanos - MIN_GAIN_NANOS > leadNanos;
+  }
+
+  /** Returns for how long the lease of {@code shard} has been old. */
+  long getOldLeaseDurationNanos(int shard, long nowNanos) {
+    return nowNanos - youngLeaseNanos[shard];
+  }
+
+  private static boolean isOld(long stampNanos, long nowNanos) {
+    return nowNanos - stampNanos > OLD_LEASE_NANOS;
   }
 
   /** Returns whether this edge lacks {@code tick}, and awaits no long gap that would bring it. */
   boolean lacksTick(int shard, long tick, long nowNanos) {
     return tick > context.sink().getReceivedTick(shard)
-        && !(context.isFarBehind(shard, nowNanos)
-            && receivers.get(shard).isRequestPending(nowNanos));
+        && !awaitsLongGap(shard, nowNanos);
+  }
+
+  boolean awaitsLongGap(int shard, long nowNanos) {
+    return context.isFarBehind(shard, nowNanos) && receivers.get(shard).isRequestPending(nowNanos);
   }
 }

@@ -134,7 +134,7 @@ final class Stripe {
     if (sender.role() == Role.ORIGIN) {
       if (digest.ticks().size() == 1 && digest.stripe() < receivers.size()) {
         selector.onOriginDigest(
-            sender.address(), digest.stripe(), digest.ticks().getFirst(), nowNanos);
+            sender.address(), digest.stripe(), digest.ticks().getFirst(), digest.estimateStampNanos(0), nowNanos);
       }
       return;
     }
@@ -154,7 +154,9 @@ final class Stripe {
     } else {
       contacts.recordAnswer(sender, digest.impairedShards(), nowNanos);
       for (int shard : isGateway() ? monitor.listLaggingShards(nowNanos) : List.<Integer>of()) {
-        if (monitor.lacksTick(shard, digest.ticks().get(shard / context.getStripeCount()), nowNanos)
+        long tick = digest.ticks().get(shard / context.getStripeCount());
+        long stampNanos = digest.estimateStampNanos(shard / context.getStripeCount());
+        if (Stamps.isFresh(stampNanos, nowNanos) && (monitor.lacksTick(shard, tick, nowNanos) || selector.isBetterLease(shard, tick, stampNanos, nowNanos))
             && getDetour(shard)
                 .offerContact(
                     sender.address(),
@@ -196,7 +198,7 @@ final class Stripe {
       boolean isImpaired =
           isGateway()
               && (detour.isDirectPathSilent(context.settings(), nowNanos)
-                  || !selector.isOriginCurrent(shard));
+                  || !selector.isOriginCurrent(shard, nowNanos));
       if (detour.getAddress() != null && detour.checkReturn(isImpaired, nowNanos)) {
         upstreams.requestUpdate();
       }
@@ -214,7 +216,7 @@ final class Stripe {
     boolean isUrgent =
         laggingShards.stream().anyMatch(shard -> !context.isFarBehind(shard, nowNanos));
     if (renews) {
-      sendRoutineProbes(current.peers(), !laggingShards.isEmpty());
+      sendRoutineProbes(current.peers(), !laggingShards.isEmpty(), nowNanos);
     }
     // The share of the connected peers that answered the last probes, this edge included.
     double liveRatio =
@@ -228,7 +230,7 @@ final class Stripe {
       } else if (liveRatio < MIN_LIVE_RATIO) {
         // The peers that still answer may be cut off together with this edge.
         Rendezvous.selectTop(members, nowNanos, 1)
-            .forEach(member -> sendProbe(member.address(), Lane.DATAGRAM));
+            .forEach(member -> sendProbe(member.address(), Lane.DATAGRAM, nowNanos));
       }
       probePeers(
           2 * laggingShards.size() > shards.size() ? current.peers() : connectedPeers, nowNanos);
@@ -237,10 +239,10 @@ final class Stripe {
       probeOrigins((int) (current.rank() * liveRatio), laggingShards, nowNanos);
     } else if (isUrgent
         || (renews && !(laggingShards.isEmpty() && listImpairedShards(nowNanos).isEmpty()))) {
-      contacts.listAll().forEach(contact -> sendProbe(contact, Lane.DATAGRAM));
-      probeNext(context.topology().seeds());
+      contacts.listAll().forEach(contact -> sendProbe(contact, Lane.DATAGRAM, nowNanos));
+      probeNext(context.topology().seeds(), nowNanos);
     } else if (renews) {
-      probeNext(contacts.listAll());
+      probeNext(contacts.listAll(), nowNanos);
     }
   }
 
@@ -257,21 +259,21 @@ final class Stripe {
     }
   }
 
-  private void sendRoutineProbes(List<Address> peers, boolean isLagging) {
+  private void sendRoutineProbes(List<Address> peers, boolean isLagging, long nowNanos) {
     roundCount++;
     List<Address> previous = connectedPeers;
     connectedPeers = peers.subList(0, Math.min(CONNECTED_PEER_COUNT, peers.size()));
     reachedPeers.retainAll(connectedPeers);
     for (Address peer : connectedPeers) {
       if (roundCount % KEEP_ALIVE_PERIOD == 0 || !previous.contains(peer)) {
-        sendProbe(peer, Lane.LIVE);
+        sendProbe(peer, Lane.LIVE, nowNanos);
       }
     }
     // The parent's digest brings the detours down the tree.
     probeNext(
         Stream.concat(
                 position.parents().stream().limit(1), (isLagging ? peers : connectedPeers).stream())
-            .toList());
+            .toList(), nowNanos);
   }
 
   /**
@@ -290,7 +292,7 @@ final class Stripe {
       List<Integer> candidates = laggingShards.isEmpty() ? shards : laggingShards;
       context.sendToOrigins(
           candidates.get(Math.floorMod(originProbeCount++, candidates.size())),
-          new RepairMessage.Probe(Lane.DATAGRAM, index, context.getStripeCount()));
+          new RepairMessage.Probe(Lane.DATAGRAM, index, context.getStripeCount(), nowNanos));
     }
   }
 
@@ -298,19 +300,19 @@ final class Stripe {
     peerProbeNanos = nowNanos;
 
     answerCount = 0;
-    peers.forEach(peer -> sendProbe(peer, Lane.DATAGRAM));
+    peers.forEach(peer -> sendProbe(peer, Lane.DATAGRAM, nowNanos));
   }
 
-  private void probeNext(List<Address> addresses) {
+  private void probeNext(List<Address> addresses, long nowNanos) {
     if (!addresses.isEmpty()) {
-      sendProbe(addresses.get(Math.floorMod(roundCount, addresses.size())), Lane.DATAGRAM);
+      sendProbe(addresses.get(Math.floorMod(roundCount, addresses.size())), Lane.DATAGRAM, nowNanos);
     }
   }
 
-  private void sendProbe(Address destination, Lane lane) {
+  private void sendProbe(Address destination, Lane lane, long nowNanos) {
     context
         .network()
-        .send(destination, new RepairMessage.Probe(lane, index, context.getStripeCount()));
+        .send(destination, new RepairMessage.Probe(lane, index, context.getStripeCount(), nowNanos));
   }
 
   List<Integer> listImpairedShards(long nowNanos) {

@@ -1,5 +1,6 @@
 package dev.candor.core.broadcast;
 
+import java.util.Arrays;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
@@ -15,6 +16,9 @@ final class Upstream {
 
   /** For each shard, the highest tick that this upstream has delivered. */
   final long[] deliveredTicks;
+
+  /** For each shard, the latest stamp that this upstream has delivered, on the local clock. */
+  final long[] stampsNanos;
 
   BitSet shards = new BitSet();
 
@@ -41,6 +45,8 @@ final class Upstream {
     this.address = address;
     this.deliveredTicks = new long[shardCount];
     this.activeNanos = nowNanos;
+    stampsNanos = new long[shardCount];
+    Arrays.fill(stampsNanos, Stamps.NONE);
   }
 
   /** Records {@code push}, and returns the time that its transfer may take. */
@@ -74,9 +80,9 @@ final class Upstream {
     return stripe < sourceRanks.size() ? sourceRanks.get(stripe) : SourceSelector.NO_SOURCE_RANK;
   }
 
-  BroadcastMessage.Subscribe createSubscribe(long number, boolean isReserve, List<Cursor> cursors) {
+  BroadcastMessage.Subscribe createSubscribe(long number, boolean isReserve, boolean isUnserved, List<Cursor> cursors) {
     isAcknowledgementDue = false;
     unacknowledgedBytes = 0;
-    return new BroadcastMessage.Subscribe(number, sequence, isReserve, cursors);
+    return new BroadcastMessage.Subscribe(number, sequence, isReserve, isUnserved, cursors);
   }
 }

@@ -1,5 +1,8 @@
 package dev.candor.core.broadcast;
 
+import dev.candor.core.lease.Stamps;
+import java.util.Comparator;
+import java.util.Optional;
 import dev.candor.core.node.Address;
 import dev.candor.core.repair.Cursor;
 import java.util.ArrayList;
@@ -30,6 +33,14 @@ final class Upstreams {
 
   @Nullable Upstream find(@Nullable Address address) {
     return address == null ? null : upstreams.get(address);
+  }
+
+  /** Returns the upstream with the latest stamp of {@code shard}, if that stamp is fresh. */
+  Optional<Address> findFreshest(int shard, long nowNanos) {
+    return upstreams.values().stream()
+        .filter(upstream -> Stamps.isFresh(upstream.stampsNanos[shard], nowNanos))
+        .max(Comparator.comparingLong(upstream -> upstream.stampsNanos[shard]))
+        .map(upstream -> upstream.address);
   }
 
   /** Reports that a stripe has changed its sources. */
@@ -117,6 +128,7 @@ final class Upstreams {
   private void sendSubscribe(
       Upstream upstream, BitSet previousLiveShards, List<Stripe> stripes, long nowNanos) {
     boolean isReserve = false;
+    boolean isUnserved = false;
     List<Cursor> cursors = new ArrayList<>();
     for (int shard : upstream.shards.stream().toArray()) {
       boolean isLive = upstream.liveShards.get(shard);
@@ -126,12 +138,13 @@ final class Upstreams {
           isLive && !context.isFarBehind(shard, nowNanos) && !previousLiveShards.get(shard);
       cursors.add(
           requestsGap ? new Cursor(shard, cursor.epoch(), cursor.tick(), cursor.tick()) : cursor);
+      isUnserved |= stripe.selector.isUnserved(shard, nowNanos);
       isReserve |=
           stripe.selector.isActingReserve()
               && context.topology().origins().get(shard).contains(upstream.address);
     }
     context
         .network()
-        .send(upstream.address, upstream.createSubscribe(messageCount++, isReserve, cursors));
+        .send(upstream.address, upstream.createSubscribe(messageCount++, isReserve, isUnserved, cursors));
   }
 }

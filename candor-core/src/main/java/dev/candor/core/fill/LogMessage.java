@@ -1,5 +1,6 @@
 package dev.candor.core.fill;
 
+import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
 import dev.candor.core.wire.Lane;
 import dev.candor.core.wire.WireReader;
@@ -86,8 +87,16 @@ public sealed interface LogMessage extends FillMessage
     }
   }
 
-  /** A message from or to {@code edge}, which an edge of another region relays. */
-  record Detour(Peer edge, FillMessage message) implements LogMessage {
+  /**
+   * A message from or to {@code edge}, which other edges relay.
+   *
+   * @param relays the edges between {@code edge} and the leader, nearest to {@code edge} first. Each
+   *     appends itself on the way to the leader, and removes itself on the way back.
+   */
+  record Detour(Peer edge, List<Address> relays, FillMessage message) implements LogMessage {
+    /** Allows for the levels of a tree and a chain of regions. */
+    public static final int MAX_RELAY_COUNT = 16;
+
     @Override
     public int shard() {
       return message.shard();
@@ -101,6 +110,7 @@ public sealed interface LogMessage extends FillMessage
     @Override
     public void encodeFields(WireWriter writer) {
       edge.encode(writer);
+      writer.writeList(relays, Address::encode);
       message.encode(writer);
     }
   }

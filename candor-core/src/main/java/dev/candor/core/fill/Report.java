@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param epoch the epoch that the sender follows; a leader of another one ignores the report
  * @param sentNanos the sender's time, which the answer echoes
- * @param detour the edge through which the leader must send the log, if not directly
+ * @param detour the first relay of the detour over which the leader must send the log, if any
  * @param interest the hash codes of keys that the region has read
  */
 public record Report(

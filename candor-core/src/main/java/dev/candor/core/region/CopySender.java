@@ -168,6 +168,7 @@ final class CopySender {
     if (!unacknowledged.isEmpty() && nowNanos - progressNanos > Report.SILENCE_NANOS) {
       progressNanos = nowNanos;
       context.peers().watch(receiver);
+      context.peers().checkFillLane(receiver);
       if (isWritable() && isCopyRejected) {
         isCopyRejected = false;
         unacknowledged.forEach(copy -> context.send(receiver.address(), copy));

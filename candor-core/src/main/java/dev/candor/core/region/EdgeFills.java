@@ -42,8 +42,8 @@ public final class EdgeFills implements StateMachine {
   /**
    * What an edge knows of the nodes around it.
    *
-   * @param detours for a shard that this region does not receive directly, edges of other regions
-   *     that do
+   * @param detours the next hops toward a shard's leader: first the node from which its freshest
+   *     stamps arrive, which may be an origin, and then edges of other regions
    * @param gatewaySelector returns the gateways among the given members
    */
   public record Environment(
@@ -127,6 +127,16 @@ public final class EdgeFills implements StateMachine {
     return context.getLeader(shard);
   }
 
+  /** Lists the edges through which the leader of {@code shard} may be reached, best first. */
+  public List<Address> listDetours(int shard) {
+    return context.listDetours(shard);
+  }
+
+  /** Returns the next node toward the leader of {@code shard} on the path of its stream. */
+  public Address getNextHop(int shard) {
+    return context.getNextHop(shard);
+  }
+
   /** Yields every slot to its standby. */
   public void leave() {
     isLeaving = true;
@@ -144,14 +154,10 @@ public final class EdgeFills implements StateMachine {
     if (!(message instanceof FillMessage fill) || fill.shard() >= slots.length) {
       return;
     }
-    context.peers().recordMessage(sender);
+    context.peers().recordMessage(sender, fill.lane());
     switch (fill) {
       case RegionMessage.Ping ping -> context.peers().onPing(sender, ping);
-      case LogMessage.Detour detour when sender.role() == Role.ORIGIN ->
-          context.send(detour.edge().address(), detour.message());
-      case LogMessage.Detour detour ->
-          context.send(
-              context.getLeader(fill.shard()), new LogMessage.Detour(sender, detour.message()));
+      case LogMessage.Detour detour -> LeaderRoute.relayMessage(context, detour);
       case RegionMessage _ when !sender.region().equals(context.self().region()) -> {}
       default -> getSlot(fill.shard()).onMessage(sender, fill, nowNanos);
     }

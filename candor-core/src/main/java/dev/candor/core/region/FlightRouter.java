@@ -66,6 +66,16 @@ final class FlightRouter {
     return Step.WAIT;
   }
 
+  /** Only a large answer may have been lost. Every edge that could be asked next is checked too. */
+  void onTimeout(Flight flight) {
+    if (flight.target != null) {
+      PeerMonitor peers = context.peers();
+      peers.checkFillLane(flight.target);
+      slot.getCandidates().forEach(peers::checkFillLane);
+      context.assignment().getRelays(slot.shard).forEach(peers::checkFillLane);
+    }
+  }
+
   /** Returns the edge to ask: this one to fetch without a grant, and null to wait for a grant. */
   private @Nullable Peer selectTarget(Flight flight) {
     PeerMonitor peers = context.peers();

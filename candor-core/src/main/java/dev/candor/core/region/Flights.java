@@ -152,6 +152,7 @@ final class Flights {
 
   private void checkFlight(Flight flight, boolean isRerouted, boolean isTargetGone, long nowNanos) {
     if (nowNanos >= flight.fetchRequest.deadlineNanos()) {
+      router.onTimeout(flight);
       endFlight(flight, FillStatus.OK, null, nowNanos);
     } else if (isRerouted || checkRetryDue(flight, nowNanos) || isTargetGone) {
       routeFlight(flight, nowNanos);

@@ -91,8 +91,8 @@ final class LeaderLink {
     if (received.bootId() != context.self().bootId() || received.log().id() < getLogId()) {
       return;
     }
-    if (sender.role() == Role.ORIGIN && Stamps.isFresh(received.echoNanos(), nowNanos)) {
-      route.onDirectGrant();
+    if (Stamps.isFresh(received.echoNanos(), nowNanos)) {
+      route.onTimelyGrant(sender.role() == Role.ORIGIN);
     }
     if (received.log().id() > getLogId() && received.epoch() != getEpoch()) {
       earlyGrant = received;
@@ -168,7 +168,7 @@ final class LeaderLink {
 
   void sendReport(
       Report.Standing standing, boolean hasPeer, @Nullable Peer successor, long nowNanos) {
-    route.update(getSilenceNanos(), nowNanos);
+    route.update(nowNanos);
     if (reportedEpoch != getEpoch()) {
       markActive(nowNanos);
     }
@@ -208,6 +208,7 @@ final class LeaderLink {
 
   /** Records that this edge has stopped reporting, so that the leader's silence means nothing. */
   void stopReporting() {
+    route.resetSilence();
     unansweredSinceNanos = ANSWERED;
   }
 

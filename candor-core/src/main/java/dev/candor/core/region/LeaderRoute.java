@@ -1,5 +1,7 @@
 package dev.candor.core.region;
 
+import dev.candor.core.fill.FillMessage;
+import java.util.ArrayList;
 import dev.candor.core.fill.LogMessage;
 import dev.candor.core.fill.Report;
 import dev.candor.core.lease.Stamps;
@@ -10,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The path from an edge to one shard's leader. When the leader is silent although its stream still
- * arrives, only the direct path is cut, and messages go through an edge of another region.
+ * arrives, only the direct path is cut, and messages follow the stream's path back to the leader.
  */
 final class LeaderRoute {
   /** Keeps the sessions to the followers open, which saves two round trips in a failover. */
@@ -23,6 +25,9 @@ final class LeaderRoute {
   private long selectedNanos = Stamps.NONE;
   private long nextKeepAliveNanos = Stamps.NONE;
 
+  /** The running time of the first report since the last timely grant. */
+  private long unansweredSinceNanos = Long.MAX_VALUE;
+
   LeaderRoute(RegionContext context, SlotState slot) {
     this.context = context;
     this.slot = slot;
@@ -32,18 +37,46 @@ final class LeaderRoute {
     return detour;
   }
 
-  void onDirectGrant() {
-    detour = null;
+  /** Passes {@code detour} on by one hop. A message in a loop or at the hop limit is dropped. */
+  static void relayMessage(RegionContext context, LogMessage.Detour detour) {
+    Address self = context.self().address();
+    List<Address> relays = new ArrayList<>(detour.relays());
+    FillMessage message = detour.message();
+    if (message instanceof Report || message instanceof LogMessage.Request) {
+      if (!relays.contains(self) && relays.size() < LogMessage.Detour.MAX_RELAY_COUNT) {
+        relays.add(self);
+        context.send(context.getNextHop(message.shard()), new LogMessage.Detour(detour.edge(), relays, message));
+      }
+    } else if (relays.size() > 1) {
+      relays.removeLast();
+      context.send(relays.getLast(), new LogMessage.Detour(detour.edge(), relays, message));
+    } else {
+      context.send(detour.edge().address(), message);
+    }
+  }
+
+  /** Records an answer to a report within a lease. A slower path is of no use to a read. */
+  void onTimelyGrant(boolean isDirect) {
+    resetSilence();
+    if (isDirect) {
+      detour = null;
+    }
+  }
+
+  void resetSilence() {
+    unansweredSinceNanos = Long.MAX_VALUE;
   }
 
   /**
-   * Tries the next detour once reports have been unanswered for longer than any usable round trip.
+   * Precedes each report. Tries the next detour once reports have been unanswered for longer than any usable round trip.
    */
-  void update(long silenceNanos, long nowNanos) {
+  void update(long nowNanos) {
+    unansweredSinceNanos = Math.min(unansweredSinceNanos, context.peers().getRunningNanos());
+    long silenceNanos = context.peers().getRunningNanos() - unansweredSinceNanos;
     if (Math.min(silenceNanos, nowNanos - selectedNanos - Stamps.LEASE_NANOS)
             > Stamps.LEASE_NANOS / 2
         && slot.stream.isLeaseLive(nowNanos)) {
-      List<Address> detours = context.environment().detours().apply(slot.shard);
+      List<Address> detours = context.listDetours(slot.shard);
       detour = detours.isEmpty() ? null : detours.get(attemptCount++ % detours.size());
       selectedNanos = detour == null ? selectedNanos : nowNanos;
     }
@@ -54,7 +87,7 @@ final class LeaderRoute {
     if (detour == null) {
       context.send(context.getLeader(slot.shard), message);
     } else {
-      context.send(detour, new LogMessage.Detour(context.self(), message));
+      context.send(detour, new LogMessage.Detour(context.self(), List.of(), message));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.candor.core.region;
 
+import dev.candor.core.wire.Lane;
 import dev.candor.core.fill.RegionMessage;
 import dev.candor.core.fill.Report;
 import dev.candor.core.lease.Stamps;
@@ -26,7 +27,7 @@ final class PeerMonitor {
   private static final long ONE_WAY_GONE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private static final long UNACKNOWLEDGED_GONE_NANOS = TimeUnit.SECONDS.toNanos(5);
-  private static final long PAUSED_GONE_NANOS = TimeUnit.SECONDS.toNanos(8);
+  static final long PAUSED_GONE_NANOS = TimeUnit.SECONDS.toNanos(8);
 
   /** A longer time between two polls is this edge's own pause, not a peer's silence. */
   private static final long PING_INTERVAL_NANOS = 2 * Report.INTERVAL_NANOS;
@@ -58,6 +59,7 @@ final class PeerMonitor {
   private final Peer self;
   private final Network network;
   private final MemberView members;
+  private final FillLaneMonitor fillLanes;
   private final Map<Peer, Probe> probes = new LinkedHashMap<>();
   private long pollNanos = Stamps.NONE;
   private long runningNanos;
@@ -67,6 +69,7 @@ final class PeerMonitor {
     this.self = self;
     this.network = network;
     this.members = members;
+    fillLanes = new FillLaneMonitor(network);
     // The random start keeps a replayed reply to an earlier run from matching a ping of this one.
     runningNanos = self.bootId() >>> 4;
   }
@@ -87,6 +90,13 @@ final class PeerMonitor {
       Probe probe = probes.computeIfAbsent(peer, _ -> new Probe());
       probe.neededNanos = runningNanos;
       sendPingIfDue(peer, probe);
+    }
+  }
+
+  /** Finds out whether TCP reaches {@code peer}, which counts as gone if only datagrams do. */
+  void checkFillLane(Peer peer) {
+    if (!peer.address().equals(self.address())) {
+      fillLanes.startCheck(peer, runningNanos);
     }
   }
 
@@ -124,7 +134,8 @@ final class PeerMonitor {
     }
   }
 
-  void recordMessage(Peer sender) {
+  void recordMessage(Peer sender, Lane lane) {
+    fillLanes.recordMessage(sender, lane, runningNanos);
     Probe probe = probes.get(sender);
     if (probe != null) {
       probe.receiptNanos = runningNanos;
@@ -139,6 +150,9 @@ final class PeerMonitor {
   boolean isGone(Peer peer) {
     if (peer.address().equals(self.address())) {
       return peer.bootId() != self.bootId();
+    }
+    if (fillLanes.isBlocked(peer)) {
+      return true;
     }
     Probe probe = probes.get(peer);
     if (probe == null || probe.unansweredSinceNanos == ANSWERED) {
@@ -230,6 +244,7 @@ final class PeerMonitor {
   }
 
   void repeatPings() {
+    fillLanes.sendPings(runningNanos);
     probes
         .values()
         .removeIf(

@@ -36,6 +36,20 @@ record RegionContext(
         state.getStream(shard).getSeenPosition().lineage().replicaIndex() % replicas.size());
   }
 
+  List<Address> listDetours(int shard) {
+    return environment.detours().apply(shard).stream().filter(hop -> !isOrigin(shard, hop)).toList();
+  }
+
+  /** A lease needs messages both ways, so the path of the stream also leads back to the leader. */
+  Address getNextHop(int shard) {
+    List<Address> hops = environment.detours().apply(shard);
+    return hops.isEmpty() || isOrigin(shard, hops.getFirst()) ? getLeader(shard) : hops.getFirst();
+  }
+
+  private boolean isOrigin(int shard, Address address) {
+    return environment.topology().origins().get(shard).contains(address);
+  }
+
   /**
    * Returns the version in {@code fill}; null if its body was omitted and is not held, or its key
    * belongs to another shard.

@@ -157,6 +157,7 @@ final class SlotState {
       nextRequestNanos = nowNanos + 2 * Report.INTERVAL_NANOS;
       for (Peer former : awaitedOwners) {
         context.peers().watch(former);
+        context.peers().checkFillLane(former);
         context.send(former.address(), new RegionMessage.Notice(shard, ownership, true));
       }
     }

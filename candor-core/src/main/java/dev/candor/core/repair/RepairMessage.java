@@ -1,5 +1,7 @@
 package dev.candor.core.repair;
 
+import dev.candor.core.lease.Stamps;
+import java.util.concurrent.TimeUnit;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Topology;
 import dev.candor.core.wire.Lane;
@@ -14,7 +16,7 @@ import java.util.List;
 /** The messages with which an edge finds a node that is ahead of it. */
 public sealed interface RepairMessage extends Message {
   /** Asks for the digest of the shards {@code stripe + n * stripeCount}. */
-  record Probe(Lane lane, int stripe, int stripeCount) implements RepairMessage {
+  record Probe(Lane lane, int stripe, int stripeCount, long sentNanos) implements RepairMessage {
     private static final int TYPE = 1;
 
     public Probe {
@@ -30,6 +32,7 @@ public sealed interface RepairMessage extends Message {
       writer.writeEnum(lane);
       writer.writeVarLong(stripe);
       writer.writeVarLong(stripeCount);
+      writer.writeSignedVarLong(sentNanos);
     }
   }
 
@@ -38,6 +41,8 @@ public sealed interface RepairMessage extends Message {
    *
    * @param ticks the sender's received tick for each probed shard; 0 where its lease has lapsed. An
    *     origin sends one tick, with its shard as {@code stripe}
+   * @param leaseAgesMillis the age of the sender's stamp for each of {@code ticks}
+   * @param echoNanos the probe's {@code sentNanos}
    * @param sourceRank the rank of the edge at which the sender's stream enters the region
    * @param referrals edges outside the prober's region, through which it could receive the stripe
    * @param impairedShards the shards whose direct stream does not reach the sender's gateway
@@ -46,11 +51,29 @@ public sealed interface RepairMessage extends Message {
       Lane lane,
       int stripe,
       List<Long> ticks,
+      List<Integer> leaseAgesMillis,
+      long echoNanos,
       int sourceRank,
       List<Address> referrals,
       List<Integer> impairedShards)
       implements RepairMessage {
     private static final int TYPE = 2;
+
+    public Digest {
+      if (ticks.size() != leaseAgesMillis.size()) {
+        throw new IllegalArgumentException("ticks has " + ticks.size() + " elements, but leaseAgesMillis has " + leaseAgesMillis.size());
+      }
+    }
+
+    /** Returns the element of {@code leaseAgesMillis} for a stamp. */
+    public static int computeAgeMillis(long stampNanos, long nowNanos) {
+      return (int) TimeUnit.NANOSECONDS.toMillis(Math.clamp(nowNanos - stampNanos, 0, Stamps.LEASE_NANOS));
+    }
+
+    /** Estimates the stamp that the sender's stream would give the prober. It proves no lease. */
+    public long estimateStampNanos(int index) {
+      return ticks.get(index) == 0 ? Stamps.NONE : echoNanos - TimeUnit.MILLISECONDS.toNanos(leaseAgesMillis.get(index));
+    }
 
     @Override
     public void encode(WireWriter writer) {
@@ -58,6 +81,8 @@ public sealed interface RepairMessage extends Message {
       writer.writeEnum(lane);
       writer.writeVarLong(stripe);
       writer.writeList(ticks, (tick, out) -> out.writeVarLong(tick));
+      writer.writeList(leaseAgesMillis, (age, out) -> out.writeVarLong(age));
+      writer.writeSignedVarLong(echoNanos);
       writer.writeVarLong(sourceRank);
       writer.writeList(referrals, Address::encode);
       writer.writeList(impairedShards, (shard, out) -> out.writeVarLong(shard));
@@ -71,12 +96,13 @@ public sealed interface RepairMessage extends Message {
           new Probe(
               reader.readEnum(Lane.values()),
               reader.readVarInt(Topology.MAX_SHARD_COUNT),
-              reader.readVarInt(Topology.MAX_SHARD_COUNT));
+              reader.readVarInt(Topology.MAX_SHARD_COUNT), reader.readSignedVarLong());
       case Digest.TYPE ->
           new Digest(
               reader.readEnum(Lane.values()),
               reader.readVarInt(Topology.MAX_SHARD_COUNT),
               reader.readList(WireReader::readVarLong),
+ reader.readList(in -> in.readVarInt(Integer.MAX_VALUE)), reader.readSignedVarLong(),
               reader.readVarInt(Integer.MAX_VALUE),
               reader.readList(Address::decode),
               reader.readList(Topology::decodeShard));

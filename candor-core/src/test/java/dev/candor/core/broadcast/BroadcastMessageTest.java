@@ -47,15 +47,15 @@ class BroadcastMessageTest {
                 List.of(shard),
                 List.of(new BroadcastMessage.ShardChain(shard, chain)),
                 List.of(delta)),
-            new BroadcastMessage.Subscribe(tick, tick + 1, true, List.of(cursor)),
+            new BroadcastMessage.Subscribe(tick, tick + 1, true, true, List.of(cursor)),
             new BroadcastMessage.SeenPosition(shard, new Position(lineage, tick), tick + 3),
             new BroadcastMessage.PositionQuery(shard, shard + 1),
             new BroadcastMessage.PositionAnswer(shard, shard + 1, new Position(lineage, tick)),
             new BroadcastMessage.Referral(shard, addresses),
             new BroadcastMessage.Fragment(kind, tick, ErasureCode.encode(payload).getLast()),
-            new RepairMessage.Probe(lane, shard, shard + 1),
+            new RepairMessage.Probe(lane, shard, shard + 1, -tick),
             new RepairMessage.Digest(
-                lane, shard, List.of(tick, 0L), shard, addresses, List.of(shard)))) {
+                lane, shard, List.of(tick, 0L), List.of(shard, 900), -tick, shard, addresses, List.of(shard)))) {
       WireWriter writer = new WireWriter();
       MessageCodec.encode(message, writer);
       assertThat(MessageCodec.decode(new WireReader(writer.toByteArray()))).isEqualTo(message);

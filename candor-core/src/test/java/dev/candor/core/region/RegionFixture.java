@@ -121,7 +121,7 @@ final class RegionFixture implements ShardReader, MemberView {
     EdgeFills fills =
         new EdgeFills(
             new EdgeFills.Environment(
-                peer, topology, network.connect(peer), this, _ -> detours, _ -> Set.of()),
+                peer, topology, network.connect(peer), this, _ -> detours.contains(peer.address()) ? List.of() : detours, _ -> Set.of()),
             state,
             cache);
     DeltaReceiver receiver = new DeltaReceiver(state, fills.getStore(), 0);

@@ -1,5 +1,6 @@
 package dev.candor.core.region;
 
+import dev.candor.core.wire.Lane;
 import static dev.candor.core.region.RegionFixture.KEY;
 import static dev.candor.core.region.RegionFixture.ORIGIN;
 import static dev.candor.core.region.RegionFixture.OTHER_KEY;
@@ -424,7 +425,7 @@ class TakeoverTest {
       monitor.watch(owner.peer());
       monitor.repeatPings();
       if (millis <= 10_000) {
-        monitor.recordMessage(owner.peer());
+        monitor.recordMessage(owner.peer(), Lane.DATAGRAM);
       }
       assertThat(monitor.isGone(owner.peer())).as("at %d ms", millis).isEqualTo(millis >= 18_000);
     }

@@ -96,7 +96,7 @@ final class Endpoint implements Network {
   @Override
   public boolean isAcknowledging(Address address) {
     Host destination = network.findHost(address);
-    return destination != null && destination.isRunning() && isConnected(destination);
+    return destination != null && destination.isRunning() && isConnected(destination) && network.findFaults(host, destination).stream().noneMatch(active -> active.fault().effect() instanceof LinkFault.TcpBlackHole);
   }
 
   private boolean isConnected(Host destination) {
@@ -135,6 +135,11 @@ final class Endpoint implements Network {
     for (SimulatedNetwork.ActiveFault active : network.findFaults(host, destination)) {
       switch (active.fault().effect()) {
         case LinkFault.Cut() -> {}
+        case LinkFault.TcpBlackHole() -> {
+          if (lane != Lane.DATAGRAM) {
+            return;
+          }
+        }
         case LinkFault.Loss loss -> lossRate = Math.max(lossRate, loss.probability());
         case LinkFault.Bandwidth limit -> {
           bitsPerSecond = limit.bitsPerSecond();

@@ -12,6 +12,9 @@ public record LinkFault(BiPredicate<Host, Host> selector, Effect effect) {
   /** Nothing arrives. A TCP lane delivers late if the cut ends before its connection times out. */
   public record Cut() implements Effect {}
 
+  /** No TCP lane delivers or acknowledges anything, while datagrams pass. */
+  public record TcpBlackHole() implements Effect {}
+
   /** Each packet is lost with {@code probability}. A TCP lane retransmits it. */
   public record Loss(double probability) implements Effect {}
 

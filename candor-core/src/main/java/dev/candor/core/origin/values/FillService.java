@@ -30,7 +30,7 @@ public final class FillService implements StateMachine {
 
   private record SealedTick(Position position, List<Fill> changes) {}
 
-  private record ReceivedReport(Peer edge, Report report, @Nullable Address detour) {}
+  private record ReceivedReport(Peer edge, Report report, List<Address> relays) {}
 
   private final LeaderContext context;
   private final Map<String, RegionSlot> slots = new LinkedHashMap<>();
@@ -91,10 +91,10 @@ public final class FillService implements StateMachine {
   @Override
   public void onMessage(Peer sender, Message message, long nowNanos) {
     if (message instanceof FillMessage fill && fill.shard() == context.shard()) {
-      if (fill instanceof LogMessage.Detour(Peer edge, FillMessage relayed)) {
-        dispatchMessage(edge, relayed, sender.address(), nowNanos);
+      if (fill instanceof LogMessage.Detour(Peer edge, List<Address> relays, FillMessage relayed)) {
+        dispatchMessage(edge, relayed, relays, nowNanos);
       } else {
-        dispatchMessage(sender, fill, null, nowNanos);
+        dispatchMessage(sender, fill, List.of(), nowNanos);
       }
     }
   }
@@ -137,13 +137,13 @@ public final class FillService implements StateMachine {
   }
 
   private void dispatchMessage(
-      Peer edge, FillMessage message, @Nullable Address detour, long nowNanos) {
+      Peer edge, FillMessage message, List<Address> relays, long nowNanos) {
     RegionSlot slot = isServing() ? slots.get(edge.region()) : null;
     if (message instanceof Report report) {
       if (slot != null && report.epoch() == epoch) {
-        slot.onReport(edge, report, detour, nowNanos);
+        slot.onReport(edge, report, relays, nowNanos);
       } else if (slot == null && unansweredReports.size() < MAX_REGION_COUNT) {
-        unansweredReports.put(edge.region(), new ReceivedReport(edge, report, detour));
+        unansweredReports.put(edge.region(), new ReceivedReport(edge, report, relays));
       }
     } else if (message instanceof LogMessage.Request request && slot != null) {
       slot.onRequest(edge, request, nowNanos);
@@ -158,7 +158,7 @@ public final class FillService implements StateMachine {
         loadSlot(region, nowNanos);
       } else {
         unansweredReports.remove(region);
-        slot.onReport(received.edge, received.report, received.detour, nowNanos);
+        slot.onReport(received.edge, received.report, received.relays, nowNanos);
       }
     }
   }

@@ -67,20 +67,20 @@ final class RegionSlot {
     requests = new RequestQueue(context, region, this::isValid, this::appendPushes);
   }
 
-  /** Handles a report that came through {@code detour}, or directly if that is null. */
-  void onReport(Peer edge, Report report, @Nullable Address detour, long nowNanos) {
+  /** Handles a report that came through {@code relays}, or directly if there are none. */
+  void onReport(Peer edge, Report report, List<Address> relays, long nowNanos) {
     if (!reporters.containsKey(edge) && reporters.size() < MAX_REPORTER_COUNT) {
       lastLogId = Math.max(lastLogId + 1, context.getPosition().tick() << LOG_ID_SHIFT);
       reporters.put(edge, new Reporter(edge, report, lastLogId, context.network()));
     }
     Reporter reporter = reporters.get(edge);
-    if (reporter != null && reporter.acceptReport(report, nowNanos)) {
+    if (reporter != null && reporter.acceptReport(report, relays, nowNanos)) {
       report.interest().forEach(pushes::addInterest);
       if (election.isContested() || getOwner() == null) {
         runElection(nowNanos);
       }
       boolean isCurrent = report.epoch() == context.getPosition().lineage().epoch();
-      sendGrant(reporter, isCurrent ? report.sentNanos() : Stamps.NONE, detour, nowNanos);
+      sendGrant(reporter, isCurrent ? report.sentNanos() : Stamps.NONE, relays, nowNanos);
     }
   }
 
@@ -200,7 +200,7 @@ final class RegionSlot {
           && reporter.report.candidacy().isIdle()
           && nowNanos - reporter.grantNanos >= Report.INTERVAL_NANOS
           && reporter.getOverdueNanos(nowNanos) < 2 * Report.IDLE_INTERVAL_NANOS) {
-        sendGrant(reporter, Stamps.NONE, reporter.report.detour(), nowNanos);
+        sendGrant(reporter, Stamps.NONE, reporter.relays, nowNanos);
       }
     }
   }
@@ -247,11 +247,11 @@ final class RegionSlot {
     election = new Election();
     reporters
         .values()
-        .forEach(reporter -> sendGrant(reporter, Stamps.NONE, reporter.report.detour(), nowNanos));
+        .forEach(reporter -> sendGrant(reporter, Stamps.NONE, reporter.relays, nowNanos));
   }
 
   private void sendGrant(
-      Reporter reporter, long echoNanos, @Nullable Address detour, long nowNanos) {
+      Reporter reporter, long echoNanos, List<Address> relays, long nowNanos) {
     reporter.grantNanos = nowNanos;
     boolean isOverloaded =
         reporter.sender.getSpareBytes(MAX_QUEUEING_NANOS) < 0
@@ -269,7 +269,7 @@ final class RegionSlot {
             suffixEnd,
             election.isContested(),
             isOverloaded),
-        detour);
+        relays);
   }
 
   private boolean isValid(Reporter reporter, LogMessage.Request request) {

@@ -1,5 +1,6 @@
 package dev.candor.core.origin.values;
 
+import java.util.List;
 import dev.candor.core.fill.FillMessage;
 import dev.candor.core.fill.LogMessage;
 import dev.candor.core.fill.Report;
@@ -30,6 +31,9 @@ final class Reporter {
 
   long reportNanos;
 
+  /** The path of the log: that of the latest report over a detour, or empty if it is direct. */
+  List<Address> relays = List.of();
+
   /** The latest time at which this leader sent a message that is known to have arrived. */
   long echoNanos = Stamps.NONE;
 
@@ -54,16 +58,20 @@ final class Reporter {
     this.report = report;
     this.logId = logId;
     this.network = network;
-    sender = new LogSender(report.shard(), logId, segment -> send(segment, this.report.detour()));
+    sender = new LogSender(report.shard(), logId, segment -> send(segment, relays));
     log = new ValueLog(sender);
   }
 
   /** Returns false if a later report has overtaken {@code received}. */
-  boolean acceptReport(Report received, long nowNanos) {
+  boolean acceptReport(Report received, List<Address> receivedRelays, long nowNanos) {
     if (received.sentNanos() < report.sentNanos()) {
       return false;
     }
     report = received;
+    // A report that names a detour also comes directly, as a probe of that path.
+    if (received.detour() == null || !receivedRelays.isEmpty()) {
+      relays = receivedRelays;
+    }
     reportNanos = nowNanos;
     if (received.receipt().logId() == logId) {
       echoAdvanceNanos = received.receipt().echoNanos() > echoNanos ? nowNanos : echoAdvanceNanos;
@@ -99,11 +107,11 @@ final class Reporter {
         - (report.candidacy().isIdle() ? Report.IDLE_INTERVAL_NANOS : Report.INTERVAL_NANOS);
   }
 
-  void send(FillMessage message, @Nullable Address detour) {
-    if (detour == null) {
+  void send(FillMessage message, List<Address> path) {
+    if (path.isEmpty()) {
       network.send(peer.address(), message);
     } else {
-      network.send(detour, new LogMessage.Detour(peer, message));
+      network.send(path.getLast(), new LogMessage.Detour(peer, path, message));
     }
   }
 }

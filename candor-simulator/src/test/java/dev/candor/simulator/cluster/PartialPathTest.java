@@ -1,0 +1,171 @@
+package dev.candor.simulator.cluster;
+
+import static dev.candor.simulator.engine.Scheduler.MILLISECOND;
+import static dev.candor.simulator.engine.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.candor.client.Version;
+import dev.candor.core.edge.EdgeSettings;
+import dev.candor.core.origin.Change;
+import dev.candor.core.origin.WriteRequest;
+import dev.candor.core.page.PurgeKeys;
+import dev.candor.core.read.ReadRequest;
+import dev.candor.core.read.ReadResult;
+import dev.candor.simulator.engine.CpuCosts;
+import dev.candor.simulator.engine.Geography;
+import dev.candor.simulator.engine.Host;
+import dev.candor.simulator.engine.LinkFault;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Lasting faults of some links, which leave each reading edge a good path to the one origin. */
+class PartialPathTest {
+  private static final LinkFault.Effect CUT = new LinkFault.Cut();
+
+  private Cluster cluster;
+  private Host origin;
+  private int keyCount;
+
+  @Test
+  void candidatesWithoutAnUplinkFetchAndPurgeThroughTheirRegion() {
+    startCluster(0.5, 1, 8);
+    for (int count = 0; count < 3; count++) {
+      Host owner = findOwner();
+      injectBothWays(CUT, (from, to) -> from.equals(owner) && to.getRegionIndex() == 0);
+      readNewKeys(_ -> true, 7);
+    }
+    assertServed(_ -> true);
+  }
+
+  @Test
+  void lastRegionOfAChainFetchesAndPurges() {
+    startCluster(0.2, 2, 2, 2, 2);
+    injectBothWays(CUT, (from, to) -> from.getRegionIndex() > to.getRegionIndex() + 1);
+    assertServed(_ -> true);
+  }
+
+  @Test
+  void ownerThatOnlyDatagramsReachIsBypassed() {
+    startCluster(0.5, 1, 6);
+    Host owner = findOwner();
+    injectBothWays(new LinkFault.TcpBlackHole(), (from, to) -> from.equals(owner) && !to.equals(origin));
+    assertServed(_ -> true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {800, 1_000, 1_200, 2_500})
+  void parentWithStaleStampsIsBypassed(long delayMillis) {
+    startCluster(0.5, 1, 12);
+    Host gateway = listGateways().getFirst();
+    injectFault(new LinkFault.Delay(delayMillis * MILLISECOND, 0), (from, to) -> to.equals(gateway) && !from.equals(origin));
+    assertServed(host -> !host.equals(gateway));
+  }
+
+  @Test
+  void reserveReplacesGatewaysWithSlowUplinks() {
+    startCluster(0.5, 1, 12);
+    List<Host> gateways = listGateways();
+    injectFault(new LinkFault.Delay(SECOND, 0), (from, to) -> gateways.contains(from) && to.getRegionIndex() == 0);
+    assertServed(_ -> true);
+  }
+
+  @Test
+  void regionWithASlowUplinkTakesADetour() {
+    startCluster(0.5, 1, 3);
+    injectFault(new LinkFault.Delay(SECOND, 0), (from, to) -> from.getRegionIndex() == 1 && to.equals(origin));
+    assertServed(_ -> true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {3.3, 5})
+  void distantReserveWaitsForItsGap(double distanceScale) {
+    startCluster(distanceScale, 1, 8);
+    List<Host> gateways = listGateways();
+    injectBothWays(CUT, (from, to) -> gateways.contains(from) && to.getRegionIndex() == 0);
+    cluster.getNetwork().injectFault(new LinkFault((from, to) -> from.getRegionIndex() != to.getRegionIndex(), CUT), 5 * SECOND);
+    cluster.getScheduler().runFor(5 * SECOND);
+    assertServed(_ -> true);
+  }
+
+  @Test
+  void originAdmitsMoreIsolatedEdgesThanItsLimitOfReserves() {
+    startCluster(0.5, 1, 48);
+    List<Host> isolated = cluster.getEdges().subList(10, 22).stream().map(SimulatedEdge::getHost).toList();
+    injectBothWays(CUT, (from, to) -> isolated.contains(from) && !to.equals(origin));
+    assertServed(isolated::contains);
+  }
+
+  private void startCluster(double distanceScale, Integer... edgeCounts) {
+    cluster =
+        new Cluster(
+            new ClusterSpec(
+                List.of(edgeCounts),
+                new ClusterSpec.Origins(1, 1, 1, 10, MILLISECOND),
+                new Geography(distanceScale, 1_000_000_000, 0),
+                EdgeSettings.DEFAULT,
+                1_000,
+                CpuCosts.NONE),
+            new SplittableRandom(1));
+    cluster.startOrigins();
+    cluster.startEdges();
+    origin = cluster.getShards().getFirst().getHosts().getFirst();
+    cluster.getScheduler().runFor(10 * SECOND);
+    assertThat(readNewKeys(_ -> true, 1)).isEmpty();
+  }
+
+  private Host findOwner() {
+    return listRemoteHosts(edge -> !edge.getNode().listOwnedShards().isEmpty()).getLast();
+  }
+
+  private List<Host> listGateways() {
+    return listRemoteHosts(edge -> edge.getNode().getDisseminator().getStatus().stripes().getFirst().depth() == 0);
+  }
+
+  private List<Host> listRemoteHosts(Predicate<SimulatedEdge> condition) {
+    return cluster.getEdges().stream().filter(condition).map(SimulatedEdge::getHost).filter(host -> host.getRegionIndex() == 1).toList();
+  }
+
+  private void injectBothWays(LinkFault.Effect effect, BiPredicate<Host, Host> selector) {
+    injectFault(effect, selector.or((from, to) -> selector.test(to, from)));
+  }
+
+  private void injectFault(LinkFault.Effect effect, BiPredicate<Host, Host> selector) {
+    cluster.getNetwork().injectFault(new LinkFault(selector, effect), 1_000 * SECOND);
+  }
+
+  /** Allows refusals for the first 10 s of the fault. */
+  private void assertServed(Predicate<Host> isReader) {
+    readNewKeys(isReader, 8);
+    assertThat(readNewKeys(isReader, 12)).isEmpty();
+  }
+
+  /** Reads new values of several datagrams, waits 2 s, and returns the distinct refusals. */
+  private List<String> readNewKeys(Predicate<Host> isReader, int seconds) {
+    List<String> refusals = new ArrayList<>();
+    for (int round = 0; round < 5 * seconds; round++) {
+      String key = "/keys/" + keyCount++;
+      var write = new WriteRequest(List.of(new Change(key, "", new byte[2_048])), List.of());
+      cluster.getShards().getFirst().writeKeys(write, _ -> {});
+      cluster.getScheduler().runFor(200 * MILLISECOND);
+      for (SimulatedEdge edge : cluster.getEdges()) {
+        if (isReader.test(edge.getHost())) {
+          edge.readKeys(
+              new ReadRequest(List.of(key), List.of()),
+              result -> {
+                if (result instanceof ReadResult.Refused refused) {
+                  refusals.add(edge.getHost().getName() + ": " + refused.cause());
+                }
+              });
+        }
+      }
+    }
+    cluster.getScheduler().runFor(2 * SECOND);
+    return refusals.stream().distinct().toList();
+  }
+}
