@@ -78,16 +78,22 @@ public final class DeltaReceiver implements DeltaSink {
     if (current != null
         && (chain.incarnation() > current.incarnation()
             || chain.hasDropped(stream.getSeenPosition()))) {
-      stream.stampNanos = Stamps.NONE;
-      invalidator.dropShard(shard);
-      state.raiseFloor(stream.receivedTick);
-      stream.recentDeltas.reset(Long.MAX_VALUE);
-      stream.receivedTick = 0;
-      stream.highestTick = 0;
-      stream.setSeenPosition(Position.NONE);
+      resetStream(shard);
     }
     stream.setChain(chain);
     return true;
+  }
+
+  /** Drops what is held of {@code shard}, whose stream is then joined anew. */
+  public void resetStream(int shard) {
+    ShardStream stream = state.getStream(shard);
+    stream.stampNanos = Stamps.NONE;
+    invalidator.dropShard(shard);
+    state.raiseFloor(stream.receivedTick);
+    stream.recentDeltas.reset(Long.MAX_VALUE);
+    stream.receivedTick = 0;
+    stream.highestTick = 0;
+    stream.setSeenPosition(Position.NONE);
   }
 
   @Override

@@ -36,7 +36,7 @@ final class DeltaQueue implements DeltaSink {
   private static final int MAX_QUEUED_COUNT = 65_536;
 
   private final DeltaSink positions;
-  private final DeltaSink target;
+  private final DeltaReceiver target;
   private final Topology topology;
   private final Network network;
   private final Queue<LongConsumer> updates = new ConcurrentLinkedQueue<>();
@@ -56,7 +56,7 @@ final class DeltaQueue implements DeltaSink {
     public void dropShard(int shard) {}
   }
 
-  DeltaQueue(DeltaSink target, Topology topology, Network network, long startNanos) {
+  DeltaQueue(DeltaReceiver target, Topology topology, Network network, long startNanos) {
     this.target = target;
     this.topology = topology;
     this.network = network;
@@ -128,9 +128,19 @@ final class DeltaQueue implements DeltaSink {
       return true;
     }
     boolean isAccepted = positions.acceptChain(shard, chain, nowNanos);
+    boolean isJoined = positions.getReceivedTick(shard) != 0;
     // The target's history differs if it has refused a chain because of a fill.
     if (isAccepted || queuedCount.get() < MAX_QUEUED_COUNT) {
-      addUpdate(applyNanos -> target.acceptChain(shard, chain, applyNanos));
+      addUpdate(
+          applyNanos -> {
+            // A fill can link the target to a chain that has dropped the stream's last epoch.
+            // Nobody would repair its gap.
+            if (target.acceptChain(shard, chain, applyNanos)
+                && !isJoined
+                && target.getReceivedTick(shard) != 0) {
+              target.resetStream(shard);
+            }
+          });
     }
     return isAccepted;
   }

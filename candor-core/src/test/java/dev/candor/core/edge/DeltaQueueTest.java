@@ -140,6 +140,26 @@ class DeltaQueueTest {
         .containsExactly(new BroadcastMessage.SeenPosition(0, filled, 5));
   }
 
+  @Test
+  void cacheJoinsAgainWithTheStreamIfOnlyAFillLinksItToTheChain() {
+    List<EpochChain.Link> links =
+        LongStream.range(0, EpochChain.MAX_LINK_COUNT)
+            .mapToObj(
+                index -> new EpochChain.Link(16 + 8 * index, 10 + 10 * index, 10 + 10 * index))
+            .toList();
+    queue.acceptChain(0, new EpochChain(1, List.of(EPOCH, links.getFirst())), 0);
+    queue.applyUpdates(0);
+    assertThat(state.getStream(0).acceptPosition(new Position(new Lineage(1, 16, 15), 15)))
+        .isTrue();
+
+    queue.acceptChain(0, new EpochChain(1, links), 0);
+    offerDelta(links.getLast().epoch(), 1_000);
+    queue.applyUpdates(0);
+    assertThat(state.getStream(0).getReceivedTick())
+        .isEqualTo(queue.getReceivedTick(0))
+        .isEqualTo(1_000);
+  }
+
   /** Every tick writes the key. */
   private void offerDelta(long epoch, long tick) {
     offerDelta(new Lineage(1, epoch, tick), tick, 0);

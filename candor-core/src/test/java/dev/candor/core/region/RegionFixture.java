@@ -72,6 +72,9 @@ final class RegionFixture implements ShardReader, MemberView {
   PushPolicy pushPolicy = PushPolicy.RECENT;
   boolean isLeading = true;
 
+  /** A read of the store fails if it has one of these keys. */
+  final List<String> unreadableKeys = new ArrayList<>();
+
   private final List<Address> stoppedAddresses = new ArrayList<>();
   final FillService service;
   private final Map<String, List<Long>> writeTicks = new HashMap<>();
@@ -121,7 +124,12 @@ final class RegionFixture implements ShardReader, MemberView {
     EdgeFills fills =
         new EdgeFills(
             new EdgeFills.Environment(
-                peer, topology, network.connect(peer), this, _ -> detours.contains(peer.address()) ? List.of() : detours, _ -> Set.of()),
+                peer,
+                topology,
+                network.connect(peer),
+                this,
+                _ -> detours.contains(peer.address()) ? List.of() : detours,
+                _ -> Set.of()),
             state,
             cache);
     DeltaReceiver receiver = new DeltaReceiver(state, fills.getStore(), 0);
@@ -245,6 +253,10 @@ final class RegionFixture implements ShardReader, MemberView {
   public void read(List<ShardReader.Lookup> lookups, Consumer<ShardReader.Result> callback) {
     // As in a node, a poll follows the callback of each read.
     isBusy = true;
+    if (lookups.stream().map(ShardReader.Lookup::key).anyMatch(unreadableKeys::contains)) {
+      callback.accept(null);
+      return;
+    }
     callback.accept(
         new ShardReader.Result(
             getSeal(),

@@ -48,6 +48,9 @@ final class RequestQueue {
   private boolean isReading;
   private long queueingNanos;
 
+  /** How many of the first requests are from a failed batch, and are read one at a time. */
+  private int isolatedCount;
+
   /** Creates a queue that appends the answer to a request only while it {@code isValid}. */
   RequestQueue(
       LeaderContext context,
@@ -90,7 +93,9 @@ final class RequestQueue {
     long oldestTick = context.getPosition().tick() - MAX_HISTORY_TICKS;
     List<Queued> batch = new ArrayList<>();
     List<ShardReader.Lookup> lookups = new ArrayList<>();
-    while (!queue.isEmpty() && batch.size() < MAX_READ_SIZE) {
+    int maxSize = isolatedCount > 0 ? 1 : MAX_READ_SIZE;
+    while (!queue.isEmpty() && batch.size() < maxSize) {
+      isolatedCount = Math.max(0, isolatedCount - 1);
       Queued queued = queue.sequencedValues().removeFirst();
       long fromTick = selectFromTick(queued.query, oldestTick);
       queueingNanos = nowNanos - queued.arrivalNanos;
@@ -135,6 +140,11 @@ final class RequestQueue {
   private void onRead(List<Queued> batch, ShardReader.@Nullable Result result, long nowNanos) {
     isReading = false;
     if (result == null) {
+      // One damaged record fails its whole batch, and the owner would repeat them together.
+      if (batch.size() > 1) {
+        requeueRequests(batch);
+        isolatedCount = batch.size();
+      }
       return;
     }
     Map<Reporter, Map<String, Reply>> replies = new LinkedHashMap<>();
@@ -153,16 +163,17 @@ final class RequestQueue {
         context.observer().onLogEvents(region, FillObserver.LogEvent.DISCARDED_REQUEST, 1);
       }
     }
-    batch
-        .subList(result.versions().size(), batch.size())
-        .reversed()
-        .forEach(unread -> queue.putFirst(unread.subject, unread));
+    requeueRequests(batch.subList(result.versions().size(), batch.size()));
     replies.keySet().forEach(reporter -> beforeAnswer.accept(reporter, nowNanos));
     Position position = new Position(result.seal().lineage(), result.seal().tick());
     replies.forEach(
         (reporter, byKey) ->
             reporter.log.append(
                 LogRecord.Kind.ANSWER, position, createFills(reporter.log, byKey), nowNanos));
+  }
+
+  private void requeueRequests(List<Queued> requests) {
+    requests.reversed().forEach(unread -> queue.putFirst(unread.subject, unread));
   }
 
   private record Reply(FillQuery query, long cursor, List<ShardReader.StoredVersion> versions) {}
