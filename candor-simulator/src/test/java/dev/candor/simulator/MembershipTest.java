@@ -38,6 +38,20 @@ record MembershipTest(long seed) {
   }
 
   @Test
+  void partsWhoseSeedNameReachesThemselvesMergeThroughItsOtherAddresses() {
+    MembershipRegion region = new MembershipRegion(seed, 5, 1);
+    region.hosts.subList(0, 3).forEach(region::startEdge);
+    region.seeds.set(0, region.hosts.get(3).getAddress());
+    region.hosts.subList(3, 5).forEach(region::startEdge);
+    region.scheduler.runFor(10 * SECOND);
+    assertThat(region.isConverged()).isFalse();
+
+    var addresses = region.hosts.stream().map(Host::getAddress).toList();
+    region.running.values().forEach(edge -> edge.setResolvedSeeds(addresses));
+    region.assertConvergesWithin(10 * SECOND);
+  }
+
+  @Test
   void edgeWaitsForABusySeedInsteadOfServingAlone() {
     MembershipRegion region = new MembershipRegion(seed, 2, 1);
     region.startEdge(region.hosts.getFirst());

@@ -185,6 +185,15 @@ public final class Membership implements StateMachine, MemberView {
     sendGossip(List.of(createDeparture()));
   }
 
+  /**
+   * Sets the addresses of the seeds whose names have several. A name reaches only one of its edges,
+   * which may be in this edge's part of a split region.
+   */
+  public void setResolvedSeeds(List<Address> addresses) {
+    discovery.setResolvedSeeds(
+        addresses.stream().filter(address -> !address.equals(self.address())).toList());
+  }
+
   @Override
   public void onMessage(Peer sender, Message message, long nowNanos) {
     if (!(message instanceof MembershipMessage(long regionMillis, Body body))

@@ -38,6 +38,7 @@ final class SeedDiscovery {
   private final Predicate<Address> isRefusing;
   private final RandomGenerator random;
   private final Map<String, LinkedHashMap<Address, Long>> callersByRegion = new HashMap<>();
+  private List<Address> resolvedSeeds = List.of();
   private int attemptCount;
   private long joinIntervalNanos = INTERVAL_NANOS;
 
@@ -78,6 +79,10 @@ final class SeedDiscovery {
     return isFounder;
   }
 
+  void setResolvedSeeds(List<Address> addresses) {
+    resolvedSeeds = addresses;
+  }
+
   void markFounder() {
     isFounder = true;
   }
@@ -107,7 +112,9 @@ final class SeedDiscovery {
       deadlineNanos = nowNanos + joinIntervalNanos;
     } else if (random.nextInt(liveCount) == 0) {
       // The region as a whole sends one request per interval, whatever its size.
-      output.accept(seeds.get(random.nextInt(seeds.size())), new Discover());
+      List<Address> targets =
+          resolvedSeeds.isEmpty() || random.nextBoolean() ? seeds : resolvedSeeds;
+      output.accept(targets.get(random.nextInt(targets.size())), new Discover());
     }
     return deadlineNanos;
   }

@@ -23,6 +23,7 @@ import dev.candor.server.http.SharedLoop;
 import dev.candor.server.page.PageHandler;
 import dev.candor.server.status.MeshStatus;
 import dev.candor.server.transport.MeshTransport;
+import dev.candor.server.transport.SeedResolver;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -55,6 +56,7 @@ public final class EdgeServer implements ManagedNode {
   private final ReplaceableHandler handler;
   private @Nullable PageHandler pageHandler;
   private final SharedLoop sharedLoop;
+  private final SeedResolver seedResolver;
 
   private EdgeServer(NodeContext context) {
     this.context = context;
@@ -87,6 +89,10 @@ public final class EdgeServer implements ManagedNode {
     handler = new ReplaceableHandler(watchHandler);
     prepareHandlers(config.routes()).run();
     EdgeMetrics.register(context.metrics(), node, cache, context.clock());
+    seedResolver =
+        new SeedResolver(
+            topology.seeds(),
+            addresses -> transport.execute(() -> node.getMembership().setResolvedSeeds(addresses)));
   }
 
   public static EdgeServer start(NodeContext context) {
@@ -185,7 +191,9 @@ public final class EdgeServer implements ManagedNode {
   }
 
   @Override
-  public void close() {}
+  public void close() {
+    seedResolver.close();
+  }
 
   /** An edge without upstreams or CORS has no handlers for them in the way of its hits. */
   private Runnable prepareHandlers(List<RouteConfig> routes) {

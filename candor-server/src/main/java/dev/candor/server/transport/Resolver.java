@@ -45,7 +45,7 @@ final class Resolver {
       return;
     }
     var _ =
-        CompletableFuture.supplyAsync(this::lookUpAddresses, Thread::startVirtualThread)
+        CompletableFuture.supplyAsync(() -> lookUpAddresses(address), Thread::startVirtualThread)
             .thenAcceptAsync(
                 result -> {
                   if (result.isEmpty()) {
@@ -86,7 +86,8 @@ final class Resolver {
     selectedIndex++;
   }
 
-  private List<InetAddress> lookUpAddresses() {
+  /** Blocks, and returns no address if the lookup fails. */
+  static List<InetAddress> lookUpAddresses(Address address) {
     try {
       return Arrays.stream(InetAddress.getAllByName(address.host()))
           .sorted(Comparator.comparing(InetAddress::getAddress, ADDRESS_ORDER))
