@@ -80,7 +80,8 @@ public sealed interface BroadcastMessage extends Message {
    * @param isReserve whether the subscriber stands in for its region's gateways
    * @param isUnserved whether no other reserve has given this one a lease in time
    */
-  record Subscribe(long number, long sequence, boolean isReserve, boolean isUnserved, List<Cursor> cursors)
+  record Subscribe(
+      long number, long sequence, boolean isReserve, boolean isUnserved, List<Cursor> cursors)
       implements BroadcastMessage {
     private static final int TYPE = 1;
 

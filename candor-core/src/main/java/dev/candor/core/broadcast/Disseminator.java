@@ -1,6 +1,5 @@
 package dev.candor.core.broadcast;
 
-import java.util.stream.Stream;
 import dev.candor.core.causal.DeltaSink;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.lease.PeerClocks;
@@ -18,6 +17,7 @@ import dev.candor.core.wire.Lane;
 import dev.candor.core.wire.Message;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * An edge's side of dissemination: it obtains the stream of every shard for a {@link DeltaSink},
@@ -169,7 +169,13 @@ public final class Disseminator implements StateMachine {
                 probe.lane(),
                 probe.stripe(),
                 ticks,
- shards.stream().map(shard -> RepairMessage.Digest.computeAgeMillis(sink.getStampNanos(shard), nowNanos)).toList(), probe.sentNanos(),
+                shards.stream()
+                    .map(
+                        shard ->
+                            RepairMessage.Digest.computeAgeMillis(
+                                sink.getStampNanos(shard), nowNanos))
+                    .toList(),
+                probe.sentNanos(),
                 stripe.selector.getSourceRank(),
                 referrals,
                 stripe.listImpairedShards(nowNanos)));
@@ -232,7 +238,11 @@ public final class Disseminator implements StateMachine {
 
   /** Lists the upstream that yields the lease of {@code shard}, and then edges of other regions. */
   public List<Address> getDetours(int shard) {
-    return Stream.concat(upstreams.findFreshest(shard, lastPollNanos).stream(), getStripe(shard).listDetours(shard, lastPollNanos).stream()).distinct().toList();
+    return Stream.concat(
+            upstreams.findFreshest(shard, lastPollNanos).stream(),
+            getStripe(shard).listDetours(shard, lastPollNanos).stream())
+        .distinct()
+        .toList();
   }
 
   public BroadcastStatus getStatus() {

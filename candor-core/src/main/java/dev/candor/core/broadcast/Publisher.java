@@ -73,7 +73,14 @@ public final class Publisher implements StateMachine {
         network.send(
             sender.address(),
             new RepairMessage.Digest(
-                probe.lane(), shard, List.of(feed.log.getHeadTick()), List.of(RepairMessage.Digest.computeAgeMillis(stampNanos, nowNanos)), probe.sentNanos(), 0, List.of(), List.of()));
+                probe.lane(),
+                shard,
+                List.of(feed.log.getHeadTick()),
+                List.of(RepairMessage.Digest.computeAgeMillis(stampNanos, nowNanos)),
+                probe.sentNanos(),
+                0,
+                List.of(),
+                List.of()));
       }
     } else {
       relay.onMessage(sender, message, nowNanos);

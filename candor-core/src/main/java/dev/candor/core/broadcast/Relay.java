@@ -198,7 +198,8 @@ final class Relay implements StateMachine {
         other -> other.isReserve && other.peer.region().equals(peer.region());
     removeSubscribers(
         isRival.and(other -> nowNanos - other.renewedNanos > 2 * settings.renewNanos()));
-    return subscribers.values().stream().filter(isRival).count() < MAX_RESERVES || (isUnserved && subscribers.size() < MAX_SUBSCRIBERS / 2);
+    return subscribers.values().stream().filter(isRival).count() < MAX_RESERVES
+        || (isUnserved && subscribers.size() < MAX_SUBSCRIBERS / 2);
   }
 
   private void removeSubscribers(Predicate<Subscriber> condition) {

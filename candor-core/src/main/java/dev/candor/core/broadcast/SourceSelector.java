@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The edge always subscribes to its parent, or as a gateway to the other gateways. A digest that
  * shows a tick which they then fail to deliver makes it follow that digest's sender too: a peer, or
  * as a reserve gateway the origins. So does a digest that offers a later stamp for a lease that is
- * about to lapse. It stops once the parent has kept up for a hold time. No node
- * judges its own health, so a slow edge is bypassed whatever the cause.
+ * about to lapse. It stops once the parent has kept up for a hold time. No node judges its own
+ * health, so a slow edge is bypassed whatever the cause.
  */
 final class SourceSelector {
   static final int NO_SOURCE_RANK = Short.MAX_VALUE;
@@ -230,9 +230,10 @@ final class SourceSelector {
         && nowNanos - switchNanos > holdNanos
         && !keepsUp(followed, nowNanos)) {
       followPeer(peer, nowNanos);
-    } else if ((hasBetterLease && nowNanos - switchNanos > settings.renewNanos()) || (leadIndex >= 0
-        && nowNanos >= getSilenceDeadlineNanos()
-        && !hasLongGap(monitor.shards.get(leadIndex), nowNanos))) {
+    } else if ((hasBetterLease && nowNanos - switchNanos > settings.renewNanos())
+        || (leadIndex >= 0
+            && nowNanos >= getSilenceDeadlineNanos()
+            && !hasLongGap(monitor.shards.get(leadIndex), nowNanos))) {
       recordFailover(nowNanos);
       followPeer(peer, nowNanos);
     } else if (leadIndex >= 0) {
@@ -301,7 +302,8 @@ final class SourceSelector {
                 .allMatch(
                     shard ->
                         isOriginCurrent(shard, nowNanos)
-                            || parents.stream().anyMatch(parent -> isCurrent(parent, shard, nowNanos)))
+                            || parents.stream()
+                                .anyMatch(parent -> isCurrent(parent, shard, nowNanos)))
             : !parents.isEmpty() && keepsUp(parents.getFirst(), nowNanos);
     parentLagNanos = isDefaultCurrent ? parentLagNanos : nowNanos;
     followedLagNanos = keepsUp(followed, nowNanos) ? followedLagNanos : nowNanos;
@@ -321,11 +323,14 @@ final class SourceSelector {
   }
 
   private void awaitLead(Address sender, int shard, long tick, long nowNanos) {
-    awaitedLead = new Lead(sender, shard, tick, nowNanos + RESERVE_TIMEOUT_NANOS + EdgeContext.LONG_GAP_NANOS);
+    awaitedLead =
+        new Lead(
+            sender, shard, tick, nowNanos + RESERVE_TIMEOUT_NANOS + EdgeContext.LONG_GAP_NANOS);
   }
 
   private boolean isAwaited(Lead lead, long nowNanos) {
-    return (context.sink().getReceivedTick(lead.shard) < lead.tick || !hasLease(lead.shard, nowNanos))
+    return (context.sink().getReceivedTick(lead.shard) < lead.tick
+            || !hasLease(lead.shard, nowNanos))
         && (nowNanos < lead.deadlineNanos || monitor.awaitsLongGap(lead.shard, nowNanos));
   }
 

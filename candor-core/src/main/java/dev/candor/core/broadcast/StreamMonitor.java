@@ -1,9 +1,9 @@
 package dev.candor.core.broadcast;
 
-import java.util.concurrent.TimeUnit;
 import dev.candor.core.lease.Stamps;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Samples how one stripe's shards advance. Its verdicts cause probes, and never a change of
@@ -88,8 +88,9 @@ final class StreamMonitor {
   }
 
   /**
-   * Returns whether the lease is old, and a node at {@code tick} would yield a stamp that is later by
-   * more than its lead in ticks explains. Deltas can be on time while the clock samples are slow.
+   * Returns whether the lease is old, and a node at {@code tick} would yield a stamp that is later
+   * by more than its lead in ticks explains. Deltas can be on time while the clock samples are
+   * slow.
    */
   boolean isBetterLease(int shard, long tick, long offeredStampNanos, long nowNanos) {
     long stampNanos = context.sink().getStampNanos(shard);
@@ -112,8 +113,7 @@ final class StreamMonitor {
 
   /** Returns whether this edge lacks {@code tick}, and awaits no long gap that would bring it. */
   boolean lacksTick(int shard, long tick, long nowNanos) {
-    return tick > context.sink().getReceivedTick(shard)
-        && !awaitsLongGap(shard, nowNanos);
+    return tick > context.sink().getReceivedTick(shard) && !awaitsLongGap(shard, nowNanos);
   }
 
   boolean awaitsLongGap(int shard, long nowNanos) {

@@ -134,7 +134,11 @@ final class Stripe {
     if (sender.role() == Role.ORIGIN) {
       if (digest.ticks().size() == 1 && digest.stripe() < receivers.size()) {
         selector.onOriginDigest(
-            sender.address(), digest.stripe(), digest.ticks().getFirst(), digest.estimateStampNanos(0), nowNanos);
+            sender.address(),
+            digest.stripe(),
+            digest.ticks().getFirst(),
+            digest.estimateStampNanos(0),
+            nowNanos);
       }
       return;
     }
@@ -156,7 +160,9 @@ final class Stripe {
       for (int shard : isGateway() ? monitor.listLaggingShards(nowNanos) : List.<Integer>of()) {
         long tick = digest.ticks().get(shard / context.getStripeCount());
         long stampNanos = digest.estimateStampNanos(shard / context.getStripeCount());
-        if (Stamps.isFresh(stampNanos, nowNanos) && (monitor.lacksTick(shard, tick, nowNanos) || selector.isBetterLease(shard, tick, stampNanos, nowNanos))
+        if (Stamps.isFresh(stampNanos, nowNanos)
+            && (monitor.lacksTick(shard, tick, nowNanos)
+                || selector.isBetterLease(shard, tick, stampNanos, nowNanos))
             && getDetour(shard)
                 .offerContact(
                     sender.address(),
@@ -273,7 +279,8 @@ final class Stripe {
     probeNext(
         Stream.concat(
                 position.parents().stream().limit(1), (isLagging ? peers : connectedPeers).stream())
-            .toList(), nowNanos);
+            .toList(),
+        nowNanos);
   }
 
   /**
@@ -305,14 +312,16 @@ final class Stripe {
 
   private void probeNext(List<Address> addresses, long nowNanos) {
     if (!addresses.isEmpty()) {
-      sendProbe(addresses.get(Math.floorMod(roundCount, addresses.size())), Lane.DATAGRAM, nowNanos);
+      sendProbe(
+          addresses.get(Math.floorMod(roundCount, addresses.size())), Lane.DATAGRAM, nowNanos);
     }
   }
 
   private void sendProbe(Address destination, Lane lane, long nowNanos) {
     context
         .network()
-        .send(destination, new RepairMessage.Probe(lane, index, context.getStripeCount(), nowNanos));
+        .send(
+            destination, new RepairMessage.Probe(lane, index, context.getStripeCount(), nowNanos));
   }
 
   List<Integer> listImpairedShards(long nowNanos) {

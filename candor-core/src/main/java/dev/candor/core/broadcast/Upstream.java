@@ -1,11 +1,11 @@
 package dev.candor.core.broadcast;
 
-import java.util.Arrays;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
 import dev.candor.core.repair.Cursor;
 import dev.candor.core.wire.TrafficKind;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -80,7 +80,8 @@ final class Upstream {
     return stripe < sourceRanks.size() ? sourceRanks.get(stripe) : SourceSelector.NO_SOURCE_RANK;
   }
 
-  BroadcastMessage.Subscribe createSubscribe(long number, boolean isReserve, boolean isUnserved, List<Cursor> cursors) {
+  BroadcastMessage.Subscribe createSubscribe(
+      long number, boolean isReserve, boolean isUnserved, List<Cursor> cursors) {
     isAcknowledgementDue = false;
     unacknowledgedBytes = 0;
     return new BroadcastMessage.Subscribe(number, sequence, isReserve, isUnserved, cursors);

@@ -1,16 +1,16 @@
 package dev.candor.core.broadcast;
 
 import dev.candor.core.lease.Stamps;
-import java.util.Comparator;
-import java.util.Optional;
 import dev.candor.core.node.Address;
 import dev.candor.core.repair.Cursor;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes to which an edge subscribes, and its acknowledgements to them. */
@@ -145,6 +145,8 @@ final class Upstreams {
     }
     context
         .network()
-        .send(upstream.address, upstream.createSubscribe(messageCount++, isReserve, isUnserved, cursors));
+        .send(
+            upstream.address,
+            upstream.createSubscribe(messageCount++, isReserve, isUnserved, cursors));
   }
 }

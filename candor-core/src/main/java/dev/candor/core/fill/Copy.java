@@ -88,6 +88,11 @@ public record Copy(
   }
 
   @Override
+  public int estimatePayloadBytes() {
+    return fills.stream().mapToInt(Fill::estimateBytes).sum();
+  }
+
+  @Override
   public Type type() {
     return Type.COPY;
   }
@@ -106,7 +111,7 @@ public record Copy(
     writer.writeBoolean(progress.isHandoverEnd);
     position.encode(writer);
     writer.writeVarLong(minRequestTick);
-    WireWriter encoded = new WireWriter(fills.stream().mapToInt(Fill::estimateBytes).sum());
+    WireWriter encoded = new WireWriter(estimatePayloadBytes());
     Fill.encodePrefix(fills, position.tick(), Integer.MAX_VALUE, encoded);
     writer.writeVarLong(encoded.size());
     writer.writeRawBytes(encoded.getBuffer(), 0, encoded.size());

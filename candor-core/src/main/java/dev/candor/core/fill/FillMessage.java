@@ -60,7 +60,9 @@ public sealed interface FillMessage extends Message permits LogMessage, RegionMe
       case GRANT -> Grant.decode(shard, reader);
       case REQUEST -> LogMessage.Request.decode(shard, reader);
       case SEGMENT -> LogMessage.Segment.decode(shard, reader);
-      case DETOUR -> new LogMessage.Detour(Peer.decode(reader), reader.readList(Address::decode), decode(reader, false));
+      case DETOUR ->
+          new LogMessage.Detour(
+              Peer.decode(reader), reader.readList(Address::decode), decode(reader, false));
       case QUERY -> RegionMessage.Query.decode(shard, reader);
       case ANSWER -> RegionMessage.Answer.decode(shard, reader);
       case REFUSAL -> new RegionMessage.Refusal(shard, reader.readString());

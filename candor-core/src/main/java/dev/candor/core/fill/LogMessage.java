@@ -90,8 +90,8 @@ public sealed interface LogMessage extends FillMessage
   /**
    * A message from or to {@code edge}, which other edges relay.
    *
-   * @param relays the edges between {@code edge} and the leader, nearest to {@code edge} first. Each
-   *     appends itself on the way to the leader, and removes itself on the way back.
+   * @param relays the edges between {@code edge} and the leader, nearest to {@code edge} first.
+   *     Each appends itself on the way to the leader, and removes itself on the way back.
    */
   record Detour(Peer edge, List<Address> relays, FillMessage message) implements LogMessage {
     /** Allows for the levels of a tree and a chain of regions. */

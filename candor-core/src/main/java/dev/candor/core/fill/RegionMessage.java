@@ -59,6 +59,11 @@ public sealed interface RegionMessage extends FillMessage
     }
 
     @Override
+    public int estimatePayloadBytes() {
+      return fill.estimateBytes();
+    }
+
+    @Override
     public Lane lane() {
       return HEADER_BYTES + fill.estimateBytes() > Lane.MAX_DATAGRAM_BYTES
           ? Lane.FILL

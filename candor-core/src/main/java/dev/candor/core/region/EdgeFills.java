@@ -12,7 +12,6 @@ import dev.candor.core.node.Address;
 import dev.candor.core.node.MemberView;
 import dev.candor.core.node.Network;
 import dev.candor.core.node.Peer;
-import dev.candor.core.node.Role;
 import dev.candor.core.node.StateMachine;
 import dev.candor.core.node.Topology;
 import dev.candor.core.wire.Message;

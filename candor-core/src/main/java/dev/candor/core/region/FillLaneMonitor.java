@@ -57,7 +57,9 @@ final class FillLaneMonitor {
   }
 
   void sendPings(long runningNanos) {
-    checks.values().removeIf(check -> runningNanos - check.datagramNanos > PeerMonitor.LONG_SILENCE_NANOS);
+    checks
+        .values()
+        .removeIf(check -> runningNanos - check.datagramNanos > PeerMonitor.LONG_SILENCE_NANOS);
     checks.forEach(
         (peer, check) -> {
           if (runningNanos - check.sentNanos >= Report.SILENCE_NANOS) {

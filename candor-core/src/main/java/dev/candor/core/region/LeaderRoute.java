@@ -1,11 +1,11 @@
 package dev.candor.core.region;
 
 import dev.candor.core.fill.FillMessage;
-import java.util.ArrayList;
 import dev.candor.core.fill.LogMessage;
 import dev.candor.core.fill.Report;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Address;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +45,9 @@ final class LeaderRoute {
     if (message instanceof Report || message instanceof LogMessage.Request) {
       if (!relays.contains(self) && relays.size() < LogMessage.Detour.MAX_RELAY_COUNT) {
         relays.add(self);
-        context.send(context.getNextHop(message.shard()), new LogMessage.Detour(detour.edge(), relays, message));
+        context.send(
+            context.getNextHop(message.shard()),
+            new LogMessage.Detour(detour.edge(), relays, message));
       }
     } else if (relays.size() > 1) {
       relays.removeLast();
@@ -68,7 +70,8 @@ final class LeaderRoute {
   }
 
   /**
-   * Precedes each report. Tries the next detour once reports have been unanswered for longer than any usable round trip.
+   * Precedes each report. Tries the next detour once reports have been unanswered for longer than
+   * any usable round trip.
    */
   void update(long nowNanos) {
     unansweredSinceNanos = Math.min(unansweredSinceNanos, context.peers().getRunningNanos());

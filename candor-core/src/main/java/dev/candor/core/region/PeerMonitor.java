@@ -1,12 +1,12 @@
 package dev.candor.core.region;
 
-import dev.candor.core.wire.Lane;
 import dev.candor.core.fill.RegionMessage;
 import dev.candor.core.fill.Report;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.MemberView;
 import dev.candor.core.node.Network;
 import dev.candor.core.node.Peer;
+import dev.candor.core.wire.Lane;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -37,7 +37,9 @@ record RegionContext(
   }
 
   List<Address> listDetours(int shard) {
-    return environment.detours().apply(shard).stream().filter(hop -> !isOrigin(shard, hop)).toList();
+    return environment.detours().apply(shard).stream()
+        .filter(hop -> !isOrigin(shard, hop))
+        .toList();
   }
 
   /** A lease needs messages both ways, so the path of the stream also leads back to the leader. */

@@ -1,7 +1,6 @@
 package dev.candor.core.repair;
 
 import dev.candor.core.lease.Stamps;
-import java.util.concurrent.TimeUnit;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Topology;
 import dev.candor.core.wire.Lane;
@@ -12,6 +11,7 @@ import dev.candor.core.wire.TrafficKind;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** The messages with which an edge finds a node that is ahead of it. */
 public sealed interface RepairMessage extends Message {
@@ -61,18 +61,25 @@ public sealed interface RepairMessage extends Message {
 
     public Digest {
       if (ticks.size() != leaseAgesMillis.size()) {
-        throw new IllegalArgumentException("ticks has " + ticks.size() + " elements, but leaseAgesMillis has " + leaseAgesMillis.size());
+        throw new IllegalArgumentException(
+            "ticks has "
+                + ticks.size()
+                + " elements, but leaseAgesMillis has "
+                + leaseAgesMillis.size());
       }
     }
 
     /** Returns the element of {@code leaseAgesMillis} for a stamp. */
     public static int computeAgeMillis(long stampNanos, long nowNanos) {
-      return (int) TimeUnit.NANOSECONDS.toMillis(Math.clamp(nowNanos - stampNanos, 0, Stamps.LEASE_NANOS));
+      return (int)
+          TimeUnit.NANOSECONDS.toMillis(Math.clamp(nowNanos - stampNanos, 0, Stamps.LEASE_NANOS));
     }
 
     /** Estimates the stamp that the sender's stream would give the prober. It proves no lease. */
     public long estimateStampNanos(int index) {
-      return ticks.get(index) == 0 ? Stamps.NONE : echoNanos - TimeUnit.MILLISECONDS.toNanos(leaseAgesMillis.get(index));
+      return ticks.get(index) == 0
+          ? Stamps.NONE
+          : echoNanos - TimeUnit.MILLISECONDS.toNanos(leaseAgesMillis.get(index));
     }
 
     @Override
@@ -96,13 +103,15 @@ public sealed interface RepairMessage extends Message {
           new Probe(
               reader.readEnum(Lane.values()),
               reader.readVarInt(Topology.MAX_SHARD_COUNT),
-              reader.readVarInt(Topology.MAX_SHARD_COUNT), reader.readSignedVarLong());
+              reader.readVarInt(Topology.MAX_SHARD_COUNT),
+              reader.readSignedVarLong());
       case Digest.TYPE ->
           new Digest(
               reader.readEnum(Lane.values()),
               reader.readVarInt(Topology.MAX_SHARD_COUNT),
               reader.readList(WireReader::readVarLong),
- reader.readList(in -> in.readVarInt(Integer.MAX_VALUE)), reader.readSignedVarLong(),
+              reader.readList(in -> in.readVarInt(Integer.MAX_VALUE)),
+              reader.readSignedVarLong(),
               reader.readVarInt(Integer.MAX_VALUE),
               reader.readList(Address::decode),
               reader.readList(Topology::decodeShard));

@@ -55,7 +55,14 @@ class BroadcastMessageTest {
             new BroadcastMessage.Fragment(kind, tick, ErasureCode.encode(payload).getLast()),
             new RepairMessage.Probe(lane, shard, shard + 1, -tick),
             new RepairMessage.Digest(
-                lane, shard, List.of(tick, 0L), List.of(shard, 900), -tick, shard, addresses, List.of(shard)))) {
+                lane,
+                shard,
+                List.of(tick, 0L),
+                List.of(shard, 900),
+                -tick,
+                shard,
+                addresses,
+                List.of(shard)))) {
       WireWriter writer = new WireWriter();
       MessageCodec.encode(message, writer);
       assertThat(MessageCodec.decode(new WireReader(writer.toByteArray()))).isEqualTo(message);

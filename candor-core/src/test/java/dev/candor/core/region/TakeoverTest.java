@@ -1,6 +1,5 @@
 package dev.candor.core.region;
 
-import dev.candor.core.wire.Lane;
 import static dev.candor.core.region.RegionFixture.KEY;
 import static dev.candor.core.region.RegionFixture.ORIGIN;
 import static dev.candor.core.region.RegionFixture.OTHER_KEY;
@@ -17,6 +16,7 @@ import dev.candor.core.fill.RegionMessage;
 import dev.candor.core.fill.Report;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.QueuedNetwork;
+import dev.candor.core.wire.Lane;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;

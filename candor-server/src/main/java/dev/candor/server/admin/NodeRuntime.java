@@ -48,7 +48,7 @@ public final class NodeRuntime implements AutoCloseable {
   private final NodeContext context;
   private final ManagedNode node;
   private final StatusExchange statusExchange;
-  private final Watchdog watchdog;
+  private final List<Watchdog> watchdogs;
   private final @Nullable LatencyHistogram latencies;
   private @Nullable HttpServer clientPort;
   private volatile boolean draining;
@@ -62,12 +62,16 @@ public final class NodeRuntime implements AutoCloseable {
         context.self().role() == Role.EDGE
             ? new LatencyHistogram(context.metrics(), context.config().routes())
             : null;
-    watchdog =
-        new Watchdog(
-            context.transport(),
-            context.transport()::getBatchCount,
-            context.config().admin().watchdogTimeout(),
-            () -> Runtime.getRuntime().halt(WATCHDOG_EXIT_CODE));
+    watchdogs =
+        context.transport().listThreads().stream()
+            .map(
+                thread ->
+                    new Watchdog(
+                        thread.executor(),
+                        thread.batchCounter(),
+                        context.config().admin().watchdogTimeout(),
+                        () -> Runtime.getRuntime().halt(WATCHDOG_EXIT_CODE)))
+            .toList();
   }
 
   /** Reads the node's status on the mesh thread. */
@@ -83,7 +87,7 @@ public final class NodeRuntime implements AutoCloseable {
   void openPorts(NodeSecurity security, @Nullable JsonLinesFile accessLogFile) throws IOException {
     NodeConfig config = context.config();
     context.transport().registerMetrics(context.metrics());
-    ProcessMetrics.register(context.metrics(), watchdog);
+    ProcessMetrics.register(context.metrics(), watchdogs);
     CertificateMetrics.register(context.metrics(), security.getExpiries());
     AccessLog accessLog = null;
     if (accessLogFile != null) {
@@ -96,7 +100,7 @@ public final class NodeRuntime implements AutoCloseable {
     }
     context.transport().getAdmission().enableProbes(config.computePlacementFingerprint());
     context.transport().start(statusExchange);
-    resources.push(watchdog.start());
+    watchdogs.forEach(watchdog -> resources.push(watchdog.start()));
     clientPort =
         resources.push(
             HttpServer.start(
@@ -145,7 +149,7 @@ public final class NodeRuntime implements AutoCloseable {
   }
 
   boolean isHealthy() {
-    return watchdog.isResponsive();
+    return watchdogs.stream().allMatch(Watchdog::isResponsive);
   }
 
   boolean isDraining() {

@@ -43,20 +43,17 @@ public final class NodeSecurity implements AutoCloseable {
         expiries.put("security.ca_file", credentials::getIssuerExpiry);
       }
       access = resources.push(AccessControl.create(config));
-      HttpsCertificate nodeCertificate =
-          loadCertificate(security.certificateFile(), security.keyFile());
       HttpsCertificate clientCertificate =
           loadCertificate(config.http().certificateFile(), config.http().keyFile());
       if (clientCertificate != null) {
         expiries.put("http.certificate_file", clientCertificate::getExpiry);
       }
-      adminOptions = addTls(HttpOptions.createDefault(), nodeCertificate);
+      adminOptions = addTls(HttpOptions.createDefault(), credentials);
+      HttpOptions plainOptions = HttpOptions.create(config.http());
       clientOptions =
-          addTls(
-              HttpOptions.create(config.http()),
-              clientCertificate == null && config.http().tls()
-                  ? nodeCertificate
-                  : clientCertificate);
+          clientCertificate != null
+              ? plainOptions.withTls(clientCertificate::newHandler)
+              : addTls(plainOptions, config.http().tls() ? credentials : null);
     } catch (IOException | RuntimeException e) {
       resources.close();
       throw e;
@@ -96,8 +93,8 @@ public final class NodeSecurity implements AutoCloseable {
         : resources.push(HttpsCertificate.load(certificateFile, keyFile));
   }
 
-  private static HttpOptions addTls(HttpOptions options, @Nullable HttpsCertificate certificate) {
-    return certificate == null ? options : options.withTls(certificate::newHandler);
+  private static HttpOptions addTls(HttpOptions options, @Nullable Credentials credentials) {
+    return credentials == null ? options : options.withTls(credentials::newHttpsHandler);
   }
 
   private static void validateExposure(NodeConfig config) {

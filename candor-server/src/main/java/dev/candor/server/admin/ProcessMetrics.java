@@ -6,12 +6,14 @@ import com.sun.management.OperatingSystemMXBean;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.lang.management.ManagementFactory;
+import java.util.Collections;
+import java.util.List;
 
 /** Metrics of the JVM. Nodes that share a process report the same values. */
 final class ProcessMetrics {
   private ProcessMetrics() {}
 
-  static void register(PrometheusRegistry registry, Watchdog watchdog) {
+  static void register(PrometheusRegistry registry, List<Watchdog> watchdogs) {
     Runtime runtime = Runtime.getRuntime();
     CounterWithCallback.builder()
         .name("process_cpu_seconds_total")
@@ -50,6 +52,8 @@ final class ProcessMetrics {
         registry,
         "candor_mesh_thread_stall_seconds",
         "How long the mesh thread has been unresponsive.",
-        () -> watchdog.getStallDuration().toMillis() / 1e3);
+        () ->
+            Collections.max(watchdogs.stream().map(Watchdog::getStallDuration).toList()).toMillis()
+                / 1e3);
   }
 }

@@ -2,6 +2,7 @@ package dev.candor.server.admin;
 
 import dev.candor.server.config.Units;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -74,21 +75,27 @@ final class Watchdog {
             probePending = false;
           });
     } else if (CHECK_INTERVAL.multipliedBy(blockedCheckCount).compareTo(timeout) >= 0) {
-      logStall("exiting, because admin.watchdog_timeout has passed");
+      logStall("exiting, because admin.watchdog_timeout has passed")
+          .completeOnTimeout(null, CHECK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
+          .exceptionally(_ -> null)
+          .join();
       timeoutAction.run();
     } else if (missedCount == UNHEALTHY_CHECK_COUNT) {
-      logStall("/healthz fails until it responds");
+      var _ = logStall("/healthz fails until it responds");
     }
   }
 
-  private void logStall(String consequence) {
+  /** Logs on another thread, because a blocked log may be the cause of the stall. */
+  private CompletableFuture<Void> logStall(String consequence) {
     Thread thread = meshThread;
-    Throwable stack = new Throwable("stack of the mesh thread");
-    stack.setStackTrace(thread == null ? new StackTraceElement[0] : thread.getStackTrace());
-    LOGGER.error(
-        "The mesh thread has not responded for {}; {}",
-        Units.formatDuration(getStallDuration()),
-        consequence,
-        stack);
+    String duration = Units.formatDuration(getStallDuration());
+    return CompletableFuture.runAsync(
+        () -> {
+          Throwable stack = new Throwable("stack of the mesh thread");
+          stack.setStackTrace(thread == null ? new StackTraceElement[0] : thread.getStackTrace());
+          LOGGER.error(
+              "The mesh thread has not responded for {}; {}", duration, consequence, stack);
+        },
+        Thread.ofPlatform().daemon().name("watchdog-log")::start);
   }
 }

@@ -15,6 +15,8 @@ import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
@@ -38,11 +40,15 @@ public final class Credentials implements AutoCloseable {
       NodeIdentity identity,
       X509TrustManager trustManager,
       SslContext dialer,
-      SslContext acceptor) {}
+      SslContext acceptor,
+      SslContext https) {}
 
   private final FileReloader<Contexts> contexts;
 
-  private Credentials(FileReloader<Contexts> contexts) {
+  private final Set<String> requiredHosts;
+
+  private Credentials(FileReloader<Contexts> contexts, Set<String> requiredHosts) {
+    this.requiredHosts = requiredHosts;
     this.contexts = contexts;
   }
 
@@ -54,14 +60,22 @@ public final class Credentials implements AutoCloseable {
   public static Credentials load(Path certificateFile, Path keyFile, Path caFile)
       throws IOException {
     AtomicReference<@Nullable Contexts> latest = new AtomicReference<>();
+    Set<String> requiredHosts = ConcurrentHashMap.newKeySet();
     return new Credentials(
         new FileReloader<>(
             List.of(certificateFile, keyFile, caFile),
             () -> {
-              Contexts loaded = createContexts(latest.get(), certificateFile, keyFile, caFile);
+              Contexts loaded =
+                  createContexts(latest.get(), requiredHosts, certificateFile, keyFile, caFile);
               latest.set(loaded);
               return loaded;
-            }));
+            }),
+        requiredHosts);
+  }
+
+  /** Makes each later reload reject a certificate that does not name {@code host}. */
+  public void requireHost(String host) {
+    requiredHosts.add(host);
   }
 
   /** Returns a number that changes with each reload. */
@@ -87,6 +101,11 @@ public final class Credentials implements AutoCloseable {
   public SslHandler newMeshHandler(ByteBufAllocator allocator, boolean isDialer) {
     Contexts current = contexts.getValue();
     return (isDialer ? current.dialer : current.acceptor).newHandler(allocator);
+  }
+
+  /** Creates the server's end of a connection to a client or admin port. */
+  public SslHandler newHttpsHandler(ByteBufAllocator allocator) {
+    return contexts.getValue().https.newHandler(allocator);
   }
 
   /** Returns a context that presents this node's certificate and trusts only origins. */
@@ -124,7 +143,11 @@ public final class Credentials implements AutoCloseable {
   }
 
   private static Contexts createContexts(
-      @Nullable Contexts previous, Path certificateFile, Path keyFile, Path caFile)
+      @Nullable Contexts previous,
+      Set<String> requiredHosts,
+      Path certificateFile,
+      Path keyFile,
+      Path caFile)
       throws IOException, GeneralSecurityException {
     KeyMaterial material = KeyMaterial.read(certificateFile, keyFile);
     List<X509Certificate> trusted = Pem.readCertificates(caFile);
@@ -145,6 +168,13 @@ public final class Credentials implements AutoCloseable {
               + ", but this node runs as "
               + previous.identity.role());
     }
+    for (String host : requiredHosts) {
+      if (!identity.hasHost(host)) {
+        throw new IOException(
+            "%s has the hosts %s, but this origin's host is %s"
+                .formatted(certificateFile, identity.hosts(), host));
+      }
+    }
     return new Contexts(
         previous == null ? 1 : previous.generation + 1,
         material,
@@ -162,6 +192,7 @@ public final class Credentials implements AutoCloseable {
             .trustManager(trustManager)
             .clientAuth(ClientAuth.REQUIRE)
             .protocols(PROTOCOL)
-            .build());
+            .build(),
+        HttpsCertificate.createContext(material));
   }
 }

@@ -54,7 +54,7 @@ public final class HttpsCertificate implements AutoCloseable {
     context.close();
   }
 
-  private static SslContext createContext(KeyMaterial material) throws SSLException {
+  static SslContext createContext(KeyMaterial material) throws SSLException {
     return SslContextBuilder.forServer(material.key(), material.chain())
         .protocols("TLSv1.3", "TLSv1.2")
         .ciphers(Http2SecurityUtil.CIPHERS, SupportedCipherSuiteFilter.INSTANCE)

@@ -30,7 +30,7 @@ final class DatagramSession {
   int silentSweeps;
 
   volatile boolean isRenewalDue;
-  final PathProbe probe = new PathProbe();
+  final PathProbe probe;
 
   private final List<DatagramFlow> flows;
   private volatile boolean hasSent;
@@ -44,6 +44,7 @@ final class DatagramSession {
     this.remoteId = remote.sessionId();
     this.peer = peer;
     this.link = link;
+    probe = link.probe;
     flows =
         Stream.of(DatagramFlow.STREAM, DatagramFlow.WORKER)
             .map(
@@ -71,7 +72,11 @@ final class DatagramSession {
 
   void onSweep() {
     idleSweeps = hasSent || hasReceived ? 0 : idleSweeps + 1;
-    silentSweeps = hasReceived ? 0 : silentSweeps + (hasSent || silentSweeps > 0 ? 1 : 0);
+    // The peer's pings also arrive while this session sends to an outdated address.
+    silentSweeps =
+        hasReceived && !probe.isBlocked()
+            ? 0
+            : silentSweeps + (hasSent || silentSweeps > 0 ? 1 : 0);
     hasSent = false;
     hasReceived = false;
     if (isKeyExhausted) {

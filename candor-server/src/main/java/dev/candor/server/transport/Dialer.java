@@ -62,14 +62,19 @@ final class Dialer {
         Sockets.connectSocket(loop, dial.destination, dial.connection::initializeChannel)
             .addListener(
                 result -> {
-                  if (!result.isSuccess()) {
-                    if (result.cause() instanceof ConnectException
-                        && !(result.cause() instanceof ConnectTimeoutException)
-                        && !dial.link.resolver.hasUntriedAddress()) {
-                      dial.link.recordRefusal();
-                    }
-                    dial.connection.abort(MeshError.BROKEN_CONNECTION, result.cause().toString());
+                  if (!result.isSuccess() && !loop.isShuttingDown()) {
+                    // If no socket could be created, this listener runs on another thread.
+                    loop.execute(() -> abortDial(dial, result.cause()));
                   }
                 });
+  }
+
+  private static void abortDial(Dial dial, Throwable cause) {
+    if (cause instanceof ConnectException
+        && !(cause instanceof ConnectTimeoutException)
+        && !dial.link.resolver.hasUntriedAddress()) {
+      dial.link.recordRefusal();
+    }
+    dial.connection.abort(MeshError.BROKEN_CONNECTION, cause.toString());
   }
 }

@@ -27,6 +27,9 @@ final class Link {
   final Address address;
   final Resolver resolver;
 
+  /** Shared by the sessions, so that a new one does not have to discover blocked UDP again. */
+  final PathProbe probe = new PathProbe();
+
   /** Null unless fault injection is enabled. */
   final @Nullable ShapedPath path;
 

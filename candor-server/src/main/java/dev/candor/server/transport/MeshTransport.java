@@ -25,6 +25,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,6 +82,9 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
     Credentials credentials = settings.credentials();
     mesh.verifier()
         .verifyPeer(settings.self(), credentials == null ? null : credentials.getIdentity());
+    if (credentials != null && settings.self().role() == Role.ORIGIN) {
+      credentials.requireHost(settings.self().address().host());
+    }
     ChannelFuture socket =
         Sockets.bindDatagramSocket(loop, settings.bindAddress(), false, datagrams);
     awaitBind("UDP", socket);
@@ -144,6 +148,9 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
         worker != null || EdgeStream.isStreamMessage(message)
             ? DatagramFlow.STREAM
             : DatagramFlow.WORKER;
+    if (session != null && session.isRenewalDue) {
+      links.ensureConnection(link, lane);
+    }
     if (session != null && datagrams.checkBlocked(session.getFlow(flowIndex))) {
       // Across a partition no connection is established, so its heal waits for no handshake.
       Connection fallback = links.ensureConnection(link, Lane.LIVE);
@@ -154,16 +161,13 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
                 destination,
                 "UDP is blocked, so datagrams use TCP; open the mesh port for UDP in both directions");
       }
-      if (fallback.getPeer() != null && fallback.isWritable()) {
+      if ((fallback.getPeer() != null || session.probe.isConfirmed()) && fallback.isWritable()) {
         fallback.sendMessage(writer, message.trafficKind());
         return;
       }
     }
     if (session != null) {
       datagrams.sendMessage(session.getFlow(flowIndex), writer, message.trafficKind());
-      if (session.isRenewalDue) {
-        links.ensureConnection(link, lane);
-      }
       return;
     }
     Connection connection = links.ensureConnection(link, lane);
@@ -207,9 +211,15 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
     return CompletableFuture.supplyAsync(() -> task.apply(clock.readNanos()), this);
   }
 
-  /** Returns a number that rises while the mesh thread makes progress. Thread-safe. */
-  public long getBatchCount() {
-    return getMachineDriver().getBatchCount();
+  /** A thread of this node. {@code batchCounter} rises while it makes progress. */
+  public record MeshThread(Executor executor, LongSupplier batchCounter) {}
+
+  /** Lists the thread of the connections and, after {@link #splitThreads}, the other one. */
+  public List<MeshThread> listThreads() {
+    var socketThread = new MeshThread(loop, mesh.driver()::getBatchCount);
+    return worker == null
+        ? List.of(socketThread)
+        : List.of(socketThread, new MeshThread(worker.loop, worker.driver::getBatchCount));
   }
 
   /** Flushes what earlier tasks have sent, and closes the sockets. The event loop keeps running. */

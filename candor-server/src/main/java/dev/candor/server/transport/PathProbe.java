@@ -2,7 +2,7 @@ package dev.candor.server.transport;
 
 import java.util.concurrent.TimeUnit;
 
-/** Finds out whether the UDP packets of one session pass, with pings while its peer is silent. */
+/** Finds out whether the UDP packets of one link pass, with pings while its peer is silent. */
 final class PathProbe {
   private static final long PING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
   private static final int MAX_UNANSWERED_COUNT = 3;
@@ -41,6 +41,11 @@ final class PathProbe {
 
   synchronized boolean isBlocked() {
     return unansweredCount > MAX_UNANSWERED_COUNT;
+  }
+
+  /** Returns whether enough pings were lost while TCP worked, and none has been answered since. */
+  synchronized boolean isConfirmed() {
+    return isReported;
   }
 
   /**

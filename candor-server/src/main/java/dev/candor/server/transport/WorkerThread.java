@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Runs most of a node on a second thread, so that it cannot delay the stream, which stays with the
@@ -38,6 +39,9 @@ final class WorkerThread {
    */
   private static final int MAX_UNSENT_COUNT = 64;
 
+  /** Likewise their bytes. With one more message, they fit a connection's send buffer. */
+  private static final int MAX_UNSENT_BYTES = 8 << 20;
+
   private static final long REFRESH_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -47,10 +51,13 @@ final class WorkerThread {
     volatile boolean isAcknowledging = true;
     private volatile Set<Lane> fullLanes = Set.of();
     private final AtomicInteger unsentCount = new AtomicInteger();
+    private final AtomicLong unsentBytes = new AtomicLong();
     private long refreshedNanos = Stamps.NONE;
 
     boolean isWritable(Lane lane) {
-      return unsentCount.get() < MAX_UNSENT_COUNT && !fullLanes.contains(lane);
+      return unsentCount.get() < MAX_UNSENT_COUNT
+          && unsentBytes.get() < MAX_UNSENT_BYTES
+          && !fullLanes.contains(lane);
     }
   }
 
@@ -146,7 +153,9 @@ final class WorkerThread {
       return;
     }
     LinkView view = getLinkView(destination);
+    int byteCount = message.estimatePayloadBytes();
     view.unsentCount.incrementAndGet();
+    view.unsentBytes.addAndGet(byteCount);
     addSocketTask(
         () -> {
           view.unsentCount.decrementAndGet();
@@ -154,6 +163,7 @@ final class WorkerThread {
           if (!sockets.isWritable(destination, message.lane())) {
             refreshLinkView(destination, view);
           }
+          view.unsentBytes.addAndGet(-byteCount);
         });
   }
 

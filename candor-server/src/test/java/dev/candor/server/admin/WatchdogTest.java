@@ -2,13 +2,18 @@ package dev.candor.server.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.OutputStream;
+import java.io.PrintStream;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
 
+@Isolated("replaces System.err")
 class WatchdogTest {
   private final Queue<Runnable> meshTasks = new ArrayDeque<>();
   private final AtomicBoolean timedOut = new AtomicBoolean();
@@ -27,6 +32,28 @@ class WatchdogTest {
     advanceSeconds(1);
     assertThat(timedOut).isTrue();
     assertThat(meshTasks).hasSize(1);
+  }
+
+  @Test
+  void endsTheProcessWhileTheLogIsBlocked() {
+    PrintStream original = System.err;
+    CompletableFuture<Void> resumption = new CompletableFuture<>();
+    System.setErr(
+        new PrintStream(
+            new OutputStream() {
+              @Override
+              public void write(int value) {
+                resumption.join();
+              }
+            }));
+    try {
+      assertThat(CompletableFuture.runAsync(() -> advanceSeconds(11), Thread::startVirtualThread))
+          .succeedsWithin(Duration.ofSeconds(20));
+      assertThat(timedOut).isTrue();
+    } finally {
+      System.setErr(original);
+      resumption.complete(null);
+    }
   }
 
   @Test

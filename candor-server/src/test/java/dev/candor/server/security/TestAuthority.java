@@ -2,7 +2,9 @@ package dev.candor.server.security;
 
 import dev.candor.core.node.Role;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +28,17 @@ public final class TestAuthority implements AutoCloseable {
 
   public void issueFiles(String name, Role role, String host) throws IOException {
     authority.issue(name, role, List.of(host), Duration.ofDays(1), directory);
+  }
+
+  /** Overwrites the certificate and key {@code name} with {@code sourceName} of {@code source}. */
+  public void replaceFiles(String name, TestAuthority source, String sourceName)
+      throws IOException {
+    for (String extension : List.of(".crt", ".key")) {
+      Files.copy(
+          source.getFile(sourceName + extension),
+          getFile(name + extension),
+          StandardCopyOption.REPLACE_EXISTING);
+    }
   }
 
   public Credentials loadCredentials(String name, Path caFile) throws IOException {

@@ -19,18 +19,7 @@ class BlockedUdpTest {
         ServerSocket proxy =
             new ServerSocket(0, 8, InetAddress.ofLiteral(mesh.originAddress.host()))) {
       Address boundAddress = TestMesh.findFreeAddress();
-      Peer peer =
-          mesh.createPeer(Role.EDGE, new Address(boundAddress.host(), proxy.getLocalPort()));
-      MeshSettings direct = mesh.createSettings(peer, null, TestMesh.PLACEMENT_HASH);
-      TestNode firewalled =
-          mesh.startNode(
-              new MeshSettings(
-                  peer,
-                  TestMesh.toSocketAddress(boundAddress),
-                  direct.topology(),
-                  direct.placementHash(),
-                  null,
-                  direct.shaper()));
+      TestNode firewalled = startFirewalled(mesh, boundAddress, proxy);
       TestNode sender = mesh.startEdge(null);
       Thread.startVirtualThread(() -> forwardConnections(proxy, boundAddress));
       sender.establishSession(firewalled);
@@ -38,11 +27,31 @@ class BlockedUdpTest {
       sender.resendUntilReceived(firewalled, Lane.DATAGRAM, 1);
       TestNode.waitUntil(
           () -> {
-            sender.sendMessages(peer.address(), new TestMessage(Lane.DATAGRAM, 2, 0));
+            sender.sendMessages(firewalled.self.address(), new TestMessage(Lane.DATAGRAM, 2, 0));
             return sender.getErrorCount("dropped_datagram") > 0;
           });
       assertThat(firewalled.receivedIndexes).contains(1L, 2L);
+
+      // The new run's session must not lose datagrams until it has found UDP blocked too.
+      firewalled.transport.close();
+      TestNode restarted = startFirewalled(mesh, boundAddress, proxy);
+      restarted.establishSession(sender);
+      sender.sendOnceAndWait(restarted, Lane.DATAGRAM, 3);
     }
+  }
+
+  private static TestNode startFirewalled(TestMesh mesh, Address boundAddress, ServerSocket proxy)
+      throws IOException {
+    Peer peer = mesh.createPeer(Role.EDGE, new Address(boundAddress.host(), proxy.getLocalPort()));
+    MeshSettings direct = mesh.createSettings(peer, null, TestMesh.PLACEMENT_HASH);
+    return mesh.startNode(
+        new MeshSettings(
+            peer,
+            TestMesh.toSocketAddress(boundAddress),
+            direct.topology(),
+            direct.placementHash(),
+            null,
+            direct.shaper()));
   }
 
   private static void forwardConnections(ServerSocket proxy, Address target) {

@@ -3,6 +3,7 @@ package dev.candor.server.transport;
 import static dev.candor.server.transport.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.candor.core.MessageCodec;
 import dev.candor.core.node.Peer;
@@ -24,6 +25,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -163,6 +165,17 @@ class PeerAdmissionTest {
 
     assertThatThrownBy(() -> mesh.startOrigin(credentials))
         .hasMessageContaining("certificate for host 127.0.0.1");
+  }
+
+  @Test
+  void originIgnoresARenewalForAnotherHost() throws IOException {
+    Credentials credentials = authority.issueCredentials("origin", Role.ORIGIN);
+    mesh.startOrigin(credentials);
+
+    authority.issueFiles("other", Role.ORIGIN, "other.example.com");
+    authority.replaceFiles("origin", authority, "other");
+
+    await().during(Duration.ofMillis(2_500)).until(() -> credentials.getGeneration() == 1);
   }
 
   @Test

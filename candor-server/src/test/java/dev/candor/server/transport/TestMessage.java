@@ -27,6 +27,11 @@ record TestMessage(Lane lane, long index, int paddingBytes) implements Message {
   }
 
   @Override
+  public int estimatePayloadBytes() {
+    return paddingBytes;
+  }
+
+  @Override
   public void encode(WireWriter writer) {
     new RegionMessage.Query(
             0,

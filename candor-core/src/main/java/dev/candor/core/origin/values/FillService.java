@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** A leader's side of fills: one {@link RegionSlot} for each region that reports in this epoch. */
 public final class FillService implements StateMachine {

@@ -250,8 +250,7 @@ final class RegionSlot {
         .forEach(reporter -> sendGrant(reporter, Stamps.NONE, reporter.relays, nowNanos));
   }
 
-  private void sendGrant(
-      Reporter reporter, long echoNanos, List<Address> relays, long nowNanos) {
+  private void sendGrant(Reporter reporter, long echoNanos, List<Address> relays, long nowNanos) {
     reporter.grantNanos = nowNanos;
     boolean isOverloaded =
         reporter.sender.getSpareBytes(MAX_QUEUEING_NANOS) < 0

@@ -1,6 +1,5 @@
 package dev.candor.core.origin.values;
 
-import java.util.List;
 import dev.candor.core.fill.FillMessage;
 import dev.candor.core.fill.LogMessage;
 import dev.candor.core.fill.Report;
@@ -9,7 +8,7 @@ import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Network;
 import dev.candor.core.node.Peer;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
 /**
  * A leader's state for one edge that reports on a slot. Its log stays empty unless the edge owns
