@@ -132,6 +132,7 @@ class FillCodecTest {
                   fill,
                   new Fill("/k\uD83D\uDE00", fill.stored(), false),
                   new Fill("/k\uD83D\uDE01", fill.stored(), false)),
+              List.of(fill.key()),
               bits);
       case COPY_ACK -> new Copy.Ack(shard, random.nextLong(), 1, random.nextBoolean());
     };

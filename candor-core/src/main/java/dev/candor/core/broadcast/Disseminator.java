@@ -236,11 +236,15 @@ public final class Disseminator implements StateMachine {
     }
   }
 
-  /** Lists the upstream that yields the lease of {@code shard}, and then edges of other regions. */
+  /** Lists edges of other regions through which {@code shard} can be reached, best first. */
   public List<Address> getDetours(int shard) {
+    return getStripe(shard).listDetours(shard, lastPollNanos);
+  }
+
+  /** Lists the upstream that yields the lease of {@code shard}, and then the detours. */
+  public List<Address> listNextHops(int shard) {
     return Stream.concat(
-            upstreams.findFreshest(shard, lastPollNanos).stream(),
-            getStripe(shard).listDetours(shard, lastPollNanos).stream())
+            upstreams.findFreshest(shard, lastPollNanos).stream(), getDetours(shard).stream())
         .distinct()
         .toList();
   }

@@ -120,7 +120,8 @@ final class SourceSelector {
   boolean isUnserved(int shard, long nowNanos) {
     return isActingReserve
         && nowNanos - reserveStartNanos > RESERVE_TIMEOUT_NANOS
-        && context.isFarBehind(shard, nowNanos);
+        && context.isFarBehind(shard, nowNanos)
+        && !monitor.awaitsLongGap(shard, nowNanos);
   }
 
   /**
@@ -213,7 +214,11 @@ final class SourceSelector {
     for (int index = 0; index < monitor.shards.size(); index++) {
       int shard = monitor.shards.get(index);
       long stampNanos = digest.estimateStampNanos(index);
-      long tick = Stamps.isFresh(stampNanos, nowNanos) ? digest.ticks().get(index) : 0;
+      // A peer that would yield no lease must not replace one that does.
+      long tick =
+          Stamps.isFresh(stampNanos, nowNanos) || !hasLease(shard, nowNanos)
+              ? digest.ticks().get(index)
+              : 0;
       hasBetterLease |= isBetterLease(shard, tick, stampNanos, nowNanos);
       // A lease that can still be saved comes first.
       long aheadTicks =

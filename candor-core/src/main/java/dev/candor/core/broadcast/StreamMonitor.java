@@ -99,6 +99,7 @@ final class StreamMonitor {
     return isOld(stampNanos, nowNanos)
         && Stamps.isFresh(offeredStampNanos, nowNanos)
         && receivedTick > earlierTicks[shard]
+        && leadNanos < Stamps.LEASE_NANOS / 2
         && offeredStampNanos - stampNanos - MIN_GAIN_NANOS > leadNanos;
   }
 

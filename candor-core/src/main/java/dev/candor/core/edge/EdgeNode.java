@@ -167,6 +167,11 @@ public final class EdgeNode implements StateMachine {
     return fills.isHandoverComplete() && (pages == null || pages.isIdle());
   }
 
+  /** Returns a number that rises while a handover progresses. */
+  public long getHandoverProgress() {
+    return fills.getScannedCount();
+  }
+
   @Override
   public void onMessage(Peer sender, Message message, long nowNanos) {
     if (!isStreamDetached && EdgeStream.isStreamMessage(message)) {

@@ -94,7 +94,7 @@ public final class EdgeStream implements StateMachine {
     if (nowNanos >= nextPublicationNanos) {
       nextPublicationNanos = nowNanos + PeerClocks.PING_INTERVAL_NANOS;
       status = disseminator.getStatus();
-      detoursByShard = IntStream.range(0, shardCount).mapToObj(disseminator::getDetours).toList();
+      detoursByShard = IntStream.range(0, shardCount).mapToObj(disseminator::listNextHops).toList();
     }
     return deadlineNanos;
   }

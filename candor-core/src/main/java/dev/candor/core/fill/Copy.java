@@ -14,6 +14,8 @@ import java.util.List;
  * @param session the sender's time when it began to copy
  * @param minRequestTick the receiver may lack versions that its region was sent, if they were
  *     replaced at or before this tick, and so must not request them
+ * @param completedKeys keys that the receiver has asked for, of which the session now contains
+ *     every version that the sender holds
  * @param evictedKeys the hashes of keys that the sender has evicted, once in a session
  */
 public record Copy(
@@ -24,6 +26,7 @@ public record Copy(
     Position position,
     long minRequestTick,
     List<Fill> fills,
+    List<String> completedKeys,
     BitSet evictedKeys)
     implements RegionMessage {
   /** The time for which an owner delays the copy of a frequently written key. */
@@ -84,6 +87,7 @@ public record Copy(
         reader.readVarLong(),
         Fill.decodeAll(
             shard, position.tick(), reader.readSlice(reader.readVarInt(Integer.MAX_VALUE))),
+        reader.readList(WireReader::readString),
         BitSet.valueOf(reader.readBytes()));
   }
 
@@ -115,6 +119,7 @@ public record Copy(
     Fill.encodePrefix(fills, position.tick(), Integer.MAX_VALUE, encoded);
     writer.writeVarLong(encoded.size());
     writer.writeRawBytes(encoded.getBuffer(), 0, encoded.size());
+    writer.writeList(completedKeys, (key, out) -> out.writeString(key));
     writer.writeBytes(evictedKeys.toByteArray());
   }
 }

@@ -92,6 +92,7 @@ public sealed interface RegionMessage extends FillMessage
 
   /**
    * The sender has answered a read of {@code key} from a copy, so the owner renews the interest.
+   * From an owner to a former one, it asks for that key ahead of the rest of the handover.
    */
   record Interest(int shard, String key) implements RegionMessage {
     @Override

@@ -27,6 +27,7 @@ final class CacheScans {
 
   private final EntryStore store;
   private final Map<Peer, Scan> scans = new LinkedHashMap<>();
+  private long scannedCount;
 
   CacheScans(EntryStore store) {
     this.store = store;
@@ -34,6 +35,10 @@ final class CacheScans {
 
   void add(CopySender sender) {
     scans.computeIfAbsent(sender.getReceiver(), _ -> new Scan()).waiting.add(sender);
+  }
+
+  long getScannedCount() {
+    return scannedCount;
   }
 
   boolean isIdle() {
@@ -62,6 +67,7 @@ final class CacheScans {
     for (int count = 0; count < STEP_SIZE && !scan.senders.isEmpty(); count++) {
       if (scan.entries.hasNext()) {
         Entry entry = scan.entries.next();
+        scannedCount++;
         CopySender sender = scan.senders.get(entry.getShard());
         if (sender != null && !sender.add(entry)) {
           break;

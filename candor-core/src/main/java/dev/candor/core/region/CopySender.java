@@ -12,6 +12,7 @@ import dev.candor.core.wire.Lane;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 
 /**
@@ -31,6 +32,7 @@ final class CopySender {
   private static final long INTERVAL_NANOS = 2 * Report.INTERVAL_NANOS;
   private static final int MAX_COPY_BYTES = 64 << 10;
   private static final int MAX_UNACKNOWLEDGED_COUNT = 8;
+  private static final int MAX_REQUESTED_KEY_COUNT = 1_024;
 
   /** A session that falls this far behind is closed, and a new one starts from the cache. */
   private static final long MAX_QUEUED_BYTES = 16 << 20;
@@ -47,6 +49,11 @@ final class CopySender {
   private final ArrayDeque<Entry> queue = new ArrayDeque<>();
   private final ArrayDeque<Copy> unacknowledged = new ArrayDeque<>();
   private final DelayedCopies delayed = new DelayedCopies(this::add);
+
+  /** For each key that the receiver awaits, the {@link #sentCount} that covers its entries. */
+  private final LinkedHashMap<String, Long> requestedKeys = new LinkedHashMap<>();
+
+  private long sentCount;
   private long queuedBytes;
   private long nextSequence;
   private long progressNanos;
@@ -106,7 +113,10 @@ final class CopySender {
   }
 
   private boolean isBacklogged() {
-    return queuedBytes > 2 * MAX_COPY_BYTES;
+    // A leaving edge may be killed soon, so a handover fills its window.
+    return queuedBytes
+        > (purpose == Purpose.HANDOVER && slot.isLeaving ? MAX_UNACKNOWLEDGED_COUNT : 2L)
+            * MAX_COPY_BYTES;
   }
 
   /** Queues {@code entry}, and returns whether the session takes more without falling behind. */
@@ -117,6 +127,16 @@ final class CopySender {
       close();
     }
     return !isBacklogged();
+  }
+
+  /** Queues the versions of {@code key}, and then tells the receiver that there are no others. */
+  void addRequestedKey(String key) {
+    if (!requestedKeys.containsKey(key)
+        && requestedKeys.size() < MAX_REQUESTED_KEY_COUNT
+        && queuedBytes < MAX_QUEUED_BYTES / 4) {
+      context.store().listVersions(key, 0).forEach(this::add);
+      requestedKeys.put(key, sentCount + queue.size());
+    }
   }
 
   /** Queues an entry of the log, now or after a delay. */
@@ -187,6 +207,7 @@ final class CopySender {
   private boolean isCopyDue(Copy.Progress progress, long nowNanos) {
     boolean hasNews = !queue.isEmpty() || !progress.equals(sentProgress);
     return queuedBytes >= MAX_COPY_BYTES
+        || !requestedKeys.isEmpty()
         || (!isScanning && progress.isHandoverEnd() && hasNews)
         || nowNanos
             >= RegionContext.alignNanos(
@@ -199,6 +220,11 @@ final class CopySender {
     for (long endBytes = queuedBytes - maxBytes; !queue.isEmpty() && queuedBytes > endBytes; ) {
       queuedBytes -= queue.getFirst().getWeight();
       fills.add(context.createFill(queue.removeFirst()));
+    }
+    sentCount += fills.size();
+    List<String> completedKeys = new ArrayList<>();
+    while (!requestedKeys.isEmpty() && requestedKeys.sequencedValues().getFirst() <= sentCount) {
+      completedKeys.add(requestedKeys.sequencedKeySet().removeFirst());
     }
     sentProgress =
         isScanning || !queue.isEmpty()
@@ -218,6 +244,7 @@ final class CopySender {
             position,
             Math.max(slot.getMinRequestTick(), delayed.getMinRequestTick()),
             fills,
+            completedKeys,
             evictedKeys));
     context.send(receiver.address(), unacknowledged.getLast());
   }

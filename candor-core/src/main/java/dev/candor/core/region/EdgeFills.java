@@ -142,6 +142,11 @@ public final class EdgeFills implements StateMachine {
     Stream.of(slots).filter(Objects::nonNull).forEach(Slot::leave);
   }
 
+  /** Returns the entries that copies have visited, which rises while a handover progresses. */
+  public long getScannedCount() {
+    return context.scans().getScannedCount();
+  }
+
   public boolean isHandoverComplete() {
     return Stream.of(slots)
         .filter(Objects::nonNull)

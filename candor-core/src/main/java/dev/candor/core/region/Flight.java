@@ -22,6 +22,9 @@ final class Flight {
   final List<Fetcher.Callback> callbacks = new ArrayList<>(0);
   final Set<Asker> askers = new LinkedHashSet<>(0);
 
+  /** The former owners that have copied all their versions of the key to this edge. */
+  final List<Peer> copiedOwners = new ArrayList<>(0);
+
   /** The lowest number of edges that any of the fetch requests has passed. */
   int hopCount = Integer.MAX_VALUE;
 

@@ -54,7 +54,9 @@ final class FlightRouter {
     Peer target = slot.isOwner() ? context.self() : selectTarget(flight);
     if (context.self().equals(target)) {
       link.markActive(nowNanos);
-      return hasOtherRequest || !slot.mayRequest() ? Step.WAIT : requestVersion(flight, nowNanos);
+      return hasOtherRequest || !requestCopies(flight, nowNanos)
+          ? Step.WAIT
+          : requestVersion(flight, nowNanos);
     }
     flight.requestLogId = 0;
     if (target != null && flight.hopCount < MAX_HOP_COUNT) {
@@ -64,6 +66,24 @@ final class FlightRouter {
       link.markActive(nowNanos);
     }
     return Step.WAIT;
+  }
+
+  /**
+   * Returns whether this edge knows every version of the key that its region was sent. If not, it
+   * asks the former owners, whose whole copy can take minutes.
+   */
+  private boolean requestCopies(Flight flight, long nowNanos) {
+    boolean isKnown = true;
+    for (Peer former : slot.mayRequest() ? List.<Peer>of() : slot.getAwaitedOwners()) {
+      if (!flight.copiedOwners.contains(former)) {
+        context.send(
+            former.address(), new RegionMessage.Interest(slot.shard, flight.fetchRequest.key()));
+        flight.target = null;
+        flight.retryNanos = nowNanos + 2 * Report.INTERVAL_NANOS;
+        isKnown = false;
+      }
+    }
+    return isKnown;
   }
 
   /** Only a large answer may have been lost. Every edge that could be asked next is checked too. */

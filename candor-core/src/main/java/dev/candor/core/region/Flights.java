@@ -112,6 +112,15 @@ final class Flights {
     }
   }
 
+  void onKeyCopied(Peer formerOwner, String key, long nowNanos) {
+    for (Flight flight : List.copyOf(flightsByKey.getOrDefault(key, List.of()))) {
+      if (!flight.copiedOwners.contains(formerOwner)) {
+        flight.copiedOwners.add(formerOwner);
+        routeFlight(flight, nowNanos);
+      }
+    }
+  }
+
   void onRefusal(Peer sender, String key, long nowNanos) {
     for (Flight flight : List.copyOf(flightsByKey.getOrDefault(key, List.of()))) {
       if (sender.equals(flight.target)) {

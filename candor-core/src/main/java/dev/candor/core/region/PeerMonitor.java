@@ -10,6 +10,7 @@ import dev.candor.core.wire.Lane;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -32,6 +33,9 @@ final class PeerMonitor {
   /** A longer time between two polls is this edge's own pause, not a peer's silence. */
   private static final long PING_INTERVAL_NANOS = 2 * Report.INTERVAL_NANOS;
 
+  /** An edge counts as cut off once all its peers have answered slowly for this long. */
+  private static final long SLOW_PEER_NANOS = 2 * Stamps.LEASE_NANOS;
+
   private static final int MIN_SPLIT_PEER_COUNT = 3;
   private static final int MAX_PROBED_PEER_COUNT = 8;
   private static final long ANSWERED = Long.MAX_VALUE;
@@ -48,6 +52,9 @@ final class PeerMonitor {
 
     /** When the peer last answered a query or a ping, however late. */
     long answerNanos = Stamps.NONE;
+
+    /** The first of the latest answers that each took over half a lease. */
+    long slowSinceNanos = ANSWERED;
 
     /** When any message of the peer last arrived. */
     long receiptNanos = Stamps.NONE;
@@ -186,7 +193,10 @@ final class PeerMonitor {
     return members.isSuspected(peer.address()) || !members.getMembers().contains(peer);
   }
 
-  /** Pings the next members in order until one answers, and returns whether one may still do so. */
+  /**
+   * Pings the next members in order until one answers, and returns whether one may still do so in
+   * time.
+   */
   boolean checkHasPeer() {
     List<Peer> peers = members.getMembers();
     int firstIndex = peers.indexOf(self) + 1;
@@ -195,6 +205,10 @@ final class PeerMonitor {
       Peer probedPeer = peers.get((firstIndex + offset) % peers.size());
       if (!probedPeer.address().equals(self.address())) {
         watch(probedPeer);
+        if (runningNanos - SLOW_PEER_NANOS
+            > Objects.requireNonNull(probes.get(probedPeer)).slowSinceNanos) {
+          continue;
+        }
         if (!hasPeer && offset == 0 && getSilenceNanos(probedPeer) < Report.INTERVAL_NANOS) {
           return true;
         }
@@ -232,6 +246,10 @@ final class PeerMonitor {
               && ping.sentNanos() <= runningNanos) {
             roundTripNanos = runningNanos - ping.sentNanos();
             probe.echoNanos = ping.sentNanos();
+            probe.slowSinceNanos =
+                roundTripNanos < Stamps.LEASE_NANOS / 2
+                    ? ANSWERED
+                    : Math.min(probe.slowSinceNanos, runningNanos);
             probe.isReplaced = peer.bootId() != sender.bootId();
             probe.unansweredSinceNanos = probe.isReplaced ? probe.unansweredSinceNanos : ANSWERED;
           }

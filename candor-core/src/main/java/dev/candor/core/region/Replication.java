@@ -132,15 +132,28 @@ final class Replication {
     }
   }
 
-  /** Passes the values of {@code copy} to {@code installer} if it is the next of its session. */
-  void onCopy(Peer peer, Copy copy, Consumer<Fill> installer) {
+  /** Copies {@code key} to the new owner at once, unless this edge may yet be sent a version. */
+  void onKeyRequest(Peer owner, String key) {
+    CopySender session = findSender(owner);
+    if (session != null && isHandoverRequested() && link.isLogClosed()) {
+      session.addRequestedKey(key);
+    }
+  }
+
+  /**
+   * Passes the values of {@code copy} to {@code installer} if it is the next of its session, and
+   * returns whether it was.
+   */
+  boolean onCopy(Peer peer, Copy copy, Consumer<Fill> installer) {
     Session session = sessions.get(peer);
     if (session == null || session.id < copy.session()) {
       session = new Session(copy.session(), 0);
     }
-    if (session.id == copy.session()
-        && session.nextSequence == copy.sequence()
-        && slot.stream.acceptPosition(copy.position())) {
+    boolean isAccepted =
+        session.id == copy.session()
+            && session.nextSequence == copy.sequence()
+            && slot.stream.acceptPosition(copy.position());
+    if (isAccepted) {
       session = new Session(session.id, session.nextSequence + 1);
       copy.fills().forEach(installer);
       context.evictedKeys().getBits(slot.shard).or(copy.evictedKeys());
@@ -153,6 +166,7 @@ final class Replication {
     }
     context.send(
         peer.address(), new Copy.Ack(slot.shard, session.id, session.nextSequence, slot.isLeaving));
+    return isAccepted;
   }
 
   void onAck(Peer peer, Copy.Ack ack, long nowNanos) {

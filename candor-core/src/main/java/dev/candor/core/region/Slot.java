@@ -120,6 +120,10 @@ final class Slot {
         context.peers().recordAnswer(sender);
         installFill(sender, answer.fill(), false, nowNanos);
       }
+      case RegionMessage.Interest request when sender.equals(getOwner()) -> {
+        replication.onKeyRequest(sender, request.key());
+        scheduleDuties();
+      }
       case RegionMessage.Interest read -> recordRead(read.key(), nowNanos);
       case RegionMessage.Refusal refusal -> flights.onRefusal(sender, refusal.key(), nowNanos);
       case LogMessage.Segment segment ->
@@ -164,7 +168,10 @@ final class Slot {
       }
       case Copy copy -> {
         state.learnOwnership(copy.progress().ownership());
-        replication.onCopy(sender, copy, fill -> installFill(sender, fill, true, nowNanos));
+        if (replication.onCopy(sender, copy, fill -> installFill(sender, fill, true, nowNanos))
+            && copy.progress().ownership().generation() == state.getGeneration()) {
+          copy.completedKeys().forEach(key -> flights.onKeyCopied(sender, key, nowNanos));
+        }
       }
       case Copy.Ack ack -> replication.onAck(sender, ack, nowNanos);
       default -> {}

@@ -91,6 +91,10 @@ final class SlotState {
     return isOwner() ? taken : null;
   }
 
+  List<Peer> getAwaitedOwners() {
+    return awaitedOwners;
+  }
+
   boolean isAwaiting() {
     return !awaitedOwners.isEmpty();
   }

@@ -32,12 +32,16 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** Connects an {@link EdgeNode} to its cache, its transport and its HTTP handler. */
 public final class EdgeServer implements ManagedNode {
+  /** Counts from the last progress, so that a large cache is copied in full. */
   private static final long HANDOVER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final long MAX_HANDOVER_NANOS = TimeUnit.MINUTES.toNanos(10);
   private static final long HANDOVER_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private static final long RELOAD_TIMEOUT_SECONDS = 5;
@@ -181,10 +185,21 @@ public final class EdgeServer implements ManagedNode {
               node.leave(nowNanos);
               return false;
             });
-    while (System.nanoTime() - startNanos
-        < (isComplete.getNow(false) ? LINGER_NANOS : HANDOVER_TIMEOUT_NANOS)) {
+    AtomicLong progress = new AtomicLong();
+    AtomicLong progressNanos = new AtomicLong(startNanos);
+    while (isComplete.getNow(false)
+        ? System.nanoTime() - startNanos < LINGER_NANOS
+        : System.nanoTime() - progressNanos.get() < HANDOVER_TIMEOUT_NANOS) {
       if (isComplete.isDone() && !isComplete.join()) {
-        isComplete = transport.submit(nowNanos -> node.isHandoverComplete());
+        isComplete =
+            transport.submit(
+                _ -> {
+                  if (progress.getAndSet(node.getHandoverProgress()) != progress.get()
+                      && System.nanoTime() - startNanos < MAX_HANDOVER_NANOS) {
+                    progressNanos.set(System.nanoTime());
+                  }
+                  return node.isHandoverComplete();
+                });
       }
       LockSupport.parkNanos(HANDOVER_POLL_NANOS);
     }

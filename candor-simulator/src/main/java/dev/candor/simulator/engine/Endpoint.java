@@ -96,7 +96,11 @@ final class Endpoint implements Network {
   @Override
   public boolean isAcknowledging(Address address) {
     Host destination = network.findHost(address);
-    return destination != null && destination.isRunning() && isConnected(destination) && network.findFaults(host, destination).stream().noneMatch(active -> active.fault().effect() instanceof LinkFault.TcpBlackHole);
+    return destination != null
+        && destination.isRunning()
+        && isConnected(destination)
+        && network.findFaults(host, destination).stream()
+            .noneMatch(active -> active.fault().effect() instanceof LinkFault.TcpBlackHole);
   }
 
   private boolean isConnected(Host destination) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.candor.client.Version;
 import dev.candor.core.edge.EdgeSettings;
 import dev.candor.core.node.Role;
+import dev.candor.core.page.Dependency;
 import dev.candor.core.page.PageResult;
 import dev.candor.core.page.RenderOutcome;
 import dev.candor.core.page.Renderer;
@@ -77,7 +78,11 @@ class OutageReadTest {
         (ticks, _, callback) -> {
           var outcome =
               new RenderOutcome.Unshared(
-                  List.of(ticks.createDependency(findKey(1), cluster.getTopology())));
+                  List.of(
+                      new Dependency(
+                          findKey(1),
+                          new Version(1, 0, 0),
+                          ticks.toVector().getVersion(1).tick())));
           edge.getHost().scheduleTask(MILLISECOND, now -> callback.onRendered(outcome, now));
         };
 

@@ -4,11 +4,9 @@ import static dev.candor.simulator.engine.Scheduler.MILLISECOND;
 import static dev.candor.simulator.engine.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.candor.client.Version;
 import dev.candor.core.edge.EdgeSettings;
 import dev.candor.core.origin.Change;
 import dev.candor.core.origin.WriteRequest;
-import dev.candor.core.page.PurgeKeys;
 import dev.candor.core.read.ReadRequest;
 import dev.candor.core.read.ReadResult;
 import dev.candor.simulator.engine.CpuCosts;
@@ -54,7 +52,8 @@ class PartialPathTest {
   void ownerThatOnlyDatagramsReachIsBypassed() {
     startCluster(0.5, 1, 6);
     Host owner = findOwner();
-    injectBothWays(new LinkFault.TcpBlackHole(), (from, to) -> from.equals(owner) && !to.equals(origin));
+    injectBothWays(
+        new LinkFault.TcpBlackHole(), (from, to) -> from.equals(owner) && !to.equals(origin));
     assertServed(_ -> true);
   }
 
@@ -63,7 +62,9 @@ class PartialPathTest {
   void parentWithStaleStampsIsBypassed(long delayMillis) {
     startCluster(0.5, 1, 12);
     Host gateway = listGateways().getFirst();
-    injectFault(new LinkFault.Delay(delayMillis * MILLISECOND, 0), (from, to) -> to.equals(gateway) && !from.equals(origin));
+    injectFault(
+        new LinkFault.Delay(delayMillis * MILLISECOND, 0),
+        (from, to) -> to.equals(gateway) && !from.equals(origin));
     assertServed(host -> !host.equals(gateway));
   }
 
@@ -71,14 +72,18 @@ class PartialPathTest {
   void reserveReplacesGatewaysWithSlowUplinks() {
     startCluster(0.5, 1, 12);
     List<Host> gateways = listGateways();
-    injectFault(new LinkFault.Delay(SECOND, 0), (from, to) -> gateways.contains(from) && to.getRegionIndex() == 0);
+    injectFault(
+        new LinkFault.Delay(SECOND, 0),
+        (from, to) -> gateways.contains(from) && to.getRegionIndex() == 0);
     assertServed(_ -> true);
   }
 
   @Test
   void regionWithASlowUplinkTakesADetour() {
     startCluster(0.5, 1, 3);
-    injectFault(new LinkFault.Delay(SECOND, 0), (from, to) -> from.getRegionIndex() == 1 && to.equals(origin));
+    injectFault(
+        new LinkFault.Delay(SECOND, 0),
+        (from, to) -> from.getRegionIndex() == 1 && to.equals(origin));
     assertServed(_ -> true);
   }
 
@@ -88,7 +93,11 @@ class PartialPathTest {
     startCluster(distanceScale, 1, 8);
     List<Host> gateways = listGateways();
     injectBothWays(CUT, (from, to) -> gateways.contains(from) && to.getRegionIndex() == 0);
-    cluster.getNetwork().injectFault(new LinkFault((from, to) -> from.getRegionIndex() != to.getRegionIndex(), CUT), 5 * SECOND);
+    cluster
+        .getNetwork()
+        .injectFault(
+            new LinkFault((from, to) -> from.getRegionIndex() != to.getRegionIndex(), CUT),
+            5 * SECOND);
     cluster.getScheduler().runFor(5 * SECOND);
     assertServed(_ -> true);
   }
@@ -96,9 +105,24 @@ class PartialPathTest {
   @Test
   void originAdmitsMoreIsolatedEdgesThanItsLimitOfReserves() {
     startCluster(0.5, 1, 48);
-    List<Host> isolated = cluster.getEdges().subList(10, 22).stream().map(SimulatedEdge::getHost).toList();
+    List<Host> isolated =
+        cluster.getEdges().subList(10, 22).stream().map(SimulatedEdge::getHost).toList();
     injectBothWays(CUT, (from, to) -> isolated.contains(from) && !to.equals(origin));
     assertServed(isolated::contains);
+  }
+
+  @Test
+  void ownerThatIsSlowTowardItsRegionIsReplaced() {
+    startCluster(0.5, 1, 3);
+    Host owner = findOwner();
+    injectFault(
+        new LinkFault.Delay(600 * MILLISECOND, 0),
+        (from, to) -> to.equals(owner) && !from.equals(origin));
+    readNewKeys(_ -> true, 4);
+    for (int round = 0; round < 10; round++) {
+      assertThat(findOwner()).isNotEqualTo(owner);
+      assertThat(readNewKeys(host -> !host.equals(owner), 1)).isEmpty();
+    }
   }
 
   private void startCluster(double distanceScale, Integer... edgeCounts) {
@@ -124,11 +148,16 @@ class PartialPathTest {
   }
 
   private List<Host> listGateways() {
-    return listRemoteHosts(edge -> edge.getNode().getDisseminator().getStatus().stripes().getFirst().depth() == 0);
+    return listRemoteHosts(
+        edge -> edge.getNode().getDisseminator().getStatus().stripes().getFirst().depth() == 0);
   }
 
   private List<Host> listRemoteHosts(Predicate<SimulatedEdge> condition) {
-    return cluster.getEdges().stream().filter(condition).map(SimulatedEdge::getHost).filter(host -> host.getRegionIndex() == 1).toList();
+    return cluster.getEdges().stream()
+        .filter(condition)
+        .map(SimulatedEdge::getHost)
+        .filter(host -> host.getRegionIndex() == 1)
+        .toList();
   }
 
   private void injectBothWays(LinkFault.Effect effect, BiPredicate<Host, Host> selector) {
