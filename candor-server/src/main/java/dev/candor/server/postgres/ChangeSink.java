@@ -12,5 +12,5 @@ interface ChangeSink {
   void addChange(Change change) throws InterruptedException;
 
   /** Returns the content of {@code key} after the changes so far. */
-  @Nullable Change findContent(String key);
+  @Nullable Change findContent(String key) throws InterruptedException;
 }

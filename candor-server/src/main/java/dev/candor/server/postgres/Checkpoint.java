@@ -4,8 +4,10 @@ import dev.candor.core.origin.StoreKeys;
 import dev.candor.core.origin.StoreView;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +75,12 @@ record Checkpoint(
   Checkpoint withState(
       Map<String, TableSignature> newTables, WalMessage.@Nullable Begin newTransaction) {
     return new Checkpoint(source, keyPatterns, newTables, standbyNames, newTransaction);
+  }
+
+  Checkpoint withoutTables(Set<String> patterns) {
+    Map<String, TableSignature> remaining = new HashMap<>(tables);
+    remaining.keySet().removeAll(patterns);
+    return withState(remaining, transaction);
   }
 
   Checkpoint withStandbyNames(List<String> newNames) {

@@ -105,7 +105,7 @@ final class RowCopier implements ChangeSink {
   }
 
   @Override
-  public @Nullable Change findContent(String key) {
+  public @Nullable Change findContent(String key) throws InterruptedException {
     Change change = changes.get(key);
     return change != null ? change : writer.findContent(key);
   }

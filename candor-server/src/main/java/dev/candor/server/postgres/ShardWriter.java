@@ -43,10 +43,13 @@ final class ShardWriter {
   private record Pending(
       List<Change> changes, long byteCount, long commitLsn, CompletableFuture<Version> result) {}
 
+  /** {@code result} distinguishes equal changes of two writes, such as deletes of one key. */
+  private record PendingChange(Change change, CompletableFuture<Version> result) {}
+
   private final ShardLeader leader;
   private final BooleanSupplier isCancelled;
   private final Queue<Pending> pendingWrites = new ArrayDeque<>();
-  private final Map<String, Change> pendingChanges = new HashMap<>();
+  private final Map<String, PendingChange> pendingChanges = new HashMap<>();
   private long pendingBytes;
   private long durableLsn;
 
@@ -92,7 +95,7 @@ final class ShardWriter {
     tail = tail.thenCompose(_ -> result);
     long byteCount = (long) WRITE_OVERHEAD_BYTES + position.length;
     for (Change change : changes) {
-      pendingChanges.put(change.key(), change);
+      pendingChanges.put(change.key(), new PendingChange(change, tail));
       byteCount += change.estimateBytes();
     }
     pendingBytes += byteCount;
@@ -123,10 +126,12 @@ final class ShardWriter {
   }
 
   /** Returns the last submitted or stored content of {@code key}. */
-  @Nullable Change findContent(String key) {
-    Change pending = pendingChanges.get(key);
+  @Nullable Change findContent(String key) throws InterruptedException {
+    // The writer of a TableCopy may have replaced the changes of a completed write.
+    removeCompleted();
+    PendingChange pending = pendingChanges.get(key);
     if (pending != null) {
-      return pending;
+      return pending.change;
     }
     try (StoreSnapshot view = leader.log().openSnapshot()) {
       StoredRecord stored = StoredRecord.find(view, key);
@@ -251,7 +256,8 @@ final class ShardWriter {
         && (pendingBytes > MAX_PENDING_BYTES || pendingWrites.element().result.isDone())) {
       Pending write = pendingWrites.remove();
       awaitResult(write.result);
-      write.changes.forEach(change -> pendingChanges.remove(change.key(), change));
+      write.changes.forEach(
+          change -> pendingChanges.remove(change.key(), new PendingChange(change, write.result)));
       pendingBytes -= write.byteCount;
       durableLsn = Math.max(durableLsn, write.commitLsn);
     }

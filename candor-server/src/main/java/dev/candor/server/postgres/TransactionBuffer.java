@@ -9,9 +9,11 @@ import dev.candor.server.config.KeyTemplate;
 import dev.candor.server.config.PostgresConfig;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,9 @@ final class TransactionBuffer implements ChangeSink {
 
   /** Withholdings and releases, which are stored with the last part. */
   private final List<Change> finalChanges = new ArrayList<>();
+
+  /** The tables that need a copy if the session ends before the last part. */
+  private final Set<String> withheldPatterns = new HashSet<>();
 
   private final List<Runnable> sealActions = new ArrayList<>();
   private final Map<String, PostgresConfig.Table> tablesByKeyPattern = new HashMap<>();
@@ -76,6 +81,23 @@ final class TransactionBuffer implements ChangeSink {
   /** Refuses the keys of {@code table} from this transaction on, or with null serves them. */
   void setWithheld(PostgresConfig.Table table, @Nullable String reason) {
     finalChanges.add(createWithholding(table, reason));
+    if (reason != null) {
+      withheldPatterns.add(table.key().toString());
+    }
+  }
+
+  /**
+   * Seals the withholdings so far at the previous transaction's instant. The DDL that caused them
+   * returned after that transaction had committed, and may have no transaction in the stream.
+   */
+  void storeWithholdings() throws InterruptedException {
+    if (!finalChanges.isEmpty()) {
+      writer.writeChanges(
+          List.copyOf(finalChanges), List.of(), previous.withoutTables(withheldPatterns));
+      finalChanges.clear();
+      // In one tick with this transaction, they would take its instant.
+      writer.awaitSealed();
+    }
   }
 
   /** Runs {@code action}, which must not block, once this transaction is sealed. */
@@ -102,8 +124,7 @@ final class TransactionBuffer implements ChangeSink {
     }
     // After a crash these tables are copied: a replay over a stored part could take a TOAST value
     // from the wrong version of its row.
-    Map<String, TableSignature> intactTables = new HashMap<>(previous.tables());
-    intactTables.keySet().removeAll(tablesByKeyPattern.keySet());
+    withheldPatterns.addAll(tablesByKeyPattern.keySet());
     flushChanges(
         tablesByKeyPattern.values().stream()
             .map(
@@ -112,7 +133,7 @@ final class TransactionBuffer implements ChangeSink {
                         table,
                         "a large transaction of table " + table.table() + " is being stored"))
             .toList(),
-        previous.withState(intactTables, previous.transaction()));
+        previous.withoutTables(withheldPatterns));
   }
 
   @Override
@@ -162,13 +183,16 @@ final class TransactionBuffer implements ChangeSink {
   }
 
   @Override
-  public @Nullable Change findContent(String key) {
+  public @Nullable Change findContent(String key) throws InterruptedException {
     Change change = changes.get(key);
     return change != null ? change : writer.findContent(key);
   }
 
   boolean isEmpty() {
-    return changes.isEmpty() && finalChanges.isEmpty() && dependencies.isEmpty() && !isSplit;
+    return changes.isEmpty()
+        && finalChanges.isEmpty()
+        && dependencies.isEmpty()
+        && withheldPatterns.isEmpty();
   }
 
   /** Returns the new checkpoint. {@code servedTables} has the signatures by key pattern. */

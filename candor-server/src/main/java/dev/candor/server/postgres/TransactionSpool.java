@@ -90,11 +90,11 @@ final class TransactionSpool implements Closeable {
     while (messageCount > 0) {
       messageCount--;
       int xid = input.readInt();
-      byte[] message = new byte[input.readInt()];
-      input.readFully(message);
+      ByteBuffer message = ByteBuffer.allocate(input.readInt());
+      input.readFully(message.array());
       // Without an abort message, the server does not describe a relation again.
       if (xids.contains(xid) || WalDecoder.isRelation(message)) {
-        return ByteBuffer.wrap(message);
+        return message;
       }
     }
     return null;

@@ -26,8 +26,8 @@ final class WalDecoder {
     }
   }
 
-  static boolean isRelation(byte[] message) {
-    return message[0] == 'R';
+  static boolean isRelation(ByteBuffer input) {
+    return input.get(input.position()) == 'R';
   }
 
   static boolean isStreamStop(ByteBuffer input) {

@@ -3,7 +3,6 @@ package dev.candor.server.postgres;
 import dev.candor.core.lease.Stamps;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -42,7 +41,6 @@ final class WalFollower implements AutoCloseable {
   private final FenceWriter fences;
   private final MisplacedRows misplacedRows;
   private final List<FollowedTable> tables;
-  private final Map<Long, WalMessage.Relation> relationsByOid = new HashMap<>();
   private @Nullable XidSnapshot visibleXids;
   private long nextProbeNanos = System.nanoTime();
   private boolean hasRowChanges;
@@ -88,6 +86,7 @@ final class WalFollower implements AutoCloseable {
     long confirmedNanos = Stamps.NONE;
     while (true) {
       awaitVisibility(transaction);
+      transaction.storeWithholdings();
       long fenceStartNanos = readTransaction(transaction);
       pendingFenceNanos = Math.max(pendingFenceNanos, fenceStartNanos);
       if (hasUnknownDependency && !Objects.equals(orderedXids, visibleXids)) {
@@ -150,13 +149,12 @@ final class WalFollower implements AutoCloseable {
       throws SQLException, InterruptedException {
     long fenceStartNanos = Stamps.NONE;
     transaction.setExpectedCount(reader.getUnreadCount());
-    for (WalMessage message = readMessage();
+    for (WalMessage message = reader.readMessage();
         !(message instanceof WalMessage.Commit);
-        message = readMessage()) {
+        message = reader.readMessage()) {
       switch (message) {
         case WalMessage.RowChange change -> {
-          WalMessage.Relation relation =
-              Objects.requireNonNull(relationsByOid.get(change.relationOid()));
+          WalMessage.Relation relation = reader.getRelation(change.relationOid());
           for (FollowedTable table : tables) {
             table.applyRowChange(relation, change, transaction);
           }
@@ -198,22 +196,14 @@ final class WalFollower implements AutoCloseable {
           "the slot does not continue from the stored transaction at "
               + LogSequenceNumber.valueOf(stored.commitLsn()).asString());
     }
-    while (!(readMessage() instanceof WalMessage.Commit)) {
+    while (!(reader.readMessage() instanceof WalMessage.Commit)) {
       // Only its descriptions of relations are needed.
     }
   }
 
-  private WalMessage readMessage() throws SQLException {
-    WalMessage message = reader.readMessage();
-    if (message instanceof WalMessage.Relation relation) {
-      relationsByOid.put(relation.oid(), relation);
-    }
-    return message;
-  }
-
   private WalMessage.Begin readBegin() throws SQLException {
     while (true) {
-      WalMessage message = readMessage();
+      WalMessage message = reader.readMessage();
       if (message instanceof WalMessage.Begin begin) {
         return begin;
       } else if (message instanceof WalMessage.Logical logical

@@ -4,9 +4,12 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.replication.LogSequenceNumber;
 import org.postgresql.replication.PGReplicationStream;
@@ -21,15 +24,28 @@ import org.postgresql.replication.PGReplicationStream;
 final class WalReader implements AutoCloseable {
   private static final long STATUS_INTERVAL_BYTES = 8 << 20;
 
+  /** {@code arrivalIndex} counts the Relation messages that the server had sent before. */
+  private record Description(WalMessage.Relation relation, long arrivalIndex) {}
+
   private final PGReplicationStream stream;
   private final SqlConnection connection;
   private final Path spoolDirectory;
   private final Map<Integer, TransactionSpool> spoolsByXid = new HashMap<>();
 
+  /** What the server assumes this client knows in a transaction that is not streamed. */
+  private final Map<Long, Description> descriptionsByOid = new HashMap<>();
+
+  /** For each spool, its last description of each relation. */
+  private final Map<Integer, Map<Long, Description>> spooledDescriptionsByXid = new HashMap<>();
+
+  /** The descriptions that have been read from the spool of {@link #committedXid}. */
+  private final Map<Long, WalMessage.Relation> replayedRelationsByOid = new HashMap<>();
+
   /** The streamed transaction whose messages are being returned. */
   private @Nullable Integer committedXid;
 
   private long replayedBytes;
+  private long descriptionCount;
 
   WalReader(PGReplicationStream stream, SqlConnection connection, Path spoolDirectory) {
     this.connection = connection;
@@ -44,6 +60,14 @@ final class WalReader implements AutoCloseable {
     } catch (IOException e) {
       throw describeSpoolFailure(e);
     }
+  }
+
+  /** Returns the description under which the last returned change of {@code oid} was written. */
+  WalMessage.Relation getRelation(long oid) {
+    WalMessage.Relation replayed = replayedRelationsByOid.get(oid);
+    return replayed != null
+        ? replayed
+        : Objects.requireNonNull(descriptionsByOid.get(oid)).relation;
   }
 
   /** Returns how many messages of the current transaction remain, or 0 if that is unknown. */
@@ -79,8 +103,16 @@ final class WalReader implements AutoCloseable {
           if (spool != null) {
             spool.removeAborted(connection, xid);
           }
+          spooledDescriptionsByXid
+              .getOrDefault(xid, Map.of())
+              .values()
+              .forEach(this::recordDescription);
           committedXid = xid;
           return begin;
+        }
+        case WalMessage.Relation relation -> {
+          recordDescription(new Description(relation, descriptionCount++));
+          return message;
         }
         default -> {
           return message;
@@ -99,7 +131,21 @@ final class WalReader implements AutoCloseable {
         spoolsByXid.put(xid, spool);
       }
       spool.appendMessage(WalDecoder.removeXid(buffer, xid), buffer);
+      if (WalDecoder.isRelation(buffer)) {
+        var relation = (WalMessage.Relation) WalDecoder.decodeMessage(buffer);
+        spooledDescriptionsByXid
+            .computeIfAbsent(xid, _ -> new HashMap<>())
+            .put(relation.oid(), new Description(relation, descriptionCount++));
+      }
     }
+  }
+
+  /** A rollback to a savepoint releases its locks, so DDL can outdate a spooled description. */
+  private void recordDescription(Description description) {
+    descriptionsByOid.merge(
+        description.relation.oid(),
+        description,
+        BinaryOperator.maxBy(Comparator.comparingLong(Description::arrivalIndex)));
   }
 
   private WalMessage readSpooled(int xid) throws IOException, SQLException {
@@ -112,8 +158,13 @@ final class WalReader implements AutoCloseable {
         replayedBytes = 0;
         stream.forceUpdateStatus();
       }
-      return WalDecoder.decodeMessage(buffer);
+      WalMessage message = WalDecoder.decodeMessage(buffer);
+      if (message instanceof WalMessage.Relation relation) {
+        replayedRelationsByOid.put(relation.oid(), relation);
+      }
+      return message;
     }
+    replayedRelationsByOid.clear();
     discardSpool(xid);
     committedXid = null;
     return new WalMessage.Commit();
@@ -128,6 +179,7 @@ final class WalReader implements AutoCloseable {
   }
 
   private void discardSpool(int xid) {
+    spooledDescriptionsByXid.remove(xid);
     TransactionSpool spool = spoolsByXid.remove(xid);
     try {
       if (spool != null) {
