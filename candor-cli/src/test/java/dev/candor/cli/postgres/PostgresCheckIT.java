@@ -1,12 +1,14 @@
 package dev.candor.cli.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.candor.cli.Candor;
 import dev.candor.core.node.Role;
 import dev.candor.server.admin.Json;
+import dev.candor.server.config.ConfigLoader;
 import dev.candor.server.security.CertificateAuthority;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -243,6 +245,8 @@ class PostgresCheckIT {
       strings = {
         "postgres://candor:SECRET@127.0.0.1/a",
         "jdbc:postgresql://127.0.0.1?password=SECRET",
+        "jdbc:postgresql://127.0.0.1/a&user=candor&password=SECRET",
+        "jdbc:postgresql://127.0.0.1/a?user=candor;password=SECRET",
         "jdbc:postgresql://127.0.0.1:x/a?password=SECRET",
         "jdbc:postgresql://127.0.0.1/a?password=SECRET%"
       })
@@ -254,6 +258,18 @@ class PostgresCheckIT {
     Candor.Result result = Candor.run("config", "check", config);
     assertThat(result.exitCode()).isEqualTo(2);
     assertThat(result.toString()).contains("postgres.shards[0]").doesNotContain("SECRET");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"['%s']", "{url: '%s'}"})
+  void nestedUrlIsRejectedWithoutItsPassword(String format) {
+    String entry = format.formatted("jdbc:postgresql://127.0.0.1/a?password=SECRET");
+    assertThatThrownBy(
+            () ->
+                ConfigLoader.parse(
+                    "postgres:\n  shards: [" + entry + "]\n" + PostgresCluster.ITEM_SETTINGS))
+        .hasMessageContaining("postgres.shards[0]")
+        .hasMessageNotContaining("SECRET");
   }
 
   private static JsonNode runFailingCheck(Path config) throws IOException {

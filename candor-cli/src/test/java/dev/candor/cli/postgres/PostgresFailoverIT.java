@@ -7,6 +7,7 @@ import dev.candor.cli.Candor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -40,16 +41,7 @@ class PostgresFailoverIT {
     try (var primary = new PostgresServer();
         var standby = primary.createStandby()) {
       Path config = prepareDatabase(primary);
-      await("the standby's copy of the row")
-          .atMost(Duration.ofMinutes(1))
-          .ignoreExceptionsInstanceOf(SQLException.class)
-          // The division fails while the table is empty.
-          .untilAsserted(
-              () -> new TestDatabase(standby, "shard0").execute("SELECT 1 / count(*) FROM items"));
-      Files.writeString(
-          config,
-          Files.readString(config)
-              .replace("/shard0", ",127.0.0.1:" + standby.getPort() + "/shard0"));
+      listStandby(config, standby);
       try (var cluster = PostgresCluster.start(config, 1, 1)) {
         cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "old"));
         promoteAndUpdate(standby);
@@ -107,6 +99,87 @@ class PostgresFailoverIT {
         cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "old"));
       }
     }
+  }
+
+  /** An origin that cannot log in sees the same as one that is cut off from the standby. */
+  @Test
+  void listedStandbyThatDoesNotAnswerStopsTheFences() throws Exception {
+    try (var primary = new PostgresServer();
+        var standby = primary.createStandby()) {
+      Path config = prepareDatabase(primary);
+      TestDatabase database = new TestDatabase(primary, "shard0");
+      database.execute(
+          "CREATE ROLE candor LOGIN REPLICATION; ALTER TABLE items OWNER TO candor; GRANT CREATE ON DATABASE shard0 TO candor");
+      listStandby(config, standby);
+      Files.writeString(config, Files.readString(config).replace("user=postgres", "user=candor"));
+      String grant = "GRANT pg_read_all_stats TO candor;";
+      await()
+          .atMost(PostgresCluster.TIMEOUT)
+          .until(() -> database.queryText("SELECT replay_lsn FROM pg_stat_replication") != null);
+      String report = Candor.run("postgres", "check", "--config", config).stdout();
+      database.execute(grant);
+      try (var cluster = PostgresCluster.start(config, 1, 1)) {
+        cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "old"));
+        setAuthenticationMethod(standby, "reject");
+        promoteAndUpdate(standby);
+        cluster.assertRefusedAfterLease(KEY);
+        primary.killServer();
+        setAuthenticationMethod(standby, "trust");
+        cluster.assertFresh(KEY, PostgresCluster.formatItem(1, "new"));
+        // The store remembers that the silent host is the former primary.
+        cluster.nodes().getControl().killNode("origin-0");
+        new TestDatabase(standby, "shard0").execute("UPDATE items SET value = 'restarted'");
+        cluster.nodes().getControl().startNode("origin-0");
+        cluster.assertFresh(KEY, PostgresCluster.formatItem(1, "restarted"));
+      }
+      assertThat(report).contains("NOT READY", grant);
+    }
+  }
+
+  /** Such a commit is visible at once, like one whose wait the client has cancelled. */
+  @Test
+  void commitThatSkipsItsSynchronousStandbyIsServedOnlyOnceReplicated() throws Exception {
+    try (var primary = new PostgresServer("synchronous_standby_names = standby");
+        var standby = primary.createStandby();
+        var cluster = PostgresCluster.start(prepareDatabase(primary), 1, 1);
+        Connection writer = new TestDatabase(primary, "shard0").openConnection()) {
+      cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "old"));
+      standby.sendSignal("STOP");
+      TestDatabase.execute(
+          writer, "SET synchronous_commit = local; UPDATE items SET value = 'unreplicated'");
+      await()
+          .atMost(PostgresCluster.TIMEOUT)
+          .pollInterval(Duration.ofMillis(10))
+          .until(
+              () -> {
+                String body = cluster.readKey(KEY).body();
+                assertThat(body).doesNotContain("unreplicated");
+                return body.contains("postgres_unavailable");
+              });
+      standby.sendSignal("CONT");
+      cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "unreplicated"));
+    }
+  }
+
+  private static void listStandby(Path config, PostgresServer standby) throws IOException {
+    await("the standby's copy of the row")
+        .atMost(Duration.ofMinutes(1))
+        .ignoreExceptionsInstanceOf(SQLException.class)
+        // The division fails while the table is empty.
+        .untilAsserted(
+            () -> new TestDatabase(standby, "shard0").execute("SELECT 1 / count(*) FROM items"));
+    Files.writeString(
+        config,
+        Files.readString(config).replace("/shard0", ",127.0.0.1:" + standby.getPort() + "/shard0"));
+  }
+
+  private static void setAuthenticationMethod(PostgresServer server, String method)
+      throws IOException, SQLException {
+    Files.writeString(
+        server.getDataDirectory().resolve("pg_hba.conf"),
+        "host all candor 127.0.0.1/32 " + method + "\nhost all all 127.0.0.1/32 trust\n");
+    server.killServer();
+    server.startServer();
   }
 
   private Path prepareDatabase(PostgresServer primary) throws SQLException, IOException {

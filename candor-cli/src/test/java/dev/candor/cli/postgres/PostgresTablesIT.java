@@ -36,14 +36,19 @@ class PostgresTablesIT {
       """
       ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO candor;
       CREATE TYPE side AS ENUM ('buy', 'sell');
+      CREATE TYPE state AS ENUM ('failed');
       CREATE TABLE balances (id int PRIMARY KEY, amount bigint);
-      CREATE TABLE prices (id int PRIMARY KEY, amount bigint, side side);
+      CREATE TABLE prices (id int PRIMARY KEY, amount bigint, side side, state state);
       CREATE TABLE notes (id int PRIMARY KEY, listed text, unlisted text);
       CREATE TABLE busy (id int PRIMARY KEY, revision int, content text);
       ALTER TABLE busy ALTER content SET STORAGE EXTERNAL;
       CREATE TABLE trades (id int, month int, note text, PRIMARY KEY (id, month)) PARTITION BY LIST (month);
       CREATE TABLE trades_1 PARTITION OF trades FOR VALUES IN (1);
       CREATE TABLE trades_2 PARTITION OF trades FOR VALUES IN (2);
+      CREATE TABLE orders (id int, closed date, amount int, UNIQUE (id, closed)) PARTITION BY RANGE (closed);
+      CREATE TABLE open_orders PARTITION OF orders DEFAULT;
+      ALTER TABLE open_orders REPLICA IDENTITY FULL;
+      INSERT INTO orders VALUES (1, NULL, 10), (1, NULL, 20);
       INSERT INTO balances VALUES (1, 1), (2, 1);
       INSERT INTO prices VALUES (1, 1, 'buy');
       INSERT INTO trades VALUES (1, 1, 'a'), (1, 2, 'b'), (2, 1, 'c');
@@ -69,7 +74,7 @@ class PostgresTablesIT {
     database = new TestDatabase(server, "shard0");
     executeAsAdmin(SCHEMA);
     String settings =
-        Stream.of("balances", "prices", "busy", "trades", "added")
+        Stream.of("balances", "prices", "busy", "trades", "orders", "added")
             .map(table -> "    - {table: %1$s, key: '/%1$s/{id}'}\n".formatted(table))
             .collect(
                 Collectors.joining(
@@ -131,16 +136,45 @@ class PostgresTablesIT {
       value = {"sell | SELECT 1", "short | ALTER TYPE side ADD VALUE 'short'"})
   void labelThatWasRenamedAndRestoredUnobservedIsCorrected(String label, String preparation)
       throws Exception {
-    cluster.nodes().getControl().pauseNode("origin-0");
-    try {
-      executeAsAdmin(preparation);
-      executeAsAdmin("ALTER TYPE side RENAME VALUE '" + label + "' TO 'temporary'");
-      executeAsAdmin("UPDATE prices SET side = 'temporary' WHERE id = 1");
-      executeAsAdmin("ALTER TYPE side RENAME VALUE 'temporary' TO '" + label + "'");
-    } finally {
-      cluster.nodes().getControl().resumeNode("origin-0");
-    }
+    executeUnobserved(
+        preparation,
+        "ALTER TYPE side RENAME VALUE '" + label + "' TO 'temporary'",
+        "UPDATE prices SET side = 'temporary' WHERE id = 1",
+        "ALTER TYPE side RENAME VALUE 'temporary' TO '" + label + "'");
     assertRow("prices", 1);
+  }
+
+  @Test
+  void renamedLabelIsNotConfusedWithALabelOfAnotherType() throws Exception {
+    executeUnobserved(
+        "ALTER TYPE side ADD VALUE 'failed'",
+        "INSERT INTO prices VALUES (7, 1, 'failed')",
+        "ALTER TYPE side RENAME VALUE 'failed' TO 'rejected'");
+    assertRow("prices", 7);
+  }
+
+  @Test
+  void partitionThatWasEmptiedWhileDetachedLeavesNoRow() throws Exception {
+    executeUnobserved(
+        "CREATE TABLE trades_7 PARTITION OF trades FOR VALUES IN (7)",
+        "INSERT INTO trades VALUES (7, 7, 'removed')",
+        "ALTER TABLE trades DETACH PARTITION trades_7",
+        "TRUNCATE trades_7",
+        "ALTER TABLE trades ATTACH PARTITION trades_7 FOR VALUES IN (7)",
+        "INSERT INTO trades VALUES (70, 1, 'last')");
+    assertRow("trades", 70);
+    assertRow("trades", 7);
+  }
+
+  /** Needs its own handling only on version 14, which the property {@code postgres.bin} selects. */
+  @Test
+  void partitionThatWasLoadedBeforeItsAttachmentIsFollowed() throws Exception {
+    executeAsAdmin(
+        "CREATE TABLE trades_8 (LIKE trades); INSERT INTO trades_8 VALUES (8, 8, 'loaded')");
+    executeAsAdmin("ALTER TABLE trades ATTACH PARTITION trades_8 FOR VALUES IN (8)");
+    assertRow("trades", 8);
+    executeAsAdmin("UPDATE trades SET note = 'updated' WHERE id = 8");
+    assertRow("trades", 8);
   }
 
   @Test
@@ -246,8 +280,30 @@ class PostgresTablesIT {
     assertRow("trades", 2);
   }
 
+  @Test
+  void rowsWithANullPartitionColumnAreDistinct() throws Exception {
+    awaitRefusal("/orders/1", "2 rows have this key");
+    executeAsAdmin(
+        "INSERT INTO orders VALUES (1, NULL, 10); UPDATE orders SET amount = 30 WHERE amount = 20");
+    awaitRefusal("/orders/1", "3 rows have this key");
+    executeAsAdmin("DELETE FROM orders WHERE amount = 10");
+    assertRow("orders", 1);
+  }
+
   private static void executeAsAdmin(String statements) throws SQLException {
     database.execute("SET ROLE admin;" + statements);
+  }
+
+  /** Commits each of {@code transactions} while the origin cannot read the catalog. */
+  private static void executeUnobserved(String... transactions) throws SQLException {
+    cluster.nodes().getControl().pauseNode("origin-0");
+    try {
+      for (String statements : transactions) {
+        executeAsAdmin(statements);
+      }
+    } finally {
+      cluster.nodes().getControl().resumeNode("origin-0");
+    }
   }
 
   private static void applyPrintedFix(String cause) throws IOException, SQLException {

@@ -3,6 +3,7 @@ package dev.candor.server.config;
 import dev.candor.client.Keys;
 import java.time.Duration;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
 
@@ -23,6 +24,9 @@ public record PostgresConfig(
     List<String> ignoredStandbys,
     @Default("25ms") Duration fenceInterval,
     @Nullable ByteSize transactionBuffer) {
+
+  /** After a wrong separator, the password is part of a name that messages print. */
+  private static final Pattern MISPLACED_PASSWORD = Pattern.compile("(?i)(^[^?]*|=[^&]*)password=");
 
   /**
    * Maps each row of {@code table} to a key.
@@ -53,9 +57,10 @@ public record PostgresConfig(
       // The driver logs a URL whose path is malformed, including its password.
       ConfigException.require(
           url.matches("jdbc:postgresql://[^/?@]+/[^/?]*(\\?.*)?")
+              && !MISPLACED_PASSWORD.matcher(url).find()
               && Driver.parseURL(url, null) != null,
           "shards[" + shard + "]",
-          "must have the form jdbc:postgresql://HOST:PORT/DATABASE?user=NAME, with percent-encoded parameters");
+          "must have the form jdbc:postgresql://HOST:PORT/DATABASE?user=NAME&password=TEXT, with percent-encoded parameters");
       ConfigException.require(
           shards.indexOf(url) == shard,
           "shards[" + shard + "]",

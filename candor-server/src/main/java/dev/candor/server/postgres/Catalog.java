@@ -166,7 +166,7 @@ final class Catalog {
         row.getLong(5),
         JsonFormat.forType(row.getLong(6)),
         row.getBoolean(7),
-        row.getLong(6) >= FIRST_USER_OID);
+        row.getLong(6) >= FIRST_USER_OID ? row.getLong(6) : 0);
   }
 
   private static TableSchema.Types readTypes(
@@ -181,8 +181,10 @@ final class Catalog {
     return new TableSchema.Types(
         oids,
         connection.queryRows(
-            "SELECT oid, xmin::text, enumlabel FROM pg_enum WHERE enumtypid = ANY (?::oid[]) ORDER BY oid",
-            row -> new TableSchema.EnumLabel(row.getLong(1), row.getLong(2), row.getString(3)),
+            "SELECT oid, xmin::text, enumlabel, enumtypid FROM pg_enum WHERE enumtypid = ANY (?::oid[]) ORDER BY oid",
+            row ->
+                new TableSchema.EnumLabel(
+                    row.getLong(1), row.getLong(2), row.getString(3), row.getLong(4)),
             oidArray),
         connection.queryText(
             "SELECT ARRAY(SELECT a.xmin FROM pg_type t JOIN pg_attribute a ON attrelid = typrelid WHERE t.oid = ANY (?::oid[]) ORDER BY t.oid, attnum)::text",

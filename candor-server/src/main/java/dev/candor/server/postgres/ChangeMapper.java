@@ -15,25 +15,20 @@ import java.util.stream.Collectors;
  * definition of the table causes a {@link SourceException.CopyRequired}.
  */
 final class ChangeMapper {
-  private record Layout(WalMessage.Relation relation, RowMapper mapper, int[] labelIndexes) {}
+  private record Layout(
+      WalMessage.Relation relation, RowMapper mapper, Map<Integer, Set<String>> labelsByIndex) {}
 
   private final RowMapper.Context context;
   private final TableSchema table;
   private final TableSignature signature;
   private final Map<Long, TableSchema.Relation> leavesByOid = new HashMap<>();
   private final Map<Long, Layout> layoutsByOid = new HashMap<>();
-  private final Set<String> confirmedLabels;
 
   ChangeMapper(RowMapper.Context context, TableSchema table, TableSignature signature) {
     this.context = context;
     this.table = table;
     this.signature = signature;
     table.listLeaves().forEach(leaf -> leavesByOid.put(leaf.oid(), leaf));
-    confirmedLabels =
-        table.types().labels().stream()
-            .filter(label -> label.oid() <= signature.confirmed().maxLabelOid())
-            .map(TableSchema.EnumLabel::text)
-            .collect(Collectors.toSet());
   }
 
   TableSchema getTable() {
@@ -62,7 +57,7 @@ final class ChangeMapper {
       if (oldRow != null) {
         newRow.fillUnchanged(oldRow);
       }
-      requireConfirmedLabels(newRow, layout.labelIndexes);
+      requireConfirmedLabels(newRow, layout.labelsByIndex);
     }
     String newKey = newRow == null ? null : mapper.findNewKey(newRow);
     String oldKey = oldRow == null ? newKey : mapper.findOldKey(oldRow);
@@ -78,7 +73,7 @@ final class ChangeMapper {
     }
     boolean mayShareKeys = !table.partitionColumns().isEmpty();
     Change previous = null;
-    if (oldKey != null && mayShareKeys) {
+    if (oldKey != null && mayShareKeys && !change.isInsert()) {
       var rows = new SharedKey(oldKey, mapper, sink.findContent(oldKey));
       previous = rows.removeRow(Objects.requireNonNull(oldRow != null ? oldRow : newRow));
       sink.addChange(rows.toChange());
@@ -102,16 +97,42 @@ final class ChangeMapper {
   }
 
   /** A label that was added since the confirmed state may have had another name in between. */
-  private void requireConfirmedLabels(Tuple row, int[] labelIndexes) {
-    for (int index : labelIndexes) {
-      byte[] text = row.values().get(index);
-      if (text != null && !confirmedLabels.contains(new String(text, StandardCharsets.UTF_8))) {
-        throw new SourceException.CopyRequired("a row may have an enum label that was renamed");
-      }
+  private static void requireConfirmedLabels(Tuple row, Map<Integer, Set<String>> labelsByIndex) {
+    labelsByIndex.forEach(
+        (index, labels) -> {
+          byte[] text = row.values().get(index);
+          if (text != null && !labels.contains(new String(text, StandardCharsets.UTF_8))) {
+            throw new SourceException.CopyRequired("a row may have an enum label that was renamed");
+          }
+        });
+  }
+
+  /** Returns the values of {@code column} that no other label of its type can have had as name. */
+  private Set<String> listUnambiguousLabels(TableSchema.Column column) {
+    List<TableSchema.EnumLabel> labels =
+        table.types().labels().stream()
+            .filter(label -> label.typeOid() == column.userTypeOid() && !column.isArray())
+            .toList();
+    long maxOid = signature.confirmed().maxLabelOid();
+    long addedCount = labels.stream().filter(label -> label.oid() > maxOid).count();
+    return labels.stream()
+        .filter(label -> label.oid() <= maxOid || addedCount == 1)
+        .map(TableSchema.EnumLabel::text)
+        .collect(Collectors.toSet());
+  }
+
+  /** A partition that was found empty may have lost the rows of an earlier attachment. */
+  private void requireConfirmedAttachment(long leafOid) {
+    List<TableSchema.Relation> added =
+        table.listPartitionsAbove(signature.confirmed().maxPartitionOid());
+    if (added.stream().anyMatch(relation -> relation.oid() == leafOid)
+        && !added.stream().allMatch(relation -> relation.storage().isCreatedAsPartition())) {
+      throw new SourceException.CopyRequired("a row may precede the attachment of its partition");
     }
   }
 
   private Layout createLayout(WalMessage.Relation relation) {
+    requireConfirmedAttachment(relation.oid());
     List<String> names = relation.columns().stream().map(WalMessage.Column::name).toList();
     List<String> currentNames =
         Objects.requireNonNull(leavesByOid.get(relation.oid())).columnNames();
@@ -137,8 +158,9 @@ final class ChangeMapper {
         relation,
         new RowMapper(context, table, names),
         table.columns().stream()
-            .filter(column -> hasNewLabels && column.isUserDefined())
-            .mapToInt(column -> names.indexOf(column.name()))
-            .toArray());
+            .filter(column -> hasNewLabels && column.userTypeOid() != 0)
+            .collect(
+                Collectors.toMap(
+                    column -> names.indexOf(column.name()), this::listUnambiguousLabels)));
   }
 }

@@ -8,6 +8,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -15,17 +17,19 @@ import org.jspecify.annotations.Nullable;
  * What the store holds, saved atomically with each transaction of the source.
  *
  * @param keyPatterns the templates of all keys that the source may have stored
+ * @param mappingFingerprint see {@link TableMapping#computeFingerprint}; 0 in an earlier format
  * @param tables by key pattern, the tables whose stored rows are those after {@code transaction}
- * @param standbyNames see {@link StandbyMonitor#getExpectedNames}
  * @param transaction the last stored transaction; null if the store matches no point in the WAL
  */
 record Checkpoint(
     Source source,
     List<String> keyPatterns,
+    long mappingFingerprint,
     Map<String, TableSignature> tables,
-    List<String> standbyNames,
+    StandbyMonitor.Members members,
     WalMessage.@Nullable Begin transaction) {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_2_SIGNATURE_BYTES = 9 * Long.BYTES;
 
   /** What identifies a stream. After any change, the WAL does not continue the store. */
   record Source(String systemId, long timeline, long publicationOid) {
@@ -52,21 +56,26 @@ record Checkpoint(
     String systemId = reader.readString();
     if (version == 1) {
       reader.readLong(); // One hash of all tables, which a snapshot replaces with signatures.
-      return new Checkpoint(
-          new Source(systemId, 0, 0),
-          reader.readList(WireReader::readString),
-          Map.of(),
-          List.of(),
-          null);
+      return createUnpositioned(
+          new Source(systemId, 0, 0), reader.readList(WireReader::readString), List.of());
+    }
+    Source source = new Source(systemId, reader.readVarLong(), reader.readVarLong());
+    List<String> keyPatterns = reader.readList(WireReader::readString);
+    if (version == 2) {
+      // The release that wrote it could store wrong bodies, which a snapshot corrects.
+      reader.readList(
+          input -> Map.entry(input.readString(), input.readRawBytes(FORMAT_2_SIGNATURE_BYTES)));
+      return createUnpositioned(source, keyPatterns, reader.readList(WireReader::readString));
     }
     return new Checkpoint(
-        new Source(systemId, reader.readVarLong(), reader.readVarLong()),
-        reader.readList(WireReader::readString),
-        reader
-            .readList(input -> Map.entry(input.readString(), TableSignature.decode(input)))
-            .stream()
-            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
-        reader.readList(WireReader::readString),
+        source,
+        keyPatterns,
+        reader.readLong(),
+        readMap(reader, TableSignature::decode),
+        new StandbyMonitor.Members(
+            reader.readList(WireReader::readString),
+            reader.readList(WireReader::readString),
+            readMap(reader, WireReader::readString)),
         reader.readBoolean()
             ? new WalMessage.Begin(reader.readLong(), reader.readLong(), reader.readInt())
             : null);
@@ -74,7 +83,8 @@ record Checkpoint(
 
   Checkpoint withState(
       Map<String, TableSignature> newTables, WalMessage.@Nullable Begin newTransaction) {
-    return new Checkpoint(source, keyPatterns, newTables, standbyNames, newTransaction);
+    return new Checkpoint(
+        source, keyPatterns, mappingFingerprint, newTables, members, newTransaction);
   }
 
   Checkpoint withoutTables(Set<String> patterns) {
@@ -83,8 +93,12 @@ record Checkpoint(
     return withState(remaining, transaction);
   }
 
-  Checkpoint withStandbyNames(List<String> newNames) {
-    return new Checkpoint(source, keyPatterns, tables, newNames, transaction);
+  Checkpoint withMapping(List<String> newPatterns, long newFingerprint) {
+    return new Checkpoint(source, newPatterns, newFingerprint, tables, members, transaction);
+  }
+
+  Checkpoint withMembers(StandbyMonitor.Members newMembers) {
+    return new Checkpoint(source, keyPatterns, mappingFingerprint, tables, newMembers, transaction);
   }
 
   byte[] encode() {
@@ -94,13 +108,11 @@ record Checkpoint(
     writer.writeVarLong(source.timeline);
     writer.writeVarLong(source.publicationOid);
     writer.writeList(keyPatterns, (pattern, output) -> output.writeString(pattern));
-    writer.writeList(
-        List.copyOf(tables.entrySet()),
-        (entry, output) -> {
-          output.writeString(entry.getKey());
-          entry.getValue().encode(output);
-        });
-    writer.writeList(standbyNames, (name, output) -> output.writeString(name));
+    writer.writeLong(mappingFingerprint);
+    writeMap(writer, tables, TableSignature::encode);
+    writer.writeList(members.standbyNames(), (name, output) -> output.writeString(name));
+    writer.writeList(members.primaryHosts(), (host, output) -> output.writeString(host));
+    writeMap(writer, members.namesByHost(), (name, output) -> output.writeString(name));
     writer.writeBoolean(transaction != null);
     if (transaction != null) {
       writer.writeLong(transaction.commitLsn());
@@ -108,5 +120,31 @@ record Checkpoint(
       writer.writeInt(transaction.xid());
     }
     return writer.toByteArray();
+  }
+
+  private static <T> Map<String, T> readMap(WireReader reader, Function<WireReader, T> decoder) {
+    return reader.readList(input -> Map.entry(input.readString(), decoder.apply(input))).stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+  }
+
+  private static <T> void writeMap(
+      WireWriter writer, Map<String, T> map, BiConsumer<T, WireWriter> encoder) {
+    writer.writeList(
+        List.copyOf(map.entrySet()),
+        (entry, output) -> {
+          output.writeString(entry.getKey());
+          encoder.accept(entry.getValue(), output);
+        });
+  }
+
+  private static Checkpoint createUnpositioned(
+      Source source, List<String> keyPatterns, List<String> standbyNames) {
+    return new Checkpoint(
+        source,
+        keyPatterns,
+        0,
+        Map.of(),
+        StandbyMonitor.Members.NONE.withStandbyNames(standbyNames),
+        null);
   }
 }

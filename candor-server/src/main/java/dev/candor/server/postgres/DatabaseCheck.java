@@ -18,12 +18,11 @@ public final class DatabaseCheck {
 
   DatabaseCheck(SqlConnection connection, Database database, List<PostgresConfig.Table> mappings)
       throws SQLException {
-    if (connection.getMajorVersion() < 14) {
-      addShardError(
-          Finding.createError(
-              "server_version",
-              "pgoutput streams logical messages only from PostgreSQL 14",
-              "-- upgrade PostgreSQL"));
+    Finding versionError =
+        ServerCheck.findVersionError(
+            Integer.parseInt(connection.queryText("SHOW server_version_num")));
+    if (versionError != null) {
+      addShardError(versionError);
       return;
     }
     new ServerCheck(connection, findings)
@@ -58,7 +57,7 @@ public final class DatabaseCheck {
     try (SqlConnection connection = database.openConnection()) {
       List<Finding> findings =
           new DatabaseCheck(connection, database, mapping.listTables(shard)).findings;
-      StandbyMonitor.findUnlisted(connection, database, mapping.postgres())
+      StandbyMonitor.checkStandbys(connection, database, mapping.postgres())
           .ifPresent(findings::add);
       return findings;
     } catch (SQLException e) {

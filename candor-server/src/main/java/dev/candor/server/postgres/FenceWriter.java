@@ -1,8 +1,11 @@
 package dev.candor.server.postgres;
 
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import org.postgresql.util.PSQLWarning;
 
 /**
  * Commits the fences of one session: logical messages that carry their start time. Each commit
@@ -16,12 +19,21 @@ record FenceWriter(
     SourceContext context,
     SqlConnection connection,
     StandbyMonitor standbys,
+    ReplicatedCommits commits,
     String slotName,
     String prefix,
     long timeline,
     int senderPid) {
   /** Limits the fences that version requests cause. */
   private static final Duration MIN_INTERVAL = Duration.ofMillis(5);
+
+  private static final String QUERY =
+      """
+      SELECT (extract(epoch FROM clock_timestamp()) * 1000000)::int8,
+        pg_logical_emit_message(true, ?::text, ?::text) - '0/0', pg_current_xact_id()::text,
+        current_setting('synchronous_standby_names') <> ''
+      FROM pg_replication_slots WHERE active_pid = ?
+      """;
 
   /**
    * Ends the server processes that still wait for a standby to confirm the fence of an earlier
@@ -35,19 +47,21 @@ record FenceWriter(
 
   /** Ends only with an exception. */
   void writeFences() throws SQLException, InterruptedException {
-    String query =
-        formatComment(slotName)
-            + "SELECT (extract(epoch FROM clock_timestamp()) * 1000000)::int8, pg_logical_emit_message(true, ?::text, ?::text) FROM pg_replication_slots WHERE active_pid = ?";
+    String query = formatComment(slotName) + QUERY;
     DatabaseClock clock = context.authority().getDatabaseClock();
-    long intervalMicros = TimeUnit.MICROSECONDS.convert(context.config().fenceInterval());
     while (true) {
       long startNanos = context.clock().getAsLong();
       context.primaries().requireLatest(timeline);
+      commits.startFence();
       standbys.pollStandbys(connection);
+      Duration interval = context.config().fenceInterval();
+      long intervalMicros =
+          TimeUnit.MICROSECONDS.convert(
+              standbys.hasStandbys() ? PrimaryWatcher.limitPollInterval(interval) : interval);
       long sentMicros = clock.readLocalMicros();
       long databaseMicros =
           connection
-              .queryRows(query, row -> row.getLong(1), prefix, Long.toString(startNanos), senderPid)
+              .queryRows(query, this::recordResult, prefix, Long.toString(startNanos), senderPid)
               .stream()
               .findFirst()
               .orElseThrow(
@@ -62,6 +76,21 @@ record FenceWriter(
           .authority()
           .awaitFetchRequest(delay.minusNanos(context.clock().getAsLong() - startNanos));
     }
+  }
+
+  /** Returns the database's time. The driver returns {@code row} after the COMMIT. */
+  private long recordResult(ResultSet row) throws SQLException {
+    for (SQLWarning warning = row.getStatement().getWarnings();
+        warning != null;
+        warning = warning.getNextWarning()) {
+      // A cancelled wait for a standby is only a warning.
+      if (warning instanceof PSQLWarning server
+          && "SyncRepWaitForLSN".equals(server.getServerErrorMessage().getRoutine())) {
+        throw warning;
+      }
+    }
+    commits.finishFence((int) row.getLong(3), row.getBoolean(4) ? row.getLong(2) : Long.MAX_VALUE);
+    return row.getLong(1);
   }
 
   private static String formatComment(String slotName) {

@@ -26,6 +26,7 @@ final class FollowedTable {
   private String publishedReason = "";
   private String catalogHash = "";
   private long inspectionNanos;
+  private boolean needsReconnect;
 
   FollowedTable(
       SourceContext context,
@@ -50,6 +51,11 @@ final class FollowedTable {
 
   boolean isServed() {
     return mapper != null;
+  }
+
+  /** Returns whether its copy needs a new stream that starts at the last fence. */
+  boolean needsReconnect() {
+    return needsReconnect;
   }
 
   /** The table must be served. */
@@ -121,7 +127,13 @@ final class FollowedTable {
         mapper = new ChangeMapper(context.createMapperContext(), mapper.getTable(), confirmed);
       }
     } else if (copy != null && copy.isCompleteBefore(startNanos)) {
-      finishCopy(Objects.requireNonNull(copy.getBacklog()), transaction);
+      TableSchema unstreamed = copy.getUnstreamedTable();
+      if (unstreamed == null) {
+        finishCopy(Objects.requireNonNull(copy.getBacklog()), transaction);
+      } else {
+        needsReconnect = true;
+        transaction.runWhenSealed(() -> context.partitions().addTable(unstreamed));
+      }
     } else if (copy != null && !copy.getReason().equals(publishedReason)) {
       publishedReason = copy.getReason();
       transaction.setWithheld(mapping, publishedReason);
@@ -179,23 +191,22 @@ final class FollowedTable {
       if (difference != null) {
         throw new SourceException.CopyRequired(difference);
       }
-      requireNoAttachedRows(
-          table.relations().stream()
-              .skip(1)
-              .filter(relation -> relation.oid() > old.partitions().maxOid())
-              .toList());
+      requireNoAttachedRows(table.listPartitionsAbove(old.partitions().maxOid()));
       mapper =
           new ChangeMapper(
               context.createMapperContext(), table, current.withConfirmed(old.confirmed()));
       inspectionNanos = context.clock().getAsLong();
+      context.partitions().addTable(table);
     } finally {
       connection.execute("ROLLBACK");
     }
   }
 
-  private void requireNoAttachedRows(List<TableSchema.Relation> added) {
+  private void requireNoAttachedRows(List<TableSchema.Relation> added) throws SQLException {
     if (added.stream().allMatch(relation -> relation.storage().isCreatedAsPartition())) {
       return;
+    } else if (!StreamedPartitions.followsAttachments(publication.connection())) {
+      throw new SourceException.CopyRequired("a partition was attached");
     }
     boolean isEmpty;
     try {

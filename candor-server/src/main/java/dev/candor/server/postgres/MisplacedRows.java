@@ -1,7 +1,11 @@
 package dev.candor.server.postgres;
 
+import dev.candor.core.fill.Value;
 import dev.candor.core.origin.Change;
+import dev.candor.core.origin.StoreView;
+import dev.candor.core.origin.StoredRecord;
 import dev.candor.server.config.PostgresConfig;
+import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,12 +14,16 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.ToIntFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,9 +37,10 @@ import org.slf4j.LoggerFactory;
  * again. Nothing is queued durably: after a restart, an overflow or a failure, the table is
  * scanned.
  */
-final class MisplacedRows implements AutoCloseable {
+public final class MisplacedRows implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(MisplacedRows.class);
   private static final String REASON_PREFIX = "it is misplaced in the database of shard ";
+  private static final Pattern REASON_PATTERN = Pattern.compile(REASON_PREFIX + "([0-9]{1,4})");
   private static final int MAX_PENDING_COUNT = 65_536;
   private static final int MAX_MESSAGE_LENGTH = 32 << 10;
   private static final Duration SEND_INTERVAL = Duration.ofMillis(100);
@@ -41,6 +50,7 @@ final class MisplacedRows implements AutoCloseable {
   private final int ownShard;
   private final ToIntFunction<String> placement;
   private final Thread thread;
+  private final MarkerVerifier verifier;
   private final BlockingQueue<String> pendingLines = new LinkedBlockingQueue<>(MAX_PENDING_COUNT);
   private final Set<PostgresConfig.Table> tablesToScan = ConcurrentHashMap.newKeySet();
   private final Set<PostgresConfig.Table> tablesToRequest = ConcurrentHashMap.newKeySet();
@@ -56,18 +66,51 @@ final class MisplacedRows implements AutoCloseable {
     ownShard = context.node().origin().shard();
     placement = context.node().toTopology()::getShard;
     thread = Thread.ofPlatform().name("postgres-placement").daemon().unstarted(this::runRounds);
+    verifier = new MarkerVerifier(context, tablesToRequest::add);
     context.config().tables().forEach(this::exchangeKeys);
+  }
+
+  /** Returns whether {@code key} is stored only because another shard's database has its row. */
+  public static boolean isMarker(StoreView view, String key) {
+    return findHolder(view, key) != null;
+  }
+
+  /** Returns the shard that the marker of {@code key} names, or null if it has none. */
+  static @Nullable Integer findHolder(StoreView view, String key) {
+    StoredRecord stored = StoredRecord.find(view, key);
+    if (stored == null || !stored.content().contentType().equals(Value.WITHHELD_CONTENT_TYPE)) {
+      return null;
+    }
+    Matcher reason =
+        REASON_PATTERN.matcher(
+            new String(Objects.requireNonNull(stored.content().body()), StandardCharsets.UTF_8));
+    return reason.matches() ? Integer.valueOf(reason.group(1)) : null;
+  }
+
+  static void emitMessage(Database database, PostgresConfig config, String message)
+      throws SQLException {
+    try (SqlConnection connection = database.openConnection()) {
+      connection.execute("SET synchronous_commit = local");
+      connection.queryText(
+          "SELECT pg_logical_emit_message(true, ?::text, ?::text)", formatPrefix(config), message);
+    }
   }
 
   /** The slot must exist, so that it retains the answers to this session's requests. */
   void startThread() {
     if (context.config().shards().size() > 1) {
       thread.start();
+      verifier.startThreads();
     }
   }
 
   String getPrefix() {
-    return "candor.rows." + context.config().name();
+    return formatPrefix(context.config());
+  }
+
+  /** Records that the row or the marker of this shard's {@code key} was deleted. */
+  void recordDelete(String key) {
+    verifier.recordDelete(key);
   }
 
   /** Compares {@code table} with the other shards again. A copy has deleted its markers. */
@@ -90,20 +133,34 @@ final class MisplacedRows implements AutoCloseable {
   void applyMessage(String content, List<FollowedTable> tables, TransactionBuffer transaction)
       throws InterruptedException {
     List<String> lines = content.lines().filter(line -> !line.isEmpty()).toList();
+    int sender =
+        lines.isEmpty() || !lines.getFirst().matches("[0-9]{1,4}")
+            ? Integer.MAX_VALUE
+            : Integer.parseInt(lines.getFirst());
+    if (sender >= context.config().shards().size()) {
+      return; // Any role of the database can emit a message.
+    }
     for (String line : lines.stream().skip(1).toList()) {
       String key = line.substring(1);
+      PostgresConfig.Table mapping =
+          context.config().tables().stream()
+              .filter(table -> table.key().matches(key))
+              .findFirst()
+              .orElse(null);
       if (line.startsWith("?")) {
         tablesWithForeignRows.stream()
             .filter(table -> table.key().toString().equals(key))
             .forEach(tablesToScan::add);
-      } else if (context.config().tables().stream().anyMatch(table -> table.key().matches(key))
+      } else if (mapping != null
           && placement.applyAsInt(key) == ownShard
           && tables.stream().noneMatch(table -> !table.isServed() && table.hasKey(key))) {
-        Change marker = RowMapper.createMarker(key, REASON_PREFIX + lines.getFirst());
+        Change marker = RowMapper.createMarker(key, REASON_PREFIX + sender);
+        verifier.recordHolder(mapping, sender);
         Change stored = transaction.findContent(key);
         byte[] storedBody = stored == null ? null : stored.body();
         if (line.startsWith("+") && storedBody == null) {
           transaction.addChange(marker);
+          transaction.runWhenSealed(() -> verifier.recordMarker(mapping));
         } else if (line.startsWith("-") && Arrays.equals(storedBody, marker.body())) {
           transaction.addChange(Change.createDelete(key));
         }
@@ -114,6 +171,7 @@ final class MisplacedRows implements AutoCloseable {
   @Override
   public void close() {
     thread.interrupt();
+    verifier.close();
   }
 
   private void runRounds() {
@@ -153,6 +211,7 @@ final class MisplacedRows implements AutoCloseable {
       PlacementCheck.scanKeys(
           context.database(),
           table,
+          _ -> "",
           key -> {
             int shard = placement.applyAsInt(key);
             if (shard != ownShard) {
@@ -182,14 +241,16 @@ final class MisplacedRows implements AutoCloseable {
       return;
     }
     Database database = new Database(context.config(), shard);
-    try (SqlConnection connection = database.openConnection()) {
-      connection.execute("SET synchronous_commit = local");
-      connection.queryText(
-          "SELECT pg_logical_emit_message(true, ?::text, ?::text)", getPrefix(), message);
+    try {
+      emitMessage(database, context.config(), message);
     } catch (SQLException e) {
       failedShards.add(shard);
       LOGGER.warn("Cannot compare the placement of rows with {}: {}", database, e.getMessage());
     }
+  }
+
+  private static String formatPrefix(PostgresConfig config) {
+    return "candor.rows." + config.name();
   }
 
   private static List<PostgresConfig.Table> takeAll(Set<PostgresConfig.Table> tables) {

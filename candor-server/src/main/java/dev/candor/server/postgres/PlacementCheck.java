@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
@@ -114,7 +115,7 @@ final class PlacementCheck {
   /** Visits keys while {@code visitor} returns true. Returns false if the table is unreadable. */
   private boolean scanKeys(int shard, Predicate<String> visitor) {
     try {
-      return scanKeys(new Database(mapping.postgres(), shard), table, visitor);
+      return scanKeys(new Database(mapping.postgres(), shard), table, _ -> "", visitor);
     } catch (SQLException e) {
       if (Finding.selectErrors(findings.get(shard)).isEmpty()
           && mapping.listTables(shard).contains(table)) {
@@ -134,7 +135,11 @@ final class PlacementCheck {
    * Visits keys while {@code visitor} returns true. Returns false if the table lacks its key
    * columns.
    */
-  static boolean scanKeys(Database database, PostgresConfig.Table table, Predicate<String> visitor)
+  static boolean scanKeys(
+      Database database,
+      PostgresConfig.Table table,
+      Function<TableSchema, String> whereClause,
+      Predicate<String> visitor)
       throws SQLException {
     List<String> keyColumns = table.key().getVariables();
     try (SqlConnection connection = database.openConnection()) {
@@ -144,7 +149,7 @@ final class PlacementCheck {
       }
       var mapper =
           new RowMapper(new RowMapper.Context(0, _ -> 0, (_, _) -> {}), schema, keyColumns);
-      CopyOut copy = RowCopier.startCopy(connection, schema, keyColumns, "");
+      CopyOut copy = RowCopier.startCopy(connection, schema, keyColumns, whereClause.apply(schema));
       for (byte[] line = copy.readFromCopy(); line != null; line = copy.readFromCopy()) {
         String key = mapper.findNewKey(Tuple.parseCopyLine(line));
         if (key != null && !visitor.test(key)) {

@@ -45,8 +45,8 @@ public final class PostgresSource implements AutoCloseable {
     config = Objects.requireNonNull(node.postgres());
     database = new Database(config, node.origin().shard());
     this.clusterId = clusterId;
-    primaries = new PrimaryWatcher(database, config.fenceInterval());
     clock = leaseClock::readNanos;
+    primaries = new PrimaryWatcher(database, config.fenceInterval(), clock);
     status = new SourceStatus(database, clock, metrics);
     GaugeWithCallback.builder()
         .name("candor_postgres_fence_age_seconds")
@@ -85,7 +85,16 @@ public final class PostgresSource implements AutoCloseable {
     SessionLoop loop =
         new SessionLoop(
             new SourceContext(
-                node, config, database, primaries, clock, clusterId, leader, authority, status),
+                node,
+                config,
+                database,
+                primaries,
+                clock,
+                clusterId,
+                leader,
+                authority,
+                new StreamedPartitions(),
+                status),
             lastLoop);
     lastLoop = loop;
     loop.startThread();

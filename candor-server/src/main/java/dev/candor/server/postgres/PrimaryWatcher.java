@@ -4,32 +4,70 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Polls every host of a URL that lists several. After a failover the old primary may still accept
  * commits, so the true one is the one on the highest timeline. Thread-safe.
  */
 final class PrimaryWatcher implements AutoCloseable {
-  private static final long UNREACHABLE = -1;
   private static final long STANDBY = 0;
-  private static final long STREAMING_STANDBY = -2;
   private static final Duration RECONNECT_DELAY = Duration.ofMillis(250);
+  private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(100);
 
-  private static final String TIMELINE_QUERY =
-      "SELECT CASE WHEN pg_is_in_recovery() THEN (SELECT (-2 * count(*))::text FROM pg_stat_wal_receiver) ELSE left(pg_walfile_name(pg_current_wal_lsn()), 8) END";
+  private static final String SERVER_QUERY =
+      """
+      SELECT CASE WHEN pg_is_in_recovery() THEN '0' ELSE left(pg_walfile_name(pg_current_wal_lsn()), 8) END,
+        extract(epoch FROM pg_postmaster_start_time())::text,
+        (SELECT coalesce(substring(conninfo FROM ' application_name=(.*) fallback_application_name='),
+            nullif(current_setting('cluster_name'), ''), 'walreceiver')
+          FROM pg_stat_wal_receiver WHERE conninfo IS NOT NULL)
+      """;
+
+  /**
+   * A running server.
+   *
+   * @param timeline {@link #STANDBY} during recovery
+   * @param startTime equal for two hosts that lead to one server
+   * @param standbyName the {@code application_name} of its WAL receiver, if it has one
+   */
+  record Server(long timeline, String startTime, @Nullable String standbyName) {
+    static Server query(SqlConnection connection) throws SQLException {
+      return connection
+          .queryRows(
+              SERVER_QUERY,
+              row ->
+                  new Server(
+                      Long.parseLong(row.getString(1), 16), row.getString(2), row.getString(3)))
+          .getFirst();
+    }
+
+    /** Returns whether it can have commits that supersede those of {@code primary}. */
+    boolean mayReplace(Server primary) {
+      return timeline >= primary.timeline && !equals(primary);
+    }
+  }
+
+  /** The result of a query that was sent after {@code sentNanos}. */
+  private record Answer(Server server, long sentNanos) {}
 
   private final Database database;
   private final List<String> hosts;
-  private final Map<String, Long> timelinesByHost = new ConcurrentHashMap<>();
+  private final LongSupplier clock;
+  private final Map<String, Answer> lastAnswersByHost = new ConcurrentHashMap<>();
+  private final Map<String, Boolean> reachabilityByHost = new ConcurrentHashMap<>();
   private final AtomicLong highestTimeline = new AtomicLong();
   private final List<Thread> threads = new ArrayList<>();
 
-  PrimaryWatcher(Database database, Duration interval) {
+  PrimaryWatcher(Database database, Duration fenceInterval, LongSupplier clock) {
     this.database = database;
+    this.clock = clock;
     hosts = database.listHosts().size() == 1 ? List.of() : database.listHosts();
     hosts.forEach(
         host ->
@@ -37,7 +75,16 @@ final class PrimaryWatcher implements AutoCloseable {
                 Thread.ofPlatform()
                     .name("postgres-watch")
                     .daemon()
-                    .start(() -> watchHost(host, interval))));
+                    .start(() -> watchHost(host, limitPollInterval(fenceInterval)))));
+  }
+
+  /** A fence counts only after a later poll, and its lease runs meanwhile. */
+  static Duration limitPollInterval(Duration fenceInterval) {
+    return Collections.min(List.of(fenceInterval, MAX_POLL_INTERVAL));
+  }
+
+  boolean hasHosts() {
+    return !hosts.isEmpty();
   }
 
   /** Makes later connections go to the primary. The store has rows of {@code storedTimeline}. */
@@ -45,26 +92,61 @@ final class PrimaryWatcher implements AutoCloseable {
     if (hosts.isEmpty()) {
       return;
     }
-    while (timelinesByHost.size() < hosts.size()) {
+    while (reachabilityByHost.size() < hosts.size()) {
       Thread.sleep(RECONNECT_DELAY.dividedBy(10));
     }
-    Map<String, Long> timelines = Map.copyOf(timelinesByHost);
-    Map.Entry<String, Long> best =
-        Collections.max(timelines.entrySet(), Map.Entry.comparingByValue());
+    Map<String, Long> timelines = new HashMap<>();
+    lastAnswersByHost.forEach((host, answer) -> timelines.put(host, answer.server.timeline));
+    timelines.keySet().removeIf(host -> !reachabilityByHost.getOrDefault(host, false));
+    long bestTimeline = timelines.values().stream().reduce(STANDBY, Math::max);
     long requiredTimeline = Math.max(storedTimeline, highestTimeline.get());
     // If every host answers, a lower timeline means that the database was restored.
-    if (best.getValue() < requiredTimeline && timelines.containsValue(UNREACHABLE)) {
+    if (bestTimeline < requiredTimeline && timelines.size() < hosts.size()) {
       throw new SourceException(
           "no reachable host is a primary on timeline " + requiredTimeline + " or later");
     }
-    highestTimeline.set(Math.max(STANDBY, best.getValue()));
-    database.selectHosts(best.getValue() > STANDBY ? List.of(best.getKey()) : hosts);
+    highestTimeline.set(bestTimeline);
+    database.selectHosts(
+        bestTimeline == STANDBY
+            ? hosts
+            : hosts.stream()
+                .filter(host -> timelines.getOrDefault(host, STANDBY) == bestTimeline)
+                .limit(1)
+                .toList());
   }
 
-  long countStreamingStandbys() {
-    return timelinesByHost.values().stream()
-        .filter(timeline -> timeline == STREAMING_STANDBY)
-        .count();
+  /** Returns {@link StandbyMonitor.Members#primaryHosts}, given its {@code previous} value. */
+  List<String> listPrimaryHosts(Server primary, List<String> previous) {
+    return hosts.stream()
+        .filter(
+            host -> {
+              Answer answer = lastAnswersByHost.get(host);
+              return answer == null
+                  ? previous.contains(host)
+                  : answer.server.timeline != STANDBY && !answer.server.mayReplace(primary);
+            })
+        .toList();
+  }
+
+  /** Returns the {@link Server#standbyName} of each host that has one. */
+  Map<String, String> getStandbyNamesByHost() {
+    Map<String, String> names = new HashMap<>();
+    lastAnswersByHost.forEach(
+        (host, answer) -> names.compute(host, (_, _) -> answer.server.standbyName));
+    return names;
+  }
+
+  /** Returns a host that may have replaced {@code primary} before {@code nanos}, or null. */
+  @Nullable String findUnverifiedHost(Server primary, List<String> primaryHosts, long nanos) {
+    for (String host : hosts) {
+      Answer answer = lastAnswersByHost.get(host);
+      boolean isSilent = answer == null || answer.sentNanos < nanos;
+      if ((isSilent && !primaryHosts.contains(host))
+          || (answer != null && answer.server.mayReplace(primary))) {
+        return host;
+      }
+    }
+    return null;
   }
 
   /** Throws if a host has become the primary of a later timeline. */
@@ -84,13 +166,15 @@ final class PrimaryWatcher implements AutoCloseable {
       while (true) {
         try (SqlConnection connection = database.openHostConnection(host)) {
           while (true) {
-            long timeline = Long.parseLong(connection.queryText(TIMELINE_QUERY), 16);
-            timelinesByHost.put(host, timeline);
-            highestTimeline.accumulateAndGet(timeline, Math::max);
+            long sentNanos = clock.getAsLong();
+            Server server = Server.query(connection);
+            lastAnswersByHost.put(host, new Answer(server, sentNanos));
+            reachabilityByHost.put(host, true);
+            highestTimeline.accumulateAndGet(server.timeline, Math::max);
             Thread.sleep(interval);
           }
         } catch (SQLException _) {
-          timelinesByHost.put(host, UNREACHABLE);
+          reachabilityByHost.put(host, false);
           Thread.sleep(RECONNECT_DELAY);
         }
       }

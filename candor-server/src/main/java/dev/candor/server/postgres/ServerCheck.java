@@ -3,10 +3,16 @@ package dev.candor.server.postgres;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Checks the server's settings and the role's attributes. */
 final class ServerCheck {
   private static final String RESTART = " -- then restart PostgreSQL";
+
+  /** Earlier ones decode with a stale catalog after DDL that ran beside an open transaction. */
+  private static final Map<Integer, Integer> MIN_MINOR_VERSIONS =
+      Map.of(14, 18, 15, 13, 16, 9, 17, 5);
 
   private final SqlConnection connection;
   private final List<Finding> findings;
@@ -14,6 +20,29 @@ final class ServerCheck {
   ServerCheck(SqlConnection connection, List<Finding> findings) {
     this.connection = connection;
     this.findings = findings;
+  }
+
+  /** {@code versionNumber} is the server's {@code server_version_num}. */
+  static @Nullable Finding findVersionError(int versionNumber) {
+    int major = versionNumber / 10_000;
+    int minor = versionNumber % 10_000;
+    int minMinor = MIN_MINOR_VERSIONS.getOrDefault(major, 0);
+    if (major < 14) {
+      return Finding.createError(
+          "server_version",
+          "pgoutput streams logical messages only from PostgreSQL 14",
+          "-- upgrade PostgreSQL");
+    }
+    return minor >= minMinor
+        ? null
+        : Finding.createError(
+            "server_version",
+            "the logical decoding of PostgreSQL "
+                + major
+                + "."
+                + minor
+                + " loses changes after concurrent DDL",
+            "-- upgrade PostgreSQL to " + major + "." + minMinor + " or later");
   }
 
   void checkServer(String slotPrefix) throws SQLException {

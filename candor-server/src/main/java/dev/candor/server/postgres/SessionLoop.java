@@ -102,6 +102,8 @@ final class SessionLoop {
       }
     } catch (SourceException.SnapshotRequired e) {
       return e.getMessage();
+    } catch (SourceException.ReconnectRequired e) {
+      context.status().setState(SourceStatus.State.CONNECTING, SourceSession.describeFailure(e));
     } catch (SQLException | RuntimeException e) {
       if (!isCancelled()) {
         context.status().setState(SourceStatus.State.FAILED, SourceSession.describeFailure(e));

@@ -13,7 +13,6 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -21,6 +20,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -145,20 +145,23 @@ final class ShardWriter {
     return leader.log().openSnapshot();
   }
 
-  /** Reads in pages, so that {@code visitor} can block without holding the store's lock. */
   static void scanKeys(StoreView view, KeyTemplate template, KeyVisitor visitor)
       throws InterruptedException {
-    String prefix = template.getPrefix();
-    NavigableMap<String, Integer> page =
-        StoredRecord.listKeyIds(view, prefix, prefix, SCAN_PAGE_SIZE);
-    while (!page.isEmpty()) {
-      for (Map.Entry<String, Integer> entry : page.entrySet()) {
-        if (template.matches(entry.getKey())) {
-          visitor.visitKey(entry.getKey(), entry.getValue());
-        }
-      }
-      page = StoredRecord.listKeyIds(view, prefix, page.lastKey(), SCAN_PAGE_SIZE);
+    for (var entries = streamKeyIds(view, template).iterator(); entries.hasNext(); ) {
+      Map.Entry<String, Integer> entry = entries.next();
+      visitor.visitKey(entry.getKey(), entry.getValue());
     }
+  }
+
+  /** Reads in pages, so that the consumer can block without holding the store's lock. */
+  static Stream<Map.Entry<String, Integer>> streamKeyIds(StoreView view, KeyTemplate template) {
+    String prefix = template.getPrefix();
+    return Stream.iterate(
+            StoredRecord.listKeyIds(view, prefix, prefix, SCAN_PAGE_SIZE),
+            page -> !page.isEmpty(),
+            page -> StoredRecord.listKeyIds(view, prefix, page.lastKey(), SCAN_PAGE_SIZE))
+        .flatMap(page -> page.entrySet().stream())
+        .filter(entry -> template.matches(entry.getKey()));
   }
 
   /**

@@ -3,6 +3,8 @@ package dev.candor.server.postgres;
 import dev.candor.core.fill.Value;
 import dev.candor.core.origin.Change;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -46,11 +48,30 @@ final class SharedKey {
 
   /** Returns the stored content of {@code row}. */
   @Nullable Change removeRow(Tuple row) {
-    return rowsById.remove(mapper.formatRowId(row));
+    String rowId = mapper.formatRowId(row);
+    List<String> ids =
+        rowsById.keySet().stream().filter(id -> id.stripTrailing().equals(rowId)).toList();
+    if (ids.size() > 1) {
+      // A nullable column is only in the replica identity FULL, so the WAL has the whole old row.
+      byte[] body = mapper.createPut(key, row, null).body();
+      ids =
+          ids.stream()
+              .filter(id -> Arrays.equals(Objects.requireNonNull(rowsById.get(id)).body(), body))
+              .toList();
+      if (ids.isEmpty()) {
+        throw new SourceException.CopyRequired("one of several large rows with one key changed");
+      }
+    }
+    return ids.isEmpty() ? null : rowsById.remove(ids.getFirst());
   }
 
   void addRow(Tuple row, @Nullable Change previous) {
-    rowsById.put(mapper.formatRowId(row), mapper.createPut(key, row, previous));
+    String id = mapper.formatRowId(row);
+    // NULLs are distinct in a unique constraint, so rows can have equal partition columns.
+    while (rowsById.containsKey(id)) {
+      id += " ";
+    }
+    rowsById.put(id, mapper.createPut(key, row, previous));
     if (rowsById.size() > 1) {
       mapper.reportRefusal(key, DataError.DUPLICATE_KEY, "shares its key with another");
     }

@@ -20,6 +20,7 @@ record SourceContext(
     LongSupplier clusterId,
     ShardLeader leader,
     FenceAuthority authority,
+    StreamedPartitions partitions,
     SourceStatus status) {
   /** Returns the tables that this shard follows. */
   List<PostgresConfig.Table> listTables() {
@@ -32,7 +33,11 @@ record SourceContext(
   }
 
   List<String> listKeyPatterns() {
-    return listTables().stream().map(table -> table.key().toString()).toList();
+    return new TableMapping(config, node.routes()).listKeyPatterns(node.origin().shard());
+  }
+
+  long computeMappingFingerprint() {
+    return new TableMapping(config, node.routes()).computeFingerprint(node.origin().shard());
   }
 
   RowMapper.Context createMapperContext() {

@@ -16,6 +16,13 @@ class SourceException extends RuntimeException {
     }
   }
 
+  /** The next session continues from the stored transaction. */
+  static final class ReconnectRequired extends SourceException {
+    ReconnectRequired(String reason) {
+      super(reason);
+    }
+  }
+
   SourceException(String message) {
     super(message);
   }

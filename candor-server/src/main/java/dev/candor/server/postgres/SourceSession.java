@@ -66,6 +66,7 @@ final class SourceSession {
           startLsn = Objects.requireNonNull(start.transaction()).commitLsn();
         } else {
           context.status().recordSnapshot(reason);
+          context.partitions().clear();
           List<TableSchema> tables = publishTables(publication);
           ReplicationSlotInfo created = slot.recreateSlot(replication);
           start = takeSnapshot(Objects.requireNonNull(created.getSnapshotName()), tables, source);
@@ -83,7 +84,12 @@ final class SourceSession {
               new FenceWriter(
                   context,
                   fenceConnection,
-                  new StandbyMonitor(context, start.standbyNames()),
+                  new StandbyMonitor(
+                      context, PrimaryWatcher.Server.query(fenceConnection), start.members()),
+                  new ReplicatedCommits(
+                      () -> {
+                        var _ = context.authority().requestVersion();
+                      }),
                   slot.getName(),
                   prefix,
                   source.timeline(),
@@ -98,7 +104,9 @@ final class SourceSession {
           throw e;
         }
       }
-    } catch (SQLException e) {
+    } catch (SourceException.SnapshotRequired e) {
+      throw e;
+    } catch (SQLException | SourceException e) {
       throwIfAborted();
       throw e;
     }
@@ -179,12 +187,14 @@ final class SourceSession {
   private Checkpoint takeSnapshot(
       String snapshotName, List<TableSchema> tables, Checkpoint.Source source)
       throws SQLException, InterruptedException {
-    List<String> standbyNames =
-        stored != null
-                && stored.source().systemId().equals(source.systemId())
-                && stored.source().timeline() == source.timeline()
-            ? stored.standbyNames()
-            : List.of();
+    StandbyMonitor.Members members =
+        stored == null ? StandbyMonitor.Members.NONE : stored.members();
+    if (stored != null
+        && (!stored.source().systemId().equals(source.systemId())
+            || stored.source().timeline() != source.timeline())) {
+      members = members.withStandbyNames(List.of());
+    }
+    long fingerprint = context.computeMappingFingerprint();
     List<String> patterns = context.listKeyPatterns();
     List<String> allPatterns =
         stored == null
@@ -197,8 +207,9 @@ final class SourceSession {
                   connection,
                   snapshotName,
                   tables,
-                  new Checkpoint(source, allPatterns, Map.of(), standbyNames, null));
-      Checkpoint checkpoint = new Checkpoint(source, patterns, signatures, standbyNames, null);
+                  new Checkpoint(source, allPatterns, fingerprint, Map.of(), members, null));
+      Checkpoint checkpoint =
+          new Checkpoint(source, patterns, fingerprint, signatures, members, null);
       writer.writeChanges(List.of(), List.of(), checkpoint);
       writer.awaitSealed();
       snapshotListener.run();
@@ -215,12 +226,7 @@ final class SourceSession {
     try (var reader = new WalReader(stream, control, context.node().origin().dataDir());
         var follower = new WalFollower(context, writer, reader, control, fences)) {
       follower.followStream(
-          new Checkpoint(
-              start.source(),
-              context.listKeyPatterns(),
-              start.tables(),
-              start.standbyNames(),
-              start.transaction()));
+          start.withMapping(context.listKeyPatterns(), context.computeMappingFingerprint()));
     } finally {
       fenceThread.interrupt();
       fences.connection().abort();
@@ -241,6 +247,8 @@ final class SourceSession {
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
+    } finally {
+      fences.commits().close();
     }
   }
 

@@ -69,7 +69,7 @@ final class SourceStatus {
         .register(registry);
     GaugeWithCallback.builder()
         .name("candor_postgres_standby_missing")
-        .help("1 while a standby that the URL does not list has stopped replicating")
+        .help("1 while a standby does not answer or replicate, and so may have been promoted")
         .callback(callback -> callback.call(isStandbyMissing() ? 1 : 0))
         .register(registry);
     splitTransactions =

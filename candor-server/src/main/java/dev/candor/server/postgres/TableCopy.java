@@ -35,6 +35,7 @@ final class TableCopy {
   private final Thread thread;
   private volatile @Nullable SqlConnection connection;
   private volatile @Nullable ChangeBacklog backlog;
+  private volatile @Nullable TableSchema unstreamedTable;
   private volatile String reason;
   private volatile long completionNanos = Long.MAX_VALUE;
   private volatile boolean isCancelled;
@@ -72,6 +73,11 @@ final class TableCopy {
     return backlog;
   }
 
+  /** Returns the table if nothing was copied, because it is not in {@link StreamedPartitions}. */
+  @Nullable TableSchema getUnstreamedTable() {
+    return unstreamedTable;
+  }
+
   /** Returns whether the fence follows every transaction that the completed copy shows. */
   boolean isCompleteBefore(long fenceStartNanos) {
     return completionNanos < fenceStartNanos;
@@ -105,6 +111,10 @@ final class TableCopy {
       connection = opened;
       TableSchema table =
           TableCheck.publishTable(new Publication(opened, context.database()), mapping);
+      if (!context.partitions().includesTable(opened, table)) {
+        unstreamedTable = table;
+        return;
+      }
       awaitWriters(opened, table);
       ChangeBacklog changes = new ChangeBacklog(context, table);
       backlog = changes;

@@ -1,10 +1,12 @@
 package dev.candor.server.postgres;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.candor.server.config.KeyTemplate;
 import dev.candor.server.config.Placement;
 import dev.candor.server.config.PostgresConfig;
 import dev.candor.server.config.RouteConfig;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 
@@ -18,6 +20,22 @@ public record TableMapping(PostgresConfig postgres, List<RouteConfig> routes) {
                 (table.shards().isEmpty() || table.shards().contains(shard))
                     && mayOwnKeys(table, shard))
         .toList();
+  }
+
+  List<String> listKeyPatterns(int shard) {
+    return listTables(shard).stream().map(table -> table.key().toString()).toList();
+  }
+
+  /** Hashes the names, keys and columns of the tables of {@code shard}, in any order. */
+  long computeFingerprint(int shard) {
+    return Hashing.komihash5_0()
+        .hashCharsToLong(
+            listTables(shard).stream()
+                .map(
+                    table ->
+                        table.key() + "\0" + table.table() + "\0" + new TreeSet<>(table.columns()))
+                .sorted()
+                .collect(Collectors.joining("\0")));
   }
 
   ToIntFunction<String> createPlacement() {

@@ -28,7 +28,7 @@ record TableSchema(
    * A column. If {@code isArray}, {@code format} applies to the elements.
    *
    * @param xmin the transaction that last altered it
-   * @param isUserDefined whether its underlying type is not built in
+   * @param userTypeOid its underlying type, or 0 if that is built in
    */
   record Column(
       String name,
@@ -38,7 +38,7 @@ record TableSchema(
       long typeOid,
       JsonFormat format,
       boolean isArray,
-      boolean isUserDefined) {}
+      long userTypeOid) {}
 
   /**
    * The columns' types, and the types that those are built from.
@@ -47,7 +47,7 @@ record TableSchema(
    */
   record Types(List<Long> oids, List<EnumLabel> labels, String compositeState) {}
 
-  record EnumLabel(long oid, long xmin, String text) {}
+  record EnumLabel(long oid, long xmin, String text, long typeOid) {}
 
   /**
    * A table or partition.
@@ -96,6 +96,11 @@ record TableSchema(
   /** Returns the relations that hold rows. */
   List<Relation> listLeaves() {
     return relations.stream().filter(relation -> !relation.isPartitioned()).toList();
+  }
+
+  /** Returns the partitions, at every level, whose OIDs are above {@code maxOid}. */
+  List<Relation> listPartitionsAbove(long maxOid) {
+    return relations.stream().skip(1).filter(relation -> relation.oid() > maxOid).toList();
   }
 
   long[] listRelationOids() {

@@ -38,12 +38,13 @@ record TableSignature(
     }
   }
 
-  record Confirmed(long columnsHash, long maxLabelOid) {}
+  record Confirmed(long columnsHash, long maxLabelOid, long maxPartitionOid) {}
 
   /** Returns a confirmed signature. {@code placement} describes the rules for the table's keys. */
   static TableSignature of(TableSchema table, String placement) {
     long columnsHash = computeHash(table.columns().stream().map(TableSchema.Column::xmin).toList());
     OidSet labels = OidSet.of(describeLabels(table));
+    OidSet partitions = OidSet.of(describePartitions(table));
     return new TableSignature(
         computeHash(
             List.of(
@@ -58,9 +59,9 @@ record TableSignature(
                     .toList())),
         columnsHash,
         table.relations().getFirst().storage().fileNode(),
-        OidSet.of(describePartitions(table)),
+        partitions,
         labels,
-        new Confirmed(columnsHash, labels.maxOid));
+        new Confirmed(columnsHash, labels.maxOid, partitions.maxOid));
   }
 
   /** Returns why stored rows may differ from {@code table}, or null. It ignores new partitions. */
@@ -80,7 +81,7 @@ record TableSignature(
   }
 
   TableSignature toConfirmed() {
-    return withConfirmed(new Confirmed(columnsHash, labels.maxOid));
+    return withConfirmed(new Confirmed(columnsHash, labels.maxOid, partitions.maxOid));
   }
 
   static TableSignature decode(WireReader reader) {
@@ -90,7 +91,7 @@ record TableSignature(
         reader.readLong(),
         new OidSet(reader.readLong(), reader.readLong()),
         new OidSet(reader.readLong(), reader.readLong()),
-        new Confirmed(reader.readLong(), reader.readLong()));
+        new Confirmed(reader.readLong(), reader.readLong(), reader.readLong()));
   }
 
   void encode(WireWriter writer) {
@@ -104,7 +105,8 @@ record TableSignature(
           labels.maxOid,
           labels.hash,
           confirmed.columnsHash,
-          confirmed.maxLabelOid
+          confirmed.maxLabelOid,
+          confirmed.maxPartitionOid
         }) {
       writer.writeLong(field);
     }

@@ -69,6 +69,10 @@ final class TransactionBuffer implements ChangeSink {
     expectedCount = changeCount;
   }
 
+  WalMessage.Begin getBegin() {
+    return begin;
+  }
+
   int getXid() {
     return begin.xid();
   }
@@ -107,6 +111,9 @@ final class TransactionBuffer implements ChangeSink {
 
   @Override
   public void addChange(Change change) throws InterruptedException {
+    if (change.body() == null) {
+      misplacedRows.recordDelete(change.key());
+    }
     Change replaced = changes.put(change.key(), change);
     byteCount += change.estimateBytes() - (replaced == null ? 0 : replaced.estimateBytes());
     addedCount++;
@@ -196,14 +203,14 @@ final class TransactionBuffer implements ChangeSink {
   }
 
   /** Returns the new checkpoint. {@code servedTables} has the signatures by key pattern. */
-  Checkpoint commitChanges(Map<String, TableSignature> servedTables, List<String> standbyNames)
+  Checkpoint commitChanges(Map<String, TableSignature> servedTables, StandbyMonitor.Members members)
       throws InterruptedException {
     if (isSplit) {
       tablesByKeyPattern.keySet().retainAll(servedTables.keySet());
       tablesByKeyPattern.values().forEach(table -> setWithheld(table, null));
       context.status().setStreaming();
     }
-    Checkpoint checkpoint = previous.withState(servedTables, begin).withStandbyNames(standbyNames);
+    Checkpoint checkpoint = previous.withState(servedTables, begin).withMembers(members);
     flushChanges(finalChanges, checkpoint);
     sealActions.forEach(action -> writer.runWhenSealed(_ -> action.run()));
     return checkpoint;

@@ -16,8 +16,8 @@ import org.postgresql.replication.LogSequenceNumber;
  * Stores the transactions of a replication stream, and turns its fences into stamps.
  *
  * <p>The server streams a commit before its own sessions can see it, and streams no DDL. A
- * transaction is therefore stored only after a {@link CatalogProbe} has seen it. By then a
- * synchronous standby has confirmed it, and the same probe shows all DDL up to it.
+ * transaction is therefore stored only after a {@link CatalogProbe} has seen it, which shows all
+ * DDL up to it, and once it is among the {@link ReplicatedCommits}.
  *
  * <p>The slot is confirmed only up to the start of the last durable commit record. A resumed stream
  * therefore begins with the stored transaction again. If it begins with any other, the slot, the
@@ -82,13 +82,18 @@ final class WalFollower implements AutoCloseable {
     }
     misplacedRows.startThread();
     Checkpoint stored = start;
-    long pendingFenceNanos = Stamps.NONE;
+    var pendingFences = new PendingFences(fences.standbys(), context.status());
     long confirmedNanos = Stamps.NONE;
     while (true) {
+      fences.commits().awaitReplication(transaction.getBegin());
       awaitVisibility(transaction);
       transaction.storeWithholdings();
       long fenceStartNanos = readTransaction(transaction);
-      pendingFenceNanos = Math.max(pendingFenceNanos, fenceStartNanos);
+      if (fenceStartNanos != Stamps.NONE) {
+        pendingFences.addFence(
+            new PendingFences.Fence(
+                fenceStartNanos, transaction.getBegin().commitLsn(), transaction.getInstant()));
+      }
       if (hasUnknownDependency && !Objects.equals(orderedXids, visibleXids)) {
         transaction.addAllShardDependencies();
         orderedXids = visibleXids;
@@ -101,19 +106,24 @@ final class WalFollower implements AutoCloseable {
         publication.requireAllOperations();
         reader.confirmLsn(writer.getDurableLsn());
       }
+      StandbyMonitor.Members members = fences.standbys().getMembers();
+      boolean needsReconnect =
+          fenceStartNanos != Stamps.NONE && tables.stream().anyMatch(FollowedTable::needsReconnect);
       if (isConfirmDue
+          || needsReconnect
           || !transaction.isEmpty()
-          || !stored.standbyNames().equals(fences.standbys().getExpectedNames())) {
-        stored =
-            transaction.commitChanges(collectSignatures(), fences.standbys().getExpectedNames());
+          || !stored.members().equals(members)) {
+        stored = transaction.commitChanges(collectSignatures(), members);
       }
-      if (pendingFenceNanos != Stamps.NONE
-          && (hasRowChanges || !fences.standbys().isStandbyMissing())) {
-        long provenNanos = pendingFenceNanos;
-        long instant = transaction.getInstant();
+      PendingFences.Fence fence = pendingFences.takeCompleted(hasRowChanges);
+      if (fence != null) {
         writer.runWhenSealed(
-            version -> context.authority().completeFence(provenNanos, instant, version));
-        pendingFenceNanos = Stamps.NONE;
+            version ->
+                context.authority().completeFence(fence.startNanos(), fence.instant(), version));
+      }
+      if (needsReconnect) {
+        writer.awaitSealed();
+        throw new SourceException.ReconnectRequired("a partition was attached");
       }
       hasRowChanges = false;
       transaction = new TransactionBuffer(context, writer, misplacedRows, stored, readBegin());

@@ -1,0 +1,110 @@
+package dev.candor.cli.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** How one shard's DDL, misplaced rows and faults affect another shard. */
+class PostgresShardsIT {
+  private static final String SETTINGS =
+      """
+        tables:
+          - {table: items, key: '/items/{id}'}
+          - {table: prices, key: '/prices/{id}'}
+          - {table: notes, key: '/notes/{id}'}
+      routes:
+        - {path: '/*/{id}', access: public, placement: {modulo: id}}
+      """;
+
+  private static PostgresServer server;
+  private static List<TestDatabase> databases;
+  private static PostgresCluster cluster;
+
+  @BeforeAll
+  static void startCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
+      throws Exception {
+    server = new PostgresServer();
+    databases = List.of(server.createDatabase("even"), server.createDatabase("odd"));
+    for (int shard = 0; shard < databases.size(); shard++) {
+      databases
+          .get(shard)
+          .execute(
+              PostgresCluster.ITEM_SCHEMA
+                  + "CREATE TABLE prices (id int PRIMARY KEY); CREATE TABLE notes (id int PRIMARY KEY); INSERT INTO items VALUES (%1$d, 'old'); INSERT INTO prices VALUES (%1$d)"
+                      .formatted(shard));
+    }
+    cluster =
+        PostgresCluster.start(
+            PostgresCluster.writeConfig(directory, databases, "postgres", SETTINGS), 2, 1);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+    server.close();
+  }
+
+  /** The pause puts the next transaction of shard 1, a fence, several instants after the read. */
+  @Test
+  void commitWithOnlyDdlPrecedesALaterCommitOfAnotherShard() throws Exception {
+    String target = "/_candor/snapshot?key=/items/0&key=/prices/1";
+    cluster.awaitBody("/prices/1", "{\"id\":1}");
+    cluster.readKey(target);
+    CompletableFuture<HttpResponse<String>> snapshot;
+    try (Connection even = databases.getFirst().openConnection();
+        Connection odd = databases.getLast().openConnection()) {
+      cluster.nodes().getControl().pauseNode("origin-1");
+      TestDatabase.execute(odd, "ALTER TABLE prices ADD added int DEFAULT 1");
+      TestDatabase.execute(even, "UPDATE items SET value = 'migrated'");
+      cluster.awaitBody("/items/0", PostgresCluster.formatItem(0, "migrated"));
+      snapshot = CompletableFuture.supplyAsync(() -> cluster.readKey(target));
+      Thread.sleep(Duration.ofMillis(100));
+    } finally {
+      cluster.nodes().getControl().resumeNode("origin-1");
+    }
+    assertThat(snapshot.join())
+        .satisfiesAnyOf(
+            response -> assertThat(response.statusCode()).isEqualTo(503),
+            response -> assertThat(response.body()).contains("added"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TRUNCATE notes", "ALTER TABLE notes ADD added int; DELETE FROM notes"})
+  void refusalEndsWhenTheMisplacedRowIsRemovedWithoutAMessage(String statements) throws Exception {
+    databases.getFirst().execute("INSERT INTO notes VALUES (1)");
+    awaitMisplacement("/notes/1");
+    databases.getFirst().execute(statements);
+    cluster.awaitBody("/notes/1", null);
+  }
+
+  @Test
+  void rowThatMovesToAnotherDatabaseIsRefused() throws Exception {
+    databases.getLast().execute("INSERT INTO items VALUES (3, 'moved')");
+    cluster.awaitBody("/items/3", PostgresCluster.formatItem(3, "moved"));
+    // The refusal of the second key shows that shard 1 has heard of both.
+    databases.getFirst().execute("INSERT INTO items VALUES (3, 'moved'), (5, 'misplaced')");
+    awaitMisplacement("/items/5");
+    databases.getLast().execute("DELETE FROM items WHERE id = 3");
+    awaitMisplacement("/items/3");
+  }
+
+  private static void awaitMisplacement(String key) {
+    await()
+        .atMost(PostgresCluster.TIMEOUT)
+        .untilAsserted(
+            () -> assertThat(cluster.readKey(key).body()).contains("misplaced in the database"));
+  }
+}

@@ -1,0 +1,64 @@
+package dev.candor.server.postgres;
+
+import dev.candor.core.lease.Stamps;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The streamed fences that the {@link StandbyMonitor} has not proven. One also counts once the
+ * application has committed on this server after it, and so had not moved to another. The stream's
+ * thread calls it.
+ */
+final class PendingFences {
+  /** Over 2 s of fences. An older one yields no lease, and its version requests have timed out. */
+  private static final int MAX_FENCE_COUNT = 512;
+
+  private static final long REPORT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** Every commit before {@code instant} has been streamed. */
+  record Fence(long startNanos, long commitLsn, long instant) {}
+
+  private final StandbyMonitor standbys;
+  private final SourceStatus status;
+  private final Deque<Fence> fences = new ArrayDeque<>();
+  private long completedNanos = Stamps.NONE;
+
+  PendingFences(StandbyMonitor standbys, SourceStatus status) {
+    this.standbys = standbys;
+    this.status = status;
+  }
+
+  void addFence(Fence fence) {
+    if (fences.size() == MAX_FENCE_COUNT) {
+      fences.removeFirst();
+    }
+    fences.addLast(fence);
+    Fence oldest = fences.getFirst();
+    status.setMissingStandby(
+        fence.startNanos - oldest.startNanos > REPORT_DELAY_NANOS
+            ? standbys.findProblem(oldest)
+            : null);
+  }
+
+  /**
+   * Returns the latest fence that counts, or null if it has been returned before.
+   *
+   * @param hasRowChanges whether the transaction that was streamed last is the application's
+   */
+  @Nullable Fence takeCompleted(boolean hasRowChanges) {
+    Fence latest = null;
+    while (!fences.isEmpty() && standbys.findProblem(fences.getFirst()) == null) {
+      latest = fences.removeFirst();
+    }
+    if (hasRowChanges && !fences.isEmpty()) {
+      latest = fences.getLast();
+    }
+    if (latest == null || latest.startNanos <= completedNanos) {
+      return null;
+    }
+    completedNanos = latest.startNanos;
+    return latest;
+  }
+}
