@@ -11,20 +11,39 @@ import java.util.function.ToIntFunction;
  * @param origins for each shard, its replicas in replica order
  * @param seeds edges of any region that a starting edge contacts
  * @param placement the shard of a normalized key; thread-safe
+ * @param purgePlacement as {@code placement}, for the purges of a path or a tag. Nodes connect only
+ *     if they agree on it, while {@code placement} can change node by node.
  */
 public record Topology(
-    List<List<Address>> origins, List<Address> seeds, ToIntFunction<String> placement) {
+    List<List<Address>> origins,
+    List<Address> seeds,
+    ToIntFunction<String> placement,
+    ToIntFunction<String> purgePlacement) {
   public static final int MAX_SHARD_COUNT = 1_024;
 
-  /** Followed by a page's path, the key that purges the page. It is placed like the path. */
+  /** Followed by a page's path, the key that purges the page. */
   public static final String PATH_KEY_PREFIX = Keys.RESERVED_PREFIX + "path";
+
+  /** Followed by a shard's number, the key of a tag on that shard. No page's tag has a comma. */
+  public static final String PROBE_KEY_PREFIX = Keys.RESERVED_PREFIX + "tag/,";
+
+  public Topology(
+      List<List<Address>> origins, List<Address> seeds, ToIntFunction<String> placement) {
+    this(origins, seeds, placement, placement);
+  }
 
   public int shardCount() {
     return origins.size();
   }
 
   public int getShard(String key) {
-    return placement.applyAsInt(
+    if (!Keys.isReserved(key)) {
+      return placement.applyAsInt(key);
+    }
+    if (key.startsWith(PROBE_KEY_PREFIX) && key.matches("[^,]*,[0-9]{1,4}")) {
+      return Integer.parseInt(key.substring(PROBE_KEY_PREFIX.length())) % shardCount();
+    }
+    return purgePlacement.applyAsInt(
         key.startsWith(PATH_KEY_PREFIX + "/") ? key.substring(PATH_KEY_PREFIX.length()) : key);
   }
 

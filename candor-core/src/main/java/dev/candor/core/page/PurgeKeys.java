@@ -17,8 +17,8 @@ public final class PurgeKeys {
   }
 
   /**
-   * Returns the key of a normalized path, which is on the same shard as the path. Paths beyond the
-   * length of a key share the key of their prefix, and are purged together.
+   * Returns the key of a normalized path. Paths beyond the length of a key share the key of their
+   * prefix, and are purged together.
    */
   public static String forPath(String path) {
     return Topology.PATH_KEY_PREFIX + path.substring(0, Math.min(path.length(), Keys.MAX_LENGTH));

@@ -97,7 +97,8 @@ public record NodeConfig(
             .map(replicas -> replicas.stream().map(ReplicaConfig::getMeshAddress).toList())
             .toList(),
         List.copyOf(seeds),
-        new Placement(shards.size(), routes));
+        toPlacement(),
+        toPurgePlacement());
   }
 
   public Placement toPlacement() {
@@ -109,16 +110,19 @@ public record NodeConfig(
    * them would miss each other's purges, so they must not connect.
    */
   public long computePurgePlacementFingerprint() {
+    return toPurgePlacement().computeFingerprint();
+  }
+
+  private Placement toPurgePlacement() {
     return new Placement(
-            shards.size(),
-            routes.stream()
-                .filter(
-                    route ->
-                        route.placement() != null
-                            && (route.upstream() != null
-                                || route.path().getLiteralPrefix().equals("/")))
-                .toList())
-        .computeFingerprint();
+        shards.size(),
+        routes.stream()
+            .filter(
+                route ->
+                    route.placement() != null
+                        && (route.upstream() != null
+                            || route.path().getLiteralPrefix().equals("/")))
+            .toList());
   }
 
   /** Returns a hash of the shard count and all placement rules. */

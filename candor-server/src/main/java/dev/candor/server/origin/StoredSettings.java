@@ -55,16 +55,21 @@ record StoredSettings(NodeConfig config) {
     return null;
   }
 
-  /** Returns the keys that all of the stored sets of rules put on this shard. */
+  /**
+   * Returns the keys that all of the stored sets of rules put on this shard, and its purge keys.
+   */
   KeyOwnership createOwnership(StoredPlacement stored) {
-    List<Topology> topologies =
+    List<Placement> placements =
         Stream.concat(Stream.of(stored.rules()), stored.previousRules().stream())
-            .map(rules -> new Topology(List.of(), List.of(), parseRules(rules)))
+            .map(this::parseRules)
             .toList();
+    Topology topology = config.toTopology();
+    int shard = config.origin().shard();
     return new KeyOwnership(
         key ->
-            topologies.stream()
-                .allMatch(topology -> topology.getShard(key) == config.origin().shard()),
+            Keys.isReserved(key)
+                ? topology.getShard(key) == shard
+                : placements.stream().allMatch(placement -> placement.applyAsInt(key) == shard),
         stored.tick());
   }
 
