@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import com.sun.net.httpserver.HttpExchange;
 import dev.candor.cli.Candor;
 import dev.candor.cli.LocalCluster;
+import dev.candor.client.Version;
 import dev.candor.server.page.Tags;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
@@ -165,6 +166,127 @@ class PageInvalidationIT {
     String unknownTag = tag.replaceAll("_1:[0-9]+", "_1:999999999999999");
     assertThat(cluster.get(lagging, "/pages/ordered", "If-None-Match", unknownTag).body())
         .contains("new value");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "private, 1, tag",
+    "private, 1, path",
+    "public, 1100000, tag",
+    "public, 1100000, path"
+  })
+  void purgeChangesTheEntityTagOfAPageThatIsNotStored(
+      String directive, int length, String purgeKind) {
+    String tag = "unstored-" + directive + "-" + purgeKind;
+    String path = "/pages/" + tag;
+    application.addPath(
+        path,
+        (exchange, _) ->
+            send(
+                exchange,
+                200,
+                "x".repeat(length),
+                "ETag",
+                "\"constant\"",
+                "Cache-Control",
+                directive,
+                "Surrogate-Key",
+                tag));
+    String entityTag = getField(pages.get(path), "ETag");
+    assertThat(cluster.get(pages.edges.getLast(), path, "If-None-Match", entityTag).statusCode())
+        .isEqualTo(304);
+
+    String version = purgeKind.equals("tag") ? pages.purgeTags(tag) : purgePath(path);
+    assertThat(pages.get(path, "If-None-Match", entityTag, "Candor-After", version).statusCode())
+        .isEqualTo(200);
+  }
+
+  @Test
+  void rangeOfATaggedPageIsResumedOnlyUntilItsPurge() {
+    application.addPath(
+        "/pages/video",
+        (exchange, _) -> {
+          boolean isPartial =
+              "\"constant\"".equals(exchange.getRequestHeaders().getFirst("If-Range"));
+          send(
+              exchange,
+              isPartial ? 206 : 200,
+              isPartial ? "b" : "ab",
+              "ETag",
+              "\"constant\"",
+              "Cache-Control",
+              "private",
+              "Surrogate-Key",
+              "video");
+        });
+    String entityTag = getField(pages.get("/pages/video"), "ETag");
+    assertThat(pages.get("/pages/video", "Range", "bytes=1-", "If-Range", entityTag).body())
+        .isEqualTo("b");
+    assertThat(
+            pages
+                .get(
+                    "/pages/video",
+                    "Range",
+                    "bytes=1-",
+                    "If-Range",
+                    entityTag,
+                    "Candor-After",
+                    pages.purgeTags("video"))
+                .body())
+        .isEqualTo("ab");
+  }
+
+  @Test
+  void privatePageWithoutAnEntityTagGetsOneThatOnlyOrdersReads() {
+    application.addPath(
+        "/pages/untagged-inputs",
+        (exchange, _) -> {
+          exchange.getResponseHeaders().set("Cache-Control", "private");
+          renderSnapshot(exchange, List.of("/untagged/price"), 0);
+        });
+    String version = getField(cluster.put("/untagged/price", "1"), "Candor-Version");
+    String entityTag =
+        getField(pages.get("/pages/untagged-inputs", "Candor-After", version), "ETag");
+    assertThat(entityTag).contains(version);
+    assertThat(pages.get("/pages/untagged-inputs", "If-None-Match", entityTag).statusCode())
+        .isEqualTo(200);
+  }
+
+  @Test
+  void versionsOfATaggedPageCoverThePurgeOfItsPath() {
+    application.addCounter("/pages/path-version", "Surrogate-Key", "path-version");
+    String version = purgePath("/pages/path-version");
+    HttpResponse<String> page = pages.get("/pages/path-version", "Candor-After", version);
+    assertThat(getField(page, "Candor-Version")).contains(version);
+    assertThat(getField(page, "ETag")).contains(version);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"GET, stale_render", "POST, inputs_unconfirmed"})
+  void requestWithABodyGetsTheEdgesTicksAndHasItsInputsChecked(
+      String method, String expectedCause) {
+    String key = "/with-body/" + method;
+    String outdatedInputs = getField(pages.get(toSnapshotTarget(List.of(key))), "Candor-Inputs");
+    pages.get(key, "Candor-After", getField(cluster.put(key, "new value"), "Candor-Version"));
+    AtomicInteger requestCount =
+        application.addCounter("/pages/outdated" + key, "Candor-Inputs", outdatedInputs);
+    application.addPath(
+        "/pages/current" + key, (exchange, _) -> renderSnapshot(exchange, List.of(key), 0));
+
+    assertThat(cluster.send(method, pages.getUrl("/pages/outdated" + key), "query").body())
+        .contains(expectedCause);
+    assertThat(requestCount).hasValue(1);
+    assertThat(cluster.send(method, pages.getUrl("/pages/current" + key), "query").body())
+        .contains("new value");
+  }
+
+  @Test
+  void inputWithAVersionThatItsKeyNeverHadIsRefused() {
+    Version version = Version.parse(getField(cluster.put("/foreign/price", "1"), "Candor-Version"));
+    Version foreign = new Version(version.shard(), version.tick(), version.index() + 1);
+    application.addCounter(
+        "/pages/foreign", "Candor-Inputs", "\"/foreign/price\";v=\"" + foreign + '"');
+    assertThat(pages.get("/pages/foreign").body()).contains("\"status\":502", "malformed_inputs");
   }
 
   @Test
@@ -349,6 +471,10 @@ class PageInvalidationIT {
       pages.healLinks();
     }
     assertThat(cluster.get(edge, "/pages/lease").body()).isEqualTo("1");
+  }
+
+  private String purgePath(String path) {
+    return getField(pages.sendToOrigin("PURGE", path), "Candor-Version");
   }
 
   private void renderSnapshot(HttpExchange exchange, List<String> keys, long delayMillis)

@@ -62,7 +62,7 @@ public final class CachedPage implements PageSlot {
   public int getWeight() {
     int weight = 4 * OVERHEAD_BYTES + page.body().length;
     for (Field field : page.fields()) {
-      weight += OVERHEAD_BYTES + 2 * (field.name().length() + field.value().length());
+      weight += field.getWeight();
     }
     for (Dependency dependency : page.dependencies()) {
       weight += OVERHEAD_BYTES + dependency.key().length();
@@ -77,6 +77,15 @@ public final class CachedPage implements PageSlot {
    */
   boolean isReusable() {
     return initialAgeMillis < page.lifetimeMillis();
+  }
+
+  /** Returns an upper bound of the time that the page's render took. */
+  long getInitialAgeMillis() {
+    return initialAgeMillis;
+  }
+
+  boolean isReceivedAfter(CachedPage other) {
+    return receivedNanos - other.receivedNanos > 0;
   }
 
   boolean isExpired(long nowNanos) {

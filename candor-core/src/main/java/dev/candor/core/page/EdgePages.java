@@ -7,6 +7,7 @@ import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.StateMachine;
 import dev.candor.core.read.HitPath;
+import dev.candor.core.read.ReadResult;
 import dev.candor.core.region.EdgeFills;
 import dev.candor.core.wire.Message;
 import java.util.List;
@@ -17,9 +18,13 @@ import org.jspecify.annotations.Nullable;
 
 /** An edge's rendered pages: as a reader, as an owner, and as the source of purges. */
 public final class EdgePages implements StateMachine {
+  /** How long a request waits for a purge. It covers the election of an origin's leader. */
+  public static final long PURGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private static final long TIMEOUT_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long SEND_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+  private final Address self;
   private final HitPath hitPath;
   private final PageStore store;
   private final OwnerRenders renders;
@@ -36,6 +41,7 @@ public final class EdgePages implements StateMachine {
       HitPath hitPath,
       PageCache cache,
       ToIntFunction<String> absentIdFunction) {
+    self = environment.self().address();
     this.hitPath = hitPath;
     store = new PageStore(cache);
     PageContext context =
@@ -80,6 +86,7 @@ public final class EdgePages implements StateMachine {
             request == null ? new PageRequest("", List.of()) : request,
             after,
             SealedTicks.NONE,
+            self,
             renderer,
             callback);
     scheduler.start(client, nowNanos);
@@ -87,10 +94,19 @@ public final class EdgePages implements StateMachine {
 
   /**
    * Purges one of the {@link PurgeKeys} on every edge. The callback gets the version once that is
-   * durable, or null if the purge is dropped at a limit.
+   * durable, or possibly null after {@link #PURGE_TIMEOUT_NANOS}. The purge goes on regardless.
    */
   public void purge(String key, Consumer<@Nullable Version> callback, long nowNanos) {
     purges.purge(key, callback, nowNanos);
+  }
+
+  /**
+   * Calls back with null if this edge can purge {@code key} now, and otherwise with the cause. A
+   * lease does not tell, since it proves only that the shard's messages arrive here.
+   */
+  public void checkPurgeable(
+      String key, Consumer<ReadResult.@Nullable Cause> callback, long nowNanos) {
+    purges.checkPurgeable(key, callback, nowNanos);
   }
 
   @Override
@@ -101,7 +117,7 @@ public final class EdgePages implements StateMachine {
       case PageMessage.Outcome outcome when !outcome.isFromOwner() ->
           peers.onRendered(address, outcome, nowNanos);
       case PageMessage.Purge purge -> purges.relay(address, purge, nowNanos);
-      case PageMessage.Purged purged -> purges.onPurged(purged);
+      case PageMessage.Purged purged -> purges.onPurged(purged, nowNanos);
       case PageMessage reply -> owners.onMessage(address, reply, nowNanos);
       default -> {}
     }
@@ -109,6 +125,7 @@ public final class EdgePages implements StateMachine {
 
   @Override
   public long poll(long nowNanos) {
+    peers.startPoll(nowNanos);
     if (nowNanos >= checkNanos && hasTimeouts()) {
       checkNanos = nowNanos + TIMEOUT_CHECK_INTERVAL_NANOS;
       renders.startRenders();

@@ -68,13 +68,14 @@ final class OwnerClient {
     if (query == null || !query.owner.equals(sender)) {
       if (message instanceof PageMessage.Grant) {
         context.send(
-            sender, new PageMessage.Outcome(message.id(), false, new RenderOutcome.Abandoned()));
+            sender, new PageMessage.Outcome(message.id(), false, new RenderOutcome.Abandoned(), 0));
       }
     } else if (!query.isRendering) {
       query.activityNanos = nowNanos;
       switch (message) {
-        case PageMessage.Grant grant -> render(query, grant.ticks());
-        case PageMessage.Outcome answer -> onAnswer(query, answer.outcome(), nowNanos);
+        case PageMessage.Grant grant -> render(query, grant.ticks(), grant.sentNanos() - nowNanos);
+        case PageMessage.Outcome answer ->
+            onAnswer(query, answer.getAgedOutcome(nowNanos), nowNanos);
         default -> {}
       }
     }
@@ -82,11 +83,9 @@ final class OwnerClient {
 
   void checkTimeouts(long nowNanos) {
     for (Query query : List.copyOf(queries.values())) {
-      if (query.isRendering) {
-        for (PageRead overdue : query.flight.removeOverdueWaiters(nowNanos)) {
-          byVariantKey.remove(query.variantKey, query);
-          add(overdue, nowNanos);
-        }
+      query.flight.removeAbandonedFollowers();
+      if (query.isRendering && query.flight.resumeOverdueFollowers(nowNanos)) {
+        byVariantKey.remove(query.variantKey, query);
       }
       if (!query.isRendering
           && nowNanos - query.activityNanos > PageContext.SILENCE_TIMEOUT_NANOS) {
@@ -125,16 +124,18 @@ final class OwnerClient {
     PageRequest request = query.flight.getLeader().client.request();
     context.send(
         query.owner,
-        new PageMessage.Query(query.id, request, SealedTicks.capture(context.state())));
+        new PageMessage.Query(query.id, request, SealedTicks.capture(context.state()), nowNanos));
   }
 
-  private void render(Query query, SealedTicks ticks) {
+  /** Takes a lower bound of the owner's clock minus this edge's as {@code offsetNanos}. */
+  private void render(Query query, SealedTicks ticks, long offsetNanos) {
     query.isRendering = true;
     Renderer.Callback callback =
         (outcome, nowNanos) -> {
-          remove(query);
-          context.send(query.owner, new PageMessage.Outcome(query.id, false, outcome.toShared()));
-          query.flight.complete(outcome, true, nowNanos);
+          context.send(
+              query.owner,
+              new PageMessage.Outcome(query.id, false, outcome.toShared(), nowNanos + offsetNanos));
+          complete(query, outcome, true, nowNanos);
         };
     query.flight.render(ticks, callback);
   }
@@ -143,9 +144,14 @@ final class OwnerClient {
     if (outcome instanceof RenderOutcome.Abandoned) {
       replaceOwner(query, nowNanos);
     } else {
-      remove(query);
-      query.flight.complete(outcome.addAge(nowNanos - query.sentNanos), false, nowNanos);
+      complete(query, outcome, false, nowNanos);
     }
+  }
+
+  private void complete(Query query, RenderOutcome outcome, boolean isOwn, long nowNanos) {
+    remove(query);
+    Query successor = byVariantKey.get(query.variantKey);
+    query.flight.complete(outcome, isOwn, successor == null ? null : successor.flight, nowNanos);
   }
 
   private void remove(Query query) {

@@ -1,9 +1,7 @@
 package dev.candor.core.page;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
@@ -31,9 +29,8 @@ final class OwnerRenders {
 
   /** Every flight must have started. */
   void checkTimeouts(long nowNanos) {
-    List<PageRead> overdue = new ArrayList<>();
-    flights.values().removeIf(flight -> overdue.addAll(flight.removeOverdueWaiters(nowNanos)));
-    overdue.forEach(read -> add(read, nowNanos));
+    flights.values().forEach(RenderFlight::removeAbandonedFollowers);
+    flights.values().removeIf(flight -> flight.resumeOverdueFollowers(nowNanos));
   }
 
   /** Runs at the end of a poll, so that a render covers all the reads that the last one did not. */
@@ -49,7 +46,7 @@ final class OwnerRenders {
           SealedTicks.NONE,
           (outcome, nowNanos) -> {
             flights.remove(variantKey, flight);
-            flight.complete(outcome, true, nowNanos);
+            flight.complete(outcome, true, flights.get(variantKey), nowNanos);
           });
     }
   }

@@ -18,8 +18,13 @@ public sealed interface PageMessage extends Message {
   /** Identifies a query or purge among all runs of the edge that began it. */
   long id();
 
-  /** Asks the owner for a page that is current at {@code ticks}. It is repeated as a heartbeat. */
-  record Query(long id, PageRequest request, SealedTicks ticks) implements PageMessage {
+  /**
+   * Asks the owner for a page that is current at {@code ticks}. It is repeated as a heartbeat.
+   *
+   * @param sentNanos on the sender's clock
+   */
+  record Query(long id, PageRequest request, SealedTicks ticks, long sentNanos)
+      implements PageMessage {
     private static final int TYPE = 0;
 
     @Override
@@ -27,6 +32,7 @@ public sealed interface PageMessage extends Message {
       encodeHeader(TYPE, id, writer);
       request.encode(writer);
       ticks.encode(writer);
+      writer.writeLong(sentNanos);
     }
   }
 
@@ -40,26 +46,43 @@ public sealed interface PageMessage extends Message {
     }
   }
 
-  /** Tells the sender of a query to render the page for its region. */
-  record Grant(long id, SealedTicks ticks) implements PageMessage {
+  /**
+   * Tells the sender of a query to render the page for its region.
+   *
+   * @param sentNanos on the sender's clock
+   */
+  record Grant(long id, SealedTicks ticks, long sentNanos) implements PageMessage {
     private static final int TYPE = 2;
 
     @Override
     public void encode(WireWriter writer) {
       encodeHeader(TYPE, id, writer);
       ticks.encode(writer);
+      writer.writeLong(sentNanos);
     }
   }
 
-  /** Ends a query: from the owner, or, after a grant, from the edge that rendered. */
-  record Outcome(long id, boolean isFromOwner, RenderOutcome outcome) implements PageMessage {
+  /**
+   * Ends a query: from the owner, or, after a grant, from the edge that rendered.
+   *
+   * @param sentNanos a lower bound on the receiver's clock: the time in its query or grant, plus
+   *     the time since that arrived
+   */
+  record Outcome(long id, boolean isFromOwner, RenderOutcome outcome, long sentNanos)
+      implements PageMessage {
     private static final int TYPE = 3;
+
+    /** Returns the outcome with its age at the receiver, however long it has waited in a socket. */
+    RenderOutcome getAgedOutcome(long nowNanos) {
+      return outcome.addAge(Math.max(0, nowNanos - sentNanos));
+    }
 
     @Override
     public void encode(WireWriter writer) {
       encodeHeader(TYPE, id, writer);
       writer.writeBoolean(isFromOwner);
       outcome.encode(writer);
+      writer.writeLong(sentNanos);
     }
   }
 
@@ -95,10 +118,12 @@ public sealed interface PageMessage extends Message {
     int type = reader.readByte();
     long id = reader.readLong();
     return switch (type) {
-      case Query.TYPE -> new Query(id, PageRequest.decode(reader), SealedTicks.decode(reader));
+      case Query.TYPE ->
+          new Query(id, PageRequest.decode(reader), SealedTicks.decode(reader), reader.readLong());
       case Pending.TYPE -> new Pending(id);
-      case Grant.TYPE -> new Grant(id, SealedTicks.decode(reader));
-      case Outcome.TYPE -> new Outcome(id, reader.readBoolean(), RenderOutcome.decode(reader));
+      case Grant.TYPE -> new Grant(id, SealedTicks.decode(reader), reader.readLong());
+      case Outcome.TYPE ->
+          new Outcome(id, reader.readBoolean(), RenderOutcome.decode(reader), reader.readLong());
       case Purge.TYPE -> new Purge(id, reader.readString());
       case Purged.TYPE -> new Purged(id, Dependency.decodeVersion(reader));
       default -> throw new MalformedMessageException("unknown page message type " + type);

@@ -4,6 +4,7 @@ import dev.candor.client.Version;
 import dev.candor.client.VersionVector;
 import dev.candor.core.cache.Entry;
 import dev.candor.core.causal.CausalState;
+import dev.candor.core.node.Address;
 import dev.candor.core.read.ReadRequest;
 import dev.candor.core.read.ReadResult;
 import java.util.List;
@@ -55,12 +56,14 @@ final class PageRead {
    * The constant part of a read.
    *
    * @param peerTicks what the edge that sent a {@link Kind#PEER} read had seen
+   * @param edge the edge from which {@code renderer} calls the application
    */
   record Client(
       Kind kind,
       PageRequest request,
       List<Version> after,
       SealedTicks peerTicks,
+      Address edge,
       Renderer renderer,
       Consumer<PageResult> callback) {}
 
@@ -79,7 +82,9 @@ final class PageRead {
   private boolean isWaitingForRender;
   private boolean isBypassing;
   private boolean isCancelled;
+  private boolean isUnsharedByError;
   private int renderCount;
+  private long waitNanos = Long.MAX_VALUE;
   private long retryNanos = Long.MIN_VALUE;
 
   PageRead(PageContext context, Driver driver, Client client, long arrivalNanos) {
@@ -98,6 +103,42 @@ final class PageRead {
   /** Returns whether the read has had the outcome of an earlier render. */
   boolean hasWaitedBefore() {
     return renderCount > 0;
+  }
+
+  /** Returns whether the read may wait for another render after the present one. */
+  boolean canRetry() {
+    return renderCount + 1 < MAX_RENDER_COUNT;
+  }
+
+  /** Returns since when the read has waited for the outcome of a render. */
+  long getWaitNanos() {
+    return waitNanos;
+  }
+
+  /** Returns whether the last unshared response that the read waited for was an error. */
+  boolean isUnsharedByError() {
+    return isUnsharedByError;
+  }
+
+  /** Returns an upper bound of the time that the page's previous render took, or 0. */
+  long getPreviousRenderMillis() {
+    return candidate == null ? 0 : candidate.getInitialAgeMillis();
+  }
+
+  /** Stops waiting for a render. The read looks at the cache again, and may then join another. */
+  void resume() {
+    isWaitingForRender = false;
+    driver.wake(this);
+  }
+
+  /** Ends a read whose result nobody awaits, and returns whether it has ended. */
+  boolean endIfAbandoned() {
+    if (client.renderer.isClientGone()) {
+      earlyResult = new PageResult.Failed(PageFailure.UPSTREAM_TIMEOUT);
+      resume();
+      return true;
+    }
+    return isCancelled;
   }
 
   void markCancelled() {
@@ -179,6 +220,7 @@ final class PageRead {
     }
     if (nowNanos >= retryNanos) {
       isWaitingForRender = true;
+      waitNanos = Math.min(waitNanos, nowNanos);
       driver.requestRender(this, nowNanos);
     }
     return null;
@@ -192,6 +234,7 @@ final class PageRead {
   void onRendered(
       RenderOutcome outcome, @Nullable CachedPage page, RenderSource source, long nowNanos) {
     isWaitingForRender = false;
+    waitNanos = outcome instanceof RenderOutcome.Abandoned ? waitNanos : Long.MAX_VALUE;
     renderSource = source;
     boolean isOwn = source == RenderSource.OWN;
     renderCount++;
@@ -203,7 +246,8 @@ final class PageRead {
           startValidation(page, storable.page().dependencies(), nowNanos);
         }
       }
-      case RenderOutcome.Unshared(List<Dependency> inputs) -> {
+      case RenderOutcome.Unshared(List<Dependency> inputs, boolean isTransient) -> {
+        isUnsharedByError = isTransient;
         isBypassing = true;
         if (isOwn || client.kind == Kind.PEER) {
           startValidation(null, inputs, nowNanos);
@@ -267,6 +311,14 @@ final class PageRead {
       }
       case PATH_UNREACHABLE -> advanceWithoutPath(current, nowNanos);
       case SUPERSEDED -> {
+        if (current.hasForeignInput()) {
+          if (page != null) {
+            context.store().remove(page);
+          }
+          if (renderSource == RenderSource.OWN) {
+            yield new PageResult.Failed(PageFailure.MALFORMED_INPUTS);
+          }
+        }
         validation = null;
         if (renderSource == RenderSource.OWN) {
           retryNanos = nowNanos + (FIRST_BACKOFF_NANOS << renderCount);
@@ -312,9 +364,10 @@ final class PageRead {
       Page confirmed = page.getPage().withDependencies(current.listConfirmedDependencies());
       answer = new CachedPage(confirmed, page.getAgeMillis(nowNanos), nowNanos);
     }
+    boolean hasWaited = renderCount > 0 || waitNanos != Long.MAX_VALUE;
     ReadResult.Source cachedSource =
         current.hasFetched() ? ReadResult.Source.REVALIDATED : ReadResult.Source.HIT;
     return new PageResult.Served(
-        answer, versions, renderCount > 0 ? ReadResult.Source.MISS : cachedSource);
+        answer, versions, hasWaited ? ReadResult.Source.MISS : cachedSource, isPathUnreachable);
   }
 }

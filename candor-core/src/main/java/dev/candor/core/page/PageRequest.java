@@ -22,6 +22,12 @@ public record PageRequest(String key, List<Field> fields) implements FieldSource
     return null;
   }
 
+  /** Returns the approximate heap size of the request and of a variant key. */
+  int getWeight() {
+    int weight = 4 * PageSlot.OVERHEAD_BYTES + 2 * key.length();
+    return weight + fields.stream().mapToInt(Field::getWeight).sum();
+  }
+
   boolean selects(Page page) {
     return getVariantKey(key, page.varyNames()).equals(page.variantKey());
   }

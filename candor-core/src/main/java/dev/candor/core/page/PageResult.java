@@ -10,10 +10,20 @@ public sealed interface PageResult {
    * A response that satisfies the read rule.
    *
    * @param page null for the unshared response that the read's renderer holds
-   * @param versions the highest version per shard of the response's inputs and tags
+   * @param versions the highest version per shard of the response's inputs, tags and path
+   * @param isPathUnverified whether {@code versions} may lack the path's, whose shard was
+   *     unreachable
    */
-  record Served(@Nullable CachedPage page, VersionVector versions, ReadResult.Source source)
-      implements PageResult {}
+  record Served(
+      @Nullable CachedPage page,
+      VersionVector versions,
+      ReadResult.Source source,
+      boolean isPathUnverified)
+      implements PageResult {
+    public Served(@Nullable CachedPage page, VersionVector versions, ReadResult.Source source) {
+      this(page, versions, source, false);
+    }
+  }
 
   record Refused(ReadResult.Refused refusal) implements PageResult {}
 

@@ -12,8 +12,13 @@ public sealed interface PageSlot permits CachedPage, PageSlot.Variants, PageSlot
     return OVERHEAD_BYTES;
   }
 
-  /** The request fields that select among the pages of one key. */
-  record Variants(List<String> varyNames) implements PageSlot {}
+  /** The lists of request fields that select among the pages of one key, the latest first. */
+  record Variants(List<List<String>> varyLists) implements PageSlot {
+    @Override
+    public int getWeight() {
+      return varyLists.size() * OVERHEAD_BYTES;
+    }
+  }
 
   /** Marks a variant whose last response was not shareable, so that its reads do not queue. */
   record Bypass(long expiryNanos) implements PageSlot {}

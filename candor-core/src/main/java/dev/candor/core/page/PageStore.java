@@ -2,7 +2,10 @@ package dev.candor.core.page;
 
 import dev.candor.client.VersionVector;
 import dev.candor.core.cache.Entry;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -10,26 +13,48 @@ import org.jspecify.annotations.Nullable;
 final class PageStore {
   private static final long BYPASS_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  private static final int MAX_VARY_LIST_COUNT = 8;
+
   private final PageCache cache;
 
   PageStore(PageCache cache) {
     this.cache = cache;
   }
 
-  /** Returns the page that a request selects, valid or not. Thread-safe. */
+  /** Returns the latest page that a request selects (RFC 9111, 4.1), valid or not. Thread-safe. */
   @Nullable CachedPage find(String key, FieldSource fields) {
     PageSlot slot = cache.get(key);
-    if (slot instanceof PageSlot.Variants(List<String> varyNames)) {
-      slot = cache.get(fields.getVariantKey(key, varyNames));
+    if (!(slot instanceof PageSlot.Variants(List<List<String>> varyLists))) {
+      return selectPage(slot, fields);
     }
-    return slot instanceof CachedPage page && page.getPage().admitsRequest(fields) ? page : null;
+    CachedPage latest = null;
+    for (List<String> varyNames : varyLists) {
+      CachedPage page =
+          selectPage(
+              cache.get(
+                  varyNames.isEmpty() ? getUnvariedKey(key) : fields.getVariantKey(key, varyNames)),
+              fields);
+      if (page != null && (latest == null || page.isReceivedAfter(latest))) {
+        latest = page;
+      }
+    }
+    return latest;
   }
 
-  /** Returns the variant key under the last known {@code Vary} of the request's target. */
+  /**
+   * Returns a key that is equal for the requests that will probably share a response, given the
+   * last {@code Vary} of their target and that of their own page.
+   */
   String getVariantKey(PageRequest request) {
-    return cache.get(request.key()) instanceof PageSlot.Variants(List<String> varyNames)
-        ? request.getVariantKey(request.key(), varyNames)
-        : request.key();
+    if (!(cache.get(request.key()) instanceof PageSlot.Variants(List<List<String>> varyLists))) {
+      return request.key();
+    }
+    Set<String> varyNames = new TreeSet<>(varyLists.getFirst());
+    CachedPage own = varyLists.size() == 1 ? null : find(request.key(), request);
+    if (own != null) {
+      varyNames.addAll(own.getPage().varyNames());
+    }
+    return request.getVariantKey(request.key(), List.copyOf(varyNames));
   }
 
   boolean isBypassed(PageRequest request, long nowNanos) {
@@ -47,10 +72,8 @@ final class PageStore {
       return null;
     }
     CachedPage cached = new CachedPage(page, ageMillis, receivedNanos);
-    cache.put(page.variantKey(), cached);
-    if (!page.varyNames().isEmpty()) {
-      cache.put(request.key(), new PageSlot.Variants(page.varyNames()));
-    }
+    addVaryList(request.key(), page.varyNames());
+    cache.put(getSlotKey(page), cached);
     PageSlot bypass = cache.get(getBypassKey(request));
     if (bypass != null && cached.isReusable() && page.admitsRequest(request)) {
       cache.remove(getBypassKey(request), bypass);
@@ -59,14 +82,44 @@ final class PageStore {
   }
 
   void bind(CachedPage page, List<Entry> entries, VersionVector versions) {
-    String key = page.getPage().variantKey();
+    String key = getSlotKey(page.getPage());
     if (page.bind(entries, versions) && page.equals(cache.get(key))) {
       cache.put(key, page);
     }
   }
 
   void remove(CachedPage page) {
-    cache.remove(page.getPage().variantKey(), page);
+    cache.remove(getSlotKey(page.getPage()), page);
+  }
+
+  private static @Nullable CachedPage selectPage(@Nullable PageSlot slot, FieldSource fields) {
+    return slot instanceof CachedPage page && page.getPage().admitsRequest(fields) ? page : null;
+  }
+
+  private void addVaryList(String key, List<String> varyNames) {
+    PageSlot slot = cache.get(key);
+    Set<List<String>> varyLists = new LinkedHashSet<>(List.of(varyNames));
+    if (slot instanceof PageSlot.Variants variants) {
+      varyLists.addAll(variants.varyLists());
+    } else if (varyNames.isEmpty()) {
+      return;
+    } else if (slot instanceof CachedPage unvaried) {
+      varyLists.add(List.of());
+      cache.put(getUnvariedKey(key), unvaried);
+    }
+    cache.put(key, new PageSlot.Variants(varyLists.stream().limit(MAX_VARY_LIST_COUNT).toList()));
+  }
+
+  private String getSlotKey(Page page) {
+    String key = page.variantKey();
+    return page.varyNames().isEmpty() && cache.get(key) instanceof PageSlot.Variants
+        ? getUnvariedKey(key)
+        : key;
+  }
+
+  /** Returns where a page without {@code Vary} is while its own key holds the variants. */
+  private static String getUnvariedKey(String key) {
+    return key + "\n";
   }
 
   /** Personal responses to requests with cookies must not stop the others from sharing renders. */

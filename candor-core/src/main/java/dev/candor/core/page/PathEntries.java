@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
  * Proves from the stream alone that a path has not been purged since a render began, which spares
  * the first read of a page a round trip to the path's origin.
  *
- * <p>A path's key ID follows from its name, and no response shows its version. So one entry for
- * each ID, with a version at or above the last purge, stands for all paths with that ID. Its key is
- * one that no node ever requests.
+ * <p>A path's key ID follows from its name, and a page without inputs or tags shows no version. So
+ * one entry for each ID, with a version at or above the last purge, stands for all paths with that
+ * ID. Its key is one that no node ever requests.
  */
 final class PathEntries {
   private static final String KEY_PREFIX = Keys.RESERVED_PREFIX + "path-id/";

@@ -11,10 +11,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers the page queries of other edges. Each is a read whose renderer is the asking edge. */
 final class PeerQueries {
+  /** Beyond it, a query's sender turns to another owner. */
+  private static final long MAX_REQUEST_BYTES = 16 << 20;
+
   private record QueryKey(Address sender, long id) {}
 
   private final class PeerQuery implements Renderer {
     final QueryKey key;
+    final int weight;
     @Nullable PageRead read;
 
     /** What the sender's next heartbeat gets. */
@@ -22,17 +26,22 @@ final class PeerQueries {
 
     Renderer.@Nullable Callback renderCallback;
     long activityNanos;
+
+    /** A lower bound of the sender's clock minus this edge's. */
+    long offsetNanos = Long.MIN_VALUE;
+
     boolean isClosed;
 
-    PeerQuery(QueryKey key) {
+    PeerQuery(QueryKey key, int weight) {
       this.key = key;
+      this.weight = weight;
       this.reply = new PageMessage.Pending(key.id);
     }
 
     @Override
     public void render(SealedTicks ticks, @Nullable Page expired, Renderer.Callback callback) {
       renderCallback = callback;
-      reply = new PageMessage.Grant(key.id, ticks);
+      reply = new PageMessage.Grant(key.id, ticks, pollNanos);
       context.send(key.sender, reply);
     }
   }
@@ -44,6 +53,9 @@ final class PeerQueries {
   private final Map<QueryKey, PeerQuery> queries = new LinkedHashMap<>();
   private final ArrayDeque<Answer> unsentAnswers = new ArrayDeque<>();
 
+  private long requestBytes;
+  private long pollNanos;
+
   PeerQueries(PageContext context, PageScheduler scheduler) {
     this.context = context;
     this.scheduler = scheduler;
@@ -53,27 +65,45 @@ final class PeerQueries {
     return queries.isEmpty();
   }
 
+  /** Notes the time for the grants of the present poll. */
+  void startPoll(long nowNanos) {
+    pollNanos = nowNanos;
+  }
+
   void onQuery(Address sender, PageMessage.Query message, long nowNanos) {
     QueryKey key = new QueryKey(sender, message.id());
     boolean isHeartbeat = queries.containsKey(key);
-    PeerQuery query = queries.computeIfAbsent(key, PeerQuery::new);
+    if (!isHeartbeat && requestBytes >= MAX_REQUEST_BYTES) {
+      context.send(sender, new PageMessage.Outcome(key.id, true, new RenderOutcome.Abandoned(), 0));
+      return;
+    }
+    PeerQuery query =
+        queries.computeIfAbsent(key, _ -> new PeerQuery(key, message.request().getWeight()));
+    query.offsetNanos = Math.max(query.offsetNanos, message.sentNanos() - nowNanos);
     query.activityNanos = nowNanos;
     if (isHeartbeat) {
       context.send(sender, query.reply);
       return;
     }
+    requestBytes += query.weight;
     Consumer<PageResult> callback = result -> unsentAnswers.add(new Answer(query, result));
     query.read =
         scheduler.start(
             new PageRead.Client(
-                PageRead.Kind.PEER, message.request(), List.of(), message.ticks(), query, callback),
+                PageRead.Kind.PEER,
+                message.request(),
+                List.of(),
+                message.ticks(),
+                sender,
+                query,
+                callback),
             nowNanos);
   }
 
   void onRendered(Address sender, PageMessage.Outcome message, long nowNanos) {
     PeerQuery query = queries.get(new QueryKey(sender, message.id()));
     if (query != null) {
-      close(query, message.outcome().addAge(nowNanos - query.activityNanos), nowNanos);
+      close(query, message.getAgedOutcome(nowNanos), nowNanos);
     }
   }
 
@@ -93,9 +123,11 @@ final class PeerQueries {
         continue;
       }
       if (context.environment().network().isWritable(key.sender, Lane.FILL)) {
-        queries.remove(key);
+        remove(answer.query);
         context.send(
-            key.sender, new PageMessage.Outcome(key.id, true, toOutcome(answer.result, nowNanos)));
+            key.sender,
+            new PageMessage.Outcome(
+                key.id, true, toOutcome(answer, nowNanos), nowNanos + answer.query.offsetNanos));
       } else {
         unsentAnswers.add(answer);
       }
@@ -104,7 +136,7 @@ final class PeerQueries {
   }
 
   private void close(PeerQuery query, RenderOutcome outcome, long nowNanos) {
-    queries.remove(query.key);
+    remove(query);
     query.isClosed = true;
     if (query.read != null) {
       scheduler.cancel(query.read);
@@ -114,12 +146,18 @@ final class PeerQueries {
     }
   }
 
-  private static RenderOutcome toOutcome(PageResult result, long nowNanos) {
-    return switch (result) {
+  private void remove(PeerQuery query) {
+    queries.remove(query.key);
+    requestBytes -= query.weight;
+  }
+
+  private static RenderOutcome toOutcome(Answer answer, long nowNanos) {
+    PageRead read = answer.query.read;
+    return switch (answer.result) {
       case PageResult.Served served -> {
         CachedPage page = served.page();
         yield page == null
-            ? RenderOutcome.Unshared.WITHOUT_INPUTS
+            ? new RenderOutcome.Unshared(List.of(), read != null && read.isUnsharedByError())
             : new RenderOutcome.Storable(page.getPage(), page.getAgeMillis(nowNanos));
       }
       case PageResult.Failed(PageFailure failure) -> new RenderOutcome.Failed(failure);

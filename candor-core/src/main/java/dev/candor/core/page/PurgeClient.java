@@ -2,48 +2,40 @@ package dev.candor.core.page;
 
 import dev.candor.client.Version;
 import dev.candor.core.node.Address;
+import dev.candor.core.read.ReadResult;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Writes the purges that follow an unsafe request, and repeats each until its origin confirms it.
- */
+/** Writes the purges that follow unsafe requests, and decides whether such a request may start. */
 final class PurgeClient {
-  static final int MAX_PENDING_COUNT = 4_096;
-  private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
-  private static final long TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(30);
-
-  private static final class PendingPurge {
-    final PageMessage.Purge message;
-    final Consumer<@Nullable Version> callback;
-    final long deadlineNanos;
-    long sentNanos;
-    int attemptCount;
-
-    PendingPurge(
-        PageMessage.Purge message, Consumer<@Nullable Version> callback, long deadlineNanos) {
-      this.message = message;
-      this.callback = callback;
-      this.deadlineNanos = deadlineNanos;
-    }
-  }
+  /** Any response may name a tag of the shard that is behind, so this limit is for all shards. */
+  static final long MAX_UNSENT_BYTES = 16 << 20;
 
   private final PageContext context;
-  private final Map<Long, PendingPurge> purges = new LinkedHashMap<>();
-  private long nextId;
+  private final Map<Integer, PurgeQueue> queues = new TreeMap<>();
 
   PurgeClient(PageContext context) {
     this.context = context;
-    this.nextId = context.environment().self().bootId();
   }
 
   void purge(String key, Consumer<@Nullable Version> callback, long nowNanos) {
-    start(key, callback, TIMEOUT_NANOS, nowNanos);
+    getQueue(key).add(key, callback, nowNanos);
+  }
+
+  void checkPurgeable(String key, Consumer<ReadResult.@Nullable Cause> callback, long nowNanos) {
+    if (queues.values().stream().mapToLong(PurgeQueue::getUnsentBytes).sum() >= MAX_UNSENT_BYTES) {
+      callback.accept(ReadResult.Cause.OVERLOADED);
+    } else {
+      getQueue(key)
+          .awaitConfirmation(
+              version ->
+                  callback.accept(version == null ? ReadResult.Cause.SHARD_UNREACHABLE : null),
+              nowNanos);
+    }
   }
 
   /** Makes one attempt for an edge that cannot reach the origin itself. */
@@ -54,51 +46,45 @@ final class PurgeClient {
             context.send(sender, new PageMessage.Purged(message.id(), version));
           }
         };
-    start(message.key(), callback, RETRY_NANOS, nowNanos);
+    getQueue(message.key()).sendOnce(message.key(), callback, nowNanos);
   }
 
-  void onPurged(PageMessage.Purged message) {
-    PendingPurge purge = purges.remove(message.id());
-    if (purge != null) {
-      purge.callback.accept(message.version());
+  void onPurged(PageMessage.Purged message, long nowNanos) {
+    PurgeQueue queue = queues.get(message.version().shard());
+    if (queue != null) {
+      queue.onPurged(message, nowNanos);
     }
   }
 
   boolean isIdle() {
-    return purges.isEmpty();
+    for (PurgeQueue queue : queues.values()) {
+      if (!queue.isIdle()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   void checkTimeouts(long nowNanos) {
-    for (PendingPurge purge : List.copyOf(purges.values())) {
-      if (nowNanos >= purge.deadlineNanos) {
-        purges.remove(purge.message.id());
-        purge.callback.accept(null);
-      } else if (nowNanos - purge.sentNanos >= RETRY_NANOS) {
-        send(purge, nowNanos);
-      }
-    }
+    queues.values().forEach(queue -> queue.checkTimeouts(nowNanos));
   }
 
-  private void start(
-      String key, Consumer<@Nullable Version> callback, long timeoutNanos, long nowNanos) {
-    if (purges.size() >= MAX_PENDING_COUNT) {
-      callback.accept(null);
-      return;
-    }
-    var purge =
-        new PendingPurge(new PageMessage.Purge(nextId++, key), callback, nowNanos + timeoutNanos);
-    purges.put(purge.message.id(), purge);
-    send(purge, nowNanos);
+  private PurgeQueue getQueue(String key) {
+    return queues.computeIfAbsent(
+        context.environment().topology().getShard(key),
+        shard ->
+            new PurgeQueue(
+                shard,
+                context.environment().self().bootId(),
+                (purge, attemptIndex) -> send(shard, purge, attemptIndex)));
   }
 
   /** Tries the leader and each detour in turn. */
-  private void send(PendingPurge purge, long nowNanos) {
-    int shard = context.environment().topology().getShard(purge.message.key());
+  private void send(int shard, PageMessage.Purge purge, int attemptIndex) {
     List<Address> hops = new ArrayList<>(List.of(context.fills().getLeader(shard)));
-    if (purge.attemptCount > 0) {
+    if (attemptIndex > 0) {
       hops.addAll(context.environment().detours().apply(shard));
     }
-    purge.sentNanos = nowNanos;
-    context.send(hops.get(purge.attemptCount++ % hops.size()), purge.message);
+    context.send(hops.get(attemptIndex % hops.size()), purge);
   }
 }

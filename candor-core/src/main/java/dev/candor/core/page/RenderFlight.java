@@ -1,27 +1,32 @@
 package dev.candor.core.page;
 
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The reads that wait for one render. The request of the first is the one to be rendered. Until a
- * page is known to be shareable, its response may be personal, so the others wait only for a time.
+ * The reads that wait for one render. The request of the first, the leader, is the one to be
+ * rendered. Its response may be personal, and its edge may have an application of its own that has
+ * stalled, so the followers wait only for a time.
  */
 final class RenderFlight {
-  private static final long WAIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long WAIT_TIMEOUT_MILLIS = 5_000;
 
   /** Applies to a read with other cookies than the leader's. */
-  private static final long OTHER_USER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long OTHER_USER_TIMEOUT_MILLIS = 1_000;
 
   private final long startNanos;
   private final PageStore store;
-  private final List<PageRead> waiters = new ArrayList<>();
 
-  /** The first this many waiters are known to have arrived before the render began. */
-  private int earlyWaiterCount;
+  /** Each read, and whether it is known to have arrived before the render began. */
+  private final LinkedHashMap<PageRead, PageRead.RenderSource> waiters = new LinkedHashMap<>();
+
+  /** When the followers timed out, and went on to another flight. */
+  private long replacedNanos = Long.MIN_VALUE;
 
   RenderFlight(PageStore store, long startNanos) {
     this.startNanos = startNanos;
@@ -29,31 +34,34 @@ final class RenderFlight {
   }
 
   void add(PageRead read) {
-    waiters.add(read);
+    waiters.put(read, PageRead.RenderSource.OTHER);
   }
 
   void forEachWaiter(Consumer<PageRead> action) {
-    waiters.forEach(action);
+    waiters.keySet().forEach(action);
+  }
+
+  void removeAbandonedFollowers() {
+    var _ = removeFollowers(PageRead::endIfAbandoned);
   }
 
   /**
-   * Removes and returns all reads but the leader once one has timed out. They form a new flight.
+   * Resumes all followers once one has timed out, and returns whether it did. The flight must then
+   * take no more reads, so that the overdue one leads another.
    */
-  List<PageRead> removeOverdueWaiters(long nowNanos) {
-    List<PageRead> followers = waiters.subList(1, waiters.size());
-    long ageNanos = nowNanos - startNanos;
-    if (ageNanos < OTHER_USER_TIMEOUT_NANOS
-        || followers.stream()
-            .noneMatch(
-                read ->
-                    !read.isKnownShareable()
-                        && (ageNanos >= WAIT_TIMEOUT_NANOS || isOtherUser(read)))) {
-      return List.of();
+  boolean resumeOverdueFollowers(long nowNanos) {
+    long ageMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - startNanos);
+    List<PageRead> overdue =
+        ageMillis < OTHER_USER_TIMEOUT_MILLIS
+            ? List.of()
+            : removeFollowers(read -> ageMillis >= getTimeoutMillis(read));
+    if (overdue.isEmpty()) {
+      return false;
     }
-    List<PageRead> removed = List.copyOf(followers);
-    followers.clear();
-    earlyWaiterCount = Math.min(earlyWaiterCount, 1);
-    return removed;
+    replacedNanos = nowNanos;
+    overdue.forEach(PageRead::resume);
+    removeFollowers(_ -> true).forEach(PageRead::resume);
+    return true;
   }
 
   /**
@@ -61,57 +69,94 @@ final class RenderFlight {
    * read would never end, and would block every later read of the page.
    */
   boolean removeCancelledWaiters() {
-    waiters.removeIf(PageRead::isCancelled);
+    waiters.keySet().removeIf(PageRead::isCancelled);
     return !waiters.isEmpty();
   }
 
   PageRead getLeader() {
-    return waiters.getFirst();
+    return waiters.sequencedKeySet().getFirst();
   }
 
   /** Renders the leader's request after {@code ticks} and all that the waiters' edges have seen. */
   void render(SealedTicks ticks, Renderer.Callback callback) {
-    earlyWaiterCount = getLeader().rendersNewBody() ? waiters.size() : 0;
+    if (getLeader().rendersNewBody()) {
+      waiters.replaceAll((_, _) -> PageRead.RenderSource.LATER);
+    }
     SealedTicks merged = ticks;
-    for (PageRead read : waiters) {
+    for (PageRead read : waiters.keySet()) {
       merged = merged.merge(read.client.peerTicks());
     }
     getLeader().render(merged, callback);
   }
 
   /**
-   * Stores the outcome and resumes the waiters; {@code isOwn} if it answers the leader's request.
+   * Stores the outcome and resumes the waiters.
+   *
+   * @param isOwn whether it answers the leader's request
+   * @param successor the flight that now takes the variant's reads, if there is another
    */
-  void complete(RenderOutcome outcome, boolean isOwn, long nowNanos) {
-    PageRequest request = getLeader().client.request();
-    CachedPage page = store.add(request, outcome, nowNanos);
-    if (outcome.toShared() instanceof RenderOutcome.Unshared) {
-      store.addBypass(request, nowNanos);
+  void complete(
+      RenderOutcome outcome, boolean isOwn, @Nullable RenderFlight successor, long nowNanos) {
+    PageRead leader = getLeader();
+    CachedPage page = store.add(leader.client.request(), outcome, nowNanos);
+    boolean isPersonal =
+        outcome.toShared() instanceof RenderOutcome.Unshared unshared && !unshared.isTransient();
+    if (isPersonal) {
+      store.addBypass(leader.client.request(), nowNanos);
     }
-    for (int index = 0; index < waiters.size(); index++) {
-      PageRead.RenderSource source =
-          index < earlyWaiterCount ? PageRead.RenderSource.LATER : PageRead.RenderSource.OTHER;
-      PageRead read = waiters.get(index);
-      read.onRendered(
-          appliesTo(outcome, read) ? outcome : new RenderOutcome.Abandoned(),
-          page,
-          isOwn && index == 0 ? PageRead.RenderSource.OWN : source,
-          nowNanos);
+    if (successor != null && !(outcome instanceof RenderOutcome.Abandoned)) {
+      // A follower that has timed out still takes the outcome of whichever render ends first.
+      successor
+          .removeFollowers(read -> isPersonal || read.getWaitNanos() <= replacedNanos)
+          .forEach(this::add);
+      if (page != null) {
+        successor.removeFollowers(_ -> true).forEach(PageRead::resume);
+      }
     }
+    waiters.forEach(
+        (read, source) ->
+            read.onRendered(
+                appliesTo(outcome, read) ? outcome : new RenderOutcome.Abandoned(),
+                page,
+                isOwn && read.equals(leader) ? PageRead.RenderSource.OWN : source,
+                nowNanos));
+  }
+
+  private List<PageRead> removeFollowers(Predicate<PageRead> condition) {
+    List<PageRead> removed = waiters.keySet().stream().skip(1).filter(condition).toList();
+    removed.forEach(waiters::remove);
+    return removed;
+  }
+
+  private long getTimeoutMillis(PageRead follower) {
+    if (!follower.isKnownShareable()) {
+      return isOtherUser(follower) ? OTHER_USER_TIMEOUT_MILLIS : WAIT_TIMEOUT_MILLIS;
+    }
+    return isOtherEdge(follower)
+        ? WAIT_TIMEOUT_MILLIS + 2 * follower.getPreviousRenderMillis()
+        : Long.MAX_VALUE;
   }
 
   /**
-   * Returns false if the leader's cookies may have caused {@code outcome}, so that {@code read}
-   * retries.
+   * Returns false if the leader's cookies or edge may have caused {@code outcome}, so that {@code
+   * read} retries.
    */
   private boolean appliesTo(RenderOutcome outcome, PageRead read) {
     return switch (outcome) {
+      case RenderOutcome.Failed(PageFailure failure)
+          when failure != PageFailure.UPSTREAM_TIMEOUT && isOtherEdge(read) ->
+          !read.canRetry();
       case RenderOutcome.Failed _ ->
-          read.isKnownShareable() || !isOtherUser(read) || read.hasWaitedBefore();
+          read.hasWaitedBefore()
+              || !(read.isKnownShareable() ? isOtherEdge(read) : isOtherUser(read));
       case RenderOutcome.Unshared _ ->
           read.client.request().hasCookie() || !isOtherUser(read) || read.hasWaitedBefore();
       default -> true;
     };
+  }
+
+  private boolean isOtherEdge(PageRead read) {
+    return !read.client.edge().equals(getLeader().client.edge());
   }
 
   private boolean isOtherUser(PageRead read) {

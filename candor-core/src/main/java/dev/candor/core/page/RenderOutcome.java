@@ -25,14 +25,25 @@ public sealed interface RenderOutcome {
   /**
    * A response for its own request alone. The renderer holds it until its {@code inputs} are
    * validated; no part of it crosses the mesh.
+   *
+   * @param isTransient whether the cause is an error, which says nothing about the next response
    */
-  record Unshared(List<Dependency> inputs) implements RenderOutcome {
-    static final Unshared WITHOUT_INPUTS = new Unshared(List.of());
+  record Unshared(List<Dependency> inputs, boolean isTransient) implements RenderOutcome {
+    public static final Unshared WITHOUT_INPUTS = new Unshared(List.of());
     private static final int TYPE = 1;
+
+    public Unshared(List<Dependency> inputs) {
+      this(inputs, false);
+    }
+
+    public static Unshared forStatus(int status, List<Dependency> inputs) {
+      return new Unshared(inputs, status >= 500 || status == 408 || status == 429);
+    }
 
     @Override
     public void encode(WireWriter writer) {
       writer.writeByte(TYPE);
+      writer.writeBoolean(isTransient);
     }
   }
 
@@ -59,14 +70,17 @@ public sealed interface RenderOutcome {
 
   /** Returns what requests other than the rendered one may learn of this outcome. */
   default RenderOutcome toShared() {
-    return this instanceof Unshared
-            || (this instanceof Storable(Page page, long ageMillis)
-                && ageMillis >= page.lifetimeMillis())
-        ? Unshared.WITHOUT_INPUTS
-        : this;
+    return switch (this) {
+      case Unshared(_, boolean isTransient) -> new Unshared(List.of(), isTransient);
+      case Storable(Page page, long ageMillis) when ageMillis >= page.lifetimeMillis() ->
+          Unshared.forStatus(page.status(), List.of());
+      default -> this;
+    };
   }
 
-  /** Returns the outcome after at most {@code transitNanos} on the way from another edge. */
+  /**
+   * Returns the outcome after at most {@code transitNanos} on the way from another edge or thread.
+   */
   default RenderOutcome addAge(long transitNanos) {
     return this instanceof Storable(Page page, long ageMillis)
         ? new Storable(page, ageMillis + TimeUnit.NANOSECONDS.toMillis(transitNanos))
@@ -77,7 +91,7 @@ public sealed interface RenderOutcome {
     int type = reader.readByte();
     return switch (type) {
       case Storable.TYPE -> new Storable(Page.decode(reader), reader.readVarLong());
-      case Unshared.TYPE -> Unshared.WITHOUT_INPUTS;
+      case Unshared.TYPE -> new Unshared(List.of(), reader.readBoolean());
       case Failed.TYPE -> new Failed(reader.readEnum(PageFailure.values()));
       case Abandoned.TYPE -> new Abandoned();
       default -> throw new MalformedMessageException("unknown render outcome type " + type);

@@ -18,4 +18,9 @@ public interface Renderer {
    * @param expired a page that a 304 may renew. The renewed page must keep its dependencies.
    */
   void render(SealedTicks ticks, @Nullable Page expired, Callback callback);
+
+  /** Returns whether the client has gone, so that its read need not wait for another's render. */
+  default boolean isClientGone() {
+    return false;
+  }
 }

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +70,13 @@ final class Validation {
           && !entry.getVersion().equals(dependency.version());
     }
 
+    /** After a later purge, the entry no longer tells which one the page reflects. */
+    Version getPurgeVersion() {
+      return entry == null || isChanged()
+          ? new Version(shard, dependency.throughTick(), Version.WHOLE_TICK_INDEX)
+          : entry.getVersion();
+    }
+
     boolean isChanged() {
       return entry != null && entry.getVersion().tick() > dependency.throughTick();
     }
@@ -117,6 +125,9 @@ final class Validation {
       return Verdict.PATH_UNREACHABLE;
     } else if (!isBlocked(lookup -> !state.getStream(lookup.shard).isLeaseLive(nowNanos))) {
       lookups.forEach(lookup -> findEntry(lookup, nowNanos));
+      if (findWithheld() != null) {
+        return Verdict.REFUSED;
+      }
       if (isBlocked(this::isSuperseded)) {
         return Verdict.SUPERSEDED;
       }
@@ -142,7 +153,7 @@ final class Validation {
   }
 
   ReadResult.Refused getRefusal() {
-    return new ReadResult.Refused(cause, blockingShard);
+    return Objects.requireNonNullElse(findWithheld(), new ReadResult.Refused(cause, blockingShard));
   }
 
   boolean hasFetched() {
@@ -166,14 +177,15 @@ final class Validation {
     return false;
   }
 
-  /** Returns the highest version per shard of the inputs and tags. */
+  /** Returns the highest version per shard of the inputs, the tags and the path. */
   VersionVector getVersions() {
     List<Version> versions = new ArrayList<>();
     for (Lookup lookup : lookups) {
       if (lookup.isInput()) {
         versions.add(lookup.dependency.version());
-      } else if (lookup.entry != null && !lookup.isChanged() && !lookup.isPath()) {
-        versions.add(lookup.entry.getVersion());
+      } else if (showsVersion(lookup)
+          && (lookup.getPurgeVersion().tick() > 0 || !lookup.isPath())) {
+        versions.add(lookup.getPurgeVersion());
       }
     }
     return new VersionVector(versions);
@@ -254,6 +266,21 @@ final class Validation {
     return Math.max(getRequiredTick(lookup), lookup.dependency.throughTick());
   }
 
+  /** A page without inputs or tags has no versions, so its path needs no exact one. */
+  private boolean showsVersion(Lookup lookup) {
+    return lookups.size() > 1 || !lookup.isPath();
+  }
+
+  /** A marker of a withheld key does not prove that the key is unchanged. */
+  private ReadResult.@Nullable Refused findWithheld() {
+    for (Lookup lookup : lookups) {
+      if (lookup.entry != null && lookup.entry.getValue().isWithheld() && !lookup.isChanged()) {
+        return ReadResult.Refused.forWithheld(lookup.entry.getValue());
+      }
+    }
+    return null;
+  }
+
   private static boolean isUnresolved(Lookup lookup) {
     return lookup.entry == null;
   }
@@ -276,7 +303,7 @@ final class Validation {
       Entry exact = store.find(lookup.dependency.key(), getLookupTick(lookup), true);
       lookup.entry =
           exact != null ? exact : store.find(lookup.dependency.key(), getLookupTick(lookup), false);
-      if (lookup.entry == null && lookup.isPath()) {
+      if (lookup.entry == null && !showsVersion(lookup)) {
         lookup.entry = context.paths().findUnchanged(lookup.dependency, lookup.shard, nowNanos);
       }
     }

@@ -29,13 +29,15 @@ class PageMessageTest {
             new byte[] {1, 2},
             true);
     return List.of(
-        new PageMessage.Query(-1, new PageRequest("/p", FIELDS), SealedTicks.of(0, 7)),
+        new PageMessage.Query(-1, new PageRequest("/p", FIELDS), SealedTicks.of(0, 7), -5),
         new PageMessage.Pending(2),
-        new PageMessage.Grant(3, SealedTicks.of(9)),
-        new PageMessage.Outcome(4, true, new RenderOutcome.Storable(page, 12)),
-        new PageMessage.Outcome(5, false, new RenderOutcome.Failed(PageFailure.UPSTREAM_TIMEOUT)),
-        new PageMessage.Outcome(6, false, new RenderOutcome.Abandoned()),
-        new PageMessage.Outcome(7, true, RenderOutcome.Unshared.WITHOUT_INPUTS),
+        new PageMessage.Grant(3, SealedTicks.of(9), 6),
+        new PageMessage.Outcome(4, true, new RenderOutcome.Storable(page, 12), 7),
+        new PageMessage.Outcome(
+            5, false, new RenderOutcome.Failed(PageFailure.UPSTREAM_TIMEOUT), 0),
+        new PageMessage.Outcome(6, false, new RenderOutcome.Abandoned(), 0),
+        new PageMessage.Outcome(7, true, RenderOutcome.Unshared.WITHOUT_INPUTS, 0),
+        new PageMessage.Outcome(7, true, new RenderOutcome.Unshared(List.of(), true), 0),
         new PageMessage.Purge(8, PurgeKeys.forTag("news")),
         new PageMessage.Purged(9, VERSION));
   }

@@ -96,7 +96,7 @@ final class Conditions {
   }
 
   /** A date never matches, because a page can change many times within its second. */
-  private static boolean satisfiesIfRange(HttpHeaders request, HttpHeaders response) {
+  static boolean satisfiesIfRange(HttpHeaders request, HttpHeaders response) {
     String condition = request.get(HttpHeaderNames.IF_RANGE);
     return condition == null
         || (condition.startsWith("\"") && condition.equals(response.get(HttpHeaderNames.ETAG)));

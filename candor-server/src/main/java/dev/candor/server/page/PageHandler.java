@@ -54,8 +54,8 @@ public final class PageHandler implements HttpHandler {
   public PageHandler(NodeContext context, EdgeNode node, EdgeHandler keyHandler) {
     NodeConfig config = context.config();
     CaffeinePageCache cache = new CaffeinePageCache(config.pages().cacheSize().bytes());
-    var bufferedBytes =
-        new Semaphore((int) Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 16));
+    int maxBufferedBytes =
+        (int) Math.min(Integer.MAX_VALUE / 2, Runtime.getRuntime().maxMemory() / 16);
     router = new PageRouter(config, context.access());
     services =
         new PageServices(
@@ -66,7 +66,8 @@ public final class PageHandler implements HttpHandler {
             router,
             keyHandler,
             new PageMetrics(context.metrics(), cache),
-            bufferedBytes);
+            new Semaphore(maxBufferedBytes),
+            new Semaphore(2 * maxBufferedBytes));
     this.keyHandler = keyHandler;
     access = context.access();
     shardCount = config.shards().size();
@@ -91,14 +92,14 @@ public final class PageHandler implements HttpHandler {
         if (isPlainRead(exchange.getHeaders())) {
           read(routed);
         } else {
-          new PassThrough(services, routed).start();
+          forward(routed);
         }
       }
       case "PURGE" ->
           exchange.respond(
               Responses.createMethodNotAllowed(
                   exchange, "GET, HEAD, POST, PUT, PATCH, DELETE, OPTIONS"));
-      default -> new PassThrough(services, routed).start();
+      default -> forward(routed);
     }
   }
 
@@ -171,10 +172,27 @@ public final class PageHandler implements HttpHandler {
     }
     PageMiss miss =
         new PageMiss(services, routed, headers.contains(HttpHeaderNames.RANGE) ? null : request);
-    if (!missPermits.tryAcquire()) {
-      throw PageServices.describeFailure(PageFailure.UPSTREAM_OVERLOADED).toException();
+    miss.start(after, afterTags, reserveRead(routed));
+  }
+
+  private void forward(RoutedRequest routed) {
+    List<Version> after = Requests.parseAfter(routed.exchange().getHeaders(), shardCount);
+    new PassThrough(services, routed).start(after, reserveRead(routed));
+  }
+
+  /** Counts a read against the limits, or throws a 503. Returns the action that undoes it. */
+  private Runnable reserveRead(RoutedRequest routed) {
+    int weight = routed.getWeight();
+    if (missPermits.tryAcquire()) {
+      if (services.waitingBytes().tryAcquire(weight)) {
+        return () -> {
+          missPermits.release();
+          services.waitingBytes().release(weight);
+        };
+      }
+      missPermits.release();
     }
-    miss.start(after, afterTags, missPermits::release);
+    throw PageServices.describeFailure(PageFailure.UPSTREAM_OVERLOADED).toException();
   }
 
   private static boolean isPlainRead(HttpHeaders headers) {

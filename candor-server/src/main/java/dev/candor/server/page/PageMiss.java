@@ -17,6 +17,7 @@ import dev.candor.server.http.HttpExchange;
 import dev.candor.server.http.ProblemException;
 import dev.candor.server.upstream.ProxyHeaders;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.List;
 import java.util.Objects;
@@ -31,11 +32,12 @@ final class PageMiss implements Renderer {
   private final @Nullable PageRequest request;
   private final HttpExchange exchange;
   private final HttpHeaders forwardedHeaders;
+  private final boolean checksRange;
   private @Nullable Render lastRender;
   private List<Version> after = List.of();
 
   /** Whether the client has gone, or its response has begun. */
-  private boolean isFinished;
+  private volatile boolean isFinished;
 
   /** Creates a read that bypasses the cache if {@code request} is null. */
   PageMiss(PageServices services, RoutedRequest routed, @Nullable PageRequest request) {
@@ -44,6 +46,7 @@ final class PageMiss implements Renderer {
     this.request = request;
     exchange = routed.exchange();
     forwardedHeaders = PageTags.restoreTags(ProxyHeaders.createForwarded(exchange));
+    checksRange = PageTags.restoreRangeTag(forwardedHeaders);
   }
 
   /**
@@ -96,6 +99,11 @@ final class PageMiss implements Renderer {
                   this::startStreaming);
           lastRender.start(forwardedHeaders, isShared ? expired : null);
         });
+  }
+
+  @Override
+  public boolean isClientGone() {
+    return isFinished;
   }
 
   /** Answers from a stored page, and counts the read. */
@@ -176,12 +184,10 @@ final class PageMiss implements Renderer {
       return;
     }
     isFinished = true;
-    switch (result) {
-      case PageResult.Served served -> sendServed(served);
-      case PageResult.Refused(ReadResult.Refused refusal) ->
-          services.keyHandler().sendRefusal(exchange, refusal);
-      case PageResult.Failed(PageFailure failure) ->
-          exchange.respond(PageServices.describeFailure(failure));
+    if (result instanceof PageResult.Served served) {
+      sendServed(served);
+    } else {
+      services.sendFailure(exchange, result);
     }
   }
 
@@ -194,10 +200,17 @@ final class PageMiss implements Renderer {
       sendPage(services, routed, served.page(), served.versions(), source);
       return;
     }
-    services.keyHandler().getMetrics().recordServed(source);
     String cacheStatus =
         request == null ? "candor; fwd=bypass" : EdgeHandler.getCacheStatus(source);
-    Objects.requireNonNull(lastRender).sendUnshared(served.versions(), cacheStatus);
+    if (Objects.requireNonNull(lastRender)
+        .sendUnshared(
+            served, cacheStatus, checksRange && forwardedHeaders.contains(HttpHeaderNames.RANGE))) {
+      services.keyHandler().getMetrics().recordServed(source);
+    } else {
+      forwardedHeaders.remove(HttpHeaderNames.RANGE).remove(HttpHeaderNames.IF_RANGE);
+      isFinished = false;
+      start(after, after, () -> {});
+    }
   }
 
   private void discardRender() {

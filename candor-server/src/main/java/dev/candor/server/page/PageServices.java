@@ -4,9 +4,12 @@ import dev.candor.core.causal.CausalState;
 import dev.candor.core.node.Topology;
 import dev.candor.core.page.EdgePages;
 import dev.candor.core.page.PageFailure;
+import dev.candor.core.page.PageResult;
+import dev.candor.core.read.ReadResult;
 import dev.candor.server.admin.NodeContext;
 import dev.candor.server.config.PagesConfig;
 import dev.candor.server.edge.http.EdgeHandler;
+import dev.candor.server.http.HttpExchange;
 import dev.candor.server.http.Problem;
 import dev.candor.server.metrics.Meters;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -18,6 +21,8 @@ import java.util.function.LongConsumer;
  *
  * @param keyHandler counts and refuses page reads like reads of stored keys
  * @param bufferedBytes one permit for each byte that unfinished storable responses may hold
+ * @param waitingBytes one permit for each byte that waiting reads may hold of their requests and of
+ *     their unshared responses
  */
 record PageServices(
     NodeContext node,
@@ -27,9 +32,23 @@ record PageServices(
     PageRouter router,
     EdgeHandler keyHandler,
     PageMetrics metrics,
-    Semaphore bufferedBytes) {
+    Semaphore bufferedBytes,
+    Semaphore waitingBytes) {
   PagesConfig getConfig() {
     return node.config().pages();
+  }
+
+  boolean hasLease(int shard) {
+    return state.getStream(shard).isLeaseLive(node.clock().readNanos());
+  }
+
+  /** Answers a read that has no response. */
+  void sendFailure(HttpExchange exchange, PageResult result) {
+    if (result instanceof PageResult.Refused(ReadResult.Refused refusal)) {
+      keyHandler.sendRefusal(exchange, refusal);
+    } else if (result instanceof PageResult.Failed(PageFailure failure)) {
+      exchange.respond(describeFailure(failure));
+    }
   }
 
   /** Runs {@code task} on the mesh thread, with the time at which it starts. */

@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.HttpHeaders;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -32,6 +33,35 @@ final class PageTags {
       response.set(HttpHeaderNames.ETAG, "\"\"");
     }
     addSuffix(response, HexFormat.of().toHexDigits(Hashing.komihash5_0().hashBytesToLong(body)));
+  }
+
+  /** Makes the tag differ from every other, for a body whose purges this edge cannot tell. */
+  static void addRandomSuffix(HttpHeaders response) {
+    addSuffix(response, HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong()));
+  }
+
+  /**
+   * Gives a response without a tag a weak one, to carry its versions, and returns whether it did.
+   * That tag says nothing about the body.
+   */
+  static boolean addMissingTag(HttpHeaders response) {
+    boolean isMissing = !response.get(HttpHeaderNames.ETAG, "").endsWith("\"");
+    if (isMissing) {
+      response.set(HttpHeaderNames.ETAG, "W/\"\"");
+    }
+    return isMissing;
+  }
+
+  /**
+   * Restores the application's tag in If-Range. The caller must check a 206 against the client's.
+   */
+  static boolean restoreRangeTag(HttpHeaders request) {
+    Matcher suffixes = SUFFIXES.matcher(request.get(HttpHeaderNames.IF_RANGE, ""));
+    boolean hasSuffix = suffixes.find();
+    if (hasSuffix) {
+      request.set(HttpHeaderNames.IF_RANGE, suffixes.replaceAll("\""));
+    }
+    return hasSuffix;
   }
 
   static void addGzip(HttpHeaders response) {

@@ -1,9 +1,16 @@
 package dev.candor.server.page;
 
+import dev.candor.client.Version;
 import dev.candor.client.VersionVector;
+import dev.candor.core.page.Page;
 import dev.candor.core.page.PageFailure;
+import dev.candor.core.page.PageResult;
+import dev.candor.core.page.RenderOutcome;
+import dev.candor.core.page.Renderer;
+import dev.candor.core.page.SealedTicks;
 import dev.candor.server.http.CandorHeaders;
 import dev.candor.server.http.HttpExchange;
+import dev.candor.server.http.Problem;
 import dev.candor.server.http.Requests;
 import dev.candor.server.upstream.ProxyHeaders;
 import dev.candor.server.upstream.ResponseBody;
@@ -18,21 +25,41 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Streams a request that cannot use the cache to the application, and its response back: another
- * method than GET or HEAD, a read with a body, or a WebSocket.
+ * method than GET or HEAD, a read with a body, or a WebSocket. Its inputs are validated like those
+ * of any page, but it can be sent only once.
  */
-final class PassThrough implements UpstreamCall.Listener {
+final class PassThrough implements UpstreamCall.Listener, Renderer {
   private static final Set<HttpMethod> SAFE_METHODS =
       Set.of(HttpMethod.GET, HttpMethod.HEAD, HttpMethod.OPTIONS, HttpMethod.TRACE);
+
+  /** A 503 would tell the client that the request had no effect. */
+  private static final Problem INPUTS_UNCONFIRMED =
+      new Problem(
+          HttpResponseStatus.BAD_GATEWAY,
+          "inputs_unconfirmed",
+          "the application processed the request, but its Candor-Inputs are malformed, outdated or on an unreachable shard");
+
+  /** The application's answer, with its purge if the request took effect. */
+  private record Response(HttpResponse head, ResponseBody body, @Nullable ResponsePurge purge) {}
 
   private final PageServices services;
   private final RoutedRequest routed;
   private final HttpExchange exchange;
+
+  private final boolean isSafe;
+  private Renderer.@Nullable Callback renderCallback;
+  private @Nullable UpstreamCall call;
+  private @Nullable Response response;
 
   private boolean isAborted;
 
@@ -40,18 +67,57 @@ final class PassThrough implements UpstreamCall.Listener {
     this.services = services;
     this.routed = routed;
     exchange = routed.exchange();
+    isSafe = SAFE_METHODS.contains(exchange.getMethod());
   }
 
-  void start() {
-    if (!SAFE_METHODS.contains(exchange.getMethod())) {
-      ResponsePurge.checkReachable(services, routed.path());
+  /**
+   * Starts the request, and runs {@code endListener} when its read on the mesh thread has ended.
+   */
+  void start(List<Version> after, Runnable endListener) {
+    exchange.setAbortListener(this::onAborted);
+    Consumer<PageResult> resultListener =
+        result -> {
+          endListener.run();
+          exchange.execute(() -> onResult(result));
+        };
+    Consumer<@Nullable Problem> refusalListener =
+        refusal -> {
+          if (refusal == null) {
+            services.executeOnMesh(
+                nowNanos -> services.pages().read(null, after, this, resultListener, nowNanos));
+          } else {
+            endListener.run();
+            exchange.respond(refusal);
+          }
+        };
+    if (isSafe) {
+      refusalListener.accept(null);
+    } else {
+      ResponsePurge.checkReachable(services, routed.path(), refusalListener);
     }
+  }
+
+  @Override
+  public void render(SealedTicks ticks, @Nullable Page expired, Renderer.Callback callback) {
+    exchange.execute(
+        () -> {
+          renderCallback = callback;
+          if (call != null || isAborted) {
+            report(new RenderOutcome.Failed(PageFailure.STALE_RENDER));
+          } else {
+            sendRequest(ticks);
+          }
+        });
+  }
+
+  private void sendRequest(SealedTicks ticks) {
     HttpRequest request =
         new DefaultHttpRequest(
             HttpVersion.HTTP_1_1,
             exchange.getMethod(),
             routed.target(),
             PageTags.restoreTags(ProxyHeaders.createForwarded(exchange)));
+    request.headers().set(CandorHeaders.AFTER, ticks.toVector().toString());
     if (exchange.getHeaders().contains(HttpHeaderNames.TRANSFER_ENCODING)) {
       HttpUtil.setTransferEncodingChunked(request, true);
     } else if (exchange.getMethod().equals(HttpMethod.GET)
@@ -59,7 +125,7 @@ final class PassThrough implements UpstreamCall.Listener {
         && ProxyHeaders.isWebSocketUpgrade(exchange.getHeaders())) {
       ProxyHeaders.addWebSocketUpgrade(request.headers());
     }
-    UpstreamCall call =
+    call =
         routed
             .upstream()
             .send(
@@ -67,14 +133,15 @@ final class PassThrough implements UpstreamCall.Listener {
                 routed.getResponseTimeout(services.getConfig()),
                 exchange.getEventLoop(),
                 this);
-    exchange.setAbortListener(
-        () -> {
-          isAborted = true;
-          // A complete request may take effect, and then its purge is due.
-          if (!call.isRequestSent()) {
-            call.cancel();
-          }
-        });
+  }
+
+  private void onAborted() {
+    isAborted = true;
+    // A complete request may take effect, and then its purge is due.
+    if (call != null && !call.isRequestSent()) {
+      call.cancel();
+      report(RenderOutcome.Unshared.WITHOUT_INPUTS);
+    }
   }
 
   @Override
@@ -98,28 +165,29 @@ final class PassThrough implements UpstreamCall.Listener {
   @Override
   public void onFailure(PageFailure failure) {
     services.metrics().recordForwarded(failure);
-    exchange.respond(PageServices.describeFailure(failure));
+    report(new RenderOutcome.Failed(failure));
   }
 
   @Override
   public void onResponse(HttpResponse head, ResponseBody body) {
     services.metrics().recordForwarded(null);
-    if (SAFE_METHODS.contains(exchange.getMethod()) || head.status().code() >= 400) {
-      sendResponse(head, body, VersionVector.EMPTY);
-      return;
+    boolean hasEffect = !isSafe && head.status().code() < 400;
+    response =
+        new Response(
+            head, body, hasEffect ? new ResponsePurge(services, routed, head.headers()) : null);
+    try {
+      report(
+          new RenderOutcome.Unshared(
+              DeclaredInputs.parse(head.headers(), List.of(), services.topology())));
+    } catch (IllegalArgumentException e) {
+      report(new RenderOutcome.Failed(PageFailure.MALFORMED_INPUTS));
     }
-    new ResponsePurge(services, routed, head.headers())
-        .awaitResult(
-            versions -> sendResponse(head, body, versions),
-            problem -> {
-              body.cancel();
-              exchange.respond(problem);
-            });
   }
 
   @Override
   public void onUpgraded(HttpResponse head, Channel channel) {
     services.metrics().recordForwarded(null);
+    report(RenderOutcome.Unshared.WITHOUT_INPUTS);
     if (isAborted) {
       var _ = channel.close();
     } else {
@@ -128,7 +196,39 @@ final class PassThrough implements UpstreamCall.Listener {
     }
   }
 
-  private void sendResponse(HttpResponse head, ResponseBody body, VersionVector purgeVersions) {
+  /** Ends the present render, unless it has an outcome already. */
+  private void report(RenderOutcome outcome) {
+    Renderer.Callback callback = renderCallback;
+    renderCallback = null;
+    if (callback != null) {
+      services.executeOnMesh(nowNanos -> callback.onRendered(outcome, nowNanos));
+    }
+  }
+
+  private void onResult(PageResult result) {
+    Response received = response;
+    if (received == null) {
+      services.sendFailure(exchange, result);
+    } else if (!(result instanceof PageResult.Served served)) {
+      received.body.cancel();
+      if (isSafe) {
+        services.sendFailure(exchange, result);
+      } else {
+        exchange.respond(INPUTS_UNCONFIRMED);
+      }
+    } else if (received.purge == null) {
+      sendResponse(received.head, received.body, served.versions());
+    } else {
+      received.purge.awaitResult(
+          versions -> sendResponse(received.head, received.body, served.versions().merge(versions)),
+          problem -> {
+            received.body.cancel();
+            exchange.respond(problem);
+          });
+    }
+  }
+
+  private void sendResponse(HttpResponse head, ResponseBody body, VersionVector versions) {
     if (isAborted) {
       body.cancel();
       return;
@@ -141,8 +241,8 @@ final class PassThrough implements UpstreamCall.Listener {
     headers.add(
         CandorHeaders.CACHE_STATUS,
         Requests.isRead(exchange.getMethod()) ? "candor; fwd=bypass" : "candor; fwd=method");
-    if (!purgeVersions.isEmpty()) {
-      headers.add(CandorHeaders.VERSION, purgeVersions.toString());
+    if (!versions.isEmpty()) {
+      headers.add(CandorHeaders.VERSION, versions.toString());
     }
     StreamGuard.guardResponse(services, routed, head, body);
     body.streamTo(exchange, head, () -> {});

@@ -6,6 +6,7 @@ import dev.candor.core.page.Field;
 import dev.candor.core.page.Page;
 import dev.candor.core.page.PageFailure;
 import dev.candor.core.page.PageRequest;
+import dev.candor.core.page.PageResult;
 import dev.candor.core.page.PurgeKeys;
 import dev.candor.core.page.RenderOutcome;
 import dev.candor.core.page.Renderer;
@@ -51,16 +52,22 @@ final class Render implements UpstreamCall.Listener {
   private final SealedTicks ticks;
   private final Renderer.Callback callback;
   private final Consumer<List<Dependency>> slowBodyListener;
-  private final long startNanos = System.nanoTime();
+  private final long startNanos;
   private @Nullable Page expired;
   private @Nullable Page renewed;
   private @Nullable HttpResponse head;
   private @Nullable ResponseBody body;
   private @Nullable Future<?> bufferTimeout;
   private List<Dependency> inputs = List.of();
+
+  /** The inputs, path and tags; empty if the tags are malformed. */
   private List<Dependency> dependencies = List.of();
+
   private int reservedBytes;
+  private int waitingBytes;
   private boolean isStreaming;
+  private boolean isOverloaded;
+  private boolean omitsPurges;
 
   /**
    * Creates a render whose response may be stored only if {@code request} is not null.
@@ -81,6 +88,7 @@ final class Render implements UpstreamCall.Listener {
     this.request = request;
     this.ticks = ticks;
     this.callback = callback;
+    startNanos = readNanos();
   }
 
   void start(HttpHeaders forwardedHeaders, @Nullable Page expiredPage) {
@@ -125,9 +133,20 @@ final class Render implements UpstreamCall.Listener {
     return renewed != null;
   }
 
-  /** Sends the response to the client as it arrives. */
-  void sendUnshared(VersionVector versions, String cacheStatus) {
+  /**
+   * Sends the response to the client as it arrives.
+   *
+   * @param checksRange whether the application has evaluated only a part of the tag in If-Range
+   * @return false, having sent nothing, if the response is a range of another version than the
+   *     client has
+   */
+  boolean sendUnshared(PageResult.Served served, String cacheStatus, boolean checksRange) {
     HttpExchange exchange = routed.exchange();
+    if (isOverloaded) {
+      exchange.respond(PageServices.describeFailure(PageFailure.UPSTREAM_OVERLOADED));
+      return true;
+    }
+    VersionVector versions = served.versions();
     HttpResponse received = Objects.requireNonNull(head);
     HttpResponse response =
         new DefaultHttpResponse(HttpVersion.HTTP_1_1, received.status(), received.headers().copy());
@@ -137,9 +156,20 @@ final class Render implements UpstreamCall.Listener {
         headers,
         hasInputsOrTags,
         routed.principal() != null || (hasInputsOrTags && routed.isAuthorized()));
+    // The body's hash is unknown, so the tag changes with a purge only through the versions.
+    if (hasInputsOrTags && (omitsPurges || served.isPathUnverified())) {
+      PageTags.addRandomSuffix(headers);
+    }
+    boolean lacksValidator = !versions.isEmpty() && PageTags.addMissingTag(headers);
     PageHead.addResult(headers, versions, cacheStatus);
+    if (checksRange
+        && response.status().equals(HttpResponseStatus.PARTIAL_CONTENT)
+        && !Conditions.satisfiesIfRange(exchange.getHeaders(), headers)) {
+      discard();
+      return false;
+    }
     FullHttpResponse complete =
-        request == null && versions.isEmpty()
+        lacksValidator || (request == null && versions.isEmpty())
             ? null
             : Conditions.findNotModified(exchange.getHeaders(), response);
     if (complete == null && renewed != null) {
@@ -150,6 +180,7 @@ final class Render implements UpstreamCall.Listener {
     }
     if (complete == null) {
       isStreaming = true;
+      releaseWaitingBytes();
       ResponseBody streamed = Objects.requireNonNull(body);
       StreamGuard.guardResponse(services, routed, response, streamed);
       streamed.streamTo(exchange, response, this::releaseBytes);
@@ -157,6 +188,7 @@ final class Render implements UpstreamCall.Listener {
       discard();
       exchange.respondFromCache(complete);
     }
+    return true;
   }
 
   /** Drops the response, unless the client is receiving it. */
@@ -178,7 +210,7 @@ final class Render implements UpstreamCall.Listener {
   @Override
   public void onFailure(PageFailure failure) {
     discard();
-    report(new RenderOutcome.Failed(failure));
+    report(new RenderOutcome.Failed(failure), readNanos());
   }
 
   @Override
@@ -201,10 +233,13 @@ final class Render implements UpstreamCall.Listener {
       onFailure(PageFailure.MALFORMED_INPUTS);
       return;
     }
+    List<String> tags = parseTags(response.headers());
+    dependencies = tags == null ? List.of() : listDependencies(tags);
+    // A page that lacked one of its tags would survive that tag's purge.
     Function<byte[], RenderOutcome> toOutcome =
-        request == null ? null : planStorage(request, response);
+        request == null || tags == null ? null : planStorage(request, response, tags);
     if (toOutcome == null) {
-      report(new RenderOutcome.Unshared(inputs));
+      reportUnshared();
       return;
     }
     receivedBody.startBuffering(() -> onBodyProgress(receivedBody, toOutcome));
@@ -221,25 +256,14 @@ final class Render implements UpstreamCall.Listener {
         routed
             .exchange()
             .getEventLoop()
-            .schedule(
-                () -> report(new RenderOutcome.Unshared(inputs)),
-                timeoutNanos,
-                TimeUnit.NANOSECONDS);
+            .schedule(this::reportUnshared, timeoutNanos, TimeUnit.NANOSECONDS);
     slowBodyListener.accept(dependencies);
   }
 
   /** Returns the function from the body to a storable outcome, or null if it cannot be stored. */
   private @Nullable Function<byte[], RenderOutcome> planStorage(
-      PageRequest shared, HttpResponse response) {
+      PageRequest shared, HttpResponse response, List<String> tags) {
     HttpHeaders headers = response.headers();
-    List<String> tags;
-    try {
-      tags = Tags.parse(headers);
-    } catch (IllegalArgumentException e) {
-      // A page that lacked one of its tags would survive that tag's purge.
-      return null;
-    }
-    dependencies = listDependencies(tags);
     long defaultMillis =
         !tags.isEmpty()
             ? services.getConfig().taggedLifetime().toMillis()
@@ -274,6 +298,15 @@ final class Render implements UpstreamCall.Listener {
             computeAgeMillis(headers));
   }
 
+  /** Returns null if the tags are malformed or exceed a limit. */
+  private static @Nullable List<String> parseTags(HttpHeaders headers) {
+    try {
+      return Tags.parse(headers);
+    } catch (IllegalArgumentException e) {
+      return null;
+    }
+  }
+
   /** A key can occur several times, and the page is then current only while each occurrence is. */
   private List<Dependency> listDependencies(List<String> tags) {
     List<Dependency> all = new ArrayList<>(inputs);
@@ -290,7 +323,7 @@ final class Render implements UpstreamCall.Listener {
   }
 
   private long computeAgeMillis(HttpHeaders headers) {
-    long delayMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    long delayMillis = TimeUnit.NANOSECONDS.toMillis(readNanos() - startNanos);
     return StoragePolicy.computeAgeMillis(headers, delayMillis, System.currentTimeMillis());
   }
 
@@ -300,30 +333,78 @@ final class Render implements UpstreamCall.Listener {
       onFailure(failure);
     } else if (buffered.getByteCount() > services.getConfig().maxPageSize().bytes()
         || !services.bufferedBytes().tryAcquire((int) buffered.getWeight() - reservedBytes)) {
-      report(new RenderOutcome.Unshared(inputs));
+      reportUnshared();
     } else {
       reservedBytes = (int) buffered.getWeight();
       if (buffered.isComplete()) {
+        // The reservation covers the page until its read ends.
+        long endNanos = readNanos();
+        report(toOutcome.apply(renewed != null ? renewed.body() : buffered.copyBytes()), endNanos);
         if (!isStreaming) {
-          releaseBytes();
+          buffered.cancel();
         }
-        report(toOutcome.apply(renewed != null ? renewed.body() : buffered.copyBytes()));
       }
     }
   }
 
-  private void report(RenderOutcome outcome) {
+  /**
+   * A new render needs no proof that it follows the purges. Their versions are only for its entity
+   * tag, so they are not worth a refusal.
+   */
+  private void reportUnshared() {
+    HttpResponse response = Objects.requireNonNull(head);
+    omitsPurges =
+        dependencies.size() < 2
+            || !(isBuffering() || response.headers().contains(HttpHeaderNames.ETAG))
+            || !dependencies.stream()
+                .allMatch(dependency -> services.hasLease(dependency.version().shard()));
+    report(
+        RenderOutcome.Unshared.forStatus(
+            response.status().code(), omitsPurges ? inputs : dependencies),
+        readNanos());
+    Objects.requireNonNull(body).setChunkListener(this::reserveWaitingBytes);
+    reserveWaitingBytes();
+  }
+
+  /** Counts the part of an unshared body that arrives while its dependencies are validated. */
+  private void reserveWaitingBytes() {
+    int byteCount =
+        (int) Objects.requireNonNull(body).getUnsentBytes() - reservedBytes - waitingBytes;
+    if (isStreaming || byteCount <= 0) {
+      return;
+    }
+    if (services.waitingBytes().tryAcquire(byteCount)) {
+      waitingBytes += byteCount;
+    } else {
+      isOverloaded = true;
+      discard();
+    }
+  }
+
+  /** Passes on {@code outcome}, whose age is that at {@code endNanos} or later. */
+  private void report(RenderOutcome outcome, long endNanos) {
     if (bufferTimeout != null) {
       bufferTimeout.cancel(false);
       bufferTimeout = null;
       Objects.requireNonNull(body).stopBuffering();
     }
     services.metrics().recordRender(outcome, isNotModified());
-    services.executeOnMesh(nowNanos -> callback.onRendered(outcome, nowNanos));
+    services.executeOnMesh(
+        nowNanos -> callback.onRendered(outcome.addAge(nowNanos - endNanos), nowNanos));
+  }
+
+  private long readNanos() {
+    return services.node().clock().readNanos();
   }
 
   private void releaseBytes() {
     services.bufferedBytes().release(reservedBytes);
     reservedBytes = 0;
+    releaseWaitingBytes();
+  }
+
+  private void releaseWaitingBytes() {
+    services.waitingBytes().release(waitingBytes);
+    waitingBytes = 0;
   }
 }

@@ -4,9 +4,12 @@ import dev.candor.client.InvalidKeyException;
 import dev.candor.client.Keys;
 import dev.candor.client.Version;
 import dev.candor.client.VersionVector;
+import dev.candor.core.page.EdgePages;
 import dev.candor.core.page.PurgeKeys;
+import dev.candor.core.read.ReadResult;
 import dev.candor.server.http.HttpExchange;
 import dev.candor.server.http.Problem;
+import dev.candor.server.metrics.Meters;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -27,8 +30,6 @@ import org.jspecify.annotations.Nullable;
  * application's answer leaves only once they are durable at their origins.
  */
 final class ResponsePurge {
-  /** Covers the election of an origin's leader. */
-  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private static final long POLL_MILLIS = 2;
 
@@ -65,16 +66,21 @@ final class ResponsePurge {
     keys.forEach(key -> sendPurge(services, key, versions));
   }
 
-  /** Throws a 503 if this edge could not purge the normalized {@code path} now. */
-  static void checkReachable(PageServices services, String path) {
-    int shard = services.topology().getShard(PurgeKeys.forPath(path));
-    if (!services.state().getStream(shard).isLeaseLive(services.node().clock().readNanos())) {
-      throw Problem.createRefusal(
-              "shard_unreachable",
-              "shard "
-                  + shard
-                  + " cannot take the purge of this path, so the request was not forwarded")
-          .toException();
+  /**
+   * Calls back with null if this edge can purge the normalized {@code path} now, and otherwise with
+   * a 503. The callback runs on any thread.
+   */
+  static void checkReachable(
+      PageServices services, String path, Consumer<@Nullable Problem> callback) {
+    String key = PurgeKeys.forPath(path);
+    int shard = services.topology().getShard(key);
+    Consumer<ReadResult.@Nullable Cause> causeListener =
+        cause -> callback.accept(cause == null ? null : describeRefusal(cause, shard));
+    if (services.hasLease(shard)) {
+      services.executeOnMesh(
+          nowNanos -> services.pages().checkPurgeable(key, causeListener, nowNanos));
+    } else {
+      causeListener.accept(ReadResult.Cause.SHARD_UNREACHABLE);
     }
   }
 
@@ -84,7 +90,7 @@ final class ResponsePurge {
    */
   void awaitResult(Consumer<VersionVector> onDurable, Consumer<Problem> onFailure) {
     List<Version> confirmed = List.copyOf(versions);
-    boolean hasTimedOut = System.nanoTime() - startNanos > TIMEOUT_NANOS;
+    boolean hasTimedOut = System.nanoTime() - startNanos > EdgePages.PURGE_TIMEOUT_NANOS;
     if (problem != null) {
       onFailure.accept(problem);
     } else if (confirmed.size() == keys.size()
@@ -107,8 +113,8 @@ final class ResponsePurge {
   private static void sendPurge(PageServices services, String key, Queue<Version> versions) {
     Consumer<@Nullable Version> callback =
         version -> {
-          services.metrics().recordPurge(version != null);
           if (version != null) {
+            services.metrics().recordPurge(true);
             versions.add(version);
           }
         };
@@ -149,6 +155,15 @@ final class ResponsePurge {
 
   private boolean isReceived(Version version) {
     return services.state().getStream(version.shard()).getReceivedTick() >= version.tick();
+  }
+
+  private static Problem describeRefusal(ReadResult.Cause cause, int shard) {
+    String reason =
+        cause == ReadResult.Cause.OVERLOADED
+            ? "this edge's unconfirmed purges are at their limit"
+            : "shard " + shard + " cannot take the purge of this path";
+    return Problem.createRefusal(
+        Meters.formatLabel(cause), reason + ", so the request was not forwarded");
   }
 
   private static Problem describeProblem(HttpResponseStatus status, String reason) {

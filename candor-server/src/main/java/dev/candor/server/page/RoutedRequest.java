@@ -27,6 +27,19 @@ record RoutedRequest(
     @Nullable String principal,
     int revision,
     Runnable originCheck) {
+  private static final int OVERHEAD_BYTES = 3 << 10;
+  private static final int FIELD_OVERHEAD_BYTES = 192;
+
+  /** Returns the approximate heap size of the request, with the copies that a waiting read has. */
+  int getWeight() {
+    int weight = OVERHEAD_BYTES + 5 * target.length();
+    for (var fields = exchange.getHeaders().iteratorCharSequence(); fields.hasNext(); ) {
+      var field = fields.next();
+      weight += FIELD_OVERHEAD_BYTES + 2 * (field.getKey().length() + field.getValue().length());
+    }
+    return weight;
+  }
+
   boolean isAuthorized() {
     return principal != null || exchange.getHeaders().contains(HttpHeaderNames.AUTHORIZATION);
   }

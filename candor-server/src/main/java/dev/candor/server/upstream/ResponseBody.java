@@ -25,6 +25,7 @@ public final class ResponseBody {
   private @Nullable Runnable collectListener;
   private @Nullable HttpExchange client;
   private Runnable drainListener = () -> {};
+  private Runnable chunkListener = () -> {};
   private Runnable endListener = () -> {};
   private long collectedBytes;
   private long unsentBytes;
@@ -66,6 +67,16 @@ public final class ResponseBody {
   /** Returns the approximate heap size of the buffered part. */
   public long getWeight() {
     return collectedBytes + (long) collectedChunks.size() * CHUNK_OVERHEAD_BYTES;
+  }
+
+  /** Returns the bytes that have arrived, and wait for the client. */
+  public long getUnsentBytes() {
+    return unsentBytes;
+  }
+
+  /** Sets an action that runs after each chunk that is not being collected. */
+  public void setChunkListener(Runnable listener) {
+    chunkListener = listener;
   }
 
   public boolean isComplete() {
@@ -121,6 +132,8 @@ public final class ResponseBody {
       collectedChunks.add(chunk);
       collectedBytes += chunk.length;
       collectListener.run();
+    } else {
+      chunkListener.run();
     }
     writeUnsent();
     updateReading();

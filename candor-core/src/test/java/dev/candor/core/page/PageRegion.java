@@ -1,0 +1,177 @@
+package dev.candor.core.page;
+
+import dev.candor.core.cache.MapEntryCache;
+import dev.candor.core.causal.CausalState;
+import dev.candor.core.node.Address;
+import dev.candor.core.node.MemberView;
+import dev.candor.core.node.Peer;
+import dev.candor.core.node.QueuedNetwork;
+import dev.candor.core.node.Role;
+import dev.candor.core.node.Topology;
+import dev.candor.core.read.HitPath;
+import dev.candor.core.region.EdgeFills;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/**
+ * The page logic of three edges, of which the first owns every page. They have no streams, so their
+ * pages have no dependencies. The test plays the applications and the origins.
+ */
+final class PageRegion {
+  static final int OWNER = 0;
+  static final List<Peer> ORIGINS =
+      List.of(createPeer(Role.ORIGIN, 10), createPeer(Role.ORIGIN, 11));
+  private static final long STEP_MILLIS = 10;
+
+  /** A client's read, and its requests to the application. */
+  final class Read implements Renderer {
+    PageResult result;
+    boolean isClientGone;
+    private Renderer.Callback callback;
+
+    @Override
+    public void render(SealedTicks ticks, Page expired, Renderer.Callback renderCallback) {
+      callback = renderCallback;
+      renders.add(this);
+    }
+
+    @Override
+    public boolean isClientGone() {
+      return isClientGone;
+    }
+
+    void completeRender(RenderOutcome outcome) {
+      callback.onRendered(outcome, nowNanos);
+      advanceMillis(10 * STEP_MILLIS);
+    }
+  }
+
+  final QueuedNetwork network = new QueuedNetwork();
+  final List<EdgePages> edges = new ArrayList<>();
+
+  /** The read of each render that has begun. */
+  final List<Read> renders = new ArrayList<>();
+
+  /** The index of an edge that does not run. Its messages wait. */
+  int pausedIndex = -1;
+
+  long nowNanos;
+  final List<Peer> peers =
+      List.of(createPeer(Role.EDGE, 1), createPeer(Role.EDGE, 2), createPeer(Role.EDGE, 3));
+
+  PageRegion() {
+    peers.forEach(peer -> edges.add(createPages(peer)));
+  }
+
+  /** Returns a request for the only page. {@code fields} alternates names and values. */
+  static PageRequest createRequest(String... fields) {
+    return new PageRequest(
+        "/page",
+        IntStream.range(0, fields.length / 2)
+            .mapToObj(index -> new Field(fields[2 * index], fields[2 * index + 1]))
+            .toList());
+  }
+
+  static RenderOutcome createResponse(
+      PageRequest request, int status, long lifetimeMillis, String... varyNames) {
+    List<String> names = List.of(varyNames);
+    return new RenderOutcome.Storable(
+        new Page(
+            request.getVariantKey(request.key(), names),
+            names,
+            List.of(),
+            lifetimeMillis,
+            status,
+            List.of(),
+            new byte[0],
+            true),
+        0);
+  }
+
+  Read startRead(int edgeIndex, PageRequest request) {
+    Read read = new Read();
+    edges.get(edgeIndex).read(request, List.of(), read, result -> read.result = result, nowNanos);
+    advanceMillis(4 * STEP_MILLIS);
+    return read;
+  }
+
+  CachedPage findHit(int edgeIndex, PageRequest request) {
+    return edges.get(edgeIndex).findHit(request.key(), request, List.of(), nowNanos);
+  }
+
+  void advanceMillis(long millis) {
+    for (long elapsedMillis = 0; elapsedMillis < millis; elapsedMillis += STEP_MILLIS) {
+      nowNanos += TimeUnit.MILLISECONDS.toNanos(STEP_MILLIS);
+      IntStream.range(0, edges.size()).filter(index -> index != pausedIndex).forEach(this::runEdge);
+    }
+  }
+
+  private void runEdge(int index) {
+    EdgePages edge = edges.get(index);
+    network
+        .takeMessages(envelope -> envelope.destination().equals(peers.get(index).address()))
+        .forEach(envelope -> edge.onMessage(envelope.sender(), envelope.message(), nowNanos));
+    edge.poll(nowNanos);
+  }
+
+  private static Peer createPeer(Role role, int port) {
+    return new Peer("node-" + port, role, "region", new Address("host", port), port);
+  }
+
+  /** A key is on shard 1 if it contains {@code shard-1}, and otherwise on shard 0. */
+  private EdgePages createPages(Peer self) {
+    CausalState state = new CausalState(ORIGINS.size(), 0);
+    MapEntryCache cache = new MapEntryCache();
+    MemberView members =
+        new MemberView() {
+          @Override
+          public List<Peer> getMembers() {
+            return List.of(peers.get(OWNER));
+          }
+
+          @Override
+          public long getRevision() {
+            return 1;
+          }
+        };
+    var topology =
+        new Topology(
+            ORIGINS.stream().map(origin -> List.of(origin.address())).toList(),
+            List.of(),
+            key -> key.contains("shard-1") ? 1 : 0);
+    var environment =
+        new EdgeFills.Environment(
+            self, topology, network.connect(self), members, _ -> List.of(), _ -> Set.of());
+    return new EdgePages(
+        environment,
+        state,
+        new EdgeFills(environment, state, cache),
+        new HitPath(state, cache),
+        new MapPageCache(),
+        _ -> 0);
+  }
+
+  private static final class MapPageCache implements PageCache {
+    private final Map<String, PageSlot> slots = new HashMap<>();
+
+    @Override
+    public PageSlot get(String key) {
+      return slots.get(key);
+    }
+
+    @Override
+    public void put(String key, PageSlot slot) {
+      slots.put(key, slot);
+    }
+
+    @Override
+    public void remove(String key, PageSlot slot) {
+      slots.remove(key, slot);
+    }
+  }
+}
