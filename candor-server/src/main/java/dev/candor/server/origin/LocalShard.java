@@ -1,6 +1,7 @@
 package dev.candor.server.origin;
 
 import dev.candor.client.Version;
+import dev.candor.core.broadcast.BroadcastMessage;
 import dev.candor.core.causal.EpochChain;
 import dev.candor.core.fill.ShardReader;
 import dev.candor.core.fill.Value;
@@ -59,6 +60,8 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
   private final @Nullable PostgresSource source;
   private final ShardProblems problems;
   private final HandoverGate handoverGate;
+  private final SubscriberRegions subscriberRegions = new SubscriberRegions();
+  private boolean hasSettingsConflict;
   private @Nullable CommitLog currentLog;
   private volatile OriginStatus status;
 
@@ -162,6 +165,11 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
    */
   void setWritableKeys(@Nullable Predicate<String> keys) {
     writableKeys = keys;
+  }
+
+  /** Records whether the settings contradict the store. Runs on the mesh thread. */
+  void setSettingsConflict(boolean hasConflict) {
+    hasSettingsConflict = hasConflict;
   }
 
   /** Lets the values in transit arrive, and then hands over between writes. Blocks. */
@@ -306,6 +314,9 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
 
   @Override
   public void onMessage(Peer sender, Message message, long nowNanos) {
+    if (message instanceof BroadcastMessage.Subscribe) {
+      subscriberRegions.recordSubscription(sender.region(), nowNanos);
+    }
     node.onMessage(sender, message, nowNanos);
   }
 
@@ -332,6 +343,9 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
     status = current;
     chain = node.getDeltaSource().getChain();
     nextTick = node.getNextTick(nowNanos);
+    store.setFitness(
+        hasSettingsConflict || context.transport().getAdmission().getConflict() != null,
+        subscriberRegions.countRegions(nowNanos));
     return deadlineNanos;
   }
 

@@ -111,7 +111,7 @@ public final class OriginServer implements ManagedNode {
         ConfigException.require(conflict == null, "", String.valueOf(conflict));
       }
     }
-    placementGate = new PlacementGate(context, threads, store, localShard, node);
+    placementGate = new PlacementGate(context, threads, localShard, node);
     admissionGate = new AdmissionGate(context, identity, store, placementGate);
     store.setHandoverAction(localShard::handOverLeadership);
     store.start(admissionGate);

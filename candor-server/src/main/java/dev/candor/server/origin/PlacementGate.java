@@ -49,7 +49,6 @@ final class PlacementGate implements ShardStore.Listener, StateMachine {
   private final NodeContext context;
   private final StoredSettings settings;
   private final StorageThreads threads;
-  private final ShardStore store;
   private final LocalShard shard;
   private final OriginNode node;
   private final String rules;
@@ -57,15 +56,9 @@ final class PlacementGate implements ShardStore.Listener, StateMachine {
   private @Nullable Term term;
   private volatile @Nullable String conflict;
 
-  PlacementGate(
-      NodeContext context,
-      StorageThreads threads,
-      ShardStore store,
-      LocalShard shard,
-      OriginNode node) {
+  PlacementGate(NodeContext context, StorageThreads threads, LocalShard shard, OriginNode node) {
     this.context = context;
     this.threads = threads;
-    this.store = store;
     this.shard = shard;
     this.node = node;
     settings = new StoredSettings(context.config());
@@ -211,11 +204,11 @@ final class PlacementGate implements ShardStore.Listener, StateMachine {
     void onInspection(Inspection inspection, boolean isConfirmed) {
       StoredPlacement stored = inspection.stored;
       conflict = inspection.conflict;
+      shard.setSettingsConflict(conflict != null);
       if (conflict != null) {
         LOGGER.error("Refusing all requests, because {}", conflict);
         CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, context.transport())
             .execute(() -> restart(false));
-        Thread.startVirtualThread(store::transferLeadership);
       } else if (stored == null || isConfirmed || !stored.rules().equals(rules)) {
         List<String> previousRules =
             stored == null || isConfirmed || context.config().shards().size() == 1

@@ -3,6 +3,7 @@ package dev.candor.server.replication;
 import java.io.IOException;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
@@ -44,6 +45,7 @@ final class CallHandler implements ReplicaLinks.Handler {
   private final RecoveryGate gate;
   private final ElectionTimer electionTimer;
   private final Supplier<RaftServerProtocol> raftServer;
+  private final IntSupplier fitness;
   private final Disk disk;
   private final SnapshotTransfers transfers;
   private final Lock callLock = new ReentrantLock(true);
@@ -52,11 +54,13 @@ final class CallHandler implements ReplicaLinks.Handler {
       RecoveryGate gate,
       ElectionTimer electionTimer,
       Supplier<RaftServerProtocol> raftServer,
+      IntSupplier fitness,
       Disk disk,
       SnapshotTransfers transfers) {
     this.gate = gate;
     this.electionTimer = electionTimer;
     this.raftServer = raftServer;
+    this.fitness = fitness;
     this.disk = disk;
     this.transfers = transfers;
   }
@@ -66,7 +70,8 @@ final class CallHandler implements ReplicaLinks.Handler {
     if (type == RaftTransport.PROBE) {
       ReplicaProbe probe = ReplicaProbe.decode(payload);
       electionTimer.recordView(probe.leaderView());
-      return gate.answerProbe(probe, disk::getBounds, electionTimer.getView()).encode();
+      return gate.answerProbe(probe, disk::getBounds, fitness.getAsInt(), electionTimer.getView())
+          .encode();
     }
     callLock.lock();
     try {

@@ -38,7 +38,7 @@ final class LeaderLog implements CommitLog {
     if (commit.applied.isDone()) {
       return openSnapshot();
     }
-    StoreSnapshot base = stateMachine.getStore().openSnapshot();
+    StoreSnapshot base = replica.openSnapshot();
     return checkTerm(new PendingSnapshot.Overlay(openAfter(commit), base, commit.mutations));
   }
 
@@ -73,7 +73,7 @@ final class LeaderLog implements CommitLog {
 
   /** Opens a snapshot now, or on the applying thread before that takes another entry. */
   private CompletableFuture<StoreSnapshot> openAfter(Commit commit) {
-    return commit.applied.thenApply(_ -> stateMachine.getStore().openSnapshot());
+    return commit.applied.thenApply(_ -> replica.openSnapshot());
   }
 
   private StoreSnapshot checkTerm(StoreSnapshot snapshot) {

@@ -102,6 +102,10 @@ final class LeaderPreference {
         .thenComparingInt(this::getRank);
   }
 
+  int getPreferredIndex() {
+    return preferredIndex;
+  }
+
   /** Counts the steps from the preferred replica, in a direction that differs among its shards. */
   int getRank(int index) {
     int direction = shard / replicaCount % 2 == 0 ? 1 : -1;

@@ -43,7 +43,8 @@ final class QuorumProber implements AutoCloseable {
       ElectionTimer electionTimer,
       ShardStateMachine stateMachine,
       RaftTransport transport,
-      ReplicationLag lag) {}
+      ReplicationLag lag,
+      LeaderFitness fitness) {}
 
   private final ReplicaGroup group;
   private final Parts parts;
@@ -139,8 +140,10 @@ final class QuorumProber implements AutoCloseable {
     }
     if (report != null && isCurrent && !report.isLeaving()) {
       eligibleSinceNanos.putIfAbsent(peerIndex, sendNanos);
+      parts.fitness.setFitness(peerIndex, report.fitness(), System.nanoTime());
     } else {
       eligibleSinceNanos.remove(peerIndex);
+      parts.fitness.removePeer(peerIndex);
     }
     parts.gate.update(peerIndex, report, disk);
   }

@@ -2,6 +2,7 @@ package dev.candor.server.replication;
 
 import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.origin.StampAuthority;
+import dev.candor.core.origin.StoreSnapshot;
 import dev.candor.server.store.CommitLog;
 import dev.candor.server.store.DamagedStoreException;
 import dev.candor.server.store.DataDirectory;
@@ -19,7 +20,6 @@ import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftPeerId;
-import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
@@ -35,10 +35,7 @@ import org.slf4j.LoggerFactory;
 /** One run of the Ratis server of a replica, from loading its disk until it stops or fails. */
 final class RaftReplica implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftReplica.class);
-  private static final long TRANSFER_TIMEOUT_MILLIS = 1_000;
-  private static final long HANDOVER_TIMEOUT_MILLIS = 5_000;
   private static final long POLL_MILLIS = 100;
-  private static final long STALL_TIMEOUT_MILLIS = 2_000;
   private static final long MAX_LAG_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long BACKUP_TIMEOUT_MILLIS = 2_000;
 
@@ -51,6 +48,9 @@ final class RaftReplica implements AutoCloseable {
   private final RaftTransport transport;
   private final QuorumProber prober;
   private final LeaderPreference preference;
+  private final LeaderFitness fitness;
+  private final LeaderHandover handover;
+  private final DiskMonitor diskMonitor = new DiskMonitor();
   private final RaftServer server;
   private final RaftServer.Division division;
   private final ElectionTimer electionTimer;
@@ -72,6 +72,7 @@ final class RaftReplica implements AutoCloseable {
     stateMachine =
         new ShardStateMachine(group.config(), directory, changeListener, gate::recordTruncation);
     links = new ReplicaLinks(group);
+    fitness = new LeaderFitness(group.getOwnIndex());
     electionTimer =
         new ElectionTimer(getElectionTimeoutNanos(), clock::readNanos, this::claimsLeadership);
     transport =
@@ -81,12 +82,14 @@ final class RaftReplica implements AutoCloseable {
             gate,
             electionTimer,
             stateMachine,
+            fitness,
             new SnapshotTransfers(groupDirectory));
     lag = new ReplicationLag(group.getReplicaCount(), stateMachine::getLastAppliedTermIndex);
     prober =
         new QuorumProber(
             group,
-            new QuorumProber.Parts(links, gate, electionTimer, stateMachine, transport, lag),
+            new QuorumProber.Parts(
+                links, gate, electionTimer, stateMachine, transport, lag, fitness),
             clock);
     preference =
         new LeaderPreference(
@@ -118,6 +121,7 @@ final class RaftReplica implements AutoCloseable {
           "cannot start the replica in " + directory.getRoot() + ": " + cause.getMessage(), e);
     }
     division = stateMachine.getDivision();
+    handover = new LeaderHandover(group, division, transport, prober, preference, fitness, clock);
     isRunning = true;
     prober.start();
     Thread.ofPlatform().name("replica-election").daemon().start(this::runElectionTimer);
@@ -191,13 +195,19 @@ final class RaftReplica implements AutoCloseable {
               group.getOwnIndex(),
               disk.lastEntry(),
               group.getReplicaCount(),
-              preference::getRank)) {
+              this::getElectionRank)) {
         return false;
       }
       LOGGER.info("Starting an election, because a majority has no leader in term {}", disk.term());
       RatisInternals.startElection(division);
       return true;
     }
+  }
+
+  /** Among equal logs, a replica in conflict is the last candidate. */
+  private int getElectionRank(int index) {
+    boolean isInConflict = fitness.getFitness(index) == LeaderFitness.IN_CONFLICT;
+    return preference.getRank(index) + (isInConflict ? group.getReplicaCount() : 0);
   }
 
   /** Returns the term that this replica leads, having applied all earlier ones; otherwise 0. */
@@ -310,70 +320,27 @@ final class RaftReplica implements AutoCloseable {
     gate.announceLeaving();
   }
 
-  /** Returns whether this leader should now hand over to the preferred replica. */
-  boolean tryStartHandover(long electedNanos) {
-    // A successor needs longer than a lease to resume the stream from PostgreSQL.
-    return group.config().postgres() == null
-        && preference.tryStartHandover(
-            transport.listCurrentFollowers(), electedNanos, clock.readNanos());
+  LeaderHandover getHandover() {
+    return handover;
   }
 
-  /**
-   * Transfers the leadership until another replica has it, or the others are no majority. If the
-   * successor is slow, this replica can win the election that it started.
-   */
-  void handOverLeadership() throws InterruptedException {
-    if (!division.getInfo().isLeader()) {
-      return;
-    }
-    Timestamp start = Timestamp.currentTime();
-    transferLeadership();
-    while (!hasOtherLeader()
-        && canPeersElectLeader()
-        && start.elapsedTimeMs() < HANDOVER_TIMEOUT_MILLIS) {
-      boolean wasReelected = getLeadingTerm() > 0;
-      // A re-elected leader renews the edges' leases in this time.
-      Thread.sleep(POLL_MILLIS);
-      if (wasReelected) {
-        transferLeadership();
-      }
-    }
+  /** Takes the fitness that this replica has unless its disk is blocked. One thread calls this. */
+  void updateFitness(int nodeFitness) {
+    RaftLog log = division.getRaftLog();
+    var indexes =
+        new DiskMonitor.LogIndexes(
+            log.getNextIndex() - 1,
+            log.getFlushIndex(),
+            log.getLastCommittedIndex(),
+            stateMachine.getLastAppliedTermIndex().getIndex());
+    long nowNanos = System.nanoTime();
+    int diskFitness =
+        diskMonitor.pollBlocked(indexes, nowNanos) ? LeaderFitness.DISK_BLOCKED : nodeFitness;
+    fitness.setFitness(group.getOwnIndex(), Math.min(nodeFitness, diskFitness), nowNanos);
   }
 
-  private boolean hasOtherLeader() {
-    RaftPeerId leaderId = division.getInfo().getLeaderId();
-    return leaderId != null && !leaderId.equals(server.getId());
-  }
-
-  private boolean canPeersElectLeader() {
-    int reachableCount = group.getPeerIndexes().length - prober.getUnreachableIndexes().size();
-    return reachableCount > group.getReplicaCount() / 2;
-  }
-
-  /** Asks a current follower to start an election, and waits for its result. */
-  private void transferLeadership() {
-    if (!division.getInfo().isLeader()) {
-      return;
-    }
-    RaftPeerId successor =
-        transport.listCurrentFollowers().stream()
-            .min(preference.orderSuccessors(clock.readNanos()))
-            .map(ReplicaGroup::toPeerId)
-            .orElseGet(() -> transport.findBestFollower().getId());
-    LOGGER.info("Handing the leadership to replica {}", successor);
-    try {
-      server.transferLeadership(
-          new TransferLeadershipRequest(
-              clientId,
-              server.getId(),
-              group.getGroupId(),
-              CallId.getAndIncrement(),
-              successor,
-              TRANSFER_TIMEOUT_MILLIS));
-    } catch (IOException e) {
-      LOGGER.warn(
-          "The leadership was not transferred to replica {}: {}", successor, e.getMessage());
-    }
+  StoreSnapshot openSnapshot() {
+    return diskMonitor.monitorReads(stateMachine.getStore().openSnapshot());
   }
 
   @Override
@@ -398,7 +365,6 @@ final class RaftReplica implements AutoCloseable {
             .setMessage(proposal)
             .build();
     try {
-      long stalledMillis = 0;
       // The server's own method would first pass the request to another thread.
       var _ =
           ((RaftClientAsynchronousProtocol) division)
@@ -409,18 +375,8 @@ final class RaftReplica implements AutoCloseable {
           boolean isCommitted = proposal.committed.get(POLL_MILLIS, TimeUnit.MILLISECONDS);
           gate.rememberBounds(stateMachine.getSyncedBounds());
           return isCommitted;
-        } catch (TimeoutException e) {
-          // Ratis commits nothing that the leader's own disk lacks, whatever the followers hold.
-          boolean isDiskBehind =
-              transport.findBestFollower().getMatchIndex() > division.getRaftLog().getFlushIndex();
-          stalledMillis = isDiskBehind ? stalledMillis + POLL_MILLIS : 0;
-          if (stalledMillis >= STALL_TIMEOUT_MILLIS) {
-            LOGGER.warn(
-                "Transferring the leadership, because the disk is {} ms behind a follower's",
-                stalledMillis);
-            stalledMillis = 0;
-            transferLeadership();
-          }
+        } catch (TimeoutException _) {
+          // The leadership may have ended without an answer from Ratis.
         }
       }
     } catch (IOException | ExecutionException e) {

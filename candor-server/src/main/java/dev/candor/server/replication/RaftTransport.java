@@ -81,6 +81,7 @@ public final class RaftTransport implements RaftServerRpc, ServerFactory {
       RecoveryGate gate,
       ElectionTimer electionTimer,
       ShardStateMachine stateMachine,
+      LeaderFitness fitness,
       SnapshotTransfers transfers) {
     this.runningCallCounts = new AtomicIntegerArray(replicaCount);
     this.links = links;
@@ -88,7 +89,12 @@ public final class RaftTransport implements RaftServerRpc, ServerFactory {
     this.stateMachine = stateMachine;
     handler =
         new CallHandler(
-            gate, electionTimer, () -> stateMachine.getServer().join(), stateMachine, transfers);
+            gate,
+            electionTimer,
+            () -> stateMachine.getServer().join(),
+            fitness::getOwnFitness,
+            stateMachine,
+            transfers);
   }
 
   Parameters toParameters() {
@@ -147,8 +153,8 @@ public final class RaftTransport implements RaftServerRpc, ServerFactory {
     return new FollowerAppender(server, state, follower, stateMachine);
   }
 
-  /** Returns the follower with the longest log. Only a leader may ask. */
-  FollowerInfo findBestFollower() {
+  /** Returns the follower with the longest log. */
+  private FollowerInfo findBestFollower() {
     return Collections.max(
         followers.values(),
         Comparator.comparingLong(FollowerInfo::getMatchIndex)
@@ -159,6 +165,9 @@ public final class RaftTransport implements RaftServerRpc, ServerFactory {
    * Lists the indexes of the followers that are about as current and responsive as the best one.
    */
   List<Integer> listCurrentFollowers() {
+    if (followers.isEmpty()) {
+      return List.of();
+    }
     FollowerInfo best = findBestFollower();
     long minIndex = best.getMatchIndex() - MAX_LAG_ENTRIES;
     Timestamp minResponseTime = best.getLastRpcResponseTime().addTimeMs(-MAX_LAG_MILLIS);

@@ -60,7 +60,8 @@ final class RecoveryGate {
         ownIndex, memory.getId(), bounds != null || memory.getBounds() == null, leaderView);
   }
 
-  ReplicaReport answerProbe(ReplicaProbe probe, Supplier<LogBounds> disk, LeaderView leaderView) {
+  ReplicaReport answerProbe(
+      ReplicaProbe probe, Supplier<LogBounds> disk, int fitness, LeaderView leaderView) {
     State state;
     ReplicaReport.Evidence evidence;
     synchronized (this) {
@@ -75,7 +76,13 @@ final class RecoveryGate {
     synchronized (this) {
       LogBounds reported = new LogBounds(Math.max(stored.term(), getTerm()), stored.lastEntry());
       return new ReplicaReport(
-          state, reported, evidence, memory.getPeerId(probe.senderIndex()), isLeaving, leaderView);
+          state,
+          reported,
+          evidence,
+          memory.getPeerId(probe.senderIndex()),
+          isLeaving,
+          fitness,
+          leaderView);
     }
   }
 

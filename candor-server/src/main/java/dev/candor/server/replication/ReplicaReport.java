@@ -10,6 +10,7 @@ import org.apache.ratis.server.protocol.TermIndex;
  * @param registeredMemoryId the {@link VolatileReplicaState} that the probe's sender last
  *     registered, or 0
  * @param isLeaving whether the replica is about to stop
+ * @param fitness see {@link LeaderFitness}
  */
 record ReplicaReport(
     RecoveryGate.State state,
@@ -17,6 +18,7 @@ record ReplicaReport(
     Evidence evidence,
     long registeredMemoryId,
     boolean isLeaving,
+    int fitness,
     LeaderView leaderView) {
   /**
    * What the sender knows beyond its disk. An unknown value is 0, or {@link LogBounds#NO_ENTRY}.
@@ -43,6 +45,7 @@ record ReplicaReport(
         new Evidence(reader.readVarLong(), readEntry(reader), readEntry(reader)),
         reader.readLong(),
         reader.readBoolean(),
+        reader.readVarInt(Integer.MAX_VALUE) + LeaderFitness.IN_CONFLICT,
         reader.readEnum(LeaderView.values()));
   }
 
@@ -56,6 +59,7 @@ record ReplicaReport(
     writeEntry(writer, evidence.acceptedLossEntry);
     writer.writeLong(registeredMemoryId);
     writer.writeBoolean(isLeaving);
+    writer.writeVarLong((long) fitness - LeaderFitness.IN_CONFLICT);
     writer.writeEnum(leaderView);
     return writer.toByteArray();
   }

@@ -14,6 +14,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ import org.slf4j.LoggerFactory;
 public final class ReplicatedStore implements ShardStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicatedStore.class);
   private static final long POLL_MILLIS = 50;
+  private static final long HANDOVER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long RESTART_DELAY_MILLIS = 2_000;
 
   private final ReplicaGroup group;
@@ -39,7 +41,9 @@ public final class ReplicatedStore implements ShardStore {
   private volatile @Nullable RaftReplica replica;
   private volatile @Nullable String failure;
   private volatile Runnable handoverAction = this::transferLeadership;
+  private volatile int nodeFitness;
   private @Nullable DamagedStoreException damage;
+  private @Nullable Thread handoverThread;
 
   public ReplicatedStore(ReplicaGroup group, DataDirectory directory, LeaseClock clock) {
     this.group = group;
@@ -116,6 +120,11 @@ public final class ReplicatedStore implements ShardStore {
   }
 
   @Override
+  public void setFitness(boolean isInConflict, int regionCount) {
+    nodeFitness = isInConflict ? LeaderFitness.IN_CONFLICT : regionCount;
+  }
+
+  @Override
   public void announceLeaving() {
     RaftReplica current = replica;
     if (current != null) {
@@ -128,7 +137,7 @@ public final class ReplicatedStore implements ShardStore {
     RaftReplica current = replica;
     if (current != null) {
       try {
-        current.handOverLeadership();
+        current.getHandover().handOverLeadership();
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
       }
@@ -175,6 +184,18 @@ public final class ReplicatedStore implements ShardStore {
     }
   }
 
+  private void startHandover(Runnable action) {
+    handoverThread =
+        Thread.ofPlatform()
+            .name("replica-handover")
+            .daemon()
+            .start(
+                () -> {
+                  action.run();
+                  LockSupport.parkNanos(HANDOVER_INTERVAL_NANOS);
+                });
+  }
+
   private void reportLeadership(RaftReplica current, Listener listener)
       throws IOException, InterruptedException {
     long reportedTerm = 0;
@@ -203,8 +224,13 @@ public final class ReplicatedStore implements ShardStore {
             listener.onLeadershipStarted(current.createLog(term), current.createAuthority(term));
           }
         }
-        if (term > 0 && current.tryStartHandover(electedNanos)) {
-          Thread.ofPlatform().name("replica-handover").daemon().start(handoverAction);
+        current.updateFitness(nodeFitness);
+        if (handoverThread == null || !handoverThread.isAlive()) {
+          switch (current.getHandover().decideHandover(term > 0 ? electedNanos : Long.MAX_VALUE)) {
+            case HAND_OVER_BETWEEN_WRITES -> startHandover(handoverAction);
+            case HAND_OVER_IMMEDIATELY -> startHandover(this::transferLeadership);
+            case KEEP_LEADERSHIP -> {}
+          }
         }
         var _ = changes.tryAcquire(POLL_MILLIS, TimeUnit.MILLISECONDS);
       }

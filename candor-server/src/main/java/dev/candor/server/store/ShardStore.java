@@ -69,6 +69,14 @@ public interface ShardStore extends AutoCloseable {
    */
   default void setHandoverAction(Runnable action) {}
 
+  /**
+   * Reports what this replica could serve as the leader.
+   *
+   * @param isInConflict whether its settings or identity forbid it to serve
+   * @param regionCount the number of regions whose gateways reach it
+   */
+  default void setFitness(boolean isInConflict, int regionCount) {}
+
   /** Asks the other replicas never to hand the leadership to this one, which will stop. */
   default void announceLeaving() {}
 

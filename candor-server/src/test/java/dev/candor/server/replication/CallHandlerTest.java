@@ -89,6 +89,7 @@ class CallHandlerTest {
             gate,
             new ElectionTimer(1, () -> 0, () -> false),
             () -> follower,
+            () -> 0,
             follower,
             new SnapshotTransfers(directory));
   }

@@ -256,10 +256,42 @@ class RatisGuardTest extends ReplicaCluster {
     }
   }
 
-  /** Makes the next write of the log run {@code action} and fail, as on a full disk. */
-  private void injectWriteFailure(Replica replica, Runnable action) throws Exception {
+  @Test
+  void leaderWhoseFirstEntryIsNeverSyncedHandsOver() throws Exception {
+    Replica leader = writeEverywhere();
+    Replica stalled = getFollower(leader, 1);
+    CompletableFuture<Boolean> blocked = new CompletableFuture<>();
+    CompletableFuture<Boolean> released = new CompletableFuture<>();
+    // A new term closes the open segment.
+    replaceLogOutput(
+        stalled,
+        new SegmentedRaftLogOutputStream(
+            root.resolve("unused").toFile(), false, 1024, 1024, ByteBuffer.allocate(1024)) {
+          @Override
+          public void close() {
+            blocked.complete(true);
+            released.join();
+          }
+        });
+    try {
+      stalled.store.setFitness(false, 1);
+      blocked.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+
+      assertThat(write(2, 10)).isNotSameAs(stalled);
+    } finally {
+      released.complete(true);
+    }
+  }
+
+  private static void replaceLogOutput(Replica replica, SegmentedRaftLogOutputStream output)
+      throws Exception {
     Object worker = readField(getRaftLog(replica), "fileLogWorker", Object.class);
     readField(worker, "out", Closeable.class).close();
+    writeField(worker, worker.getClass(), "out", output);
+  }
+
+  /** Makes the next write of the log run {@code action} and fail, as on a full disk. */
+  private void injectWriteFailure(Replica replica, Runnable action) throws Exception {
     File file = root.resolve("unused-" + replica.index).toFile();
     var output =
         new SegmentedRaftLogOutputStream(file, false, 1024, 1024, ByteBuffer.allocate(1024)) {
@@ -269,7 +301,7 @@ class RatisGuardTest extends ReplicaCluster {
             throw new IOException("No space left on device");
           }
         };
-    writeField(worker, worker.getClass(), "out", output);
+    replaceLogOutput(replica, output);
   }
 
   private Replica writeEverywhere() {

@@ -34,7 +34,7 @@ class RecoveryGateTest {
         gate.update(
             peer.index,
             peer.gate.answerProbe(
-                gate.createProbe(index, LeaderView.NONE), () -> peer.disk, LeaderView.NONE),
+                gate.createProbe(index, LeaderView.NONE), () -> peer.disk, 0, LeaderView.NONE),
             disk);
       }
       return gate.getState();

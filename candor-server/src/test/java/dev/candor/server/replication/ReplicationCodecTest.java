@@ -59,6 +59,7 @@ class ReplicationCodecTest {
                 term, TermIndex.valueOf(index, term), TermIndex.valueOf(term + 2, index)),
             memoryId,
             index % 2 == 0,
+            (int) (term % 40) + LeaderFitness.IN_CONFLICT,
             leaderView);
     var probe = new ReplicaProbe((int) (index % 5), memoryId, term % 2 == 0, leaderView);
 

@@ -6,6 +6,6 @@ final class Reports {
 
   static ReplicaReport createReport(RecoveryGate.State state, LogBounds bounds) {
     var evidence = new ReplicaReport.Evidence(0, LogBounds.NO_ENTRY, LogBounds.NO_ENTRY);
-    return new ReplicaReport(state, bounds, evidence, 0, false, LeaderView.NONE);
+    return new ReplicaReport(state, bounds, evidence, 0, false, 0, LeaderView.NONE);
   }
 }

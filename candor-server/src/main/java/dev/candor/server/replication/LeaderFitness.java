@@ -1,0 +1,89 @@
+package dev.candor.server.replication;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Compares how well the replicas could serve. A fitness is the number of regions that reach a
+ * replica, or negative if it can serve none. The leadership moves only to a higher fitness, so it
+ * does not circle among replicas with the same fault. Thread-safe.
+ */
+final class LeaderFitness {
+  /** The replica's settings or identity forbid it to serve. */
+  static final int IN_CONFLICT = -2;
+
+  /** See {@link DiskMonitor}. */
+  static final int DISK_BLOCKED = -1;
+
+  /** Longer than the time by which replicas differ in noticing a region's start or end. */
+  private static final long MIN_ADVANTAGE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final int ownIndex;
+  private final Map<Integer, Integer> fitnessByIndex = new HashMap<>();
+  private final Map<Integer, Long> fitterSinceNanos = new HashMap<>();
+  private final Map<Integer, Long> failedTransferNanos = new HashMap<>();
+
+  LeaderFitness(int ownIndex) {
+    this.ownIndex = ownIndex;
+  }
+
+  /** Records the fitness of a replica, which may be this one. */
+  synchronized void setFitness(int index, int fitness, long nowNanos) {
+    fitnessByIndex.put(index, fitness);
+    for (int peerIndex : fitnessByIndex.keySet()) {
+      if (getFitness(peerIndex) > getOwnFitness() && getFitness(peerIndex) >= 0) {
+        fitterSinceNanos.putIfAbsent(peerIndex, nowNanos);
+      } else {
+        fitterSinceNanos.remove(peerIndex);
+      }
+    }
+  }
+
+  /** Records that a peer is unreachable, not current or about to stop. */
+  synchronized void removePeer(int peerIndex) {
+    fitnessByIndex.remove(peerIndex);
+    fitterSinceNanos.remove(peerIndex);
+  }
+
+  synchronized int getFitness(int index) {
+    return fitnessByIndex.getOrDefault(index, index == ownIndex ? 0 : DISK_BLOCKED);
+  }
+
+  int getOwnFitness() {
+    return getFitness(ownIndex);
+  }
+
+  /** Returns whether this replica, as the leader, must hand over to one of {@code followers}. */
+  synchronized boolean hasFitterFollower(List<Integer> followers, long nowNanos) {
+    long minNanos = getOwnFitness() == IN_CONFLICT ? 0 : MIN_ADVANTAGE_NANOS;
+    return fitterSinceNanos.entrySet().stream()
+        .anyMatch(
+            peer -> followers.contains(peer.getKey()) && nowNanos - peer.getValue() >= minNanos);
+  }
+
+  synchronized void recordFailedTransfer(int peerIndex, long nowNanos) {
+    failedTransferNanos.put(peerIndex, nowNanos);
+  }
+
+  /**
+   * Orders successors by their fitness now. One that has just failed to take over follows the
+   * others that can serve, because an idle replica does not know that its disk has stalled.
+   */
+  synchronized Comparator<Integer> orderSuccessors(long nowNanos) {
+    failedTransferNanos.values().removeIf(nanos -> nowNanos - nanos > RETRY_DELAY_NANOS);
+    Map<Integer, Long> failures = Map.copyOf(failedTransferNanos);
+    return Comparator.comparing((Integer index) -> !isAsFit(index))
+        .thenComparingLong(index -> failures.getOrDefault(index, Long.MIN_VALUE))
+        .thenComparingInt(index -> -getFitness(index));
+  }
+
+  /** Returns whether a peer can serve, and at least as many regions as this replica. */
+  synchronized boolean isAsFit(int peerIndex) {
+    return getFitness(peerIndex) >= Math.max(0, getOwnFitness());
+  }
+}

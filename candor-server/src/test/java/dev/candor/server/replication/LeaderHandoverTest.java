@@ -1,0 +1,92 @@
+package dev.candor.server.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.candor.core.origin.StoreSnapshot;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.util.CodeInjectionForTesting;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Only a replica that can serve leads. */
+class LeaderHandoverTest extends ReplicaCluster {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void leaderInConflictOrWithoutRegionsHandsOverToTheReplicaThatCanServe(boolean isInConflict) {
+    Replica leader = write(1, 10);
+    Replica successor = replicas.get(leader.index == 2 ? 1 : 2);
+
+    for (Replica replica : replicas) {
+      boolean canServe = replica.equals(successor);
+      replica.store.setFitness(isInConflict && !canServe, isInConflict || canServe ? 1 : 0);
+    }
+
+    waitUntilStableLeader(successor);
+  }
+
+  @Test
+  void leadershipDoesNotCircleIfNoReplicaCanServe() {
+    replicas.forEach(replica -> replica.store.setFitness(true, 1));
+
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> {
+              Object term = replicas.getFirst().store.getDetails().get("term");
+              Thread.sleep(3_000);
+              return term.equals(replicas.getFirst().store.getDetails().get("term"));
+            });
+  }
+
+  @Test
+  void preferredReplicaLeadsOnlyOnceTheRegionsReachIt() throws Exception {
+    endpoints.set(0, endpoints.getFirst().replace("127.0.0.1", "localhost"));
+    for (Replica replica : replicas) {
+      replica.stop();
+    }
+    for (Replica replica : replicas.subList(1, 3)) {
+      replica.start();
+      replica.store.setFitness(false, 1);
+    }
+    write(1, 10);
+    Replica preferred = replicas.getFirst();
+    preferred.start();
+    await().atMost(TIMEOUT).until(preferred.store::isCurrent);
+
+    await().during(Duration.ofSeconds(1)).failFast(() -> preferred.log != null).until(() -> true);
+    preferred.store.setFitness(false, 1);
+    waitUntilStableLeader(preferred);
+  }
+
+  @Test
+  void leaderWithAStalledReadHandsOverAndSkipsAStalledSuccessor() {
+    Replica leader = write(1, 10);
+    waitUntilApplied();
+    Replica stalled = replicas.get(leader.index == 0 ? 1 : 0);
+    CompletableFuture<Boolean> released = new CompletableFuture<>();
+    String injectionPoint = "RaftServerImpl.startLeaderElection";
+    CodeInjectionForTesting.put(
+        injectionPoint,
+        (localId, _, _) -> localId.equals(ReplicaGroup.toPeerId(stalled.index)) && released.join());
+    leader.store.setFitness(false, 1);
+    stalled.store.setFitness(false, 1);
+    StoreSnapshot view = leader.log.openSnapshot();
+    try {
+      Thread.startVirtualThread(
+          () -> view.scanWhile(createKey(1), createKey(2), (_, _) -> released.join()));
+
+      waitUntilStableLeader(replicas.get(3 - leader.index - stalled.index));
+      assertThat(leader.log).isNull();
+    } finally {
+      CodeInjectionForTesting.remove(injectionPoint);
+      released.complete(true);
+    }
+  }
+
+  private static void waitUntilStableLeader(Replica expected) {
+    await().atMost(TIMEOUT).during(Duration.ofSeconds(1)).until(() -> expected.log != null);
+  }
+}
