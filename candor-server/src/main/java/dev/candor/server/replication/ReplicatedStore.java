@@ -1,6 +1,7 @@
 package dev.candor.server.replication;
 
 import dev.candor.core.lease.LeaseClock;
+import dev.candor.core.origin.StoreSnapshot;
 import dev.candor.server.store.DamagedStoreException;
 import dev.candor.server.store.DataDirectory;
 import dev.candor.server.store.ShardStore;
@@ -101,6 +102,11 @@ public final class ReplicatedStore implements ShardStore {
   public Map<String, Object> getDetails() {
     RaftReplica current = replica;
     return current == null ? Map.of() : current.getDetails();
+  }
+
+  @Override
+  public StoreSnapshot openSnapshot() {
+    return Objects.requireNonNull(replica, "the replica is restarting").openSnapshot();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.candor.server.store;
 
 import dev.candor.core.origin.StampAuthority;
+import dev.candor.core.origin.StoreSnapshot;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -44,6 +45,9 @@ public interface ShardStore extends AutoCloseable {
   default boolean acceptLoss() {
     return false;
   }
+
+  /** Returns a snapshot of what this replica has stored, which may include unsealed commits. */
+  StoreSnapshot openSnapshot();
 
   /** Returns figures for the status page. */
   default Map<String, Object> getDetails() {
