@@ -72,14 +72,23 @@ class WatchTest implements Watch.Listener {
   }
 
   @Test
-  void clientClosesAfterAWatchWasClosedBeforeItsResponse() throws Exception {
-    Watch watch = client.openSession().watchKeys(List.of("/a"), this);
-    HttpExchange exchange = exchanges.take();
-    watch.close();
-    exchange.sendResponseHeaders(200, 0);
-    exchange.getResponseBody().flush();
+  void clientClosesAfterWatchesWereClosedAroundTheirResponses() throws Exception {
+    for (int index = 0; index < 400; index++) {
+      Watch watch = client.openSession().watchKeys(List.of("/a"), this);
+      HttpExchange exchange = exchanges.take();
+      if (index == 0) {
+        watch.close();
+      }
+      exchange.sendResponseHeaders(200, 0);
+      exchange.getResponseBody().flush();
+      // Sweeps the close across the HTTP client's handling of the head.
+      for (long endNanos = System.nanoTime() + index * 2_000L; System.nanoTime() < endNanos; ) {
+        Thread.onSpinWait();
+      }
+      watch.close();
+    }
     client.close();
-    assertThat(events).isEmpty();
+    assertThat(events).allMatch("stale"::equals);
   }
 
   private HttpExchange openWatch() throws IOException, InterruptedException {

@@ -31,6 +31,7 @@ class AdminPageIT {
   private static LocalCluster cluster;
   private static ClusterControl control;
   private static Browser browser;
+  private static long startNanos;
 
   @BeforeAll
   static void startCluster() throws IOException {
@@ -43,6 +44,7 @@ class AdminPageIT {
             "--edges-per-process=4",
             "--shards=2");
     control = cluster.getControl();
+    startNanos = System.nanoTime();
   }
 
   @AfterAll
@@ -75,6 +77,19 @@ class AdminPageIT {
     browser.saveScreenshot("cut-off-inside");
     control.healLinks();
     browser.awaitText("#health", "Healthy");
+  }
+
+  @Test
+  void namesACutOffRegionThatHasTheOrigins() throws InterruptedException {
+    // Edges copy the list of regions every 5 s.
+    Thread.sleep(Duration.ofSeconds(11).minusNanos(System.nanoTime() - startNanos));
+    control.partitionRegion("region-0");
+    try {
+      openPage("edge-1-2");
+      browser.awaitText("#regions", "region-0 no answer");
+    } finally {
+      control.healLinks();
+    }
   }
 
   @Test
