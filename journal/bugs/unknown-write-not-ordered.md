@@ -6,10 +6,10 @@ Found by a model that tested the clients and wrote none of the code.
 
 **Cause.** The session only gave later writes a higher tick. Edges order declared dependencies, not ticks.
 
-**Fix.** The session declares a dependency on every shard's last tick at which the write can take effect, until one of its writes has recorded that. `getVersions()` includes it. Origins send `Candor-Shard-Count` beside `Candor-Tick`, because the client does not know a key's shard.
+**Fix.** The session declares a dependency on every shard's last tick at which the write can take effect, until one of its writes has recorded that. `getVersions()` includes it. A whole tick is never reported lost, so a `VersionVector` keeps the highest written version beside it. Origins send `Candor-Shard-Count` beside `Candor-Tick`, because the client does not know a key's shard.
 
 A dependency on a future tick is invalid, so the call waits for that tick before it throws, and later writes retry `unknown_dependency`. An interrupted call cannot wait.
 
 **Test.** `UnknownOutcomeTest` and `BrowserClientIT.writeWaitsForAFenceThatIsBuiltFromTheAnswerToAProbe`.
 
-**Cost.** The exception can come up to one attempt timeout later, within the call's timeout. The next write depends on all shards. It names whole ticks, so only the session's reads still detect that an earlier version was lost.
+**Cost.** The exception can come up to one attempt timeout later, within the call's timeout. The next write depends on all shards.

@@ -2,9 +2,7 @@ package dev.candor.client;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.StringJoiner;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -12,19 +10,16 @@ import org.jspecify.annotations.Nullable;
  * The highest version of each of some shards: the value of {@code Candor-After} and {@code
  * Candor-Version}. A version covers every earlier version of its shard. Immutable.
  *
- * @param versions reduced on construction to one version per shard, in shard order
+ * @param versions reduced on construction to one version per shard, in ascending order. A write
+ *     that only a whole tick covers stays too, because only its own version can show that it was
+ *     lost
  */
 public record VersionVector(List<Version> versions) {
   public static final VersionVector EMPTY = new VersionVector(List.of());
 
   public VersionVector {
     if (!isInShardOrder(versions)) {
-      Map<Integer, Version> highest = new TreeMap<>();
-      for (Version version : versions) {
-        highest.merge(
-            version.shard(), version, (left, right) -> left.compareTo(right) >= 0 ? left : right);
-      }
-      versions = new ArrayList<>(highest.values());
+      versions = removeCovered(versions);
     }
     versions = List.copyOf(versions);
   }
@@ -67,9 +62,9 @@ public record VersionVector(List<Version> versions) {
     return versions.isEmpty();
   }
 
-  /** Returns the version of {@code shard}, or null if the vector has none. */
+  /** Returns the highest version of {@code shard}, or null if the vector has none. */
   public @Nullable Version getVersion(int shard) {
-    for (Version version : versions) {
+    for (Version version : versions.reversed()) {
       if (version.shard() == shard) {
         return version;
       }
@@ -88,6 +83,19 @@ public record VersionVector(List<Version> versions) {
     StringJoiner text = new StringJoiner(", ");
     versions.forEach(version -> text.add(version.toString()));
     return text.toString();
+  }
+
+  private static List<Version> removeCovered(List<Version> versions) {
+    List<Version> kept = new ArrayList<>();
+    for (Version version : versions.stream().sorted().toList().reversed()) {
+      if (kept.isEmpty()
+          || kept.getLast().shard() != version.shard()
+          || (kept.getLast().index() == Version.WHOLE_TICK_INDEX
+              && version.index() != Version.WHOLE_TICK_INDEX)) {
+        kept.add(version);
+      }
+    }
+    return kept.reversed();
   }
 
   private static boolean isInShardOrder(List<Version> versions) {

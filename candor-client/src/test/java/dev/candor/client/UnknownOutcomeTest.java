@@ -28,8 +28,17 @@ class UnknownOutcomeTest {
     session.put("/balance", "2");
 
     assertThat(getHeader(2, "Candor-After")).isNull();
-    assertThat(getHeader(3, "Candor-After")).isEqualTo(fence);
+    assertThat(getHeader(3, "Candor-After")).isEqualTo("0:7:0, " + fence);
     assertThat(session.getVersions()).hasToString("0:7:0, 1:60000:0");
+  }
+
+  @Test
+  void fenceDoesNotHideTheVersionOfAWrite() {
+    assertThat(
+            VersionVector.parse("0:9:999999999, 0:7:0, 0:8:999999999, 0:6:0, 1:4:999999999, 1:5:0"))
+        .hasToString("0:7:0, 0:9:999999999, 1:5:0");
+    assertThat(VersionVector.parse("0:7:0, 0:9:999999999").getVersion(0))
+        .hasToString("0:9:999999999");
   }
 
   @Test
