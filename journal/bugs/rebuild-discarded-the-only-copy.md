@@ -8,7 +8,7 @@ Two emptied replicas did the same although both hosts remembered the write.
 **Cause.** After a reboot, any peer with a log justified the rebuild. The reports of all peers replaced a higher remembered bound.
 
 **Fix.** `DamageRepair` reads the last position from the damaged files. It deletes them if a majority of the others is current, or if a peer's log reaches that position and the remembered bound.
-Without a remembered bound, all must answer, and a majority must show no sign of a lost disk. If such peers lack only the last two entries, which a power loss leaves uncommitted, it rebuilds and keeps the files.
+Without a remembered bound, all must answer; if the log's end is unreadable, a majority must also show no sign of a lost disk. If such a majority lacks only the last two entries, which a power loss leaves uncommitted, it rebuilds and keeps the files.
 Emptied replicas keep their synced entry, and one without memory takes its peers'. If a majority then waits for an entry that no log holds, they report `rolled_back` until an operator accepts the loss.
 
 **Test.** `DamageRepairTest`; `ReplicaRepairTest.rebootedReplicaKeepsADamagedLogWithTheOnlyCopyOfAWrite` and `twoEmptiedReplicasElectNoLeaderUntilTheLossIsAccepted`.

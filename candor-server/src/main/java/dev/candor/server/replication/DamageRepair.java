@@ -46,7 +46,7 @@ final class DamageRepair {
    */
   static Decision decideRepair(
       int replicaCount,
-      TermIndex diskEntry,
+      LogSegments.LastEntry diskEntry,
       @Nullable LogBounds remembered,
       List<ReplicaReport> reports) {
     int majority = replicaCount / 2 + 1;
@@ -54,7 +54,7 @@ final class DamageRepair {
         >= majority) {
       return Decision.REBUILD;
     }
-    LogBounds required = new LogBounds(0, diskEntry);
+    LogBounds required = new LogBounds(0, diskEntry.position());
     required = remembered == null ? required : required.max(remembered);
     TermIndex peerEntry =
         reports.stream()
@@ -66,10 +66,9 @@ final class DamageRepair {
         hasAllReports
             && reports.stream().filter(report -> !report.hasLostEntries()).count() >= majority;
     if (required.isReachedBy(peerEntry)) {
-      // Without remembered bounds, the damage may hide later entries.
-      return peerEntry.getIndex() > 0 && (remembered != null || hasIntactMajority)
-          ? Decision.REBUILD
-          : Decision.REFUSE;
+      boolean isProven =
+          remembered != null || hasIntactMajority || (hasAllReports && diskEntry.isExact());
+      return peerEntry.getIndex() > 0 && isProven ? Decision.REBUILD : Decision.REFUSE;
     }
     return hasIntactMajority
             && required.lastEntry().getIndex() - peerEntry.getIndex() <= MAX_UNCOMMITTED_COUNT
@@ -100,7 +99,7 @@ final class DamageRepair {
         }
       }
     }
-    TermIndex diskEntry =
+    LogSegments.LastEntry diskEntry =
         LogSegments.findLastEntry(directory.resolve(DataDirectory.RAFT_DIRECTORY));
     Decision decision =
         decideRepair(group.getReplicaCount(), diskEntry, memory.getBounds(), reports);
@@ -116,7 +115,10 @@ final class DamageRepair {
             decision == Decision.REBUILD
                 ? DAMAGED_DIRECTORY
                 : "%s-%d_%d"
-                    .formatted(DAMAGED_DIRECTORY, diskEntry.getTerm(), diskEntry.getIndex()));
+                    .formatted(
+                        DAMAGED_DIRECTORY,
+                        diskEntry.position().getTerm(),
+                        diskEntry.position().getIndex()));
     FileUtils.deleteFully(target);
     Files.createDirectory(target);
     // The store goes first: without a log it would be taken for a restored backup.

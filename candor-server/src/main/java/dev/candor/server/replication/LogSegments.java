@@ -45,6 +45,9 @@ final class LogSegments {
   /** The entries of {@code file}, from {@code firstIndex} up to but excluding {@code nextIndex}. */
   record Segment(Path file, long firstIndex, long nextIndex) {}
 
+  /** The end of a log. Unless {@code isExact}, unreadable entries may follow {@code position}. */
+  record LastEntry(TermIndex position, boolean isExact) {}
+
   private LogSegments() {}
 
   /**
@@ -94,7 +97,7 @@ final class LogSegments {
    * Returns the last position of a log and snapshot that may be damaged. An unreadable end counts
    * as one more entry.
    */
-  static TermIndex findLastEntry(Path raftDirectory) throws IOException {
+  static LastEntry findLastEntry(Path raftDirectory) throws IOException {
     List<TermIndex> entries = new ArrayList<>(List.of(LogBounds.NO_ENTRY));
     try (Stream<Path> paths = Files.walk(raftDirectory)) {
       paths
@@ -122,7 +125,8 @@ final class LogSegments {
       }
     }
     TermIndex last = Collections.max(entries);
-    return TermIndex.valueOf(last.getTerm(), last.getIndex() + (isEndUnreadable ? 1 : 0));
+    long lastIndex = last.getIndex() + (isEndUnreadable ? 1 : 0);
+    return new LastEntry(TermIndex.valueOf(last.getTerm(), lastIndex), !isEndUnreadable);
   }
 
   private static List<Path> listSegmentFiles(Path raftDirectory) throws IOException {

@@ -116,7 +116,7 @@ final class ShardStateMachine extends BaseStateMachine implements CallHandler.Di
     reinitialize();
     LogSegments.alignWithSnapshot(segments, snapshotIndex);
     new SnapshotTransfers(groupDirectory).deleteAll();
-    long lastTerm = LogSegments.findLastEntry(groupDirectory).getTerm();
+    long lastTerm = LogSegments.findLastEntry(groupDirectory).position().getTerm();
     if (storage.getMetadataFile().getMetadata().getTerm() < lastTerm) {
       storage.getMetadataFile().persist(RaftStorageMetadata.valueOf(lastTerm, null));
     }

@@ -13,23 +13,28 @@ class DamageRepairTest {
   /** The damaged log ends at index 10, and its host has rebooted. Index 0 is an empty disk. */
   @ParameterizedTest
   @CsvSource({
-    "CURRENT, 9, 9, REBUILD",
-    "RECOVERING, 10, 5, REBUILD",
-    "RECOVERING, 9, 9, REBUILD_AND_KEEP_FILES",
-    "RECOVERING, 7, 5, REFUSE",
-    "RECOVERING, 9, 0, REFUSE",
-    "RECOVERING, 10, 0, REFUSE",
-    "RECOVERING, 0, 0, REFUSE"
+    "true, CURRENT, 9, 9, REBUILD",
+    "false, RECOVERING, 10, 5, REBUILD",
+    "true, RECOVERING, 9, 9, REBUILD_AND_KEEP_FILES",
+    "true, RECOVERING, 7, 5, REFUSE",
+    "true, RECOVERING, 9, 0, REFUSE",
+    "true, RECOVERING, 10, 0, REBUILD",
+    "false, RECOVERING, 10, 0, REFUSE",
+    "true, RECOVERING, 0, 0, REFUSE"
   })
   void filesAreDeletedOnlyIfThePeersHoldEveryWrite(
-      RecoveryGate.State peerState, long firstIndex, long secondIndex, Decision expected) {
+      boolean isEndReadable,
+      RecoveryGate.State peerState,
+      long firstIndex,
+      long secondIndex,
+      Decision expected) {
     List<ReplicaReport> reports =
         Stream.of(firstIndex, secondIndex)
             .map(index -> new LogBounds(2, TermIndex.valueOf(2, index)))
             .map(bounds -> Reports.createReport(peerState, bounds))
             .toList();
+    var diskEntry = new LogSegments.LastEntry(TermIndex.valueOf(2, 10), isEndReadable);
 
-    assertThat(DamageRepair.decideRepair(3, TermIndex.valueOf(2, 10), null, reports))
-        .isEqualTo(expected);
+    assertThat(DamageRepair.decideRepair(3, diskEntry, null, reports)).isEqualTo(expected);
   }
 }

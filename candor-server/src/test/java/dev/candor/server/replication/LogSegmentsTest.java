@@ -100,7 +100,8 @@ class LogSegmentsTest {
   void lastEntryIsFoundBehindDamage(int offset) throws IOException {
     FileDamage.flipBit(getFile(), Math.floorMod(offset, writeSegment(3).length));
 
-    assertThat(LogSegments.findLastEntry(directory)).isEqualTo(TermIndex.valueOf(2, 3));
+    assertThat(LogSegments.findLastEntry(directory))
+        .isEqualTo(new LogSegments.LastEntry(TermIndex.valueOf(2, 3), offset >= 0));
   }
 
   /** The offsets are in the last entry's length and data. */

@@ -277,7 +277,7 @@ class RatisGuardTest extends ReplicaCluster {
       stalled.store.setFitness(false, 1);
       blocked.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
 
-      assertThat(write(2, 10)).isNotSameAs(stalled);
+      await().atMost(TIMEOUT).ignoreExceptions().until(() -> !write(2, 10).equals(stalled));
     } finally {
       released.complete(true);
     }

@@ -24,7 +24,7 @@ class ReplicaRepairTest extends ReplicaCluster {
   @ParameterizedTest
   @EnumSource
   void replicaWithADamagedManifestIsRebuilt(ManifestDamage damage) throws IOException {
-    Replica damaged = replicas.get((write(1, 10).index + 1) % 3);
+    Replica damaged = writeAndGetFollower();
     writeUntilSnapshot(damaged);
     damaged.stop();
     damage.applyTo(
@@ -58,6 +58,9 @@ class ReplicaRepairTest extends ReplicaCluster {
     writeUntilSnapshot(follower);
     writeUntilSnapshot(follower);
     follower.stop();
+    for (Path file : FileDamage.findFiles(follower.path, "log_.*", "")) {
+      Files.delete(file);
+    }
     Files.write(segment, shortLog);
     write(2, 10);
 
