@@ -1,5 +1,8 @@
 package dev.candor.core;
 
+import dev.candor.core.node.ForwardedMessage;
+import dev.candor.core.node.Address;
+import dev.candor.core.node.Peer;
 import dev.candor.core.broadcast.BroadcastMessage;
 import dev.candor.core.fill.FillMessage;
 import dev.candor.core.lease.ClockMessage;
@@ -35,17 +38,7 @@ public final class MessageCodec {
   public static Message decode(WireReader reader) {
     Message message;
     try {
-      message =
-          switch (reader.readEnum(PROTOCOLS)) {
-            case CLOCK -> ClockMessage.decode(reader);
-            case MEMBERSHIP -> MembershipMessage.decode(reader);
-            case BROADCAST -> BroadcastMessage.decode(reader);
-            case REPAIR -> RepairMessage.decode(reader);
-            case FILL -> FillMessage.decode(reader);
-            case ORIGIN -> OriginMessage.decode(reader);
-            case STATUS -> StatusMessage.decode(reader);
-            case PAGE -> PageMessage.decode(reader);
-          };
+      message = decodeBody(reader.readEnum(PROTOCOLS), reader);
     } catch (IllegalArgumentException e) {
       throw new MalformedMessageException("invalid field: " + e.getMessage(), e);
     }
@@ -53,5 +46,29 @@ public final class MessageCodec {
       throw new MalformedMessageException(reader.getRemainingBytes() + " bytes follow the message");
     }
     return message;
+  }
+
+  private static Message decodeBody(Protocol protocol, WireReader reader) {
+    return switch (protocol) {
+      case CLOCK -> ClockMessage.decode(reader);
+      case MEMBERSHIP -> MembershipMessage.decode(reader);
+      case BROADCAST -> BroadcastMessage.decode(reader);
+      case REPAIR -> RepairMessage.decode(reader);
+      case FILL -> FillMessage.decode(reader);
+      case ORIGIN -> OriginMessage.decode(reader);
+      case STATUS -> StatusMessage.decode(reader);
+      case PAGE -> PageMessage.decode(reader);
+      case FORWARDED -> decodeForwarded(reader);
+    };
+  }
+
+  private static Message decodeForwarded(WireReader reader) {
+    Peer edge = Peer.decode(reader);
+    Address origin = Address.decode(reader);
+    Protocol protocol = reader.readEnum(PROTOCOLS);
+    if (protocol == Protocol.FORWARDED) {
+      throw new MalformedMessageException("a forwarded message contains another one");
+    }
+    return new ForwardedMessage(edge, origin, decodeBody(protocol, reader));
   }
 }

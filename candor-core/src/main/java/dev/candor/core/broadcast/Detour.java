@@ -15,6 +15,8 @@ final class Detour {
   /** Whether the last direct delta came over TCP, where each loss costs a round trip. */
   boolean isDirectPathTcp;
 
+  final Forwarder forwarder = new Forwarder();
+
   private @Nullable Address address;
   private long directNanos = Stamps.NONE;
   private long lateNanos = Stamps.NONE;
@@ -30,6 +32,7 @@ final class Detour {
   void recordDirectDelta(boolean isTcp, long nowNanos) {
     isDirectPathTcp = isTcp;
     directNanos = nowNanos;
+    forwarder.extendTrial(nowNanos);
   }
 
   long getDirectSilenceNanos(long nowNanos) {

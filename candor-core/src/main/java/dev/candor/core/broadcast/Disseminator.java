@@ -1,5 +1,7 @@
 package dev.candor.core.broadcast;
 
+import java.util.HashMap;
+import java.util.Map;
 import dev.candor.core.causal.DeltaSink;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.lease.PeerClocks;
@@ -247,6 +249,18 @@ public final class Disseminator implements StateMachine {
             upstreams.findFreshest(shard, lastPollNanos).stream(), getDetours(shard).stream())
         .distinct()
         .toList();
+  }
+
+  /** Returns the edges that must forward this edge's messages, by their destination. */
+  public Map<Address, Address> getForwardersByOrigin() {
+    Map<Address, Address> forwarders = new HashMap<>();
+    for (int shard = 0; shard < receivers.size(); shard++) {
+      Address forwarder = getStripe(shard).getDetour(shard).forwarder.getAddress();
+      if (forwarder != null) {
+        context.topology().origins().get(shard).forEach(origin -> forwarders.put(origin, forwarder));
+      }
+    }
+    return forwarders;
   }
 
   public BroadcastStatus getStatus() {

@@ -343,7 +343,7 @@ final class SourceSelector {
     return Stamps.isFresh(context.sink().getStampNanos(shard), nowNanos);
   }
 
-  private boolean hasLongGap(int shard, long nowNanos) {
+  boolean hasLongGap(int shard, long nowNanos) {
     return context.sink().getReceivedTick(shard) > 0 && context.isFarBehind(shard, nowNanos);
   }
 

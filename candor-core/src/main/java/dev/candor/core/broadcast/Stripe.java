@@ -133,6 +133,7 @@ final class Stripe {
   void onDigest(Peer sender, boolean isLocal, RepairMessage.Digest digest, long nowNanos) {
     if (sender.role() == Role.ORIGIN) {
       if (digest.ticks().size() == 1 && digest.stripe() < receivers.size()) {
+        getDetour(digest.stripe()).forwarder.onDirectAnswer(nowNanos);
         selector.onOriginDigest(
             sender.address(),
             digest.stripe(),
@@ -211,6 +212,9 @@ final class Stripe {
       if (isGateway()) {
         updateDirectShard(shard, isImpaired, nowNanos);
       }
+      if (renews) {
+        updateForwarder(shard, nowNanos);
+      }
     }
     monitor.takeSample(nowNanos);
     // No digest matters for a shard whose long gap is on its way.
@@ -250,6 +254,19 @@ final class Stripe {
     } else if (renews) {
       probeNext(contacts.listAll(), nowNanos);
     }
+  }
+
+  private void updateForwarder(int shard, long nowNanos) {
+    Forwarder forwarder = getDetour(shard).forwarder;
+    boolean isNeeded = isGateway() && selector.hasLongGap(shard, nowNanos);
+    forwarder.selectNext(isNeeded ? contacts.listResponsive(nowNanos) : List.of(), nowNanos);
+    if (forwarder.getAddress() != null) {
+      probeShard(shard, nowNanos);
+    }
+  }
+
+  private void probeShard(int shard, long nowNanos) {
+    context.topology().origins().get(shard).forEach(origin -> sendProbe(origin, Lane.DATAGRAM, nowNanos));
   }
 
   private void updateDirectShard(int shard, boolean isImpaired, long nowNanos) {
@@ -297,9 +314,7 @@ final class Stripe {
     } else if (nowNanos - originProbeNanos >= intervalNanos) {
       originProbeNanos = nowNanos;
       List<Integer> candidates = laggingShards.isEmpty() ? shards : laggingShards;
-      context.sendToOrigins(
-          candidates.get(Math.floorMod(originProbeCount++, candidates.size())),
-          new RepairMessage.Probe(Lane.DATAGRAM, index, context.getStripeCount(), nowNanos));
+      probeShard(candidates.get(Math.floorMod(originProbeCount++, candidates.size())), nowNanos);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.candor.core.edge;
 
+import dev.candor.core.node.ForwardedMessage;
 import dev.candor.core.broadcast.Disseminator;
 import dev.candor.core.broadcast.Gateways;
 import dev.candor.core.cache.EntryCache;
@@ -35,6 +36,7 @@ public final class EdgeNode implements StateMachine {
   private static final long STARTUP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final Topology topology;
+  private final Network network;
   private final long startNanos;
   private final DeltaQueue deltas;
   private final MemberView treeView;
@@ -63,6 +65,7 @@ public final class EdgeNode implements StateMachine {
       EdgeSettings settings,
       long startNanos) {
     this.topology = topology;
+    this.network = network;
     this.startNanos = startNanos;
     lastStepNanos = startNanos;
     membership = new Membership(self, topology.seeds(), network, random);
@@ -70,11 +73,12 @@ public final class EdgeNode implements StateMachine {
     eligibilityTimer = new EligibilityTimer(startNanos);
     state = new CausalState(topology.shardCount(), startNanos);
 
+    var forwarding = new ForwardingNetwork(self, network);
     environment =
         new EdgeFills.Environment(
             self,
             topology,
-            network,
+            forwarding,
             membership,
             this::getDetours,
             members ->
@@ -84,7 +88,7 @@ public final class EdgeNode implements StateMachine {
     receiver = new DeltaReceiver(state, fills.getStore(), startNanos);
     treeView = membership.createTreeView();
     deltas = new DeltaQueue(receiver, topology, network, startNanos);
-    stream = new EdgeStream(self, topology, network, deltas, settings.broadcast());
+    stream = new EdgeStream(self, topology, forwarding, deltas, settings.broadcast());
     hitPath = new HitPath(state, cache);
     reads = new ReadScheduler(topology, state, fills.getStore(), hitPath, fills.getFetcher());
   }
@@ -182,6 +186,12 @@ public final class EdgeNode implements StateMachine {
       case MEMBERSHIP -> membership.onMessage(sender, message, nowNanos);
 
       case FILL -> fills.onMessage(sender, message, nowNanos);
+      case FORWARDED -> {
+        if (message instanceof ForwardedMessage forwarded && forwarded.edge().equals(sender)
+            && topology.origins().stream().anyMatch(replicas -> replicas.contains(forwarded.origin()))) {
+          network.send(forwarded.origin(), forwarded);
+        }
+      }
       case PAGE -> {
         if (pages != null) {
           pages.onMessage(sender, message, nowNanos);

@@ -27,6 +27,7 @@ public final class EdgeStream implements StateMachine {
   private final PeerClocks clocks;
   private final Disseminator disseminator;
   private final DeltaQueue deltas;
+  private final ForwardingNetwork network;
   private final int shardCount;
   private volatile Members members;
   private volatile BroadcastStatus status;
@@ -36,10 +37,11 @@ public final class EdgeStream implements StateMachine {
   EdgeStream(
       Peer self,
       Topology topology,
-      Network network,
+      ForwardingNetwork network,
       DeltaQueue deltas,
       BroadcastSettings settings) {
     this.deltas = deltas;
+    this.network = network;
     shardCount = topology.shardCount();
     members = new Members(List.of(self), -1, false);
     clocks = new PeerClocks(self, network);
@@ -94,6 +96,7 @@ public final class EdgeStream implements StateMachine {
     if (nowNanos >= nextPublicationNanos) {
       nextPublicationNanos = nowNanos + PeerClocks.PING_INTERVAL_NANOS;
       status = disseminator.getStatus();
+      network.setForwarders(disseminator.getForwardersByOrigin());
       detoursByShard = IntStream.range(0, shardCount).mapToObj(disseminator::listNextHops).toList();
     }
     return deadlineNanos;

@@ -1,5 +1,6 @@
 package dev.candor.core.origin;
 
+import dev.candor.core.node.ForwardedMessage;
 import dev.candor.client.Version;
 import dev.candor.core.broadcast.BroadcastMessage;
 import dev.candor.core.broadcast.DeltaSource;
@@ -191,6 +192,10 @@ public final class OriginNode implements StateMachine {
       case BROADCAST, REPAIR -> onBroadcastMessage(sender, message, nowNanos);
       case FILL -> fillService.onMessage(sender, message, nowNanos);
       case PAGE -> onPageMessage(sender, message, nowNanos);
+      case FORWARDED -> {
+        ForwardedMessage forwarded = (ForwardedMessage) message;
+        onMessage(forwarded.edge(), forwarded.message(), nowNanos);
+      }
       default -> onOriginMessage(sender, message, nowNanos);
     }
   }

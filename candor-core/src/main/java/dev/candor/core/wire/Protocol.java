@@ -9,5 +9,6 @@ public enum Protocol {
   FILL,
   ORIGIN,
   STATUS,
-  PAGE
+  PAGE,
+  FORWARDED
 }

@@ -49,6 +49,14 @@ class PartialPathTest {
   }
 
   @Test
+  void regionsWithOppositeOneWayCutsServeEachOther() {
+    startCluster(0.2, 1, 3, 3);
+    injectFault(CUT, (from, to) -> from.getRegionIndex() == 2 && to.getRegionIndex() == 0);
+    injectFault(CUT, (from, to) -> from.getRegionIndex() == 0 && to.getRegionIndex() == 1);
+    assertServed(_ -> true);
+  }
+
+  @Test
   void ownerThatOnlyDatagramsReachIsBypassed() {
     startCluster(0.5, 1, 6);
     Host owner = findOwner();
