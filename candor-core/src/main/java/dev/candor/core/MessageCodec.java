@@ -1,12 +1,12 @@
 package dev.candor.core;
 
-import dev.candor.core.node.ForwardedMessage;
-import dev.candor.core.node.Address;
-import dev.candor.core.node.Peer;
 import dev.candor.core.broadcast.BroadcastMessage;
 import dev.candor.core.fill.FillMessage;
 import dev.candor.core.lease.ClockMessage;
 import dev.candor.core.membership.MembershipMessage;
+import dev.candor.core.node.Address;
+import dev.candor.core.node.ForwardedMessage;
+import dev.candor.core.node.Peer;
 import dev.candor.core.origin.OriginMessage;
 import dev.candor.core.page.PageMessage;
 import dev.candor.core.repair.RepairMessage;

@@ -1,7 +1,5 @@
 package dev.candor.core.broadcast;
 
-import java.util.HashMap;
-import java.util.Map;
 import dev.candor.core.causal.DeltaSink;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.lease.PeerClocks;
@@ -18,7 +16,9 @@ import dev.candor.core.repair.RepairMessage;
 import dev.candor.core.wire.Lane;
 import dev.candor.core.wire.Message;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -257,7 +257,11 @@ public final class Disseminator implements StateMachine {
     for (int shard = 0; shard < receivers.size(); shard++) {
       Address forwarder = getStripe(shard).getDetour(shard).forwarder.getAddress();
       if (forwarder != null) {
-        context.topology().origins().get(shard).forEach(origin -> forwarders.put(origin, forwarder));
+        context
+            .topology()
+            .origins()
+            .get(shard)
+            .forEach(origin -> forwarders.put(origin, forwarder));
       }
     }
     return forwarders;

@@ -6,8 +6,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The edge of another region that forwards a gateway's messages to one shard's origins. If no region
- * reaches them both ways, one may still receive from them while another can send to them.
+ * The edge of another region that forwards a gateway's messages to one shard's origins. If no
+ * region reaches them both ways, one may still receive from them while another can send to them.
  */
 final class Forwarder {
   private @Nullable Address address;

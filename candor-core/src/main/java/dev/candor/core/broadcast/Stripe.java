@@ -266,7 +266,11 @@ final class Stripe {
   }
 
   private void probeShard(int shard, long nowNanos) {
-    context.topology().origins().get(shard).forEach(origin -> sendProbe(origin, Lane.DATAGRAM, nowNanos));
+    context
+        .topology()
+        .origins()
+        .get(shard)
+        .forEach(origin -> sendProbe(origin, Lane.DATAGRAM, nowNanos));
   }
 
   private void updateDirectShard(int shard, boolean isImpaired, long nowNanos) {

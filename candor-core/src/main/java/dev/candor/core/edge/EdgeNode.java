@@ -1,6 +1,5 @@
 package dev.candor.core.edge;
 
-import dev.candor.core.node.ForwardedMessage;
 import dev.candor.core.broadcast.Disseminator;
 import dev.candor.core.broadcast.Gateways;
 import dev.candor.core.cache.EntryCache;
@@ -10,6 +9,7 @@ import dev.candor.core.lease.Stamps;
 import dev.candor.core.membership.EligibilityTimer;
 import dev.candor.core.membership.Membership;
 import dev.candor.core.node.Address;
+import dev.candor.core.node.ForwardedMessage;
 import dev.candor.core.node.MemberView;
 import dev.candor.core.node.Network;
 import dev.candor.core.node.Peer;
@@ -187,8 +187,10 @@ public final class EdgeNode implements StateMachine {
 
       case FILL -> fills.onMessage(sender, message, nowNanos);
       case FORWARDED -> {
-        if (message instanceof ForwardedMessage forwarded && forwarded.edge().equals(sender)
-            && topology.origins().stream().anyMatch(replicas -> replicas.contains(forwarded.origin()))) {
+        if (message instanceof ForwardedMessage forwarded
+            && forwarded.edge().equals(sender)
+            && topology.origins().stream()
+                .anyMatch(replicas -> replicas.contains(forwarded.origin()))) {
           network.send(forwarded.origin(), forwarded);
         }
       }

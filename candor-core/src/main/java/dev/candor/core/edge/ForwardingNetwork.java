@@ -10,8 +10,8 @@ import dev.candor.core.wire.Protocol;
 import java.util.Map;
 
 /**
- * Also sends an origin's messages through another edge, while the direct path may be cut only toward
- * that origin. Both threads of an edge use it.
+ * Also sends an origin's messages through another edge, while the direct path may be cut only
+ * toward that origin. Both threads of an edge use it.
  */
 final class ForwardingNetwork implements Network {
   private final Peer self;

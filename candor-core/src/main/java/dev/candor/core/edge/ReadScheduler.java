@@ -11,6 +11,7 @@ import dev.candor.core.region.Fetcher;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Objects;
+import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.agrona.collections.MutableLong;
@@ -41,8 +42,13 @@ final class ReadScheduler {
 
   private final PendingRead.Context context;
 
-  /** In arrival order, which is also deadline order. */
+  /** In arrival order, which is also deadline order apart from {@link #shortReads}. */
   private final LinkedHashMap<PendingRead, Waiter> waiters = new LinkedHashMap<>();
+
+  /** The reads with less than the full timeout. Each stays until its deadline. */
+  private final PriorityQueue<PendingRead> shortReads =
+      new PriorityQueue<>(
+          (first, second) -> Long.compare(first.getDeadlineNanos(), second.getDeadlineNanos()));
 
   private final ArrayDeque<PendingRead> fetchedReads = new ArrayDeque<>();
   private final ArrayDeque<PendingRead> blockedReads = new ArrayDeque<>();
@@ -69,10 +75,13 @@ final class ReadScheduler {
       callback.accept(new ReadResult.Refused(ReadResult.Cause.OVERLOADED, shard));
       return;
     }
-    PendingRead read = new PendingRead(context, request, nowNanos + ReadRequest.TIMEOUT_NANOS);
+    PendingRead read = new PendingRead(context, request, nowNanos + request.timeoutNanos());
     waiters.put(read, new Waiter(callback, keyCount));
     waitingKeyCount += keyCount;
     advance(read, nowNanos);
+    if (request.timeoutNanos() < ReadRequest.TIMEOUT_NANOS && waiters.containsKey(read)) {
+      shortReads.add(read);
+    }
     if (keyCount > 1 && waiters.containsKey(read)) {
       hedges.add(new Hedge(read, nowNanos + HEDGE_DELAY_NANOS));
     }
@@ -90,6 +99,12 @@ final class ReadScheduler {
       }
     }
     startDueHedges(nowNanos);
+    while (!shortReads.isEmpty() && nowNanos >= shortReads.element().getDeadlineNanos()) {
+      PendingRead read = shortReads.remove();
+      if (waiters.containsKey(read)) {
+        complete(read, read.createRefusal());
+      }
+    }
     while (nowNanos >= getExpiryNanos()) {
       PendingRead read = waiters.sequencedKeySet().getFirst();
       complete(read, read.createRefusal());
@@ -130,9 +145,13 @@ final class ReadScheduler {
   }
 
   private long getExpiryNanos() {
-    return waiters.isEmpty()
-        ? Long.MAX_VALUE
-        : waiters.sequencedKeySet().getFirst().getDeadlineNanos();
+    long expiryNanos =
+        waiters.isEmpty()
+            ? Long.MAX_VALUE
+            : waiters.sequencedKeySet().getFirst().getDeadlineNanos();
+    return shortReads.isEmpty()
+        ? expiryNanos
+        : Math.min(expiryNanos, shortReads.element().getDeadlineNanos());
   }
 
   private void advance(PendingRead read, long nowNanos) {

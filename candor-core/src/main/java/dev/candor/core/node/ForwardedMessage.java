@@ -6,7 +6,9 @@ import dev.candor.core.wire.Protocol;
 import dev.candor.core.wire.TrafficKind;
 import dev.candor.core.wire.WireWriter;
 
-/** A message of {@code edge} that another edge passes on to {@code origin}, which answers directly. */
+/**
+ * A message of {@code edge} that another edge passes on to {@code origin}, which answers directly.
+ */
 public record ForwardedMessage(Peer edge, Address origin, Message message) implements Message {
   public ForwardedMessage {
     if (edge.role() != Role.EDGE) {

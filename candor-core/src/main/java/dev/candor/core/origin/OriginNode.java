@@ -1,6 +1,5 @@
 package dev.candor.core.origin;
 
-import dev.candor.core.node.ForwardedMessage;
 import dev.candor.client.Version;
 import dev.candor.core.broadcast.BroadcastMessage;
 import dev.candor.core.broadcast.DeltaSource;
@@ -16,6 +15,7 @@ import dev.candor.core.fill.ShardReader.Lookup;
 import dev.candor.core.fill.ShardReader.Seal;
 import dev.candor.core.lease.PeerClocks;
 import dev.candor.core.lease.Stamps;
+import dev.candor.core.node.ForwardedMessage;
 import dev.candor.core.node.Network;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.Role;
@@ -243,7 +243,7 @@ public final class OriginNode implements StateMachine {
 
   /** An edge repeats its purge until it is confirmed, so a failure needs no answer. */
   private void onPageMessage(Peer sender, Message message, long nowNanos) {
-    if (message instanceof PageMessage.Purge(long id, String key)
+    if (message instanceof PageMessage.Purge(long id, String key, _)
         && context.topology().getShard(key) == settings.shard()) {
       write(
           new WriteRequest(List.of(Change.createDelete(key)), List.of()),

@@ -117,7 +117,7 @@ public final class EdgePages implements StateMachine {
       case PageMessage.Outcome outcome when !outcome.isFromOwner() ->
           peers.onRendered(address, outcome, nowNanos);
       case PageMessage.Purge purge -> purges.relay(address, purge, nowNanos);
-      case PageMessage.Purged purged -> purges.onPurged(purged, nowNanos);
+      case PageMessage.Purged purged -> purges.onPurged(sender, purged, nowNanos);
       case PageMessage reply -> owners.onMessage(address, reply, nowNanos);
       default -> {}
     }

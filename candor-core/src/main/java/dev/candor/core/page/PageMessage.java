@@ -72,6 +72,11 @@ public sealed interface PageMessage extends Message {
       implements PageMessage {
     private static final int TYPE = 3;
 
+    @Override
+    public int estimatePayloadBytes() {
+      return outcome instanceof RenderOutcome.Storable(Page page, _) ? page.body().length : 0;
+    }
+
     /** Returns the outcome with its age at the receiver, however long it has waited in a socket. */
     RenderOutcome getAgedOutcome(long nowNanos) {
       return outcome.addAge(Math.max(0, nowNanos - sentNanos));
@@ -86,8 +91,12 @@ public sealed interface PageMessage extends Message {
     }
   }
 
-  /** Asks an origin to purge one of the {@link PurgeKeys}. An edge that receives it is a detour. */
-  record Purge(long id, String key) implements PageMessage {
+  /**
+   * Asks an origin to purge one of the {@link PurgeKeys}. An edge that receives it is a detour.
+   *
+   * @param relayCount the edges that have passed it on
+   */
+  record Purge(long id, String key, int relayCount) implements PageMessage {
     private static final int TYPE = 4;
 
     public Purge {
@@ -100,6 +109,7 @@ public sealed interface PageMessage extends Message {
     public void encode(WireWriter writer) {
       encodeHeader(TYPE, id, writer);
       writer.writeString(key);
+      writer.writeByte(relayCount);
     }
   }
 
@@ -124,7 +134,7 @@ public sealed interface PageMessage extends Message {
       case Grant.TYPE -> new Grant(id, SealedTicks.decode(reader), reader.readLong());
       case Outcome.TYPE ->
           new Outcome(id, reader.readBoolean(), RenderOutcome.decode(reader), reader.readLong());
-      case Purge.TYPE -> new Purge(id, reader.readString());
+      case Purge.TYPE -> new Purge(id, reader.readString(), reader.readByte());
       case Purged.TYPE -> new Purged(id, Dependency.decodeVersion(reader));
       default -> throw new MalformedMessageException("unknown page message type " + type);
     };

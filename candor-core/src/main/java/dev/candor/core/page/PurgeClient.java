@@ -1,9 +1,12 @@
 package dev.candor.core.page;
 
 import dev.candor.client.Version;
+import dev.candor.core.fill.LogMessage;
 import dev.candor.core.node.Address;
+import dev.candor.core.node.Peer;
+import dev.candor.core.node.Role;
 import dev.candor.core.read.ReadResult;
-import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -17,6 +20,9 @@ final class PurgeClient {
 
   private final PageContext context;
   private final Map<Integer, PurgeQueue> queues = new TreeMap<>();
+
+  /** The shards whose last purge was confirmed through another edge. */
+  private final BitSet detouredShards = new BitSet();
 
   PurgeClient(PageContext context) {
     this.context = context;
@@ -46,13 +52,15 @@ final class PurgeClient {
             context.send(sender, new PageMessage.Purged(message.id(), version));
           }
         };
-    getQueue(message.key()).sendOnce(message.key(), callback, nowNanos);
+    if (message.relayCount() < LogMessage.Detour.MAX_RELAY_COUNT) {
+      getQueue(message.key()).sendOnce(message.key(), message.relayCount() + 1, callback, nowNanos);
+    }
   }
 
-  void onPurged(PageMessage.Purged message, long nowNanos) {
+  void onPurged(Peer sender, PageMessage.Purged message, long nowNanos) {
     PurgeQueue queue = queues.get(message.version().shard());
-    if (queue != null) {
-      queue.onPurged(message, nowNanos);
+    if (queue != null && (queue.onPurged(message, nowNanos) || sender.role() == Role.ORIGIN)) {
+      detouredShards.set(message.version().shard(), sender.role() == Role.EDGE);
     }
   }
 
@@ -79,12 +87,19 @@ final class PurgeClient {
                 (purge, attemptIndex) -> send(shard, purge, attemptIndex)));
   }
 
-  /** Tries the leader and each detour in turn. */
+  /**
+   * A relay follows the stream. Its own purges try the leader, and beside it each detour in turn.
+   */
   private void send(int shard, PageMessage.Purge purge, int attemptIndex) {
-    List<Address> hops = new ArrayList<>(List.of(context.fills().getLeader(shard)));
-    if (attemptIndex > 0) {
-      hops.addAll(context.environment().detours().apply(shard));
+    if (purge.relayCount() > 0) {
+      context.send(context.fills().getNextHop(shard), purge);
+      return;
     }
-    context.send(hops.get(attemptIndex % hops.size()), purge);
+    context.send(context.fills().getLeader(shard), purge);
+    List<Address> detours = context.fills().listDetours(shard);
+    int detourIndex = detouredShards.get(shard) ? attemptIndex : attemptIndex - 1;
+    if (detourIndex >= 0 && !detours.isEmpty()) {
+      context.send(detours.get(detourIndex % detours.size()), purge);
+    }
   }
 }

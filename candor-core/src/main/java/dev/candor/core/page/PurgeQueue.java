@@ -68,7 +68,7 @@ final class PurgeQueue {
   void add(String key, Consumer<@Nullable Version> callback, long nowNanos) {
     PendingPurge purge = unsent.get(key);
     if (purge == null) {
-      purge = createPurge(key, Long.MAX_VALUE);
+      purge = createPurge(key, 0, Long.MAX_VALUE);
       unsent.put(key, purge);
     } else {
       unsentBytes -= purge.getWeight();
@@ -80,9 +80,9 @@ final class PurgeQueue {
   }
 
   /** Makes at most one attempt, for a caller that repeats the purge itself. */
-  void sendOnce(String key, Consumer<@Nullable Version> callback, long nowNanos) {
+  void sendOnce(String key, int relayCount, Consumer<@Nullable Version> callback, long nowNanos) {
     if (sent.size() < MAX_SENT_COUNT) {
-      PendingPurge purge = createPurge(key, nowNanos + RETRY_NANOS);
+      PendingPurge purge = createPurge(key, relayCount, nowNanos + RETRY_NANOS);
       purge.waiters.add(new Waiter(callback, purge.deadlineNanos));
       send(purge, nowNanos);
     }
@@ -102,15 +102,16 @@ final class PurgeQueue {
     if (probe != null && sent.containsKey(probe.message.id())) {
       probe.deadlineNanos = deadlineNanos;
     } else {
-      probe = createPurge(probeKey, deadlineNanos);
+      probe = createPurge(probeKey, 0, deadlineNanos);
       send(probe, nowNanos);
     }
   }
 
-  void onPurged(PageMessage.Purged message, long nowNanos) {
+  /** Returns whether {@code message} is the first confirmation of its purge. */
+  boolean onPurged(PageMessage.Purged message, long nowNanos) {
     PendingPurge purge = sent.remove(message.id());
     if (purge == null) {
-      return;
+      return false;
     }
     confirmedVersion = message.version();
     confirmedNanos = nowNanos;
@@ -118,6 +119,7 @@ final class PurgeQueue {
     confirmationWaiters.clear();
     purge.waiters.forEach(waiter -> waiter.callback.accept(message.version()));
     fillWindow(nowNanos);
+    return true;
   }
 
   boolean isIdle() {
@@ -145,8 +147,8 @@ final class PurgeQueue {
     }
   }
 
-  private PendingPurge createPurge(String key, long deadlineNanos) {
-    return new PendingPurge(new PageMessage.Purge(nextId++, key), deadlineNanos);
+  private PendingPurge createPurge(String key, int relayCount, long deadlineNanos) {
+    return new PendingPurge(new PageMessage.Purge(nextId++, key, relayCount), deadlineNanos);
   }
 
   private void fillWindow(long nowNanos) {

@@ -8,8 +8,9 @@ import java.util.concurrent.TimeUnit;
  * A read of one normalized key, or a snapshot of several.
  *
  * @param after the reader's {@code Candor-After}; every shard is below the shard count
+ * @param timeoutNanos what an earlier read for the same request has left of {@link #TIMEOUT_NANOS}
  */
-public record ReadRequest(List<String> keys, List<Version> after) {
+public record ReadRequest(List<String> keys, List<Version> after, long timeoutNanos) {
   public static final int MAX_KEY_COUNT = 256;
 
   /** How long a read waits for streams and fills before it is refused. */
@@ -17,4 +18,8 @@ public record ReadRequest(List<String> keys, List<Version> after) {
 
   /** How long a read waits for a dependency before the floor rises over it. */
   public static final long DEPENDENCY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  public ReadRequest(List<String> keys, List<Version> after) {
+    this(keys, after, TIMEOUT_NANOS);
+  }
 }

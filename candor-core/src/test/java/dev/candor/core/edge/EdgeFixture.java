@@ -112,9 +112,13 @@ final class EdgeFixture {
 
   /** Starts a read. The list receives the ticks of the served versions, or the refusal's cause. */
   List<Object> startRead(List<Version> after, String... keys) {
+    return startRead(new ReadRequest(List.of(keys), after));
+  }
+
+  List<Object> startRead(ReadRequest request) {
     List<Object> outcome = new ArrayList<>();
     reads.read(
-        new ReadRequest(List.of(keys), after),
+        request,
         result -> {
           switch (result) {
             case ReadResult.Served served ->

@@ -38,7 +38,7 @@ class PageMessageTest {
         new PageMessage.Outcome(6, false, new RenderOutcome.Abandoned(), 0),
         new PageMessage.Outcome(7, true, RenderOutcome.Unshared.WITHOUT_INPUTS, 0),
         new PageMessage.Outcome(7, true, new RenderOutcome.Unshared(List.of(), true), 0),
-        new PageMessage.Purge(8, PurgeKeys.forTag("news")),
+        new PageMessage.Purge(8, PurgeKeys.forTag("news"), 2),
         new PageMessage.Purged(9, VERSION));
   }
 
@@ -53,7 +53,7 @@ class PageMessageTest {
 
   @Test
   void edgeCannotWriteAStoredKeyThroughAPurge() {
-    assertThatThrownBy(() -> new PageMessage.Purge(1, "/prices/BTC-USD"))
+    assertThatThrownBy(() -> new PageMessage.Purge(1, "/prices/BTC-USD", 0))
         .isInstanceOf(IllegalArgumentException.class);
   }
 

@@ -4,9 +4,11 @@ import static dev.candor.simulator.engine.Scheduler.MILLISECOND;
 import static dev.candor.simulator.engine.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.candor.client.Version;
 import dev.candor.core.edge.EdgeSettings;
 import dev.candor.core.origin.Change;
 import dev.candor.core.origin.WriteRequest;
+import dev.candor.core.page.PurgeKeys;
 import dev.candor.core.read.ReadRequest;
 import dev.candor.core.read.ReadResult;
 import dev.candor.simulator.engine.CpuCosts;
@@ -39,6 +41,7 @@ class PartialPathTest {
       readNewKeys(_ -> true, 7);
     }
     assertServed(_ -> true);
+    assertPurged();
   }
 
   @Test
@@ -46,6 +49,7 @@ class PartialPathTest {
     startCluster(0.2, 2, 2, 2, 2);
     injectBothWays(CUT, (from, to) -> from.getRegionIndex() > to.getRegionIndex() + 1);
     assertServed(_ -> true);
+    assertPurged();
   }
 
   @Test
@@ -180,6 +184,21 @@ class PartialPathTest {
   private void assertServed(Predicate<Host> isReader) {
     readNewKeys(isReader, 8);
     assertThat(readNewKeys(isReader, 12)).isEmpty();
+  }
+
+  /** Only the first purge waits for a failed direct attempt. */
+  private void assertPurged() {
+    for (long timeoutMillis : List.of(1_500L, 500L)) {
+      List<Version> versions = new ArrayList<>();
+      for (SimulatedEdge edge : cluster.getEdges()) {
+        edge.getHost()
+            .executeTask(
+                nowNanos ->
+                    edge.getPages().purge(PurgeKeys.forPath("/page"), versions::add, nowNanos));
+      }
+      cluster.getScheduler().runFor(timeoutMillis * MILLISECOND);
+      assertThat(versions).hasSameSizeAs(cluster.getEdges()).doesNotContainNull();
+    }
   }
 
   /** Reads new values of several datagrams, waits 2 s, and returns the distinct refusals. */

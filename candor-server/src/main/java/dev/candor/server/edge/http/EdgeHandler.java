@@ -133,13 +133,20 @@ public final class EdgeHandler implements HttpHandler {
     Entry hit = reader.findHit(key, after);
     exchange.allowPipelining();
     if (hit != null) {
-      sendNewestValue(exchange, key, hit.getValue(), ReadResult.Source.HIT);
+      sendNewestValue(exchange, key, hit.getValue(), ReadResult.Source.HIT, 0);
       return;
     }
+    long startNanos = System.nanoTime();
     readThroughMesh(
         exchange,
         new ReadRequest(List.of(key), after),
-        served -> sendNewestValue(exchange, key, served.values().getFirst(), served.source()));
+        served ->
+            sendNewestValue(
+                exchange,
+                key,
+                served.values().getFirst(),
+                served.source(),
+                System.nanoTime() - startNanos));
   }
 
   private static boolean holdsNewerVersion(DirectRequest request, Version served) {
@@ -154,7 +161,7 @@ public final class EdgeHandler implements HttpHandler {
    * cannot drop its entity tag, so one that the live stream does not know is ignored.
    */
   private void sendNewestValue(
-      HttpExchange exchange, String key, Value value, ReadResult.Source source) {
+      HttpExchange exchange, String key, Value value, ReadResult.Source source, long elapsedNanos) {
     Version held =
         EntityTags.findNewerVersion(
             exchange.getHeaders().getAll(HttpHeaderNames.IF_NONE_MATCH), value.version());
@@ -172,7 +179,10 @@ public final class EdgeHandler implements HttpHandler {
             case ReadResult.Refused refused -> sendRefusal(exchange, refused);
           }
         };
-    reader.read(new ReadRequest(List.of(key), List.of(held)), exchange::execute, answer);
+    reader.read(
+        new ReadRequest(List.of(key), List.of(held), ReadRequest.TIMEOUT_NANOS - elapsedNanos),
+        exchange::execute,
+        answer);
   }
 
   /** Returns the normalized keys of a snapshot or a watch. */
