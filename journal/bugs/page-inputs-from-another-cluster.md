@@ -7,7 +7,8 @@
 **Cause.** `Validation` checked that a key had no write after the declared tick, but not that the declared version was the key's.
 
 **Fix.** The version must equal the one that the key had at that tick. Otherwise the read gets 502 `malformed_inputs`.
+An edge may hold only later versions of a hot key, so `Candor-Inputs` also names its cluster.
 
-**Test.** `PageInputsTest.inputWithAVersionThatItsKeyNeverHadIsNotServed`.
+**Test.** `PageInputsTest.inputWithAVersionThatItsKeyNeverHadIsNotServed` and `SnapshotCodecTest.inputsOfAnotherClusterAreRejected`.
 
-**Cost.** None.
+**Cost.** 21 bytes in `Candor-Inputs`.

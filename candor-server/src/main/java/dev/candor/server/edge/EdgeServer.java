@@ -84,7 +84,12 @@ public final class EdgeServer implements ManagedNode {
             target -> EdgeHandler.isKeyRead(target, context.access()));
     EdgeReader reader = new MeshReader(node, topology, context.clock(), transport);
     keyHandler =
-        new EdgeHandler(reader, topology.shardCount(), context.access(), context.metrics());
+        new EdgeHandler(
+            reader,
+            topology.shardCount(),
+            transport.getAdmission()::getClusterId,
+            context.access(),
+            context.metrics());
     var watchSource =
         new WatchSource(
             reader, node.getHitPath(), node.getCausalState(), topology, context.clock());

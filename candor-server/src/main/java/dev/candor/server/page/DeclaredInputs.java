@@ -1,6 +1,5 @@
 package dev.candor.server.page;
 
-import dev.candor.core.node.Topology;
 import dev.candor.core.page.Dependency;
 import dev.candor.core.read.ReadRequest;
 import dev.candor.server.edge.http.InputsHeader;
@@ -21,14 +20,16 @@ final class DeclaredInputs {
    * @param kept the dependencies of a page whose body a 304 has kept
    * @throws IllegalArgumentException if no snapshot of this cluster has such inputs
    */
-  static List<Dependency> parse(HttpHeaders headers, List<Dependency> kept, Topology topology) {
+  static List<Dependency> parse(HttpHeaders headers, List<Dependency> kept, PageServices services) {
     if (!headers.contains(CandorHeaders.INPUTS)) {
       return kept;
     }
     Set<Dependency> parsed = new LinkedHashSet<>(kept);
     Set<String> keptKeys = parsed.stream().map(Dependency::key).collect(Collectors.toSet());
     List<List<InputsHeader.Input>> snapshots =
-        InputsHeader.parse(String.join(",", headers.getAll(CandorHeaders.INPUTS)));
+        InputsHeader.parse(
+            String.join(",", headers.getAll(CandorHeaders.INPUTS)),
+            services.node().transport().getAdmission().getClusterId());
     if (snapshots.stream().mapToInt(List::size).sum() > ReadRequest.MAX_KEY_COUNT) {
       throw new IllegalArgumentException(
           "a page has at most " + ReadRequest.MAX_KEY_COUNT + " inputs");
@@ -42,7 +43,7 @@ final class DeclaredInputs {
               .max()
               .orElse(0);
       for (InputsHeader.Input input : snapshot) {
-        if (input.version().shard() != topology.getShard(input.key())) {
+        if (input.version().shard() != services.topology().getShard(input.key())) {
           throw new IllegalArgumentException("no snapshot has the input " + input);
         }
         if (!keptKeys.contains(input.key())) {

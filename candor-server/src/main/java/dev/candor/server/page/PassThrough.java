@@ -176,9 +176,7 @@ final class PassThrough implements UpstreamCall.Listener, Renderer {
         new Response(
             head, body, hasEffect ? new ResponsePurge(services, routed, head.headers()) : null);
     try {
-      report(
-          new RenderOutcome.Unshared(
-              DeclaredInputs.parse(head.headers(), List.of(), services.topology())));
+      report(new RenderOutcome.Unshared(DeclaredInputs.parse(head.headers(), List.of(), services)));
     } catch (IllegalArgumentException e) {
       report(new RenderOutcome.Failed(PageFailure.MALFORMED_INPUTS));
     }

@@ -226,9 +226,7 @@ final class Render implements UpstreamCall.Listener {
     try {
       inputs =
           DeclaredInputs.parse(
-              response.headers(),
-              renewed == null ? List.of() : renewed.dependencies(),
-              services.topology());
+              response.headers(), renewed == null ? List.of() : renewed.dependencies(), services);
     } catch (IllegalArgumentException e) {
       onFailure(PageFailure.MALFORMED_INPUTS);
       return;

@@ -4,6 +4,7 @@ import dev.candor.client.Keys;
 import dev.candor.client.Version;
 import dev.candor.client.VersionVector;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -17,7 +18,7 @@ public final class InputsHeader {
   private static final long MAX_INTEGER = 999_999_999_999_999L;
   private static final Pattern MEMBER =
       Pattern.compile(
-          "\\G[ \\t]*\"([^\"]*)\"; *v=\"([^\"]*)\"(?:; *t=([0-9]{1,15}))?(?:; *n=([1-9][0-9]{0,2}))?[ \\t]*(?:,|\\z)");
+          "\\G[ \\t]*\"([^\"]*)\"; *v=\"([^\"]*)\"(?:; *t=([0-9]{1,15}))?(?:; *n=([1-9][0-9]{0,2}))?(?:; *c=\"([0-9a-f]{16})\")?[ \\t]*(?:,|\\z)");
 
   /**
    * A normalized key and the version at which it was read.
@@ -38,9 +39,11 @@ public final class InputsHeader {
    * Formats the inputs of one snapshot.
    *
    * @param marksSnapshot whether the first of several inputs gets their count as the parameter
-   *     {@code n}, which shows that they are consistent with each other
+   *     {@code n}, which shows that they are consistent with each other, and the last input gets
+   *     {@code clusterId} as {@code c}
+   * @param clusterId 0 if unknown
    */
-  public static String format(List<Input> inputs, boolean marksSnapshot) {
+  public static String format(List<Input> inputs, boolean marksSnapshot, long clusterId) {
     StringBuilder text = new StringBuilder();
     for (Input input : inputs) {
       boolean isFirst = text.isEmpty();
@@ -56,6 +59,9 @@ public final class InputsHeader {
         text.append(";n=").append(inputs.size());
       }
     }
+    if (marksSnapshot && clusterId != 0 && !inputs.isEmpty()) {
+      text.append(";c=\"").append(HexFormat.of().toHexDigits(clusterId)).append('"');
+    }
     return text.toString();
   }
 
@@ -63,9 +69,10 @@ public final class InputsHeader {
    * Parses what {@link #format} returned, or several such values joined by commas, into snapshots.
    * An input that no {@code n} covers is a snapshot of its own.
    *
-   * @throws IllegalArgumentException if {@code text} has another form
+   * @throws IllegalArgumentException if {@code text} has another form, or names a cluster other
+   *     than a known {@code clusterId}
    */
-  public static List<List<Input>> parse(String text) {
+  public static List<List<Input>> parse(String text, long clusterId) {
     List<List<Input>> snapshots = new ArrayList<>();
     int remainingCount = 0;
     Matcher matcher = MEMBER.matcher(text);
@@ -73,6 +80,11 @@ public final class InputsHeader {
       if (!matcher.find()) {
         throw new IllegalArgumentException(
             "Candor-Inputs has no \"KEY\";v=\"VERSION\" at index " + offset);
+      }
+      if (matcher.group(5) != null
+          && clusterId != 0
+          && HexFormat.fromHexDigitsToLong(matcher.group(5)) != clusterId) {
+        throw new IllegalArgumentException("Candor-Inputs is from the cluster " + matcher.group(5));
       }
       long afterTick = matcher.group(3) == null ? 0 : Long.parseLong(matcher.group(3));
       if (remainingCount == 0 || matcher.group(4) != null) {

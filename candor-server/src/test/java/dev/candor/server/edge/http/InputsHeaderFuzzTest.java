@@ -13,7 +13,7 @@ class InputsHeaderFuzzTest {
   void rejectsOrRoundTrips(@NotNull String text) {
     List<List<InputsHeader.Input>> snapshots;
     try {
-      snapshots = InputsHeader.parse(text);
+      snapshots = InputsHeader.parse(text, 1);
     } catch (IllegalArgumentException e) {
       return;
     }
@@ -21,7 +21,10 @@ class InputsHeaderFuzzTest {
             InputsHeader.parse(
                 String.join(
                     ",",
-                    snapshots.stream().map(inputs -> InputsHeader.format(inputs, true)).toList())))
+                    snapshots.stream()
+                        .map(inputs -> InputsHeader.format(inputs, true, 1))
+                        .toList()),
+                1))
         .isEqualTo(snapshots);
   }
 }

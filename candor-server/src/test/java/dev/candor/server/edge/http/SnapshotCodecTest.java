@@ -1,6 +1,7 @@
 package dev.candor.server.edge.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -17,6 +18,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.Size;
 import net.jqwik.api.constraints.StringLength;
+import org.junit.jupiter.api.Test;
 
 class SnapshotCodecTest {
   @Property(seed = "1", tries = 100)
@@ -61,9 +63,18 @@ class SnapshotCodecTest {
                     new InputsHeader.Input(
                         key, new Version(1, tick, key.length()), key.length() % 3))
             .toList();
-    assertThat(InputsHeader.parse(InputsHeader.format(inputs, true)))
+    assertThat(InputsHeader.parse(InputsHeader.format(inputs, true, -1), -1))
         .isEqualTo(inputs.isEmpty() ? List.of() : List.of(inputs));
-    assertThat(InputsHeader.parse(InputsHeader.format(inputs, false)))
+    assertThat(InputsHeader.parse(InputsHeader.format(inputs, false, -1), -1))
         .isEqualTo(inputs.stream().map(List::of).toList());
+  }
+
+  @Test
+  void inputsOfAnotherClusterAreRejected() {
+    String text =
+        InputsHeader.format(
+            List.of(new InputsHeader.Input("/a", new Version(0, 1, 0), 5)), true, 0xab);
+    assertThatThrownBy(() -> InputsHeader.parse(text, 0xcd))
+        .hasMessageContaining("cluster 00000000000000ab");
   }
 }
