@@ -13,3 +13,5 @@
 **Cost.** Such a shard refuses all of its keys, not only the moved ones. A cold start during a rollout waits for the leaders of the shards that differ.
 
 Requiring an answer from every shard at each start would make each one a coordinator. As with lost writes, two shards that cannot reach each other therefore do not notice until they can.
+
+A shard that was emptied during a rollout had the same symptom, and the same check stops it.

@@ -94,6 +94,14 @@ class StoredSettingsTest {
   }
 
   @Test
+  void shardThatLosesAKeyRefusesItUntilTheOtherHasTheRule() throws Exception {
+    restartOrigin(1, settings + RULE);
+    waitUntilAsserted(() -> assertThat(nodes.put(1, OTHER_KEY, "2").statusCode()).isEqualTo(204));
+
+    assertThat(nodes.put(0, MOVED_KEY, "1").body()).contains("placement_changing");
+  }
+
+  @Test
   void storeFromBeforeAPlacementChangeServesOnlyOnceEveryShardHasItsRules() throws Exception {
     Path backup = root.resolve("backup.zip");
     nodes.saveBackup(1, backup);

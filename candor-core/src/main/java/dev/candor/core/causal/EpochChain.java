@@ -103,16 +103,38 @@ public record EpochChain(long incarnation, List<Link> links, List<ColdStart> col
   }
 
   /**
-   * Returns whether {@code position} may belong to an epoch that this chain has dropped. It then
-   * proves no loss, but what was read at it may be of another history.
+   * Returns whether {@code position} may belong to an epoch that this chain has dropped, or belongs
+   * to one that began on an older state of this store and has no write. It then proves no loss, but
+   * what was read at it may be of another history.
    */
   public boolean hasDropped(Position position) {
     Link oldest = links.getFirst();
-    return links.size() >= MAX_LINK_COUNT
-        && position.lineage().incarnation() == incarnation
-        && position.lineage().writeCount() <= oldest.startWriteCount
-        && position.tick() <= oldest.startTick
+    boolean isBeforeOldest =
+        links.size() >= MAX_LINK_COUNT
+            && position.lineage().writeCount() <= oldest.startWriteCount
+            && position.tick() <= oldest.startTick;
+    return position.lineage().incarnation() == incarnation
+        && (isBeforeOldest || isOnOlderState(position))
         && !covers(position);
+  }
+
+  private boolean isOnOlderState(Position position) {
+    long writeCount = position.lineage().writeCount();
+    for (int index = 0;
+        index < links.size() - 1 && position.tick() <= links.getLast().startTick;
+        index++) {
+      Link link = links.get(index);
+      if (link.startWriteCount <= writeCount
+          && writeCount <= links.get(index + 1).startWriteCount
+          && position
+              .lineage()
+              .hasBaseOf(
+                  new Lineage(incarnation, link.epoch, link.startWriteCount)
+                      .computeSuccessorBase(writeCount))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns whether {@code position} proves that a store with this chain has lost writes. */

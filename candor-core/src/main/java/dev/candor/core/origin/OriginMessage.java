@@ -1,5 +1,6 @@
 package dev.candor.core.origin;
 
+import dev.candor.core.causal.EpochChain;
 import dev.candor.core.causal.Position;
 import dev.candor.core.node.Topology;
 import dev.candor.core.wire.Lane;
@@ -84,8 +85,27 @@ public sealed interface OriginMessage extends Message {
     }
   }
 
+  /** Asks for a {@link ChainReport}. A replica that does not serve stays silent. */
+  record ChainQuery() implements OriginMessage {
+    @Override
+    public void encode(WireWriter writer) {
+      writer.writeVarLong(5);
+    }
+  }
+
+  /** The epoch chain of the sender's shard, which shows the versions that it has lost. */
+  record ChainReport(int shard, EpochChain chain, long sealedTick) implements OriginMessage {
+    @Override
+    public void encode(WireWriter writer) {
+      writer.writeVarLong(6);
+      writer.writeVarLong(shard);
+      chain.encode(writer);
+      writer.writeVarLong(sealedTick);
+    }
+  }
+
   static OriginMessage decode(WireReader reader) {
-    return switch (reader.readVarInt(4)) {
+    return switch (reader.readVarInt(6)) {
       case 0 -> new TickQuery(reader.readSignedVarLong());
       case 1 ->
           new TickReport(
@@ -95,12 +115,16 @@ public sealed interface OriginMessage extends Message {
               reader.readSignedVarLong());
       case 2 -> new PlacementCheck(reader.readLong(), reader.readLong(), reader.readBoolean());
       case 3 -> new PositionReport(Topology.decodeShard(reader), Position.decode(reader));
-      default ->
+      case 4 ->
           new StoredRules(
               reader.readLong(),
               reader.readList(WireReader::readLong),
               reader.readBoolean(),
               reader.readBoolean());
+      case 5 -> new ChainQuery();
+      default ->
+          new ChainReport(
+              Topology.decodeShard(reader), EpochChain.decode(reader), reader.readVarLong());
     };
   }
 

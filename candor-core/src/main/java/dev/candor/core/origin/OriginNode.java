@@ -47,6 +47,7 @@ public final class OriginNode implements StateMachine {
   private final PeerClocks peerClocks;
   private final FillService fillService;
   private final PeerPositions peerPositions = new PeerPositions();
+  private final PeerChains peerChains = new PeerChains();
   private final SealedShard sealedShard = new SealedShard();
   private final StartupWait startupWait;
   private final ServingLeaderProbe leaderProbe;
@@ -108,6 +109,10 @@ public final class OriginNode implements StateMachine {
     Sequencer sequencer = getSequencer();
     if (sequencer == null) {
       callback.accept(new WriteResult.Refused(WriteResult.Cause.NOT_SERVING));
+    } else if (request.sourcePosition() == null
+        && !request.after().isEmpty()
+        && request.after().stream().anyMatch(peerChains::isLost)) {
+      callback.accept(new WriteResult.Refused(WriteResult.Cause.LOST_VERSION));
     } else {
       sequencer.write(request, callback, nowNanos);
     }
@@ -122,6 +127,11 @@ public final class OriginNode implements StateMachine {
     } else {
       sequencer.getDependencies().confirm(after, callback, nowNanos);
     }
+  }
+
+  /** Returns whether another shard has reported that it lacks {@code version}. Thread-safe. */
+  public boolean isLostByOtherShard(Version version) {
+    return peerChains.isLost(version);
   }
 
   /** Returns the replica of another shard that last reported a seal. Thread-safe. */
@@ -225,13 +235,15 @@ public final class OriginNode implements StateMachine {
   private void onBroadcastMessage(Peer sender, Message message, long nowNanos) {
     switch (message) {
       case BroadcastMessage.PositionQuery(int shard, int queryId)
-          when shard < context.topology().shardCount() ->
-          context
-              .network()
-              .send(
-                  sender.address(),
-                  new BroadcastMessage.PositionAnswer(
-                      shard, queryId, leaders.getSeenPosition(shard)));
+          when shard < context.topology().shardCount() -> {
+        sendChain(sender, nowNanos);
+        context
+            .network()
+            .send(
+                sender.address(),
+                new BroadcastMessage.PositionAnswer(
+                    shard, queryId, leaders.getSeenPosition(shard)));
+      }
       case BroadcastMessage.PositionAnswer(int shard, int queryId, Position position)
           when shard == settings.shard() -> {
         sealedShard.onSeenPosition(sender, position, 0, nowNanos);
@@ -284,7 +296,30 @@ public final class OriginNode implements StateMachine {
         sealedShard.onSeenPosition(sender, report.position(), 0, nowNanos);
       } else {
         leaders.onReport(sender, report);
+        if (!peerChains.tryAdvance(report)
+            && context.topology().origins().get(report.shard()).contains(sender.address())) {
+          context.network().send(sender.address(), new OriginMessage.ChainQuery());
+        }
       }
+    } else if (message instanceof OriginMessage.ChainQuery) {
+      sendChain(sender, nowNanos);
+    } else if (message instanceof OriginMessage.ChainReport report
+        && report.shard() != settings.shard()) {
+      peerChains.setChain(report);
+    }
+  }
+
+  private void sendChain(Peer receiver, long nowNanos) {
+    Sequencer sequencer = getSequencer();
+    if (sequencer != null) {
+      context
+          .network()
+          .send(
+              receiver.address(),
+              new OriginMessage.ChainReport(
+                  settings.shard(),
+                  sequencer.getChain(),
+                  sequencer.getLeadershipSeal(nowNanos).tick()));
     }
   }
 

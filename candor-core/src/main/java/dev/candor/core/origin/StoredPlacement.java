@@ -34,7 +34,7 @@ public record StoredPlacement(String rules, List<String> previousRules, long tic
     if (load(view) != null) {
       ShardMetadata metadata = ShardMetadata.load(view);
       tick = ++metadata.ceilingTick;
-      metadata.lastWriteTick = tick;
+
       metadata.writeCount++;
       metadata.save(mutations);
       ByteBuffer absentIds = ByteBuffer.allocate(StoreKeys.FIRST_KEY_ID * Integer.BYTES);

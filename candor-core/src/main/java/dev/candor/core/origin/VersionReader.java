@@ -85,7 +85,11 @@ record VersionReader(
       int absentId = StoreKeys.computeAbsentId(key);
       KeyRecord header = readLastDelete(view, key, absentId);
       KeyOwnership ownership = view.getOwnership();
-      Version version = header.toVersion(shard, Math.max(lowestTick, ownership.sinceTick()));
+      Version version = header.toVersion(shard, lowestTick);
+      if (version.tick() < ownership.sinceTick()) {
+        // That tick has no write, and may be among those of lost ones.
+        version = new Version(shard, ownership.sinceTick(), Version.WHOLE_TICK_INDEX);
+      }
       Value absent =
           ownership.ownedKeys().test(key)
               ? new Value(version, "", null)

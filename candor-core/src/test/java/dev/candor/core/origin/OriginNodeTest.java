@@ -214,6 +214,60 @@ class OriginNodeTest {
   }
 
   @Test
+  void anotherShardRefusesADependencyOnALostVersion() {
+    Version saved = ((Written) write(0)).version();
+    MemoryStore oldDisk = storages[0].store.createCopy();
+    Version lost = ((Written) write(0)).version();
+
+    start(1, storages[1].store);
+    restartWithClockOffset(oldDisk, 0);
+
+    assertThat(write(1, lost)).isEqualTo(new Refused(Cause.LOST_VERSION));
+    assertThat(write(1, saved)).isInstanceOf(Written.class);
+  }
+
+  @Test
+  void placementUpdateHidesNoLostVersion() {
+    isPartitioned = true;
+    isRefusing = true;
+    write(0);
+    MemoryStore oldDisk = storages[0].store.createCopy();
+    Version lost = ((Written) write(0)).version();
+    for (String rules : List.of("earlier", "current")) {
+      oldDisk.apply(StoredPlacement.createUpdate(oldDisk.openSnapshot(), rules, List.of()));
+    }
+
+    restartWithClockOffset(oldDisk, 0);
+
+    assertThat(write(0, lost)).isEqualTo(new Refused(Cause.LOST_VERSION));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, SERVING", "1, ROLLED_BACK"})
+  void currentDiskServesAfterAnOldOneUnlessThatTookWrites(int writeCount, State expectedState) {
+    isPartitioned = true;
+    isRefusing = true;
+    write(0);
+    MemoryStore currentDisk = storages[0].store;
+    MemoryStore oldDisk = currentDisk.createCopy();
+    write(0);
+    restartWithClockOffset(oldDisk, 0);
+    for (int count = 0; count < writeCount; count++) {
+      write(0);
+    }
+    Position seenPosition = nodes[0].getStatus().position();
+
+    restartWithSeenPosition(currentDisk, seenPosition);
+
+    assertThat(nodes[0].getStatus().state()).isEqualTo(expectedState);
+    if (expectedState == State.SERVING) {
+      assertThat(nodes[0].getDeltaSource().getChain().hasDropped(seenPosition))
+          .as("the witness must drop its entries")
+          .isTrue();
+    }
+  }
+
+  @Test
   void missingEpochsWithoutWritesAreNoRollback() {
     write(0);
     MemoryStore backup = storages[0].store.createCopy();

@@ -66,10 +66,28 @@ public final class Placement implements ToIntFunction<String> {
       }
     }
     changedLines.addAll(ownLines);
+    List<String> placedPrefixes =
+        (formatRules() + other.formatRules())
+            .lines()
+            .filter(line -> !isDefaultRule(line))
+            .map(Placement::getPrefix)
+            .toList();
     return changedLines.stream()
-        .map(line -> new PathPattern(line.split(" ", 3)[2]).getLiteralPrefix())
+        .map(Placement::getPrefix)
+        .filter(
+            prefix ->
+                placedPrefixes.stream()
+                    .anyMatch(placed -> placed.startsWith(prefix) || prefix.startsWith(placed)))
         .distinct()
         .toList();
+  }
+
+  private static boolean isDefaultRule(String line) {
+    return line.startsWith("default ");
+  }
+
+  private static String getPrefix(String line) {
+    return new PathPattern(line.split(" ", 3)[2]).getLiteralPrefix();
   }
 
   @Override

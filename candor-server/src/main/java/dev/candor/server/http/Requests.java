@@ -7,6 +7,7 @@ import dev.candor.client.VersionVector;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +57,12 @@ public final class Requests {
       return List.of();
     }
     try {
-      return VersionVector.parse(value, shardCount).versions();
+      // A later version covers an earlier one only if that is not lost, so none is dropped.
+      List<Version> versions = new ArrayList<>();
+      for (String element : value.split(",", -1)) {
+        versions.addAll(VersionVector.parse(element, shardCount).versions());
+      }
+      return versions;
     } catch (IllegalArgumentException e) {
       throw Problem.createBadRequest("malformed_version", "Candor-After: " + e.getMessage())
           .toException();

@@ -121,9 +121,7 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
           .add(line);
     }
     if (fields.isForwarded() && !changesByShard.keySet().equals(Set.of(localShard.getShard()))) {
-      String detail = "a forwarded batch has keys of other shards; compare the origins' settings";
-      throw new Problem(HttpResponseStatus.MISDIRECTED_REQUEST, "wrong_shard", detail)
-          .toException();
+      throw ShardProblems.createPlacementChanging().toException();
     }
     Map<Integer, ShardOutcome> outcomes = new ConcurrentHashMap<>();
     List<CompletableFuture<?>> parts = new ArrayList<>();

@@ -8,7 +8,6 @@ import dev.candor.core.fill.Value;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.StateMachine;
 import dev.candor.core.origin.Change;
-import dev.candor.core.origin.KeyOwnership;
 import dev.candor.core.origin.OriginNode;
 import dev.candor.core.origin.OriginStatus;
 import dev.candor.core.origin.StampAuthority;
@@ -75,7 +74,7 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
   private final Queue<Runnable> waitingReads = new ArrayDeque<>();
   private long readPermitCount =
       Math.max(2, Runtime.getRuntime().maxMemory() / (32L * Value.MAX_BODY_BYTES));
-  private @Nullable Predicate<String> writableKeys;
+  private volatile @Nullable Predicate<String> movingKeys;
 
   LocalShard(
       NodeContext context,
@@ -137,10 +136,9 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
     handoverGate.onWriteStarted();
     submittedWrites.add(
         nowNanos -> {
-          if (writableKeys != null
-              && !request.changes().stream().map(Change::key).allMatch(writableKeys)) {
-            Problem problem =
-                Problem.createRefusal("placement_changing", KeyOwnership.REFUSAL_REASON);
+          if (movingKeys != null
+              && request.changes().stream().map(Change::key).anyMatch(this::isMoving)) {
+            Problem problem = ShardProblems.createPlacementChanging();
             handoverGate.onWriteEnded();
             executor.execute(() -> callback.accept(new ShardOutcome.Failed(problem)));
             return;
@@ -160,11 +158,14 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
     return source;
   }
 
-  /**
-   * Limits the keys that clients may write, or with null ends the limit. Runs on the mesh thread.
-   */
-  void setWritableKeys(@Nullable Predicate<String> keys) {
-    writableKeys = keys;
+  /** Sets the keys that are changing shard, or with null ends the change. */
+  void setMovingKeys(@Nullable Predicate<String> keys) {
+    movingKeys = keys;
+  }
+
+  boolean isMoving(String key) {
+    Predicate<String> keys = movingKeys;
+    return keys != null && keys.test(key);
   }
 
   /** Records whether the settings contradict the store. Runs on the mesh thread. */
@@ -272,12 +273,12 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
     return !needsFence(after);
   }
 
-  /** Returns whether {@code version} names a write to this shard that its store lacks. */
+  /** Returns whether {@code version} names a write that its shard's store lacks. */
   boolean isLost(Version version, long sealedTick) {
     EpochChain current = chain;
     return version.shard() == getShard()
-        && current != null
-        && current.excludes(version, sealedTick);
+        ? current != null && current.excludes(version, sealedTick)
+        : node.isLostByOtherShard(version);
   }
 
   /** Explains why this replica does not serve. */

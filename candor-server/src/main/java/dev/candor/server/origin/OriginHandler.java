@@ -123,6 +123,10 @@ final class OriginHandler implements HttpHandler {
   private void runOnLeader(HttpExchange exchange, String key, Runnable action) {
     int shard = topology.getShard(key);
     if (shard != localShard.getShard()) {
+      // That shard may still have the rules that redirect the key here.
+      if (localShard.isLeaderOf(localShard.getShard()) && localShard.isMoving(key)) {
+        throw ShardProblems.createPlacementChanging().toException();
+      }
       redirect(exchange, context, localShard, shard, key);
       return;
     }

@@ -231,7 +231,8 @@ final class PlacementGate implements ShardStore.Listener, StateMachine {
           nextQueryNanos = context.clock().readNanos() + QUERY_INTERVAL_NANOS;
         }
         KeyOwnership ownership = settings.createOwnership(stored);
-        shard.setWritableKeys(stored.previousRules().isEmpty() ? null : ownership.ownedKeys());
+        shard.setMovingKeys(
+            stored.previousRules().isEmpty() ? null : settings.findMovingKeys(stored));
         leadershipStart =
             () -> shard.onLeadershipStarted(new OwnedKeysLog(log, ownership), authority);
         leadershipStart.run();

@@ -1,5 +1,6 @@
 package dev.candor.server.origin;
 
+import dev.candor.core.origin.KeyOwnership;
 import dev.candor.core.origin.OriginStatus;
 import dev.candor.core.origin.WriteResult;
 import dev.candor.server.config.NodeConfig;
@@ -63,6 +64,10 @@ final class ShardProblems {
           TOO_MANY_IDEMPOTENCY_KEYS ->
           Problem.createRefusal(label, cause.getDescription());
     };
+  }
+
+  static Problem createPlacementChanging() {
+    return Problem.createRefusal("placement_changing", KeyOwnership.REFUSAL_REASON);
   }
 
   static Problem createIndeterminate(String reason) {

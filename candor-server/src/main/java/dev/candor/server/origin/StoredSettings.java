@@ -11,7 +11,7 @@ import dev.candor.server.config.NodeConfig;
 import dev.candor.server.config.Placement;
 import dev.candor.server.config.PostgresConfig;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Compares an origin's settings with those under which its store was written. */
@@ -59,18 +59,23 @@ record StoredSettings(NodeConfig config) {
    * Returns the keys that all of the stored sets of rules put on this shard, and its purge keys.
    */
   KeyOwnership createOwnership(StoredPlacement stored) {
-    List<Placement> placements =
-        Stream.concat(Stream.of(stored.rules()), stored.previousRules().stream())
-            .map(this::parseRules)
-            .toList();
+    Predicate<String> movingKeys = findMovingKeys(stored);
     Topology topology = config.toTopology();
     int shard = config.origin().shard();
     return new KeyOwnership(
-        key ->
-            Keys.isReserved(key)
-                ? topology.getShard(key) == shard
-                : placements.stream().allMatch(placement -> placement.applyAsInt(key) == shard),
-        stored.tick());
+        key -> topology.getShard(key) == shard && !movingKeys.test(key), stored.tick());
+  }
+
+  /**
+   * Returns the keys that an earlier set of rules puts on another shard than the current one does.
+   */
+  Predicate<String> findMovingKeys(StoredPlacement stored) {
+    Placement current = parseRules(stored.rules());
+    List<Placement> earlier = stored.previousRules().stream().map(this::parseRules).toList();
+    return key ->
+        !Keys.isReserved(key)
+            && earlier.stream()
+                .anyMatch(placement -> placement.applyAsInt(key) != current.applyAsInt(key));
   }
 
   private Placement parseRules(String rules) {

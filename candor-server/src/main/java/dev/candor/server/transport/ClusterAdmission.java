@@ -57,6 +57,8 @@ public final class ClusterAdmission {
   private final ClusterClaim configuredClaim;
   private final List<Address> otherOrigins = new ArrayList<>();
   private final Set<Address> originsWithoutId = new HashSet<>();
+  private final Set<Address> originsWithReplacedId = new HashSet<>();
+  private final Set<Address> refusedEdges = new HashSet<>();
   private final List<Connection> firstProbes = new ArrayList<>();
   private final List<Runnable> deferredTasks = new ArrayList<>();
   private final Map<Address, Integer> shardsByOriginWithOtherRules = new HashMap<>();
@@ -64,6 +66,7 @@ public final class ClusterAdmission {
   private Runnable changeListener = () -> {};
   private volatile long clusterId;
   private volatile @Nullable String conflict;
+  private long replacedId;
   private boolean isEnabled;
   private boolean isProbed = true;
   private boolean isConfirmed;
@@ -168,6 +171,9 @@ public final class ClusterAdmission {
               .formatted(peer.name(), settings.self().name()));
     }
     boolean isReplacement = !isOrigin() && claim.status() == ClusterClaim.Status.CREATED;
+    if (peer.role() == Role.ORIGIN && replacedId != 0) {
+      countReturningOrigin(peer.address(), claim.clusterId());
+    }
     if ((clusterId == 0 || isReplacement)
         && claim.clusterId() != clusterId
         && claim.status() != ClusterClaim.Status.IN_CONFLICT
@@ -179,6 +185,9 @@ public final class ClusterAdmission {
           "%s belongs to cluster %016x, but %s to cluster %016x"
               .formatted(peer.name(), claim.clusterId(), settings.self().name(), clusterId);
       recordConflict(peer.address(), reason);
+      if (isOrigin() && peer.role() == Role.EDGE) {
+        refusedEdges.add(peer.address());
+      }
       throw new RefusedPeerException(reason);
     }
     if (peer.role() == Role.ORIGIN && claim.clusterId() == 0) {
@@ -193,6 +202,16 @@ public final class ClusterAdmission {
       isConfirmed = true;
       conflict = null;
       finishProbes();
+    }
+  }
+
+  /** Origins that created an ID on empty directories may return to their own ones. */
+  private void countReturningOrigin(Address origin, long claimedId) {
+    if (claimedId != replacedId) {
+      originsWithReplacedId.remove(origin);
+    } else if (originsWithReplacedId.add(origin)
+        && originsWithReplacedId.size() > otherOrigins.size() / 2) {
+      setClusterId(replacedId);
     }
   }
 
@@ -229,6 +248,11 @@ public final class ClusterAdmission {
   void onSweep(Function<Address, Connection> prober) {
     if (!isEnabled) {
       return;
+    }
+    // A refusal is no hello, and an edge needs that to return to a replaced ID.
+    for (Address edge : List.copyOf(refusedEdges)) {
+      refusedEdges.remove(edge);
+      var _ = prober.apply(edge);
     }
     boolean isCreator =
         clusterId == 0
@@ -288,6 +312,8 @@ public final class ClusterAdmission {
     } catch (IOException e) {
       LOGGER.warn("The cluster ID was not stored, and will be learned again: {}", e.getMessage());
     }
+    replacedId = clusterId;
+    originsWithReplacedId.clear();
     clusterId = newId;
     LOGGER.info("{} belongs to cluster {}", settings.self().name(), "%016x".formatted(newId));
   }

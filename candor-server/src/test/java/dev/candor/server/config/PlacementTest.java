@@ -48,6 +48,18 @@ class PlacementTest {
   }
 
   @Test
+  void routeWithoutARuleChangesOnlyIfItCanShadowOne() {
+    Placement placement =
+        Placement.parseRules(
+            2, "default 0 /keys/**\ndefault 0 /orders/old/**\nshard 1 /orders/**\n");
+
+    assertThat(placement.listChangedPrefixes(Placement.parseRules(2, "shard 1 /orders/**\n")))
+        .singleElement()
+        .asString()
+        .startsWith("/orders/old");
+  }
+
+  @Test
   void fingerprintCoversOnlyWhatMovesKeys() {
     long fingerprint = computeFingerprint(SHARDS + ROUTES);
 
