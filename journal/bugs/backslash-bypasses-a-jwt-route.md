@@ -8,6 +8,6 @@ Found by a model that tested pages and wrote none of the code.
 
 **Fix.** A path with a raw backslash, or with dots between separators of any kind, is forwarded in the normal form that was authorized.
 
-**Test.** `WebApplicationIT.ambiguousSpellingIsForwardedAsItWasAuthorized`.
+**Test.** `WebApplicationIT.pathIsForwardedAsSentUnlessItsSpellingIsAmbiguous`.
 
 **Cost.** Such paths no longer arrive as sent.

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * What ordinary web applications and their clients expect of a reverse proxy, on real processes.
@@ -158,19 +157,13 @@ class WebApplicationIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"/raw/a%7Eb", "/raw/photo[1].jpg"})
-  void pathIsForwardedAsSent(String path) throws IOException {
-    try (Socket client = sendHead("GET " + path, "");
-        Socket server = pages.rawApplication.accept()) {
-      assertThat(readHead(server)).startsWith("GET " + path + " ");
-      writeText(server, "HTTP/1.1 204 No Content\r\nConnection: close\r\n\r\n");
-      assertThat(readHead(client)).startsWith("HTTP/1.1 204");
-    }
-  }
-
-  @ParameterizedTest
-  @CsvSource({"/raw/a%5Cb\\c, /raw/a%5Cb%5Cc", "/raw/a/b/%2e%2e;/..;/c, /raw/a/b/..;/..;/c"})
-  void ambiguousSpellingIsForwardedAsItWasAuthorized(String path, String expectedPath)
+  @CsvSource({
+    "/raw/a%7Eb, /raw/a%7Eb",
+    "/raw/photo[1].jpg, /raw/photo[1].jpg",
+    "/raw/a%5Cb\\c, /raw/a%5Cb%5Cc",
+    "/raw/a/b/%2e%2e;/..;/c, /raw/a/b/..;/..;/c"
+  })
+  void pathIsForwardedAsSentUnlessItsSpellingIsAmbiguous(String path, String expectedPath)
       throws IOException {
     try (Socket client = sendHead("GET " + path, "");
         Socket server = pages.rawApplication.accept()) {

@@ -4,6 +4,7 @@ import dev.candor.client.InvalidKeyException;
 import dev.candor.client.Keys;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
+import java.text.Normalizer;
 import java.util.Collections;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -42,6 +43,28 @@ public final class PathPattern {
           "variable " + segment + " occurs twice");
     }
     segments = fixedParts.stream().map(PathPattern::normalizeSegment).toList();
+  }
+
+  /**
+   * Refuses a pattern that reads like another one, and so would not match the keys that its author
+   * meant. A pattern in a store need not pass.
+   */
+  void checkSpelling(String setting) {
+    for (String segment : text.split("/", -1)) {
+      Matcher stray = STRAY_CHARACTER.matcher(segment);
+      if (stray.find()) {
+        throw new ConfigException(
+            setting,
+            "segment '%s' has the invisible or undecodable character U+%04X; remove it, or percent-encode the segment"
+                .formatted(segment, stray.group().codePointAt(0)));
+      }
+      ConfigException.require(
+          Normalizer.isNormalized(segment, Normalizer.Form.NFC),
+          setting,
+          "segment '"
+              + segment
+              + "' is not in Unicode's composed form (NFC); type it again, or percent-encode it");
+    }
   }
 
   public boolean matches(String key) {
@@ -113,13 +136,6 @@ public final class PathPattern {
   private static String normalizeSegment(String segment) {
     if (isWildcard(segment)) {
       return segment;
-    }
-    Matcher stray = STRAY_CHARACTER.matcher(segment);
-    if (stray.find()) {
-      throw new ConfigException(
-          "",
-          "segment '%s' has the invisible or undecodable character U+%04X; remove it, or percent-encode the segment"
-              .formatted(segment, stray.group().codePointAt(0)));
     }
     try {
       String normalized = Keys.normalizePath("/" + segment).substring(1);

@@ -38,6 +38,7 @@ public record RouteConfig(
   }
 
   public RouteConfig {
+    path.checkSpelling("path");
     for (String origin : corsOrigins) {
       ConfigException.require(
           origin.matches("\\*|[a-z][a-z0-9+.-]*://[a-z0-9._:\\[\\]-]+")

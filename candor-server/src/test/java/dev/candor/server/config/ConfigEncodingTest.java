@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.text.Normalizer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,7 +45,21 @@ class ConfigEncodingTest {
   @ParameterizedTest
   @ValueSource(chars = {0xA0, 0x200B, 0xFFFD})
   void refusesAPatternWithAStrayCharacter(char character) {
-    assertThatThrownBy(() -> new PathPattern("/portfolio" + character))
+    assertThatThrownBy(() -> parseRoute("/portfolio" + character))
         .hasMessageContaining("U+%04X", (int) character);
+  }
+
+  @Test
+  void refusesADecomposedAccentUnlessItIsEscapedOrStored() {
+    String path = Normalizer.normalize("/crédit", Normalizer.Form.NFD);
+    assertThatThrownBy(() -> parseRoute(path)).hasMessageContainingAll("routes[0].path", "NFC");
+    assertThat(parseRoute("/cre%CC%81dit").path().matches("/cre%CC%81dit")).isTrue();
+    assertThat(Placement.parseRules(4, "shard 3 " + path).applyAsInt("/cre%CC%81dit")).isEqualTo(3);
+  }
+
+  private static RouteConfig parseRoute(String path) {
+    return ConfigLoader.parse("routes: [{path: '" + path + "', access: public}]")
+        .routes()
+        .getFirst();
   }
 }
