@@ -104,8 +104,17 @@ public sealed interface OriginMessage extends Message {
     }
   }
 
+  /** Tells another replica of the sender's shard which PostgreSQL tables the sender maps. */
+  record MappingReport(long fingerprint) implements OriginMessage {
+    @Override
+    public void encode(WireWriter writer) {
+      writer.writeVarLong(7);
+      writer.writeLong(fingerprint);
+    }
+  }
+
   static OriginMessage decode(WireReader reader) {
-    return switch (reader.readVarInt(6)) {
+    return switch (reader.readVarInt(7)) {
       case 0 -> new TickQuery(reader.readSignedVarLong());
       case 1 ->
           new TickReport(
@@ -122,9 +131,10 @@ public sealed interface OriginMessage extends Message {
               reader.readBoolean(),
               reader.readBoolean());
       case 5 -> new ChainQuery();
-      default ->
+      case 6 ->
           new ChainReport(
               Topology.decodeShard(reader), EpochChain.decode(reader), reader.readVarLong());
+      default -> new MappingReport(reader.readLong());
     };
   }
 

@@ -90,6 +90,8 @@ final class PlacementGate implements ShardStore.Listener, StateMachine {
             () -> {
               // Only a leader can find out that another shard agrees again.
               conflict = term != null && term.agreement != null ? null : conflict;
+              // A follower must stay ready, or the rollout of its tables would stop.
+              conflict = settings.mapping().isAwaitingMajority() ? null : conflict;
               term = null;
               shard.onLeadershipEnded();
             });
@@ -100,6 +102,14 @@ final class PlacementGate implements ShardStore.Listener, StateMachine {
     if (message instanceof OriginMessage.StoredRules storedRules) {
       if (term != null && term.agreement != null) {
         term.agreement.onMessage(sender.address(), storedRules, node.getReader().getSeal() != null);
+      }
+    } else if (message instanceof OriginMessage.MappingReport report) {
+      if (settings.mapping().recordReport(sender.address(), report, nowNanos)) {
+        conflict = null;
+        shard.setSettingsConflict(false);
+        if (term != null) {
+          term.restart(false);
+        }
       }
     } else if (!(message instanceof OriginMessage.PlacementCheck check)) {
       shard.onMessage(sender, message, nowNanos);
@@ -121,6 +131,7 @@ final class PlacementGate implements ShardStore.Listener, StateMachine {
 
   @Override
   public long poll(long nowNanos) {
+    settings.mapping().sendReports(context.transport(), nowNanos);
     if (term != null && nowNanos >= term.nextQueryNanos) {
       term.nextQueryNanos = nowNanos + QUERY_INTERVAL_NANOS;
       Message query = new OriginMessage.PlacementCheck(term.queryId, fingerprint, false);

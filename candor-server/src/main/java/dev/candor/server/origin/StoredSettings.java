@@ -10,13 +10,19 @@ import dev.candor.core.origin.StoredRecord;
 import dev.candor.server.config.NodeConfig;
 import dev.candor.server.config.Placement;
 import dev.candor.server.config.PostgresConfig;
+import dev.candor.server.postgres.MappingAgreement;
+import dev.candor.server.postgres.MisplacedRows;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Compares an origin's settings with those under which its store was written. */
-record StoredSettings(NodeConfig config) {
+record StoredSettings(NodeConfig config, MappingAgreement mapping) {
   private static final int KEYS_PER_SCAN = 4_096;
+
+  StoredSettings(NodeConfig config) {
+    this(config, new MappingAgreement(config));
+  }
 
   /** Returns why the store cannot be served with these settings, or null. May scan the store. */
   @Nullable String findConflict(StoreView view) {
@@ -31,8 +37,6 @@ record StoredSettings(NodeConfig config) {
     StoredPlacement stored = StoredPlacement.load(view);
     List<String> prefixes =
         stored == null ? List.of("/") : placement.listChangedPrefixes(parseRules(stored.rules()));
-    // A new snapshot of the database moves the keys of its rows.
-    List<PostgresConfig.Table> tables = postgres == null ? List.of() : postgres.tables();
     for (String prefix : prefixes) {
       String afterKey = prefix;
       for (List<String> keys =
@@ -44,7 +48,7 @@ record StoredSettings(NodeConfig config) {
         for (String key : keys) {
           if (placement.applyAsInt(key) != shard
               && !Keys.isReserved(key)
-              && tables.stream().noneMatch(table -> table.key().matches(key))) {
+              && !MisplacedRows.isMarker(view, key)) {
             return "shard %d stores the key %s, but this origin's 'routes[].placement' puts it on shard %d; Candor does not move data, so restore the earlier rules on every node"
                 .formatted(shard, key, placement.applyAsInt(key));
           }
@@ -52,7 +56,7 @@ record StoredSettings(NodeConfig config) {
         afterKey = keys.getLast();
       }
     }
-    return null;
+    return mapping.findConflict(view);
   }
 
   /**

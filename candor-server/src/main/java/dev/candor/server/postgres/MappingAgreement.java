@@ -1,0 +1,140 @@
+package dev.candor.server.postgres;
+
+import dev.candor.core.node.Address;
+import dev.candor.core.node.Network;
+import dev.candor.core.origin.OriginMessage;
+import dev.candor.core.origin.StoreView;
+import dev.candor.server.config.KeyTemplate;
+import dev.candor.server.config.NodeConfig;
+import dev.candor.server.config.PathPattern;
+import dev.candor.server.config.PostgresConfig;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether this replica may lead with its {@code postgres.tables}. A leader deletes the keys
+ * of a template that are not rows, and the rows of a template that it lacks.
+ *
+ * <p>A replica cannot tell whether its settings are newer than the stored ones, so a change needs a
+ * majority. During a rollout, the earlier settings never regain one.
+ *
+ * <p>Thread-safe.
+ */
+public final class MappingAgreement {
+  private static final long REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long REPORT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private record Report(long fingerprint, long arrivalNanos) {}
+
+  private final @Nullable TableMapping mapping;
+  private final int shard;
+  private final long fingerprint;
+  private final List<Address> peers;
+  private final Map<Address, Report> reportsByPeer = new HashMap<>();
+  private long nextReportNanos = Long.MIN_VALUE;
+  private boolean isAwaitingMajority;
+
+  public MappingAgreement(NodeConfig config) {
+    PostgresConfig postgres = config.postgres();
+    mapping = postgres == null ? null : new TableMapping(postgres, config.routes());
+    shard = config.origin().shard();
+    fingerprint = mapping == null ? 0 : mapping.computeFingerprint(shard);
+    List<Address> replicas = config.toTopology().origins().get(shard);
+    Address self = replicas.get(config.origin().replica());
+    peers = replicas.stream().filter(replica -> !replica.equals(self)).toList();
+  }
+
+  /** Tells the other replicas this one's settings, if that is due. */
+  public synchronized void sendReports(Network network, long nowNanos) {
+    if (mapping != null && nowNanos >= nextReportNanos) {
+      nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
+      peers.forEach(peer -> network.send(peer, new OriginMessage.MappingReport(fingerprint)));
+      reportsByPeer
+          .values()
+          .removeIf(report -> nowNanos - report.arrivalNanos > REPORT_TIMEOUT_NANOS);
+    }
+  }
+
+  /** Returns whether {@code report} starts or ends a conflict. */
+  public synchronized boolean recordReport(
+      Address sender, OriginMessage.MappingReport report, long nowNanos) {
+    boolean hadOtherMajority = hasOtherMajority();
+    if (peers.contains(sender)) {
+      reportsByPeer.put(sender, new Report(report.fingerprint(), nowNanos));
+    }
+    if (isAwaitingMajority
+        && !hasOtherMajority()
+        && (hadOtherMajority || hasMajority(fingerprint))) {
+      isAwaitingMajority = false;
+      return true;
+    }
+    return !hadOtherMajority && hasOtherMajority();
+  }
+
+  /** Returns whether the last conflict is one that the other replicas can end. */
+  public synchronized boolean isAwaitingMajority() {
+    return isAwaitingMajority;
+  }
+
+  /** Returns why this replica must not lead now, or null. May scan the store. */
+  public @Nullable String findConflict(StoreView view) {
+    if (mapping == null) {
+      return null;
+    }
+    Checkpoint stored = Checkpoint.load(view);
+    if (stored != null && !checkMajority(isChanged(stored, mapping))) {
+      return "no majority of the replicas of shard %d runs with this origin's 'postgres.tables', so it cannot lead; the shard stores %s"
+          .formatted(shard, stored.keyPatterns());
+    }
+    List<String> storedPatterns = stored == null ? List.of() : stored.keyPatterns();
+    for (PostgresConfig.Table table : mapping.listTables(shard)) {
+      String key =
+          storedPatterns.contains(table.key().toString())
+              ? null
+              : findHttpKey(view, table.key(), storedPatterns);
+      if (key != null) {
+        return "shard %d stores the key %s from an HTTP write, but this origin's 'postgres.tables' maps %s to the table %s; choose another template, or delete such keys under the earlier settings"
+            .formatted(shard, key, table.key(), table.table());
+      }
+    }
+    return null;
+  }
+
+  private synchronized boolean checkMajority(boolean isChanged) {
+    isAwaitingMajority = isChanged ? !hasMajority(fingerprint) : hasOtherMajority();
+    return !isAwaitingMajority;
+  }
+
+  private boolean hasOtherMajority() {
+    return reportsByPeer.values().stream()
+        .anyMatch(report -> report.fingerprint != fingerprint && hasMajority(report.fingerprint));
+  }
+
+  private boolean hasMajority(long candidate) {
+    long peerCount =
+        reportsByPeer.values().stream().filter(report -> report.fingerprint == candidate).count();
+    return 2 * (peerCount + (candidate == fingerprint ? 1 : 0)) > peers.size() + 1;
+  }
+
+  private boolean isChanged(Checkpoint stored, TableMapping current) {
+    return stored.mappingFingerprint() == 0
+        ? !Set.copyOf(stored.keyPatterns()).equals(Set.copyOf(current.listKeyPatterns(shard)))
+        : stored.mappingFingerprint() != fingerprint;
+  }
+
+  /** {@link MisplacedRows} stores markers also for the tables that this shard does not follow. */
+  private static @Nullable String findHttpKey(
+      StoreView view, PathPattern pattern, List<String> storedPatterns) {
+    List<PathPattern> rowPatterns = storedPatterns.stream().map(PathPattern::new).toList();
+    return ShardWriter.streamKeyIds(view, new KeyTemplate(pattern))
+        .map(Map.Entry::getKey)
+        .filter(key -> rowPatterns.stream().noneMatch(rowPattern -> rowPattern.matches(key)))
+        .filter(key -> !MisplacedRows.isMarker(view, key))
+        .findFirst()
+        .orElse(null);
+  }
+}

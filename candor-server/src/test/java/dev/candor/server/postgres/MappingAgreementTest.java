@@ -1,0 +1,88 @@
+package dev.candor.server.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.candor.core.node.Address;
+import dev.candor.core.origin.MemoryStore;
+import dev.candor.core.origin.Mutations;
+import dev.candor.core.origin.OriginMessage;
+import dev.candor.core.origin.StoreKeys;
+import dev.candor.server.config.ConfigLoader;
+import dev.candor.server.config.NodeConfig;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MappingAgreementTest {
+  private static final String PRICES = "{table: prices, key: '/prices/{id}'}";
+  private static final String USERS = "{table: users, key: '/users/{id}', columns: [id, name]}";
+  private static final Address PEER = new Address("127.0.0.1", 7110);
+
+  private final MemoryStore store = new MemoryStore();
+
+  @BeforeEach
+  void storeMapping() {
+    Mutations mutations = new Mutations();
+    mutations.put(
+        StoreKeys.forSourcePosition(),
+        new Checkpoint(
+                new Checkpoint.Source("system", 1, 1),
+                List.of("/prices/{id}", "/users/{id}"),
+                createReport(PRICES + ", " + USERS).fingerprint(),
+                Map.of(),
+                new StandbyMonitor.Members(List.of(), List.of(), Map.of()),
+                null)
+            .encode());
+    store.apply(mutations);
+  }
+
+  @Test
+  void storedTablesInAnotherOrderNeedNoOtherReplica() {
+    assertThat(
+            new MappingAgreement(parseConfig(USERS + ", " + PRICES))
+                .findConflict(store.openSnapshot()))
+        .isNull();
+  }
+
+  @Test
+  void storedTablesYieldToAMajorityWithOthers() {
+    var agreement = new MappingAgreement(parseConfig(PRICES + ", " + USERS));
+    assertThat(agreement.recordReport(PEER, createReport(PRICES), 0)).isFalse();
+    assertThat(agreement.recordReport(new Address("127.0.0.1", 7120), createReport(PRICES), 0))
+        .isTrue();
+    assertThat(agreement.findConflict(store.openSnapshot())).contains("no majority");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        PRICES,
+        PRICES + ", {table: users, key: '/users/{id}'}",
+        PRICES + ", " + USERS + ", {table: added, key: '/added/{id}'}"
+      })
+  void changedTablesNeedAMajority(String tables) {
+    var agreement = new MappingAgreement(parseConfig(tables));
+    assertThat(agreement.findConflict(store.openSnapshot())).contains("no majority");
+    agreement.recordReport(PEER, createReport(tables), 0);
+    assertThat(agreement.findConflict(store.openSnapshot())).isNull();
+    agreement.recordReport(PEER, createReport(PRICES + ", " + USERS), 1);
+    assertThat(agreement.findConflict(store.openSnapshot())).contains("no majority");
+  }
+
+  private static OriginMessage.MappingReport createReport(String tables) {
+    return new OriginMessage.MappingReport(
+        new TableMapping(parseConfig(tables).postgres(), List.of()).computeFingerprint(0));
+  }
+
+  private static NodeConfig parseConfig(String tables) {
+    return ConfigLoader.parse(
+        """
+        shards: [['127.0.0.1:7100', '127.0.0.1:7110', '127.0.0.1:7120']]
+        postgres: {shards: ['jdbc:postgresql://127.0.0.1/a'], tables: [%s]}
+        """
+            .formatted(tables));
+  }
+}
