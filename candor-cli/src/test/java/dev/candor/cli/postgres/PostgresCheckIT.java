@@ -209,6 +209,23 @@ class PostgresCheckIT {
     }
   }
 
+  @Test
+  void misplacedRowIsFoundAfterManyCopiedOnes() throws Exception {
+    try (PostgresServer server = new PostgresServer()) {
+      List<TestDatabase> databases =
+          List.of(server.createDatabase("even"), server.createDatabase("odd"));
+      for (TestDatabase database : databases) {
+        database.execute(
+            PostgresCluster.ITEM_SCHEMA + "INSERT INTO items SELECT generate_series(1, 210000)");
+      }
+      databases.getFirst().execute("INSERT INTO items VALUES (999999)");
+      Path config =
+          PostgresCluster.writeConfig(
+              directory, databases, "postgres", PostgresCluster.ITEM_SETTINGS);
+      assertThat(runFailingCheck(config).toString()).contains("/items/999999");
+    }
+  }
+
   /** The names exist only in the command's own hosts file, and lead to the test's server. */
   @Test
   void hostOtherThanLoopbackNeedsAVerifiedCertificate() throws Exception {

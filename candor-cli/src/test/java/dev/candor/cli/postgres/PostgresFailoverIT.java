@@ -46,6 +46,13 @@ class PostgresFailoverIT {
         cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "old"));
         promoteAndUpdate(standby);
         cluster.assertFresh(KEY, PostgresCluster.formatItem(1, "new"));
+        await("the removal of the old primary's slot")
+            .atMost(PostgresCluster.TIMEOUT)
+            .until(
+                () ->
+                    new TestDatabase(primary, "shard0")
+                            .queryText("SELECT slot_name FROM pg_replication_slots")
+                        == null);
         standby.killServer();
         Thread.sleep(Duration.ofSeconds(2)); // A snapshot of the old primary would have ended.
         cluster.assertRefusedAfterLease(KEY);
@@ -97,6 +104,30 @@ class PostgresFailoverIT {
               .replace("  tables:", "  ignored_standbys: [standby]\n  tables:"));
       try (var cluster = PostgresCluster.start(config, 1, 1)) {
         cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "old"));
+      }
+    }
+  }
+
+  @Test
+  void snapshotThatWaitsOnTheOldPrimaryFollowsAPromotion() throws Exception {
+    try (var primary = new PostgresServer();
+        var standby = primary.createStandby()) {
+      Path config = prepareDatabase(primary);
+      listStandby(config, standby);
+      TestDatabase database = new TestDatabase(primary, "shard0");
+      try (var cluster = PostgresCluster.start(config, 1, 1);
+          Connection blocker = database.openConnection()) {
+        TestDatabase.execute(blocker, "BEGIN; SELECT pg_current_xact_id()");
+        database.execute("DROP PUBLICATION candor_main_0");
+        await()
+            .atMost(PostgresCluster.TIMEOUT)
+            .until(
+                () ->
+                    database.queryText(
+                            "SELECT pid FROM pg_stat_activity WHERE wait_event = 'transactionid'")
+                        != null);
+        promoteAndUpdate(standby);
+        cluster.assertFresh(KEY, PostgresCluster.formatItem(1, "new"));
       }
     }
   }

@@ -167,6 +167,21 @@ class PostgresRecoveryIT {
   }
 
   @Test
+  void restoreWhoseWalEndsBeforeTheStoredTransactionCausesASnapshot() throws Exception {
+    server.killServer();
+    server.createBackup();
+    server.startServer();
+    database.execute(
+        "SELECT pg_logical_emit_message(false, '', ''), pg_switch_wal() FROM generate_series(1, 2)");
+    writeValue("lost");
+    assertValue("lost");
+    server.killServer();
+    server.restoreBackup();
+    server.startServer();
+    assertValue("initial");
+  }
+
+  @Test
   void crashInASplitTransactionExposesNoPart() throws Exception {
     ClusterManifest.Node leader = cluster.awaitLeader(0);
     double keyCount = cluster.nodes().getMetric(leader, "candor_origin_keys");

@@ -42,8 +42,10 @@ class PostgresRowsIT {
       ALTER TABLE "Odd; schema"."a""b?" REPLICA IDENTITY FULL;
       CREATE TYPE side AS ENUM ('buy', 'sell');
       CREATE DOMAIN quantity AS numeric;
+      CREATE DOMAIN words AS text[];
       CREATE TABLE typed (id int PRIMARY KEY, a bool, b float8[], c quantity, d text[], e jsonb,
-        f timestamptz, g timestamp[], h date, i bytea, j side, k interval, l quantity[], m text);
+        f timestamptz, g timestamp[], h date, i bytea, j side, k interval, l quantity[], m text,
+        n box[], o words[], p int2vector[], q oidvector);
       CREATE TABLE altered (id int PRIMARY KEY, amount int, side side);
       CREATE TABLE parts (id int PRIMARY KEY, value text) PARTITION BY RANGE (id);
       CREATE TABLE parts_low PARTITION OF parts FOR VALUES FROM (0) TO (10);
@@ -56,7 +58,8 @@ class PostgresRowsIT {
       INSERT INTO typed VALUES (%d, true, '{{1e300,NaN},{-Infinity,0.1}}', 12345678901234567890.120,
         ARRAY['a,b', 'NULL', NULL, '', 'q"\\{}', 'é'], '{"k": [1, "\\n"]}', '2026-01-02 03:04:05.6+02',
         '[0:1]={"0044-03-15 12:00 BC",infinity}', '2026-01-02', '\\x00ff', 'buy', '1 day 2 seconds', '{}',
-        E'tab\\t line\\n\\r \\\\N "quote" \\x01\\x0b\\b\\f 漢😀')
+        E'tab\\t line\\n\\r \\\\N "quote" \\x01\\x0b\\b\\f 漢😀',
+        '{(1,1),(0,0);(2,2),(1,1)}', ARRAY['{a,"b c"}'::words, NULL::words], '{1 2,""}', '1 2')
       """;
 
   private static final String SETTINGS =

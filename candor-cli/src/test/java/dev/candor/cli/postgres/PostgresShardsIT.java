@@ -6,9 +6,12 @@ import static org.awaitility.Awaitility.await;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -16,6 +19,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How one shard's DDL, misplaced rows and faults affect another shard. */
 class PostgresShardsIT {
@@ -99,6 +103,54 @@ class PostgresShardsIT {
     awaitMisplacement("/items/5");
     databases.getLast().execute("DELETE FROM items WHERE id = 3");
     awaitMisplacement("/items/3");
+  }
+
+  @Test
+  void unissuedVersionOfASilentShardDoesNotStopTheStream() throws Exception {
+    try (var _ = pauseFirstShard()) {
+      commitWithDependency("0:99999999999999:0");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An invalid dependency waits out the lease of a silent shard",
+      withExceptions = AssertionError.class)
+  void malformedDependencyBesideASilentShardRefusesNoRead() throws Exception {
+    try (var _ = pauseFirstShard()) {
+      databases.getLast().execute("SELECT pg_logical_emit_message(true, 'candor.after', 'None')");
+      // The second commit falls into the wait for the first, so the two waits add up.
+      Thread.sleep(Duration.ofMillis(500));
+      assertThat(commitWithDependency("None")).containsOnly(200);
+    }
+  }
+
+  private static AutoCloseable pauseFirstShard() {
+    cluster.nodes().getControl().pauseNode("origin-0");
+    return () -> {
+      cluster.nodes().getControl().resumeNode("origin-0");
+      cluster.awaitBody("/prices/0", "{\"id\":0}");
+    };
+  }
+
+  /** Returns the statuses of the reads of shard 1 until it shows the commit. */
+  private static Set<Integer> commitWithDependency(String version) throws SQLException {
+    databases
+        .getLast()
+        .execute(
+            "SELECT pg_logical_emit_message(true, 'candor.after', '%1$s'); UPDATE items SET value = '%1$s' WHERE id = 1"
+                .formatted(version));
+    Set<Integer> statuses = ConcurrentHashMap.newKeySet();
+    await()
+        .atMost(PostgresCluster.TIMEOUT)
+        .pollInterval(Duration.ofMillis(1))
+        .until(
+            () -> {
+              HttpResponse<String> response = cluster.readKey("/items/1");
+              statuses.add(response.statusCode());
+              return response.body().equals(PostgresCluster.formatItem(1, version));
+            });
+    return statuses;
   }
 
   private static void awaitMisplacement(String key) {

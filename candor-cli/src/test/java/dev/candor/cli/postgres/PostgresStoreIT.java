@@ -1,10 +1,13 @@
 package dev.candor.cli.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.candor.cli.Candor;
 import dev.candor.cli.cluster.ClusterManifest;
+import dev.candor.cli.store.Deployment;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -27,36 +30,79 @@ class PostgresStoreIT {
       try (PostgresCluster production = PostgresCluster.start(config, 1, 1)) {
         String slotsQuery = "SELECT array_agg((slot_name, active_pid)) FROM pg_replication_slots";
         String expectedSlots = source.queryText(slotsQuery);
-        Path stagingDirectory = directory.resolve("staging");
-        Process staging =
-            new ProcessBuilder(
-                    System.getProperty("candor.launcher"),
-                    "cluster",
-                    "up",
-                    "--data-dir=" + stagingDirectory,
-                    "--config=" + config,
-                    "--shards=1",
-                    "--regions=1",
-                    "--edges-per-region=1")
-                .redirectErrorStream(true)
-                .redirectOutput(directory.resolve("staging.log").toFile())
-                .start();
-        try {
-          await()
-              .atMost(PostgresCluster.TIMEOUT)
-              .ignoreExceptions()
-              .until(
-                  () ->
-                      Files.readString(stagingDirectory.resolve("logs/origin-0.log"))
-                          .contains("another cluster follows this database"));
-        } finally {
-          staging.destroy();
-          staging.waitFor();
-        }
+        assertClusterIsRefused(config, directory.resolve("staging"), "pg_drop_replication_slot");
         source.execute("INSERT INTO items VALUES (1, 'served')");
         production.assertFresh(KEY, PostgresCluster.formatItem(1, "served"));
         assertThat(source.queryText(slotsQuery)).isEqualTo(expectedSlots);
       }
+    }
+  }
+
+  @Test
+  void clusterIsRefusedBesideAnotherSlotOrAfterAnotherClustersFailover(@TempDir Path directory)
+      throws Exception {
+    try (PostgresServer primary = new PostgresServer()) {
+      TestDatabase source = primary.createDatabase("shared");
+      source.execute(PostgresCluster.ITEM_SCHEMA);
+      Path config =
+          PostgresCluster.writeConfig(
+              directory, List.of(source), "postgres", PostgresCluster.ITEM_SETTINGS);
+      PostgresCluster.start(config, 1, 1).close();
+      // A directory that has moved to other addresses sees its earlier slot like this.
+      source.execute(
+          "SELECT pg_copy_logical_replication_slot(slot_name, slot_name || 'x'), pg_drop_replication_slot(slot_name) FROM pg_replication_slots");
+      assertClusterIsRefused(config, directory.resolve("cluster"), "pg_drop_replication_slot");
+      source.execute("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots");
+      try (PostgresServer standby = primary.createStandby()) {
+        TestDatabase promoted = new TestDatabase(standby, "shared");
+        promoted.execute("SELECT pg_promote()");
+        PostgresCluster.writeConfig(
+            directory, List.of(promoted), "postgres", PostgresCluster.ITEM_SETTINGS);
+        assertClusterIsRefused(config, directory.resolve("staging"), "COMMENT ON PUBLICATION");
+      }
+    }
+  }
+
+  @Test
+  void shardIsServedBeforeEveryOriginOfANewClusterHasStarted(@TempDir Path directory)
+      throws Exception {
+    try (PostgresServer server = new PostgresServer();
+        Deployment nodes = new Deployment(directory)) {
+      List<TestDatabase> databases =
+          List.of(server.createDatabase("even"), server.createDatabase("odd"));
+      databases
+          .getFirst()
+          .execute(PostgresCluster.ITEM_SCHEMA + "INSERT INTO items VALUES (0, 'row')");
+      databases.getLast().execute(PostgresCluster.ITEM_SCHEMA);
+      String settings =
+          Files.readString(
+                  PostgresCluster.writeConfig(
+                      directory, databases, "postgres", PostgresCluster.ITEM_SETTINGS))
+              + "shards: [%s, %s]".formatted(nodes.formatAddresses(0), nodes.formatAddresses(1));
+      nodes.startOrigin(0, "shard-0", settings);
+      Deployment.waitUntilAsserted(
+          () ->
+              assertThat(nodes.get(0, "/items/0").body())
+                  .isEqualTo(PostgresCluster.formatItem(0, "row")));
+
+      nodes.startOrigin(1, "shard-1", settings);
+      Deployment.waitUntilAsserted(
+          () ->
+              assertThat(directory.resolve("shard-0/shard.properties"))
+                  .content()
+                  .contains("cluster_id"));
+      nodes.stopNode(0);
+      databases.getFirst().execute("UPDATE items SET value = 'new'");
+      nodes.startOrigin(0, "shard-0", settings);
+      Deployment.waitUntilAsserted(
+          () ->
+              assertThat(nodes.get(0, "/items/0").body())
+                  .isEqualTo(PostgresCluster.formatItem(0, "new")));
+      assertThat(
+              databases
+                  .getFirst()
+                  .queryText("SELECT count(*) FROM pg_replication_slots WHERE database = 'even'"))
+          .isEqualTo("1");
     }
   }
 
@@ -86,6 +132,66 @@ class PostgresStoreIT {
   }
 
   @Test
+  void settingsThatWouldDeleteAStoredKeyOrMoveARowAreRefused(@TempDir Path directory)
+      throws Exception {
+    try (PostgresServer server = new PostgresServer()) {
+      List<TestDatabase> databases =
+          List.of(server.createDatabase("own"), server.createDatabase("other"));
+      databases
+          .getFirst()
+          .execute(PostgresCluster.ITEM_SCHEMA + "INSERT INTO items VALUES (1, 'row')");
+      Path config =
+          PostgresCluster.writeConfig(
+              directory,
+              databases,
+              "postgres",
+              PostgresCluster.ITEM_SETTINGS.replace("modulo: id", "shard: 0"));
+      String settings = Files.readString(config);
+      try (PostgresCluster cluster = PostgresCluster.start(config, 2, 1)) {
+        String httpKey = cluster.nodes().findKey("/saved/", 0);
+        assertThat(cluster.nodes().put(httpKey, "saved").statusCode()).isEqualTo(204);
+        cluster.nodes().getControl().killNode("origin-0");
+        Files.writeString(config, settings.replace("key: /items/", "key: /saved/"));
+        assertStartIsRefused(cluster, "stores the key " + httpKey + " from an HTTP write");
+        Files.writeString(config, settings.replace("shard: 0", "shard: 1"));
+        assertStartIsRefused(cluster, "stores the key " + KEY);
+        Files.writeString(config, settings);
+        cluster.nodes().getControl().startNode("origin-0");
+        cluster.awaitBody(httpKey, "saved");
+      }
+    }
+  }
+
+  @Test
+  void changedMappingTakesEffectWithAMajorityOfTheReplicas(@TempDir Path directory)
+      throws Exception {
+    try (PostgresServer server = new PostgresServer()) {
+      List<TestDatabase> databases = List.of(server.createDatabase("rollout"));
+      databases
+          .getFirst()
+          .execute(PostgresCluster.ITEM_SCHEMA + "INSERT INTO items VALUES (1, 'row')");
+      Path config =
+          PostgresCluster.writeConfig(
+              directory, databases, "postgres", PostgresCluster.ITEM_SETTINGS);
+      String oldSettings = Files.readString(config);
+      try (PostgresCluster cluster = PostgresCluster.start(config, 1, 1, "--replicas=3")) {
+        cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "row"));
+        String oldReplica = cluster.awaitLeader(0).name();
+        Files.writeString(config, oldSettings.replace("key: /items/", "key: /renamed/"));
+        for (ClusterManifest.Node origin : cluster.nodes().getOrigins()) {
+          if (!origin.name().equals(oldReplica)) {
+            cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "row"));
+            cluster.nodes().getControl().killNode(origin.name());
+            cluster.nodes().getControl().startNode(origin.name());
+          }
+        }
+        cluster.awaitBody("/renamed/1", PostgresCluster.formatItem(1, "row"));
+        cluster.awaitBody(KEY, null);
+      }
+    }
+  }
+
+  @Test
   void emptySingleCopyIsRefilledOnceTheLossIsAccepted(@TempDir Path directory) throws Exception {
     try (PostgresServer server = new PostgresServer()) {
       TestDatabase source = server.createDatabase("refilled");
@@ -108,5 +214,39 @@ class PostgresStoreIT {
         single.assertFresh(KEY, PostgresCluster.formatItem(1, "missed"));
       }
     }
+  }
+
+  private static void assertClusterIsRefused(Path config, Path dataDirectory, String expectedFix)
+      throws IOException, InterruptedException {
+    Process launcher =
+        Candor.createProcessBuilder(
+                List.of(
+                    "cluster",
+                    "up",
+                    "--data-dir=" + dataDirectory,
+                    "--config=" + config,
+                    "--shards=1",
+                    "--regions=1",
+                    "--edges-per-region=1"))
+            .redirectErrorStream(true)
+            .redirectOutput(dataDirectory.resolveSibling("refused.log").toFile())
+            .start();
+    try {
+      await()
+          .atMost(PostgresCluster.TIMEOUT)
+          .untilAsserted(
+              () ->
+                  assertThat(dataDirectory.resolve("logs/origin-0.log"))
+                      .content()
+                      .contains("another cluster follows this database", expectedFix));
+    } finally {
+      launcher.destroy();
+      launcher.waitFor();
+    }
+  }
+
+  private static void assertStartIsRefused(PostgresCluster cluster, String expectedMessage) {
+    assertThatThrownBy(() -> cluster.nodes().getControl().startNode("origin-0"))
+        .hasMessageContainingAll("exited with code 2", expectedMessage);
   }
 }

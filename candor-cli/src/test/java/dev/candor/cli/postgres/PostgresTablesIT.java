@@ -26,6 +26,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * DDL and bad data in one table, beside a table that must stay served. No superuser is involved:
@@ -115,6 +116,27 @@ class PostgresTablesIT {
     assertRow("trades", 4);
     assertRow("prices", 2);
     assertThat(cluster.countCopies()).isEqualTo(copyCount);
+  }
+
+  @Test
+  void labelThatIsUsedAtOnceNeedsNoCopy() throws Exception {
+    assertNoCopy(
+        "prices",
+        6,
+        "ALTER TYPE side ADD VALUE 'cover'",
+        "INSERT INTO prices VALUES (6, 1, 'cover')");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Nothing proves that the partition was empty when it was attached",
+      withExceptions = AssertionError.class)
+  void emptyPartitionThatIsUsedAtOnceNeedsNoCopy() throws Exception {
+    assertNoCopy(
+        "trades",
+        6,
+        "CREATE TABLE trades_6 (LIKE trades); ALTER TABLE trades ATTACH PARTITION trades_6 FOR VALUES IN (6)",
+        "INSERT INTO trades VALUES (6, 6, 'new')");
   }
 
   @Test
@@ -304,6 +326,17 @@ class PostgresTablesIT {
     } finally {
       cluster.nodes().getControl().resumeNode("origin-0");
     }
+  }
+
+  private static void assertNoCopy(String table, int insertedId, String... transactions)
+      throws SQLException {
+    cluster.awaitAllTables();
+    awaitFence();
+    awaitFence();
+    long copyCount = cluster.countCopies();
+    executeUnobserved(transactions);
+    assertRow(table, insertedId);
+    assertThat(cluster.countCopies()).isEqualTo(copyCount);
   }
 
   private static void applyPrintedFix(String cause) throws IOException, SQLException {

@@ -27,7 +27,7 @@ import java.util.Map;
 import org.awaitility.core.ThrowingRunnable;
 
 /** Whole nodes in this JVM, each with its own settings. A node index selects a loopback address. */
-final class Deployment implements AutoCloseable {
+public final class Deployment implements AutoCloseable {
   private static final int MAX_NODE_COUNT = 8;
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
@@ -42,7 +42,7 @@ final class Deployment implements AutoCloseable {
   private final Path memoryRoot;
   private int bootCount;
 
-  Deployment(Path root) throws IOException {
+  public Deployment(Path root) throws IOException {
     this(root, root);
   }
 
@@ -52,7 +52,7 @@ final class Deployment implements AutoCloseable {
     this.root = root;
   }
 
-  static void waitUntilAsserted(ThrowingRunnable assertion) {
+  public static void waitUntilAsserted(ThrowingRunnable assertion) {
     await()
         .atMost(TIMEOUT)
         .pollDelay(Duration.ZERO)
@@ -74,7 +74,7 @@ final class Deployment implements AutoCloseable {
   }
 
   /** Formats a YAML list of mesh addresses. */
-  String formatAddresses(int... nodeIndexes) {
+  public String formatAddresses(int... nodeIndexes) {
     return Arrays.stream(nodeIndexes)
         .mapToObj(nodeIndex -> "'" + getAddress(nodeIndex) + "'")
         .toList()
@@ -84,7 +84,7 @@ final class Deployment implements AutoCloseable {
   /**
    * Starts an origin with the YAML {@code settings}, whose {@code shards} must list its address.
    */
-  void startOrigin(int nodeIndex, String directoryName, String settings) throws IOException {
+  public void startOrigin(int nodeIndex, String directoryName, String settings) throws IOException {
     List<List<String>> shards =
         ConfigLoader.parse(settings).toTopology().origins().stream()
             .map(replicas -> replicas.stream().map(Object::toString).toList())
@@ -112,7 +112,7 @@ final class Deployment implements AutoCloseable {
     startNode(nodeIndex, settings + "\nlisten: {mesh_port: " + ports.getMeshPort(nodeIndex) + "}");
   }
 
-  void stopNode(int nodeIndex) {
+  public void stopNode(int nodeIndex) {
     hosts.remove(nodeIndex).close();
   }
 
@@ -126,7 +126,8 @@ final class Deployment implements AutoCloseable {
     bootCount++;
   }
 
-  HttpResponse<String> get(int nodeIndex, String key) throws IOException, InterruptedException {
+  public HttpResponse<String> get(int nodeIndex, String key)
+      throws IOException, InterruptedException {
     return send(createRequest(nodeIndex, Ports.HTTP_OFFSET, key));
   }
 

@@ -6,8 +6,8 @@ import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.LongArrayList;
 
 /**
  * Folds the log of a {@link ChangeIndex} into pages of ticks. That changes no answer, so each
@@ -25,8 +25,8 @@ public final class ChangeFolder {
 
   private final List<byte[]> logKeys = new ArrayList<>();
 
-  /** For each page, in ascending order of ticks: an index into {@link #logKeys}, and an ID. */
-  private final Int2ObjectHashMap<LongArrayList> changesByPage = new Int2ObjectHashMap<>();
+  /** For each page, by ID, the index into {@link #logKeys} of its last change. */
+  private final Int2ObjectHashMap<Int2IntHashMap> changesByPage = new Int2ObjectHashMap<>();
 
   private ChangeFolder() {}
 
@@ -47,23 +47,22 @@ public final class ChangeFolder {
     while (keyIds.hasRemaining()) {
       int keyId = keyIds.get();
       changesByPage
-          .computeIfAbsent(keyId / ChangeIndex.PAGE_ID_COUNT, (int _) -> new LongArrayList())
-          .addLong(((long) logKeys.size() << Integer.SIZE) | keyId);
+          .computeIfAbsent(keyId / ChangeIndex.PAGE_ID_COUNT, (int _) -> new Int2IntHashMap(-1))
+          .put(keyId, logKeys.size());
     }
     logKeys.add(logKey);
   }
 
-  private Mutations foldPage(StoreView view, int pageIndex, LongArrayList changes) {
+  private Mutations foldPage(StoreView view, int pageIndex, Int2IntHashMap changes) {
     byte[] key = StoreKeys.forTickPage(pageIndex);
     byte[] stored = view.get(key);
     byte[] page =
         stored == null ? new byte[ChangeIndex.PAGE_ID_COUNT * Long.BYTES] : stored.clone();
     LongBuffer ticks = ByteBuffer.wrap(page).asLongBuffer();
-    for (int index = 0; index < changes.size(); index++) {
-      long change = changes.getLong(index);
-      long tick = StoreKeys.getNumber(logKeys.get((int) (change >>> Integer.SIZE)));
-      ticks.put((int) change % ChangeIndex.PAGE_ID_COUNT, tick);
-    }
+    changes.forEachInt(
+        (keyId, logIndex) ->
+            ticks.put(
+                keyId % ChangeIndex.PAGE_ID_COUNT, StoreKeys.getNumber(logKeys.get(logIndex))));
     Mutations mutations = new Mutations();
     mutations.put(key, page);
     return mutations;

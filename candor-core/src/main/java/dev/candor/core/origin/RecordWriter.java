@@ -50,6 +50,9 @@ final class RecordWriter {
   private final WireWriter writer = new WireWriter();
   private WithheldKeys withheldKeys;
 
+  /** The rules of this commit have invalidated every lower ID. */
+  private int invalidatedEndId;
+
   RecordWriter(
       int shard, StoreView view, KeyIndex keyIndex, ShardMetadata metadata, Mutations mutations) {
     this.keyIndex = keyIndex;
@@ -184,9 +187,9 @@ final class RecordWriter {
         previousReason != null || invalidateMatchingKeys(rule)
             ? StoreKeys.FIRST_KEY_ID
             : metadata.nextKeyId;
-    changedIds.ensureCapacity(changedIds.size() + endId);
-    for (int keyId = 0; keyId < endId; keyId++) {
-      changedIds.addInt(keyId);
+    changedIds.ensureCapacity(changedIds.size() + Math.max(0, endId - invalidatedEndId));
+    while (invalidatedEndId < endId) {
+      changedIds.addInt(invalidatedEndId++);
     }
   }
 

@@ -36,6 +36,24 @@ class RecordWriterTest {
             PurgeBucket.MAX_PURGE_COUNT + 2));
   }
 
+  @Test
+  void manyWithholdingsInvalidateEachIdOnce() {
+    var records =
+        new RecordWriter(
+            0,
+            new MemoryStore().openSnapshot(),
+            new KeyIndex(1, 1 << 17),
+            new ShardMetadata(),
+            new Mutations());
+    for (int index = 0; index < 3; index++) {
+      records.apply(
+          WithheldKeys.createWithholding("/" + index + "/*", "copy"), new Version(0, TICK, 0));
+    }
+    int idCount = records.finish().length;
+
+    assertThat(idCount).isEqualTo(StoreKeys.FIRST_KEY_ID);
+  }
+
   /** In {@code changes}, a digit is a put of that many bytes, and a hyphen is a delete. */
   @ParameterizedTest
   @CsvSource({"123, 3", "1-2, 2", "12-,", "1-2-,"})

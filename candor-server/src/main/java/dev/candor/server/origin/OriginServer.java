@@ -84,6 +84,7 @@ public final class OriginServer implements ManagedNode {
                     config,
                     context.clock(),
                     context.transport().getAdmission()::getClusterId,
+                    () -> identity.getId(StoreIdentity.Field.HISTORY_ID),
                     context.metrics()));
     localShard = new LocalShard(context, node, store, threads, metrics, source);
     BatchHandler batchHandler = resources.push(new BatchHandler(context, localShard));

@@ -16,16 +16,23 @@ final class Catalog {
 
   /**
    * {@code to_regclass} fails without USAGE on the schema, so it resolves only unqualified names.
+   */
+  private static final String TABLE_OID =
+      """
+      CASE cardinality(parts) WHEN 2 THEN (
+          SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+          WHERE nspname = parts[1]::name AND relname = parts[2]::name)
+        ELSE to_regclass(name)::oid END
+      """;
+
+  /**
    * ATTACH PARTITION updates every column's row, so one that has the command ID of the system
    * columns' rows proves that the relation was created as a partition.
    */
   private static final String RELATIONS_QUERY =
       """
       WITH RECURSIVE parameters(name, generated) AS (VALUES (?::text, ?::text)), tree(oid, depth, attach_xmin) AS (
-        SELECT CASE cardinality(parts) WHEN 2 THEN (
-            SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-            WHERE nspname = parts[1]::name AND relname = parts[2]::name)
-          ELSE to_regclass(name)::oid END, 0, '0'
+        SELECT $TABLE_OID, 0, '0'
         FROM parameters, parse_ident(name) parts
         UNION ALL
         SELECT inhrelid, depth + 1, i.xmin::text FROM tree JOIN pg_inherits i ON inhparent = tree.oid
@@ -48,7 +55,8 @@ final class Catalog {
               AND CASE relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident END))
           ) identity(names, is_generated)
       ORDER BY depth, c.oid
-      """;
+      """
+          .replace("$TABLE_OID", TABLE_OID);
 
   private static final String PARTITION_COLUMNS_QUERY =
       """
@@ -66,19 +74,20 @@ final class Catalog {
         AND to_jsonb(r) ->> 'prqual' IS NULL AND to_jsonb(r) ->> 'prattrs' IS NULL
       """;
 
-  /** Resolves domains, and one level of comma-delimited arrays, to the underlying type. */
+  /** Resolves domains and arrays to the underlying type. */
   private static final String COLUMNS_QUERY =
       """
       WITH RECURSIVE resolved AS (
-        SELECT attnum, attname, xmin::text AS altered, atttypid, atttypid AS base, false AS is_array, 0 AS depth
+        SELECT attnum, attname, xmin::text AS altered, atttypid, atttypid AS base, '' AS delimiters, 0 AS depth
         FROM pg_attribute
         WHERE attrelid = ?::oid AND attnum > 0 AND NOT attisdropped AND attgenerated::text IN ('', ?)
         UNION ALL
         SELECT attnum, attname, altered, atttypid, CASE typtype WHEN 'd' THEN typbasetype ELSE typelem END,
-          is_array OR typtype <> 'd', depth + 1
+          delimiters || CASE WHEN typtype = 'd' THEN '' WHEN typoutput = 'array_out'::regproc THEN typdelim::text ELSE ' ' END,
+          depth + 1
         FROM resolved JOIN pg_type ON oid = base
-        WHERE typtype = 'd' OR (typoutput = 'array_out'::regproc AND typdelim = ',' AND NOT is_array))
-      SELECT DISTINCT ON (attnum) attname, quote_ident(attname), attnum, altered, atttypid, base, is_array
+        WHERE typtype = 'd' OR typoutput::text IN ('array_out', 'int2vectorout', 'oidvectorout'))
+      SELECT DISTINCT ON (attnum) attname, quote_ident(attname), attnum, altered, atttypid, base, delimiters
       FROM resolved ORDER BY attnum, depth DESC
       """;
 
@@ -109,6 +118,17 @@ final class Catalog {
       """;
 
   private Catalog() {}
+
+  /** Omits the tables that do not exist. */
+  static List<Long> queryTableOids(SqlConnection connection, List<PostgresConfig.Table> mappings)
+      throws SQLException {
+    return connection.queryRows(
+        "SELECT oid FROM unnest(?::text[]) name, parse_ident(name) parts, LATERAL (SELECT "
+            + TABLE_OID
+            + ") found(oid) WHERE oid IS NOT NULL",
+        row -> row.getLong(1),
+        (Object) mappings.stream().map(PostgresConfig.Table::table).toArray(String[]::new));
+  }
 
   /** Returns null if the table does not exist. */
   static @Nullable TableSchema readTable(Publication publication, PostgresConfig.Table mapping)
@@ -165,7 +185,7 @@ final class Catalog {
         row.getLong(4),
         row.getLong(5),
         JsonFormat.forType(row.getLong(6)),
-        row.getBoolean(7),
+        row.getString(7),
         row.getLong(6) >= FIRST_USER_OID ? row.getLong(6) : 0);
   }
 

@@ -18,13 +18,15 @@ import org.jspecify.annotations.Nullable;
 final class ChangeBacklog {
   private final Path directory;
   private final ChangeMapper mapper;
+  private final RowEncoding encoding;
   private final List<WalMessage.Relation> relations = new CopyOnWriteArrayList<>();
   private final Map<WalMessage.Relation, Integer> relationIndexes = new HashMap<>();
   private volatile @Nullable XidSnapshot snapshot;
   private @Nullable TransactionSpool spool;
   private @Nullable String abortReason;
 
-  ChangeBacklog(SourceContext context, TableSchema table) {
+  ChangeBacklog(SourceContext context, TableSchema table, RowEncoding encoding) {
+    this.encoding = encoding;
     directory = context.node().origin().dataDir();
     mapper = new ChangeMapper(context.createMapperContext(), table, context.createSignature(table));
   }
@@ -67,7 +69,7 @@ final class ChangeBacklog {
         if (!copied.isVisible(entry.getInt())) {
           mapper.applyRowChange(
               relations.get(entry.getInt()),
-              (WalMessage.RowChange) WalDecoder.decodeMessage(entry),
+              (WalMessage.RowChange) WalDecoder.decodeMessage(entry, encoding),
               sink);
         }
       }

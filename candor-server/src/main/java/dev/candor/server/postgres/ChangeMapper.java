@@ -111,7 +111,8 @@ final class ChangeMapper {
   private Set<String> listUnambiguousLabels(TableSchema.Column column) {
     List<TableSchema.EnumLabel> labels =
         table.types().labels().stream()
-            .filter(label -> label.typeOid() == column.userTypeOid() && !column.isArray())
+            .filter(
+                label -> label.typeOid() == column.userTypeOid() && column.delimiters().isEmpty())
             .toList();
     long maxOid = signature.confirmed().maxLabelOid();
     long addedCount = labels.stream().filter(label -> label.oid() > maxOid).count();

@@ -2,7 +2,6 @@ package dev.candor.server.postgres;
 
 import dev.candor.server.config.PostgresConfig;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -67,19 +66,16 @@ public final class Database {
     return openConnection(selectedUrl, new Properties(), _ -> "SET lock_timeout = '3s'");
   }
 
-  /** The connection has no timeout, because creating a slot waits for all open transactions. */
   SqlConnection openReplicationConnection() throws SQLException {
     Properties properties = new Properties();
     PGProperty.REPLICATION.set(properties, "database");
     PGProperty.PREFER_QUERY_MODE.set(properties, "simple");
     PGProperty.ALLOW_ENCODING_CHANGES.set(properties, true);
-    SqlConnection connection =
-        openConnection(
-            selectedUrl,
-            properties,
-            opened -> "SET lock_timeout = 0; SET client_encoding = " + opened.getRowEncoding());
-    connection.setTimeout(Duration.ZERO);
-    return connection;
+    return openConnection(
+        selectedUrl,
+        properties,
+        opened ->
+            "SET lock_timeout = 0; SET client_encoding = " + opened.getRowEncoding().getName());
   }
 
   /** The driver's default, {@code prefer}, accepts any certificate and falls back to plain text. */
@@ -130,6 +126,7 @@ public final class Database {
             "the URL leads to a connection pooler; connect to PostgreSQL directly");
       }
       connection.execute(SESSION_SETTINGS + ";" + settings.apply(connection));
+      ValueTruncator.install(connection, PGProperty.REPLICATION.isPresent(properties));
       return connection;
     } catch (SQLException e) {
       connection.close();

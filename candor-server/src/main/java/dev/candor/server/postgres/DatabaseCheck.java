@@ -14,7 +14,6 @@ import java.util.stream.IntStream;
 public final class DatabaseCheck {
   private final List<Finding> findings = new ArrayList<>();
   private final List<Finding> shardErrors = new ArrayList<>();
-  private final List<TableSchema> tables = new ArrayList<>();
 
   DatabaseCheck(SqlConnection connection, Database database, List<PostgresConfig.Table> mappings)
       throws SQLException {
@@ -29,6 +28,7 @@ public final class DatabaseCheck {
         .checkServer(ReplicationSlot.queryPrefix(connection, database));
     shardErrors.addAll(Finding.selectErrors(findings));
     Publication publication = new Publication(connection, database);
+    List<TableSchema> tables = new ArrayList<>();
     for (PostgresConfig.Table mapping : mappings) {
       TableCheck check = new TableCheck(publication, mapping);
       findings.addAll(check.getFindings());
@@ -72,11 +72,6 @@ public final class DatabaseCheck {
   /** Returns the errors that stop every table. */
   List<Finding> getShardErrors() {
     return shardErrors;
-  }
-
-  /** Returns the mapped tables that exist. */
-  List<TableSchema> getTables() {
-    return tables;
   }
 
   private void addShardError(Finding error) {

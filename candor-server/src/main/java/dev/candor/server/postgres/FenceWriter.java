@@ -49,6 +49,7 @@ record FenceWriter(
   void writeFences() throws SQLException, InterruptedException {
     String query = formatComment(slotName) + QUERY;
     DatabaseClock clock = context.authority().getDatabaseClock();
+    long nextLockPollNanos = Long.MIN_VALUE;
     while (true) {
       long startNanos = context.clock().getAsLong();
       context.primaries().requireLatest(timeline);
@@ -67,6 +68,10 @@ record FenceWriter(
               .orElseThrow(
                   () -> new SourceException("the server ended the replication connection"));
       clock.recordSample(sentMicros, databaseMicros);
+      if (startNanos >= nextLockPollNanos) {
+        nextLockPollNanos = startNanos + CopyLocks.POLL_INTERVAL.toNanos();
+        CopyLocks.terminateBlockers(connection, context.database());
+      }
       Thread.sleep(MIN_INTERVAL);
       // A fence just after a boundary closes the previous instant of an idle shard.
       Duration delay =

@@ -113,8 +113,11 @@ final class FollowedTable {
       withholdTable(new SourceException.CopyRequired("a partition was truncated"), transaction);
     } else if (leafCount > 0) {
       transaction.addTable(mapping);
-      transaction.deleteKeys(new KeyTemplate(mapping.key()));
-      misplacedRows.exchangeKeys(mapping);
+      if (transaction.deleteKeys(new KeyTemplate(mapping.key()))) {
+        misplacedRows.exchangeKeys(mapping);
+      } else {
+        withholdTable(new SourceException.CopyRequired("it was truncated"), transaction);
+      }
     }
   }
 

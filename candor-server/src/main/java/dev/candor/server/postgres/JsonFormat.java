@@ -41,15 +41,34 @@ enum JsonFormat {
     }
   }
 
+  /**
+   * Converts a value, or arrays of values.
+   *
+   * @param delimiters one for each array type, from the outermost; domains can nest them. A space
+   *     stands for {@code int2vector} or {@code oidvector}, which have no braces
+   */
+  void writeColumn(byte[] text, String delimiters, WireWriter output) {
+    if (delimiters.isEmpty()) {
+      writeValue(text, output);
+    } else if (delimiters.startsWith(" ")) {
+      String literal = "{" + new String(text, StandardCharsets.US_ASCII) + "}";
+      writeArray(literal.getBytes(StandardCharsets.US_ASCII), delimiters, output);
+    } else {
+      writeArray(text, delimiters, output);
+    }
+  }
+
   /** Converts an array literal of any dimension, such as {@code [0:1]={"a b",NULL}}. */
-  void writeArray(byte[] text, WireWriter output) {
+  private void writeArray(byte[] text, String delimiters, WireWriter output) {
+    char delimiter = delimiters.charAt(0);
+    String punctuation = "{}" + delimiter;
     int index = 0;
     while (text[index] != '{') {
       index++;
     }
     WireWriter element = new WireWriter();
     while (index < text.length) {
-      int punctuationIndex = "{},".indexOf(text[index]);
+      int punctuationIndex = punctuation.indexOf(text[index]);
       if (punctuationIndex >= 0) {
         output.writeByte("[],".charAt(punctuationIndex));
         index++;
@@ -58,7 +77,7 @@ enum JsonFormat {
       boolean isQuoted = text[index] == '"';
       index += isQuoted ? 1 : 0;
       element.clear();
-      while (isQuoted ? text[index] != '"' : (text[index] != ',' && text[index] != '}')) {
+      while (isQuoted ? text[index] != '"' : (text[index] != delimiter && text[index] != '}')) {
         index += text[index] == '\\' ? 1 : 0;
         element.writeByte(text[index++]);
       }
@@ -67,7 +86,7 @@ enum JsonFormat {
       if (!isQuoted && Arrays.equals(value, new byte[] {'N', 'U', 'L', 'L'})) {
         writeAscii("null", output);
       } else {
-        writeValue(value, output);
+        writeColumn(value, delimiters.substring(1), output);
       }
     }
   }

@@ -4,9 +4,10 @@ import dev.candor.server.config.PostgresConfig;
 import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
@@ -18,14 +19,14 @@ import org.postgresql.copy.CopyOut;
  * to a shard whose database lacks them. A reference table, which every shard holds, passes.
  */
 final class PlacementCheck {
-  /** How many keys of other shards are looked up, over all shards. */
+  /** How many keys of other shards one pass looks up. */
   private static final int MAX_FOREIGN_KEY_COUNT = 200_000;
 
   private final TableMapping mapping;
   private final PostgresConfig.Table table;
   private final List<List<Finding>> findings;
   private final ToIntFunction<String> placement;
-  private final Map<String, Integer> holdersByForeignKey = new ConcurrentSkipListMap<>();
+  private final NavigableMap<String, Integer> holdersByForeignKey = new ConcurrentSkipListMap<>();
   private volatile boolean hasRows;
 
   /** {@code findings} has one list for each shard. */
@@ -40,13 +41,10 @@ final class PlacementCheck {
     if (findings.size() == 1) {
       return;
     }
-    IntStream.range(0, findings.size()).parallel().forEach(this::collectForeignKeys);
-    holdersByForeignKey.keySet().stream()
-        .map(placement::applyAsInt)
-        .distinct()
-        .toList()
-        .parallelStream()
-        .forEach(this::removeOwnKeys);
+    String lastCheckedKey = "";
+    do {
+      lastCheckedKey = checkKeysAfter(lastCheckedKey);
+    } while (!lastCheckedKey.isEmpty() && holdersByForeignKey.isEmpty());
     Set<Integer> reportedShards = new HashSet<>();
     String fix =
         "-- add a route for " + table.key() + " whose placement says how the rows are sharded";
@@ -80,17 +78,35 @@ final class PlacementCheck {
     }
   }
 
-  private void collectForeignKeys(int shard) {
-    int[] remainingCount = {MAX_FOREIGN_KEY_COUNT / findings.size()};
+  /** Returns the key after which another pass must continue, or an empty string. */
+  private String checkKeysAfter(String afterKey) {
+    AtomicInteger keyCount = new AtomicInteger();
+    IntStream.range(0, findings.size())
+        .parallel()
+        .forEach(shard -> collectForeignKeys(shard, afterKey, keyCount));
+    String lastKey = keyCount.get() > MAX_FOREIGN_KEY_COUNT ? holdersByForeignKey.lastKey() : "";
+    holdersByForeignKey.keySet().stream()
+        .map(placement::applyAsInt)
+        .distinct()
+        .toList()
+        .parallelStream()
+        .forEach(this::removeOwnKeys);
+    return lastKey;
+  }
+
+  /** Keeps the lowest keys above {@code afterKey}. */
+  private void collectForeignKeys(int shard, String afterKey, AtomicInteger keyCount) {
     scanKeys(
         shard,
         key -> {
           hasRows = true;
-          if (placement.applyAsInt(key) != shard) {
-            holdersByForeignKey.put(key, shard);
-            remainingCount[0]--;
+          if (key.compareTo(afterKey) > 0
+              && placement.applyAsInt(key) != shard
+              && holdersByForeignKey.put(key, shard) == null
+              && keyCount.incrementAndGet() > MAX_FOREIGN_KEY_COUNT) {
+            holdersByForeignKey.pollLastEntry();
           }
-          return remainingCount[0] > 0;
+          return true;
         });
   }
 
@@ -149,9 +165,11 @@ final class PlacementCheck {
       }
       var mapper =
           new RowMapper(new RowMapper.Context(0, _ -> 0, (_, _) -> {}), schema, keyColumns);
+      CopyLocks.markCopy(connection, database);
       CopyOut copy = RowCopier.startCopy(connection, schema, keyColumns, whereClause.apply(schema));
       for (byte[] line = copy.readFromCopy(); line != null; line = copy.readFromCopy()) {
-        String key = mapper.findNewKey(Tuple.parseCopyLine(line));
+        String key =
+            mapper.findNewKey(Tuple.parseCopyLine(connection.getRowEncoding().toUtf8(line)));
         if (key != null && !visitor.test(key)) {
           break;
         }

@@ -36,15 +36,21 @@ public final class PostgresSource implements AutoCloseable {
   private final PrimaryWatcher primaries;
   private final LongSupplier clock;
   private final LongSupplier clusterId;
+  private final LongSupplier historyId;
   private final SourceStatus status;
   private volatile @Nullable SessionLoop lastLoop;
 
   public PostgresSource(
-      NodeConfig node, LeaseClock leaseClock, LongSupplier clusterId, PrometheusRegistry metrics) {
+      NodeConfig node,
+      LeaseClock leaseClock,
+      LongSupplier clusterId,
+      LongSupplier historyId,
+      PrometheusRegistry metrics) {
     this.node = node;
     config = Objects.requireNonNull(node.postgres());
     database = new Database(config, node.origin().shard());
     this.clusterId = clusterId;
+    this.historyId = historyId;
     clock = leaseClock::readNanos;
     primaries = new PrimaryWatcher(database, config.fenceInterval(), clock);
     status = new SourceStatus(database, clock, metrics);
@@ -91,6 +97,7 @@ public final class PostgresSource implements AutoCloseable {
                 primaries,
                 clock,
                 clusterId,
+                historyId,
                 leader,
                 authority,
                 new StreamedPartitions(),

@@ -11,12 +11,16 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Polls every host of a URL that lists several. After a failover the old primary may still accept
  * commits, so the true one is the one on the highest timeline. Thread-safe.
  */
 final class PrimaryWatcher implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PrimaryWatcher.class);
+  private static final Duration DROP_INTERVAL = Duration.ofSeconds(2);
   private static final long STANDBY = 0;
   private static final Duration RECONNECT_DELAY = Duration.ofMillis(250);
   private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(100);
@@ -57,6 +61,8 @@ final class PrimaryWatcher implements AutoCloseable {
   /** The result of a query that was sent after {@code sentNanos}. */
   private record Answer(Server server, long sentNanos) {}
 
+  private record FollowedSlot(String name, long timeline) {}
+
   private final Database database;
   private final List<String> hosts;
   private final LongSupplier clock;
@@ -64,6 +70,7 @@ final class PrimaryWatcher implements AutoCloseable {
   private final Map<String, Boolean> reachabilityByHost = new ConcurrentHashMap<>();
   private final AtomicLong highestTimeline = new AtomicLong();
   private final List<Thread> threads = new ArrayList<>();
+  private volatile @Nullable FollowedSlot followedSlot;
 
   PrimaryWatcher(Database database, Duration fenceInterval, LongSupplier clock) {
     this.database = database;
@@ -149,6 +156,15 @@ final class PrimaryWatcher implements AutoCloseable {
     return null;
   }
 
+  /** Makes the hosts that are no longer the primary drop their slot, which retains their WAL. */
+  void setFollowedSlot(String name, long timeline) {
+    followedSlot = new FollowedSlot(name, timeline);
+  }
+
+  void clearFollowedSlot() {
+    followedSlot = null;
+  }
+
   /** Throws if a host has become the primary of a later timeline. */
   void requireLatest(long timeline) {
     if (highestTimeline.get() > timeline) {
@@ -161,16 +177,36 @@ final class PrimaryWatcher implements AutoCloseable {
     threads.forEach(Thread::interrupt);
   }
 
+  private void dropAbandonedSlot(SqlConnection connection, String host, Server server) {
+    FollowedSlot slot = followedSlot;
+    try {
+      if (slot != null
+          && server.timeline < slot.timeline
+          && connection.queryBoolean(
+              "SELECT true, pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = ? AND NOT active",
+              slot.name)) {
+        LOGGER.info("Dropped the slot {} of the former primary {}", slot.name, host);
+      }
+    } catch (SQLException e) {
+      LOGGER.warn("Cannot look for an abandoned slot on {}: {}", host, e.getMessage());
+    }
+  }
+
   private void watchHost(String host, Duration interval) {
     try {
       while (true) {
         try (SqlConnection connection = database.openHostConnection(host)) {
+          long nextDropNanos = Long.MIN_VALUE;
           while (true) {
             long sentNanos = clock.getAsLong();
             Server server = Server.query(connection);
             lastAnswersByHost.put(host, new Answer(server, sentNanos));
             reachabilityByHost.put(host, true);
             highestTimeline.accumulateAndGet(server.timeline, Math::max);
+            if (sentNanos >= nextDropNanos) {
+              nextDropNanos = sentNanos + DROP_INTERVAL.toNanos();
+              dropAbandonedSlot(connection, host, server);
+            }
             Thread.sleep(interval);
           }
         } catch (SQLException _) {

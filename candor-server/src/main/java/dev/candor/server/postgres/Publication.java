@@ -1,5 +1,6 @@
 package dev.candor.server.postgres;
 
+import dev.candor.server.config.PostgresConfig;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -97,7 +98,8 @@ record Publication(SqlConnection connection, Database database) {
    * Removes the other tables, whose replica identity nothing watches. One that this role could not
    * add again stays: an administrator has published it ahead of its mapping.
    */
-  void removeUnmapped(List<TableSchema> tables) throws SQLException {
+  void removeUnmapped(List<PostgresConfig.Table> mappings) throws SQLException {
+    List<Long> mappedOids = Catalog.queryTableOids(connection, mappings);
     for (String name :
         connection.queryRows(
             """
@@ -108,7 +110,7 @@ record Publication(SqlConnection connection, Database database) {
             """,
             row -> row.getString(1),
             getName(),
-            tables.stream().mapToLong(TableSchema::getOid).toArray())) {
+            mappedOids.toArray(Long[]::new))) {
       connection.execute(formatRemoval(name));
     }
   }
@@ -164,7 +166,7 @@ record Publication(SqlConnection connection, Database database) {
     return matches("pubinsert AND pubupdate AND pubdelete AND pubtruncate AND NOT pubviaroot");
   }
 
-  private boolean isOwned() throws SQLException {
+  boolean isOwned() throws SQLException {
     return matches("pg_has_role(pubowner, 'USAGE')");
   }
 

@@ -4,6 +4,8 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.postgresql.replication.LogSequenceNumber;
 import org.postgresql.replication.PGReplicationStream;
 import org.postgresql.replication.ReplicationSlotInfo;
@@ -13,18 +15,28 @@ final class ReplicationSlot {
   private static final int STATUS_INTERVAL_SECONDS = 10;
   private static final Duration RELEASE_POLL_INTERVAL = Duration.ofMillis(10);
   private static final int MAX_RELEASE_POLL_COUNT = 300;
+  private static final Pattern OWNER_PATTERN =
+      Pattern.compile("followed with the slot (\\w+) on timeline [0-9]+");
 
   private final SqlConnection connection;
+  private final Publication publication;
   private final String publicationName;
   private final String prefix;
   private final String name;
+  private final String provisionalName;
 
-  /** The name ends with 35 bits of {@code clusterId}, so no other cluster can take the slot. */
-  ReplicationSlot(SqlConnection connection, Database database, long clusterId) throws SQLException {
+  /**
+   * The name ends with 35 bits of {@code clusterId}, so no other cluster can take the slot. Until
+   * every origin of a new cluster has started, that is 0, and {@code historyId} replaces it.
+   */
+  ReplicationSlot(SqlConnection connection, Database database, long clusterId, long historyId)
+      throws SQLException {
     this.connection = connection;
+    publication = new Publication(connection, database);
     publicationName = database.getPublicationName();
     prefix = queryPrefix(connection, database);
-    name = prefix + "_" + Long.toString(clusterId & ((1L << 35) - 1), 32);
+    provisionalName = formatName(prefix, historyId);
+    name = clusterId == 0 ? provisionalName : formatName(prefix, clusterId);
   }
 
   /** Returns how the name begins. All databases of a server share one namespace of slots. */
@@ -34,17 +46,42 @@ final class ReplicationSlot {
         + connection.queryText("SELECT oid FROM pg_database WHERE datname = current_database()");
   }
 
-  /** Throws if another cluster, and not this one, follows the database under the same name. */
-  void requireNoOtherCluster() throws SQLException {
+  /**
+   * Throws if another cluster, and not this one, follows the database under the same name.
+   *
+   * @param isNewStore if false, a slot without a cluster ID is this store's
+   */
+  void requireNoOtherCluster(boolean isNewStore) throws SQLException {
     List<String> names =
         connection.queryRows(
-            "SELECT slot_name FROM pg_replication_slots WHERE starts_with(slot_name || '_', ?)",
+            "SELECT slot_name FROM pg_replication_slots WHERE starts_with(slot_name || ?, ?)",
             row -> row.getString(1),
+            isNewStore ? "_" : "",
             prefix + "_");
-    if (!names.isEmpty() && !names.contains(name)) {
-      throw new SourceException(
-          "another cluster follows this database with the slot %1$s; give this cluster its own postgres.name. If the other cluster no longer exists, run: SELECT pg_drop_replication_slot('%1$s');"
-              .formatted(names.getFirst()));
+    if (names.contains(name) || names.contains(provisionalName)) {
+      return;
+    } else if (!names.isEmpty()) {
+      throw describeOtherCluster(
+          names.getFirst(), "SELECT pg_drop_replication_slot('" + names.getFirst() + "');");
+    }
+    Matcher owner = OWNER_PATTERN.matcher(queryComment());
+    if (isNewStore
+        && owner.matches()
+        && !owner.group(1).equals(name)
+        && !owner.group().equals(formatOwner(owner.group(1)))) {
+      throw describeOtherCluster(
+          owner.group(1), "COMMENT ON PUBLICATION " + publicationName + " IS NULL;");
+    }
+  }
+
+  /** A promoted standby has no slots, so the publication's comment names this one. */
+  void recordOwner() throws SQLException {
+    String comment = queryComment();
+    String owner = formatOwner(name);
+    if (!comment.equals(owner)
+        && (comment.isEmpty() || OWNER_PATTERN.matcher(comment).matches())
+        && publication.isOwned()) {
+      connection.execute("COMMENT ON PUBLICATION " + publicationName + " IS '" + owner + "'");
     }
   }
 
@@ -66,9 +103,9 @@ final class ReplicationSlot {
   /** Ends the session of a previous leader, which holds the slot while it is paused or cut off. */
   void terminateHolder() throws SQLException, InterruptedException {
     String query =
-        "SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots WHERE slot_name = ?";
+        "SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots WHERE slot_name IN (?, ?)";
     for (int count = 0;
-        count < MAX_RELEASE_POLL_COUNT && connection.queryBoolean(query, name);
+        count < MAX_RELEASE_POLL_COUNT && connection.queryBoolean(query, name, provisionalName);
         count++) {
       Thread.sleep(RELEASE_POLL_INTERVAL);
     }
@@ -85,14 +122,19 @@ final class ReplicationSlot {
   /** The result's snapshot can be imported until the next command on {@code replication}. */
   ReplicationSlotInfo recreateSlot(SqlConnection replication) throws SQLException {
     dropSlot();
-    return replication
-        .getDriverApi()
-        .getReplicationAPI()
-        .createReplicationSlot()
-        .logical()
-        .withSlotName(name)
-        .withOutputPlugin("pgoutput")
-        .make();
+    // Creating a slot waits for all open transactions.
+    replication.setTimeout(Duration.ZERO);
+    ReplicationSlotInfo created =
+        replication
+            .getDriverApi()
+            .getReplicationAPI()
+            .createReplicationSlot()
+            .logical()
+            .withSlotName(name)
+            .withOutputPlugin("pgoutput")
+            .make();
+    replication.setTimeout(Duration.ofSeconds(STATUS_INTERVAL_SECONDS));
+    return created;
   }
 
   /** Streams the transactions whose commit record starts at or after {@code startLsn}. */
@@ -114,12 +156,36 @@ final class ReplicationSlot {
         .start();
   }
 
+  private static String formatName(String prefix, long id) {
+    return prefix + "_" + Long.toString(id & ((1L << 35) - 1), 32);
+  }
+
+  private static SourceException describeOtherCluster(String slotName, String fix) {
+    return new SourceException(
+        "another cluster follows this database with the slot %s; give this cluster its own postgres.name. If the other cluster no longer exists, run: %s"
+            .formatted(slotName, fix));
+  }
+
+  private String formatOwner(String slotName) throws SQLException {
+    return "followed with the slot "
+        + slotName
+        + " on timeline "
+        + PrimaryWatcher.Server.query(connection).timeline();
+  }
+
+  private String queryComment() throws SQLException {
+    return connection.queryText(
+        "SELECT coalesce(max(obj_description(oid, 'pg_publication')), '') FROM pg_publication WHERE pubname = ?",
+        publicationName);
+  }
+
   /** Also drops the slot of a store that had no cluster ID yet. */
   private void dropSlot() throws SQLException {
     connection.queryRows(
-        "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = ? OR (slot_name = ? AND NOT active)",
+        "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name IN (?, ?) OR (slot_name = ? AND NOT active)",
         _ -> true,
         name,
+        provisionalName,
         prefix);
   }
 }

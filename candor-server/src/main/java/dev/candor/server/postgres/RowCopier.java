@@ -33,9 +33,14 @@ final class RowCopier implements ChangeSink {
     this.writer = writer;
   }
 
-  /** Copies {@code table} as the open REPEATABLE READ transaction of {@code connection} sees it. */
+  /**
+   * Copies {@code table} as the open REPEATABLE READ transaction of {@code connection} sees it.
+   * After a failure, {@link #unlockTable} makes the transaction usable again.
+   */
   void copyTable(SqlConnection connection, TableSchema table, Consumer<String> progressListener)
       throws SQLException, InterruptedException {
+    connection.execute("SAVEPOINT copy");
+    CopyLocks.markCopy(connection, context.database());
     lockTable(connection, table);
     RowMapper mapper = new RowMapper(context.createMapperContext(), table, table.listColumnNames());
     var progress =
@@ -54,7 +59,7 @@ final class RowCopier implements ChangeSink {
       CopyOut copy = startCopy(connection, table, table.listColumnNames(), order);
       for (byte[] line = copy.readFromCopy(); line != null; line = copy.readFromCopy()) {
         progress.countRow();
-        Tuple row = Tuple.parseCopyLine(line);
+        Tuple row = Tuple.parseCopyLine(connection.getRowEncoding().toUtf8(line));
         String key = mapper.findNewKey(row);
         if (key != null && !mayShareKeys) {
           addIfDifferent(mapper.createPut(key, row, null), stored, presentKeyIds);
@@ -74,12 +79,17 @@ final class RowCopier implements ChangeSink {
           }
         }
       }
+      unlockTable(connection);
       if (rows != null) {
         addIfDifferent(rows.toChange(), stored, presentKeyIds);
       }
       deleteKeys(stored, new KeyTemplate(table.mapping().key()), presentKeyIds);
     }
     progress.reportCompletion();
+  }
+
+  static void unlockTable(SqlConnection connection) throws SQLException {
+    connection.execute("ROLLBACK TO copy");
   }
 
   /** Deletes the keys of {@code template} other than {@code keptKeyIds}. */
@@ -133,7 +143,7 @@ final class RowCopier implements ChangeSink {
                     table.formatColumns(columns, ""),
                     formatSource(table),
                     order,
-                    connection.getRowEncoding()));
+                    connection.getRowEncoding().getName()));
   }
 
   /**

@@ -213,10 +213,8 @@ final class RowMapper {
     output.writeByte(':');
     if (text == null) {
       JsonFormat.writeAscii("null", output);
-    } else if (column.isArray()) {
-      column.format().writeArray(text, output);
     } else {
-      column.format().writeValue(text, output);
+      column.format().writeColumn(text, column.delimiters(), output);
     }
   }
 

@@ -16,6 +16,9 @@ final class SessionLoop {
   /** A session that lasted this long resets the backoff. */
   private static final long STABLE_SESSION_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** A slot without the cluster's ID costs a later snapshot. */
+  private static final long CLUSTER_ID_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final SourceContext context;
   private final Thread thread;
   private volatile @Nullable SourceSession session;
@@ -64,6 +67,10 @@ final class SessionLoop {
         previousThread.join();
       }
       context.status().setState(SourceStatus.State.CONNECTING, "this replica leads");
+      long deadlineNanos = System.nanoTime() + CLUSTER_ID_TIMEOUT_NANOS;
+      while (context.clusterId().getAsLong() == 0 && System.nanoTime() < deadlineNanos) {
+        Thread.sleep(MIN_BACKOFF_MILLIS);
+      }
       String snapshotReason = null;
       long backoffMillis = MIN_BACKOFF_MILLIS;
       while (!isCancelled()) {
@@ -115,14 +122,8 @@ final class SessionLoop {
     return null;
   }
 
-  /**
-   * Waits while the cluster has no ID, or the shard is starting or rolled back, which the origin
-   * reports itself.
-   */
+  /** Waits while the shard is starting or rolled back, which the origin reports itself. */
   private ShardWriter awaitWriter() throws InterruptedException {
-    while (context.clusterId().getAsLong() == 0) {
-      Thread.sleep(MIN_BACKOFF_MILLIS);
-    }
     while (true) {
       ShardWriter writer = new ShardWriter(context.leader(), this::isCancelled);
       try {

@@ -164,19 +164,22 @@ final class ShardWriter {
         .filter(entry -> template.matches(entry.getKey()));
   }
 
+  boolean hasReached(Version dependency) {
+    return dependency.tick() <= leader.clockTick().getAsLong();
+  }
+
   /**
    * Blocks until this shard's clock has reached {@code dependency}.
    *
-   * @return false if its shard proves that it never issued that version
+   * @return false if its shard never issued that version, or does not answer
    */
   boolean confirmDependency(Version dependency) throws InterruptedException {
-    if (dependency.tick() <= leader.clockTick().getAsLong()) {
-      return true;
-    }
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     Consumer<WriteResult.@Nullable Cause> callback =
         cause -> {
-          if (cause == null || cause == WriteResult.Cause.UNKNOWN_DEPENDENCY) {
+          if (cause == null
+              || cause == WriteResult.Cause.UNKNOWN_DEPENDENCY
+              || cause == WriteResult.Cause.UNCONFIRMED_DEPENDENCY) {
             result.complete(cause == null);
           } else {
             result.completeExceptionally(

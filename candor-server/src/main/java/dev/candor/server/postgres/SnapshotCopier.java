@@ -45,7 +45,6 @@ record SnapshotCopier(SourceContext context, ShardWriter writer) {
     }
     Map<String, TableSignature> signatures = new HashMap<>();
     for (TableSchema table : tables) {
-      connection.execute("SAVEPOINT copy");
       try {
         copier.copyTable(
             connection,
@@ -54,7 +53,7 @@ record SnapshotCopier(SourceContext context, ShardWriter writer) {
         signatures.put(table.mapping().key().toString(), context.createSignature(table));
         completePatterns.add(table.mapping().key());
       } catch (SQLException | SourceException.CopyRequired _) {
-        connection.execute("ROLLBACK TO copy");
+        RowCopier.unlockTable(connection);
       }
     }
     for (PathPattern pattern : completePatterns) {

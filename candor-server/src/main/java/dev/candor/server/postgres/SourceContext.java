@@ -10,6 +10,7 @@ import java.util.function.LongSupplier;
  *
  * @param clock the node's lease clock, in nanoseconds
  * @param clusterId returns 0 until the cluster has an ID
+ * @param historyId returns the ID that the shard's replicas share
  */
 record SourceContext(
     NodeConfig node,
@@ -18,6 +19,7 @@ record SourceContext(
     PrimaryWatcher primaries,
     LongSupplier clock,
     LongSupplier clusterId,
+    LongSupplier historyId,
     ShardLeader leader,
     FenceAuthority authority,
     StreamedPartitions partitions,

@@ -51,14 +51,16 @@ final class SourceSession {
   void followDatabase(@Nullable String snapshotReason) throws SQLException, InterruptedException {
     Database database = context.database();
     context.primaries().selectPrimary(stored == null ? 0 : stored.source().timeline());
-    long clusterId = context.clusterId().getAsLong();
     try (SqlConnection control = addConnection(database.openConnection())) {
-      ReplicationSlot slot = new ReplicationSlot(control, database, clusterId);
+      ReplicationSlot slot =
+          new ReplicationSlot(
+              control, database, context.clusterId().getAsLong(), context.historyId().getAsLong());
       Publication publication = new Publication(control, database);
       prepareDatabase(publication, slot);
       try (SqlConnection replication = addConnection(database.openReplicationConnection())) {
         Checkpoint.Source source = identifySource(replication, publication.queryOid());
-        String reason = snapshotReason != null ? snapshotReason : findSnapshotReason(source);
+        String reason =
+            snapshotReason != null ? snapshotReason : findSnapshotReason(source, control);
         Checkpoint start;
         long startLsn;
         if (reason == null) {
@@ -68,15 +70,23 @@ final class SourceSession {
           context.status().recordSnapshot(reason);
           context.partitions().clear();
           List<TableSchema> tables = publishTables(publication);
-          ReplicationSlotInfo created = slot.recreateSlot(replication);
-          start = takeSnapshot(Objects.requireNonNull(created.getSnapshotName()), tables, source);
-          startLsn = created.getConsistentPoint().asLong();
+          var watchdog =
+              new SnapshotWatchdog(context, control, source.timeline(), this::abortSession);
+          try {
+            ReplicationSlotInfo created = slot.recreateSlot(replication);
+            start = takeSnapshot(Objects.requireNonNull(created.getSnapshotName()), tables, source);
+            startLsn = created.getConsistentPoint().asLong();
+          } finally {
+            watchdog.stopThread();
+          }
         }
         try (SqlConnection fenceConnection = addConnection(database.openConnection())) {
           PGReplicationStream stream = slot.openStream(replication, startLsn);
           if (reason != null) {
             slot.requirePosition(startLsn);
           }
+          slot.recordOwner();
+          context.primaries().setFollowedSlot(slot.getName(), source.timeline());
           int senderPid = replication.getDriverApi().getBackendPID();
           String prefix = "candor.fence." + UUID.randomUUID();
           followStream(
@@ -109,6 +119,8 @@ final class SourceSession {
     } catch (SQLException | SourceException e) {
       throwIfAborted();
       throw e;
+    } finally {
+      context.primaries().clearFollowedSlot();
     }
   }
 
@@ -134,9 +146,7 @@ final class SourceSession {
       throw new SourceException(
           "this replica cannot prove its quorum, so it leaves the slot to its successor");
     }
-    if (stored == null) {
-      slot.requireNoOtherCluster();
-    }
+    slot.requireNoOtherCluster(stored == null);
     slot.terminateHolder();
     FenceWriter.terminateAbandoned(publication.connection(), slot.getName());
     slot.dropIfUnpublished();
@@ -145,7 +155,7 @@ final class SourceSession {
     }
     publication.prepareOptions();
     if (stored == null || !context.listKeyPatterns().containsAll(stored.keyPatterns())) {
-      publication.removeUnmapped(check.getTables());
+      publication.removeUnmapped(context.listTables());
     }
   }
 
@@ -173,11 +183,15 @@ final class SourceSession {
         .getFirst();
   }
 
-  private @Nullable String findSnapshotReason(Checkpoint.Source source) {
+  private @Nullable String findSnapshotReason(Checkpoint.Source source, SqlConnection connection)
+      throws SQLException {
     if (stored == null || stored.transaction() == null) {
       return "the store has no WAL position";
     } else if (!stored.source().equals(source)) {
       return "the source changed from " + stored.source() + " to " + source;
+    } else if (connection.queryBoolean(
+        "SELECT pg_current_wal_lsn() - '0/0' <= ?", stored.transaction().commitLsn())) {
+      return "the database was restored: its WAL ends before the stored transaction";
     }
     return context.listKeyPatterns().containsAll(stored.keyPatterns())
         ? null
@@ -223,7 +237,9 @@ final class SourceSession {
     context.status().setStreaming();
     Thread fenceThread =
         Thread.ofPlatform().name("postgres-fence").daemon().start(() -> writeFences(fences));
-    try (var reader = new WalReader(stream, control, context.node().origin().dataDir());
+    try (var reader =
+            new WalReader(
+                stream, control, control.getRowEncoding(), context.node().origin().dataDir());
         var follower = new WalFollower(context, writer, reader, control, fences)) {
       follower.followStream(
           start.withMapping(context.listKeyPatterns(), context.computeMappingFingerprint()));

@@ -18,9 +18,12 @@ final class SqlConnection implements AutoCloseable {
   }
 
   private final Connection connection;
+  private final RowEncoding rowEncoding;
 
   SqlConnection(Connection connection) {
     this.connection = connection;
+    rowEncoding =
+        RowEncoding.forServer(String.valueOf(getDriverApi().getParameterStatus("server_encoding")));
   }
 
   void execute(String sql) throws SQLException {
@@ -63,14 +66,8 @@ final class SqlConnection implements AutoCloseable {
     return connection.getMetaData().getDatabaseMajorVersion();
   }
 
-  /**
-   * Returns the encoding in which to request rows. A SQL_ASCII database accepts any bytes, and
-   * would fail the whole stream on one value that is not UTF-8.
-   */
-  String getRowEncoding() {
-    return "SQL_ASCII".equals(getDriverApi().getParameterStatus("server_encoding"))
-        ? "SQL_ASCII"
-        : "UTF8";
+  RowEncoding getRowEncoding() {
+    return rowEncoding;
   }
 
   PGConnection getDriverApi() {

@@ -109,14 +109,15 @@ final class TableCopy {
   private void copyTable() throws SQLException, InterruptedException {
     try (SqlConnection opened = context.database().openConnection()) {
       connection = opened;
-      TableSchema table =
-          TableCheck.publishTable(new Publication(opened, context.database()), mapping);
+      var publication = new Publication(opened, context.database());
+      removeRenamedTables(publication);
+      TableSchema table = TableCheck.publishTable(publication, mapping);
       if (!context.partitions().includesTable(opened, table)) {
         unstreamedTable = table;
         return;
       }
       awaitWriters(opened, table);
-      ChangeBacklog changes = new ChangeBacklog(context, table);
+      ChangeBacklog changes = new ChangeBacklog(context, table, opened.getRowEncoding());
       backlog = changes;
       opened.beginSnapshot();
       changes.setSnapshot(XidSnapshot.parse(opened.queryText("SELECT pg_current_snapshot()")));
@@ -130,6 +131,15 @@ final class TableCopy {
       }
       copier.flushChanges();
       writer.awaitSealed();
+    }
+  }
+
+  /** The mapped name may have passed to another table. The copy does not depend on this. */
+  private void removeRenamedTables(Publication publication) {
+    try {
+      publication.removeUnmapped(context.listTables());
+    } catch (SQLException e) {
+      LOGGER.warn("Cannot remove an unmapped table from the publication: {}", e.getMessage());
     }
   }
 

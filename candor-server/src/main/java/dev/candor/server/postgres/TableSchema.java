@@ -25,9 +25,10 @@ record TableSchema(
     String publicationState) {
 
   /**
-   * A column. If {@code isArray}, {@code format} applies to the elements.
+   * A column. In an array, {@code format} applies to the elements.
    *
    * @param xmin the transaction that last altered it
+   * @param delimiters see {@link JsonFormat#writeColumn}
    * @param userTypeOid its underlying type, or 0 if that is built in
    */
   record Column(
@@ -37,7 +38,7 @@ record TableSchema(
       long xmin,
       long typeOid,
       JsonFormat format,
-      boolean isArray,
+      String delimiters,
       long userTypeOid) {}
 
   /**

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * withheld while it is stored in parts, so no reader sees a part of it either.
  */
 final class TransactionBuffer implements ChangeSink {
+  private static final int MAX_TRUNCATED_KEY_COUNT = 100_000;
+
   private final SourceContext context;
   private final ShardWriter writer;
   private final MisplacedRows misplacedRows;
@@ -148,23 +150,43 @@ final class TransactionBuffer implements ChangeSink {
     misplacedRows.recordRow(table, key, isPresent);
   }
 
-  /** Deletes every key of {@code template}, because TRUNCATE names no rows. */
-  void deleteKeys(KeyTemplate template) throws InterruptedException {
+  /**
+   * Deletes every key of {@code template}, because TRUNCATE names no rows.
+   *
+   * @return false, without a change, if that would delay the fences of the other tables
+   */
+  boolean deleteKeys(KeyTemplate template) throws InterruptedException {
+    List<String> keys;
+    try (StoreSnapshot view = writer.openSnapshot()) {
+      keys =
+          ShardWriter.streamKeyIds(view, template)
+              .map(Map.Entry::getKey)
+              .limit(MAX_TRUNCATED_KEY_COUNT + 1)
+              .toList();
+    }
+    if (keys.size() > MAX_TRUNCATED_KEY_COUNT) {
+      return false;
+    }
     changes.keySet().removeIf(template::matches);
     byteCount = changes.values().stream().mapToLong(Change::estimateBytes).sum();
-    try (StoreSnapshot view = writer.openSnapshot()) {
-      ShardWriter.scanKeys(view, template, (key, _) -> addChange(Change.createDelete(key)));
+    for (String key : keys) {
+      addChange(Change.createDelete(key));
     }
+    return true;
   }
 
-  /** Reports each invalid version, and returns false if there is one. */
-  boolean addDependencies(String versions) throws InterruptedException {
+  /**
+   * Reports each invalid version, and returns false if there is one.
+   *
+   * @param isOrdered whether this transaction follows every shard already, so none need be asked
+   */
+  boolean addDependencies(String versions, boolean isOrdered) throws InterruptedException {
     boolean isValid = true;
     for (String element : versions.split(",", -1)) {
       try {
         for (Version version :
             VersionVector.parse(element, context.node().shards().size()).versions()) {
-          isValid &= addDependency(version);
+          isValid &= addDependency(version, isValid && !isOrdered);
         }
       } catch (IllegalArgumentException e) {
         context.status().recordError(DataError.INVALID_DEPENDENCY, String.valueOf(e.getMessage()));
@@ -223,11 +245,11 @@ final class TransactionBuffer implements ChangeSink {
         : WithheldKeys.createWithholding(pattern, reason);
   }
 
-  private boolean addDependency(Version version) throws InterruptedException {
+  private boolean addDependency(Version version, boolean mayWait) throws InterruptedException {
     if (version.shard() == context.node().origin().shard()) {
       return true; // A version follows every earlier version of its own shard.
     }
-    if (writer.confirmDependency(version)) {
+    if (writer.hasReached(version) || (mayWait && writer.confirmDependency(version))) {
       dependencies = dependencies.merge(VersionVector.of(version));
       return true;
     }
@@ -235,7 +257,7 @@ final class TransactionBuffer implements ChangeSink {
         .status()
         .recordError(
             DataError.INVALID_DEPENDENCY,
-            "version " + version + " names a tick that its shard has not reached");
+            "version " + version + " names a tick that its shard has not reached or confirmed");
     return false;
   }
 

@@ -12,15 +12,17 @@ import org.jspecify.annotations.Nullable;
 /** Parses {@link WalMessage}s. */
 final class WalDecoder {
   private final ByteBuffer input;
+  private final RowEncoding encoding;
 
-  private WalDecoder(ByteBuffer input) {
+  private WalDecoder(ByteBuffer input, RowEncoding encoding) {
+    this.encoding = encoding;
     this.input = input;
   }
 
   /** Throws {@link SourceException} if {@code input} is malformed. */
-  static WalMessage decodeMessage(ByteBuffer input) {
+  static WalMessage decodeMessage(ByteBuffer input, RowEncoding encoding) {
     try {
-      return new WalDecoder(input).readMessage();
+      return new WalDecoder(input, encoding).readMessage();
     } catch (BufferUnderflowException _) {
       throw new SourceException("a pgoutput message of " + input.limit() + " bytes is truncated");
     }
@@ -143,7 +145,7 @@ final class WalDecoder {
     }
     byte[] bytes = new byte[length];
     input.get(bytes);
-    return bytes;
+    return encoding.toUtf8(bytes);
   }
 
   private String readString() {
@@ -151,6 +153,6 @@ final class WalDecoder {
     for (byte octet = input.get(); octet != 0; octet = input.get()) {
       text.write(octet);
     }
-    return text.toString(StandardCharsets.UTF_8);
+    return new String(encoding.toUtf8(text.toByteArray()), StandardCharsets.UTF_8);
   }
 }

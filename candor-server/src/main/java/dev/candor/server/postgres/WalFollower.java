@@ -177,7 +177,10 @@ final class WalFollower implements AutoCloseable {
           }
         }
         case WalMessage.Logical logical when logical.prefix().equals(DEPENDENCY_PREFIX) ->
-            hasUnknownDependency |= !transaction.addDependencies(logical.content());
+            hasUnknownDependency |=
+                !transaction.addDependencies(
+                    logical.content(),
+                    hasUnknownDependency || Objects.equals(orderedXids, visibleXids));
         case WalMessage.Logical logical when logical.prefix().equals(misplacedRows.getPrefix()) ->
             misplacedRows.applyMessage(logical.content(), tables, transaction);
         case WalMessage.Logical logical when logical.prefix().equals(fences.prefix()) -> {

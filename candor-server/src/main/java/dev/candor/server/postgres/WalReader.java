@@ -29,6 +29,7 @@ final class WalReader implements AutoCloseable {
 
   private final PGReplicationStream stream;
   private final SqlConnection connection;
+  private final RowEncoding encoding;
   private final Path spoolDirectory;
   private final Map<Integer, TransactionSpool> spoolsByXid = new HashMap<>();
 
@@ -47,7 +48,12 @@ final class WalReader implements AutoCloseable {
   private long replayedBytes;
   private long descriptionCount;
 
-  WalReader(PGReplicationStream stream, SqlConnection connection, Path spoolDirectory) {
+  WalReader(
+      PGReplicationStream stream,
+      SqlConnection connection,
+      RowEncoding encoding,
+      Path spoolDirectory) {
+    this.encoding = encoding;
     this.connection = connection;
     this.stream = stream;
     this.spoolDirectory = spoolDirectory;
@@ -90,7 +96,7 @@ final class WalReader implements AutoCloseable {
 
   private WalMessage readLive() throws SQLException, IOException {
     while (true) {
-      WalMessage message = WalDecoder.decodeMessage(readBuffer());
+      WalMessage message = WalDecoder.decodeMessage(readBuffer(), encoding);
       switch (message) {
         case WalMessage.StreamStart(int xid) -> spoolBlock(xid);
         case WalMessage.StreamAbort(int xid, int abortedXid) -> {
@@ -132,7 +138,7 @@ final class WalReader implements AutoCloseable {
       }
       spool.appendMessage(WalDecoder.removeXid(buffer, xid), buffer);
       if (WalDecoder.isRelation(buffer)) {
-        var relation = (WalMessage.Relation) WalDecoder.decodeMessage(buffer);
+        var relation = (WalMessage.Relation) WalDecoder.decodeMessage(buffer, encoding);
         spooledDescriptionsByXid
             .computeIfAbsent(xid, _ -> new HashMap<>())
             .put(relation.oid(), new Description(relation, descriptionCount++));
@@ -158,7 +164,7 @@ final class WalReader implements AutoCloseable {
         replayedBytes = 0;
         stream.forceUpdateStatus();
       }
-      WalMessage message = WalDecoder.decodeMessage(buffer);
+      WalMessage message = WalDecoder.decodeMessage(buffer, encoding);
       if (message instanceof WalMessage.Relation relation) {
         replayedRelationsByOid.put(relation.oid(), relation);
       }

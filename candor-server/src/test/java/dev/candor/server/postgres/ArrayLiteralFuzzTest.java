@@ -21,7 +21,7 @@ class ArrayLiteralFuzzTest {
             .map(ArrayLiteralFuzzTest::formatElement)
             .collect(Collectors.joining(",", "{", "}"));
     WireWriter output = new WireWriter();
-    JsonFormat.STRING.writeArray(literal.getBytes(StandardCharsets.UTF_8), output);
+    JsonFormat.STRING.writeColumn(literal.getBytes(StandardCharsets.UTF_8), ",", output);
     String json = new String(output.toByteArray(), StandardCharsets.UTF_8);
     assertThat(JSON.readValue(json, String[].class)).containsExactlyElementsOf(elements);
   }

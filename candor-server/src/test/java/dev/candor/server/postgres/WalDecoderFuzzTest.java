@@ -25,7 +25,8 @@ class WalDecoderFuzzTest {
     try {
       assertThat(
               WalDecoder.decodeMessage(
-                  ByteBuffer.wrap(Objects.requireNonNullElse(input, new byte[0]))))
+                  ByteBuffer.wrap(Objects.requireNonNullElse(input, new byte[0])),
+                  RowEncoding.UTF8))
           .isNotNull();
     } catch (SourceException e) {
       assertThat(e).hasMessageContaining("pgoutput");

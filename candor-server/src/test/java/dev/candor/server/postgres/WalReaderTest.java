@@ -55,7 +55,7 @@ class WalReaderTest {
                 new Class<?>[] {PGReplicationStream.class},
                 (_, _, _) -> messages.remove().flip());
     List<String> names = new ArrayList<>();
-    try (var reader = new WalReader(stream, null, directory)) {
+    try (var reader = new WalReader(stream, null, RowEncoding.UTF8, directory)) {
       while (!messages.isEmpty()) {
         if (reader.readMessage() instanceof WalMessage.RowChange) {
           names.add(reader.getRelation(OID).columns().getFirst().name());

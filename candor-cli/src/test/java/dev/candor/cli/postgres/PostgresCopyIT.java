@@ -1,0 +1,130 @@
+package dev.candor.cli.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.awaitility.Awaitility.await;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Unusual values in a WIN1252 database, and the origin's effects on the application's own SQL. */
+class PostgresCopyIT {
+  private static final List<String> TABLES =
+      List.of("large", "encoded", "locked", "renamed", "rekeyed");
+
+  private static PostgresServer server;
+  private static TestDatabase database;
+  private static PostgresCluster cluster;
+
+  @BeforeAll
+  static void startCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
+      throws Exception {
+    server = new PostgresServer();
+    new TestDatabase(server, "postgres")
+        .execute("CREATE DATABASE shard0 ENCODING WIN1252 TEMPLATE template0");
+    database = new TestDatabase(server, "shard0");
+    for (String table : TABLES) {
+      database.execute(
+          (PostgresCluster.ITEM_SCHEMA + "INSERT INTO items VALUES (1, 'first')")
+              .replace("items", table));
+    }
+    String settings =
+        TABLES.stream()
+            .map(table -> "{table: %1$s, key: '/%1$s/{id}'}".formatted(table))
+            .collect(Collectors.joining(", ", "  tables: [", "]"));
+    cluster =
+        PostgresCluster.start(
+            PostgresCluster.writeConfig(directory, List.of(database), "postgres", settings), 1, 1);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+    server.close();
+  }
+
+  @Test
+  void valueLargerThanTheHeapRefusesOnlyItsKey() throws Exception {
+    assertOnlyOneKeyIsRefused("large", "repeat(E'xxxxxxxxx\\\\', 27000000)", "exceeds");
+  }
+
+  @Test
+  void byteWithoutAUtf8FormRefusesOnlyItsKey() throws Exception {
+    assertOnlyOneKeyIsRefused("encoded", "E'\\x9d'", "not UTF-8");
+  }
+
+  /** The connection is in the state that the copy of a paused leader leaves. */
+  @Test
+  void copyThatBlocksAMigrationIsEnded() throws Exception {
+    try (Connection copy = database.openConnection()) {
+      TestDatabase.execute(
+          copy, "SET application_name = '" + queryCopyName() + "'; BEGIN; SELECT FROM locked");
+      assertThatCode(
+              () -> database.execute("SET lock_timeout = '20s'; ALTER TABLE locked DROP value"))
+          .doesNotThrowAnyException();
+    }
+    cluster.assertFresh("/locked/1", "{\"id\":1,\"added\":null}");
+  }
+
+  @Test
+  void tableThatLosesTheMappedNameIsUnpublished() throws Exception {
+    database.execute(
+        "ALTER TABLE renamed RENAME TO archived; CREATE TABLE renamed (id int PRIMARY KEY); INSERT INTO renamed VALUES (2)");
+    cluster.assertFresh("/renamed/2", "{\"id\":2}");
+    assertThatCode(
+            () ->
+                database.execute(
+                    "ALTER TABLE archived DROP CONSTRAINT renamed_pkey; UPDATE archived SET id = 2"))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "PostgreSQL rejects an UPDATE of a published table without a replica identity",
+      withExceptions = AssertionError.class)
+  void migrationCanUpdateRowsBetweenTwoPrimaryKeys() {
+    assertThatCode(
+            () ->
+                database.execute(
+                    "ALTER TABLE rekeyed DROP CONSTRAINT rekeyed_pkey; UPDATE rekeyed SET id = 2; ALTER TABLE rekeyed ADD PRIMARY KEY (id)"))
+        .doesNotThrowAnyException();
+  }
+
+  /** Starts a copy that waits for a lock, and returns its {@code application_name}. */
+  private static String queryCopyName() throws SQLException {
+    try (Connection holder = database.openConnection()) {
+      cluster.nodes().getControl().pauseNode("origin-0");
+      database.execute("ALTER TABLE locked ADD added int");
+      TestDatabase.execute(holder, "BEGIN; LOCK locked");
+      cluster.nodes().getControl().resumeNode("origin-0");
+      return await()
+          .atMost(PostgresCluster.TIMEOUT)
+          .until(
+              () ->
+                  database.queryText(
+                      "SELECT application_name FROM pg_stat_activity WHERE wait_event = 'relation'"),
+              name -> name != null);
+    }
+  }
+
+  /** Checks the stream, and then a copy. */
+  private static void assertOnlyOneKeyIsRefused(String table, String value, String expectedReason)
+      throws SQLException {
+    database.execute("INSERT INTO " + table + " VALUES (2, " + value + "), (3, '€é')");
+    cluster.assertFresh("/" + table + "/3", PostgresCluster.formatItem(3, "€é"));
+    assertThat(cluster.readKey("/" + table + "/2").body()).contains("row_withheld", expectedReason);
+    database.execute("ALTER TABLE " + table + " RENAME value TO ä");
+    cluster.assertFresh("/" + table + "/3", "{\"id\":3,\"ä\":\"€é\"}");
+    assertThat(cluster.readKey("/" + table + "/2").body()).contains("row_withheld", expectedReason);
+    assertThat(cluster.getCounter("snapshots")).isOne();
+  }
+}

@@ -1,0 +1,45 @@
+package dev.candor.server.postgres;
+
+import java.sql.SQLException;
+import java.util.function.Consumer;
+
+/**
+ * Does during a snapshot what the fences do later: notices a lost or replaced primary, and keeps
+ * copies from blocking the application.
+ */
+final class SnapshotWatchdog {
+  private final Thread thread;
+
+  /** {@code connection} must have no open transaction until {@link #stopThread} has returned. */
+  SnapshotWatchdog(
+      SourceContext context,
+      SqlConnection connection,
+      long timeline,
+      Consumer<SourceException> failureListener) {
+    thread =
+        Thread.ofPlatform()
+            .name("postgres-watchdog")
+            .daemon()
+            .start(
+                () -> {
+                  try {
+                    while (true) {
+                      Thread.sleep(CopyLocks.POLL_INTERVAL);
+                      context.primaries().requireLatest(timeline);
+                      CopyLocks.cancelBlockers(connection, context.database());
+                    }
+                  } catch (SQLException | SourceException e) {
+                    failureListener.accept(
+                        new SourceException(
+                            "the snapshot failed: " + SourceSession.describeFailure(e)));
+                  } catch (InterruptedException _) {
+                    Thread.currentThread().interrupt();
+                  }
+                });
+  }
+
+  void stopThread() throws InterruptedException {
+    thread.interrupt();
+    thread.join();
+  }
+}
