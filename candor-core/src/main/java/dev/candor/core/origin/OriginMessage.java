@@ -113,8 +113,46 @@ public sealed interface OriginMessage extends Message {
     }
   }
 
+  /**
+   * Asks for the result of a write with {@code key} that the receiver's shard took before it stored
+   * the placement rules with {@code fingerprint}. Only a serving leader answers.
+   */
+  record RepeatQuery(long queryId, long fingerprint, IdempotencyKey key) implements OriginMessage {
+    @Override
+    public void encode(WireWriter writer) {
+      writer.writeVarLong(8);
+      writer.writeLong(queryId);
+      writer.writeLong(fingerprint);
+      writer.writeLong(key.firstHash());
+      writer.writeLong(key.secondHash());
+      writer.writeInt(key.fingerprint());
+    }
+  }
+
+  /** Answers a {@link RepeatQuery}. {@code tick} and {@code index} are 0 unless it was written. */
+  record RepeatAnswer(long queryId, int shard, Kind kind, long tick, int index)
+      implements OriginMessage {
+    /** The result of the first write with the idempotency key. */
+    public enum Kind {
+      NONE,
+      WRITTEN,
+      PRECONDITION_FAILED,
+      OTHER_CONTENT
+    }
+
+    @Override
+    public void encode(WireWriter writer) {
+      writer.writeVarLong(9);
+      writer.writeLong(queryId);
+      writer.writeVarLong(shard);
+      writer.writeEnum(kind);
+      writer.writeVarLong(tick);
+      writer.writeVarLong(index);
+    }
+  }
+
   static OriginMessage decode(WireReader reader) {
-    return switch (reader.readVarInt(7)) {
+    return switch (reader.readVarInt(9)) {
       case 0 -> new TickQuery(reader.readSignedVarLong());
       case 1 ->
           new TickReport(
@@ -134,6 +172,18 @@ public sealed interface OriginMessage extends Message {
       case 6 ->
           new ChainReport(
               Topology.decodeShard(reader), EpochChain.decode(reader), reader.readVarLong());
+      case 8 ->
+          new RepeatQuery(
+              reader.readLong(),
+              reader.readLong(),
+              new IdempotencyKey(reader.readLong(), reader.readLong(), reader.readInt()));
+      case 9 ->
+          new RepeatAnswer(
+              reader.readLong(),
+              Topology.decodeShard(reader),
+              reader.readEnum(RepeatAnswer.Kind.values()),
+              reader.readVarLong(),
+              reader.readVarInt(Integer.MAX_VALUE));
       default -> new MappingReport(reader.readLong());
     };
   }
