@@ -10,4 +10,4 @@
 
 **Tests.** `PartialPathTest`.
 
-**Cost.** About 7 bytes in a probe and a digest, and 1 or 2 more in a digest for each shard. Isolated edges can give an origin 256 subscribers.
+**Cost.** About 5 bytes in a probe and a digest, and 1 or 2 more in a digest for each shard. Isolated edges can give an origin 256 subscribers.

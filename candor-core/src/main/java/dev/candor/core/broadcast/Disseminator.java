@@ -177,7 +177,7 @@ public final class Disseminator implements StateMachine {
                             RepairMessage.Digest.computeAgeMillis(
                                 sink.getStampNanos(shard), nowNanos))
                     .toList(),
-                probe.sentNanos(),
+                probe.sentMillis(),
                 stripe.selector.getSourceRank(),
                 referrals,
                 stripe.listImpairedShards(nowNanos)));

@@ -77,7 +77,7 @@ public final class Publisher implements StateMachine {
                 shard,
                 List.of(feed.log.getHeadTick()),
                 List.of(RepairMessage.Digest.computeAgeMillis(stampNanos, nowNanos)),
-                probe.sentNanos(),
+                probe.sentMillis(),
                 0,
                 List.of(),
                 List.of()));

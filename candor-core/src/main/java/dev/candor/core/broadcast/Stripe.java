@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -260,7 +261,8 @@ final class Stripe {
     Forwarder forwarder = getDetour(shard).forwarder;
     boolean isNeeded = isGateway() && selector.hasLongGap(shard, nowNanos);
     forwarder.selectNext(isNeeded ? contacts.listResponsive(nowNanos) : List.of(), nowNanos);
-    if (forwarder.getAddress() != null) {
+    // Until the stream arrives, there is no forwarding to end.
+    if (forwarder.getAddress() != null && !isNeeded) {
       probeShard(shard, nowNanos);
     }
   }
@@ -340,7 +342,9 @@ final class Stripe {
     context
         .network()
         .send(
-            destination, new RepairMessage.Probe(lane, index, context.getStripeCount(), nowNanos));
+            destination,
+            new RepairMessage.Probe(
+                lane, index, context.getStripeCount(), TimeUnit.NANOSECONDS.toMillis(nowNanos)));
   }
 
   List<Integer> listImpairedShards(long nowNanos) {

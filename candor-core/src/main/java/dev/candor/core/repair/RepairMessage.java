@@ -16,7 +16,7 @@ import java.util.concurrent.TimeUnit;
 /** The messages with which an edge finds a node that is ahead of it. */
 public sealed interface RepairMessage extends Message {
   /** Asks for the digest of the shards {@code stripe + n * stripeCount}. */
-  record Probe(Lane lane, int stripe, int stripeCount, long sentNanos) implements RepairMessage {
+  record Probe(Lane lane, int stripe, int stripeCount, long sentMillis) implements RepairMessage {
     private static final int TYPE = 1;
 
     public Probe {
@@ -32,7 +32,7 @@ public sealed interface RepairMessage extends Message {
       writer.writeEnum(lane);
       writer.writeVarLong(stripe);
       writer.writeVarLong(stripeCount);
-      writer.writeSignedVarLong(sentNanos);
+      writer.writeSignedVarLong(sentMillis);
     }
   }
 
@@ -42,7 +42,7 @@ public sealed interface RepairMessage extends Message {
    * @param ticks the sender's received tick for each probed shard; 0 where its lease has lapsed. An
    *     origin sends one tick, with its shard as {@code stripe}
    * @param leaseAgesMillis the age of the sender's stamp for each of {@code ticks}
-   * @param echoNanos the probe's {@code sentNanos}
+   * @param echoMillis the probe's {@code sentMillis}
    * @param sourceRank the rank of the edge at which the sender's stream enters the region
    * @param referrals edges outside the prober's region, through which it could receive the stripe
    * @param impairedShards the shards whose direct stream does not reach the sender's gateway
@@ -52,7 +52,7 @@ public sealed interface RepairMessage extends Message {
       int stripe,
       List<Long> ticks,
       List<Integer> leaseAgesMillis,
-      long echoNanos,
+      long echoMillis,
       int sourceRank,
       List<Address> referrals,
       List<Integer> impairedShards)
@@ -79,7 +79,7 @@ public sealed interface RepairMessage extends Message {
     public long estimateStampNanos(int index) {
       return ticks.get(index) == 0
           ? Stamps.NONE
-          : echoNanos - TimeUnit.MILLISECONDS.toNanos(leaseAgesMillis.get(index));
+          : TimeUnit.MILLISECONDS.toNanos(echoMillis - leaseAgesMillis.get(index));
     }
 
     @Override
@@ -89,7 +89,7 @@ public sealed interface RepairMessage extends Message {
       writer.writeVarLong(stripe);
       writer.writeList(ticks, (tick, out) -> out.writeVarLong(tick));
       writer.writeList(leaseAgesMillis, (age, out) -> out.writeVarLong(age));
-      writer.writeSignedVarLong(echoNanos);
+      writer.writeSignedVarLong(echoMillis);
       writer.writeVarLong(sourceRank);
       writer.writeList(referrals, Address::encode);
       writer.writeList(impairedShards, (shard, out) -> out.writeVarLong(shard));

@@ -3,7 +3,9 @@ package dev.candor.simulator.startup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class StartupRunTest {
@@ -16,11 +18,21 @@ class StartupRunTest {
     options.handshakeMillis = 10;
     options.idleDelay = Duration.ofSeconds(1);
     options.killPercent = 20;
-    StartupReport report = new StartupRun(options, new SplittableRandom(1)).measureStartup();
-    // Each other region has two gateways.
-    assertThat(report.originConnections() - 2 * options.otherRegionCount)
-        .isLessThan(options.edgeCount / 2);
-    assertThat(report.removalMillis()).isLessThan(10_000);
-    assertThat(report.falseRemovalCount()).isZero();
+    List<StartupReport> reports =
+        IntStream.rangeClosed(1, 16)
+            .parallel()
+            .mapToObj(seed -> new StartupRun(options, new SplittableRandom(seed)).measureStartup())
+            .toList();
+    // Each other region has two gateways. One run's count varies from 22 to 40 with the seed, and
+    // with any message's size.
+    double connectionCount =
+        reports.stream().mapToInt(StartupReport::originConnections).average().orElseThrow();
+    assertThat(connectionCount - 2 * options.otherRegionCount).isLessThan(options.edgeCount / 2.0);
+    assertThat(reports)
+        .allSatisfy(
+            report -> {
+              assertThat(report.removalMillis()).isLessThan(10_000);
+              assertThat(report.falseRemovalCount()).isZero();
+            });
   }
 }
