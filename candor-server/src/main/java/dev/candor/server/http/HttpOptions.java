@@ -1,9 +1,11 @@
 package dev.candor.server.http;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import dev.candor.server.config.ConfigLoader;
 import dev.candor.server.config.HttpConfig;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.SslHandler;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -53,9 +55,18 @@ public record HttpOptions(
     int maxConnections =
         config.maxConnections() > 0
             ? config.maxConnections()
-            : (int) Math.min(65_536, heapBytes / CONNECTION_BUFFER_BYTES);
+            : computeConnectionLimit(
+                heapBytes,
+                ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+                    .getMaxFileDescriptorCount());
     return new HttpOptions(
         maxConnections, heapBytes / 8, config.clientTimeout(), config.idleTimeout(), null);
+  }
+
+  /** Leaves file descriptors for the store, the mesh and the admin port. */
+  static int computeConnectionLimit(long heapBytes, long maxFileCount) {
+    long spareFileCount = maxFileCount - Math.min(maxFileCount / 2, 8_192);
+    return (int) Math.min(Math.min(65_536, spareFileCount), heapBytes / CONNECTION_BUFFER_BYTES);
   }
 
   public HttpOptions withTls(Function<ByteBufAllocator, SslHandler> factory) {
