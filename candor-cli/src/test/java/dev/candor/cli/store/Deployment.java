@@ -143,6 +143,15 @@ public final class Deployment implements AutoCloseable {
             .PUT(HttpRequest.BodyPublishers.ofString(value)));
   }
 
+  HttpResponse<String> sendKeyedWrite(
+      int nodeIndex, String method, String path, String body, String idempotencyKey)
+      throws IOException, InterruptedException {
+    return send(
+        createRequest(nodeIndex, Ports.HTTP_OFFSET, path)
+            .header("Idempotency-Key", idempotencyKey)
+            .method(method, HttpRequest.BodyPublishers.ofString(body)));
+  }
+
   HttpResponse<String> getAdmin(int nodeIndex, String path)
       throws IOException, InterruptedException {
     return send(createRequest(nodeIndex, Ports.ADMIN_OFFSET, path));

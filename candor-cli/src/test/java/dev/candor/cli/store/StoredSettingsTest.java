@@ -13,19 +13,23 @@ import dev.candor.server.store.DataDirectory;
 import dev.candor.server.store.SingleCopyStore;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Origins restart with settings that give their stores another meaning. */
 class StoredSettingsTest {
   private static final String RULE =
       "\nroutes: [{path: /moved/**, access: public, placement: {shard: 0}}]";
-  private static final String MOVED_KEY = findKeyOfShard1("/moved/");
-  private static final String OTHER_KEY = findKeyOfShard1("/other/");
+  private static final String MOVED_KEY = findKey("/moved/", 1);
+  private static final String OTHER_KEY = findKey("/other/", 1);
+  private static final String SHARD_0_KEY = findKey("/other/", 0);
 
   @TempDir Path root;
   private Deployment nodes;
@@ -102,6 +106,56 @@ class StoredSettingsTest {
   }
 
   @Test
+  void repeatedDeleteOfAMovedKeyGetsItsFirstVersion() throws Exception {
+    var first = nodes.sendKeyedWrite(1, "DELETE", MOVED_KEY, "", "delete");
+    assertThat(first.statusCode()).isEqualTo(204);
+    restartOrigin(0, settings + RULE);
+    restartOrigin(1, settings + RULE);
+    waitUntilAsserted(() -> assertThat(postBatch("new", MOVED_KEY, OTHER_KEY)).isEqualTo(200));
+
+    var repeat = nodes.sendKeyedWrite(0, "DELETE", MOVED_KEY, "", "delete");
+    assertThat(repeat.headers().firstValue("Candor-Version"))
+        .isEqualTo(first.headers().firstValue("Candor-Version"));
+
+    nodes.stopNode(1);
+    restartOrigin(0, settings + RULE);
+    waitUntilAsserted(() -> assertThat(nodes.get(0, MOVED_KEY).body()).isEqualTo("new"));
+    assertThat(nodes.sendKeyedWrite(0, "DELETE", MOVED_KEY, "", "delete").body())
+        .contains("placement_changing");
+    assertThat(nodes.get(0, MOVED_KEY).body()).isEqualTo("new");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A shard compares only its own part of a batch, which the rule changes",
+      withExceptions = AssertionError.class)
+  void partialBatchIsCompletedAfterAPlacementChange() throws Exception {
+    nodes.stopNode(1);
+    int firstStatus = postBatch("1", SHARD_0_KEY, MOVED_KEY);
+    nodes.startOrigin(1, "shard-1", settings + RULE);
+    restartOrigin(0, settings + RULE);
+    waitUntilAsserted(
+        () ->
+            assertThat(nodes.sendKeyedWrite(0, "DELETE", MOVED_KEY, "", "delete").statusCode())
+                .isEqualTo(204));
+
+    assertThat(List.of(firstStatus, postBatch("1", SHARD_0_KEY, MOVED_KEY)))
+        .containsExactly(504, 200);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Each shard knows only the idempotency keys of its own writes",
+      withExceptions = AssertionError.class)
+  void idempotencyKeyOfAnotherShardsWriteIsRefused() throws Exception {
+    int firstStatus = nodes.sendKeyedWrite(1, "PUT", OTHER_KEY, "1", "put").statusCode();
+    waitUntilAsserted(() -> assertThat(nodes.get(0, SHARD_0_KEY).statusCode()).isEqualTo(404));
+    int secondStatus = nodes.sendKeyedWrite(0, "PUT", SHARD_0_KEY, "2", "put").statusCode();
+
+    assertThat(List.of(firstStatus, secondStatus)).containsExactly(204, 422);
+  }
+
+  @Test
   void storeFromBeforeAPlacementChangeServesOnlyOnceEveryShardHasItsRules() throws Exception {
     Path backup = root.resolve("backup.zip");
     nodes.saveBackup(1, backup);
@@ -139,15 +193,23 @@ class StoredSettingsTest {
         .hasMessageContaining("no 'postgres' settings");
   }
 
+  private int postBatch(String value, String... keys) throws IOException, InterruptedException {
+    String body =
+        Arrays.stream(keys)
+            .map(key -> "{\"key\": \"%s\", \"value\": \"%s\"}".formatted(key, value))
+            .collect(Collectors.joining("\n"));
+    return nodes.sendKeyedWrite(0, "POST", "/_candor/batch", body, "batch").statusCode();
+  }
+
   private void restartOrigin(int shard, String newSettings) throws IOException {
     nodes.stopNode(shard);
     nodes.startOrigin(shard, "shard-" + shard, newSettings);
   }
 
-  private static String findKeyOfShard1(String prefix) {
+  private static String findKey(String prefix, int shard) {
     return IntStream.range(0, 100)
         .mapToObj(index -> prefix + index)
-        .filter(key -> Keys.getShard(key, 2) == 1)
+        .filter(key -> Keys.getShard(key, 2) == shard)
         .findFirst()
         .orElseThrow();
   }

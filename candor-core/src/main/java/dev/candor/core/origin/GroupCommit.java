@@ -82,14 +82,18 @@ final class GroupCommit {
   }
 
   /**
-   * Returns the commit that undoes this one, except for its tick ceiling.
+   * Returns the commit that undoes this one, except for its tick ceiling; or null if it would
+   * exceed {@code maxBytes}.
    *
    * @param previous the store after the previous commit with writes
    */
-  Mutations buildInverse(StoreView previous) {
+  @Nullable Mutations buildInverse(StoreView previous, long maxBytes) {
     Mutations inverse = new Mutations();
     mutations.forEach(
         (key, _) -> {
+          if (inverse.getByteCount() > maxBytes) {
+            return;
+          }
           byte[] value = previous.get(key);
           if (value == null) {
             inverse.delete(key);
@@ -97,6 +101,10 @@ final class GroupCommit {
             inverse.put(key, value);
           }
         });
+    if (inverse.getByteCount() > maxBytes) {
+      return null;
+    }
+    CommitOutcome.recordUndo(tick, inverse);
     ShardMetadata restored = ShardMetadata.load(previous);
     restored.ceilingTick = metadata.ceilingTick;
     restored.sealedTick = sealedTick;

@@ -28,14 +28,14 @@ final class IdempotencyLog {
   static final int BYTES_PER_KEY = 50;
 
   /** Lasts for the promised time on a clock that runs 8.3% fast. */
-  private static final long RETENTION_NANOS =
+  static final long RETENTION_NANOS =
       TimeUnit.MILLISECONDS.toNanos(TickRange.IDEMPOTENCY_TICKS) * 1_083 / 1_000;
 
   private static final int DELETES_PER_COMMIT = 32;
   private static final long NO_TICK = -1;
 
   /** A result: the index of the write's version, or -1 if its precondition failed. */
-  private record Outcome(IdempotencyKey key, int index) {
+  record Outcome(IdempotencyKey key, int index) {
     static Outcome decode(WireReader reader) {
       var key = new IdempotencyKey(reader.readLong(), reader.readLong(), reader.readInt());
       return new Outcome(key, (int) reader.readSignedVarLong());
@@ -106,13 +106,16 @@ final class IdempotencyLog {
   @Nullable WriteResult findResult(StoreView view, IdempotencyKey key, long tick) {
     Outcome pending = uncommitted.get(key.firstHash());
     if (pending != null) {
-      return matchOutcome(List.of(pending), key, tick);
+      return matchOutcome(List.of(pending), key, shard, tick);
     }
     long storedTick = getTable(key).get(key.firstHash());
     return storedTick == NO_TICK
         ? null
         : matchOutcome(
-            decodeRecord(view.get(StoreKeys.forIdempotencyLog(storedTick))), key, storedTick);
+            decodeRecord(view.get(StoreKeys.forIdempotencyLog(storedTick))),
+            key,
+            shard,
+            storedTick);
   }
 
   boolean isFull() {
@@ -136,8 +139,8 @@ final class IdempotencyLog {
     }
   }
 
-  private @Nullable WriteResult matchOutcome(
-      List<Outcome> outcomes, IdempotencyKey key, long tick) {
+  static @Nullable WriteResult matchOutcome(
+      List<Outcome> outcomes, IdempotencyKey key, int shard, long tick) {
     for (Outcome outcome : outcomes) {
       if (outcome.key.equals(key)) {
         return outcome.index < 0
@@ -162,7 +165,7 @@ final class IdempotencyLog {
     return ticksByHash[Math.floorMod(key.secondHash(), ticksByHash.length)];
   }
 
-  private static List<Outcome> decodeRecord(byte @Nullable [] encoded) {
+  static List<Outcome> decodeRecord(byte @Nullable [] encoded) {
     return new WireReader(Objects.requireNonNull(encoded)).readList(Outcome::decode);
   }
 }

@@ -34,6 +34,10 @@ public final class Mutations {
     return count;
   }
 
+  int getByteCount() {
+    return writer.size();
+  }
+
   public ByteBuffer getEncoded() {
     return ByteBuffer.wrap(writer.getBuffer(), 0, writer.size());
   }

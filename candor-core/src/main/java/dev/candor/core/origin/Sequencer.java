@@ -13,6 +13,7 @@ import dev.candor.core.fill.ShardReader;
 import dev.candor.core.fill.ShardReader.Seal;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * when that commit is durable: its snapshot becomes readable, its delta is published, and only then
  * are the writers answered. One commit runs at a time. While it holds its tick open, {@code (t, t]}
  * deltas renew the leases. A tick without writes is sealed without the disk, up to the ceiling that
- * an earlier commit reserved.
+ * an earlier commit reserved. While a full disk refuses commits, {@link Storage#reserveTicks}
+ * raises that ceiling, because edges serve no shard whose ticks fall behind the others'.
  */
 final class Sequencer {
   /**
@@ -36,6 +38,14 @@ final class Sequencer {
 
   /** A commit that ends sooner renews the leases with its own delta, which halves the datagrams. */
   static final long RENEWAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private enum UndoState {
+    NOT_STARTED,
+    BUILDING_INVERSE,
+
+    /** The replaced values are too large or unreadable. The commit stays, as with a successor. */
+    NO_INVERSE
+  }
 
   private final ShardContext context;
   private final Storage storage;
@@ -60,6 +70,9 @@ final class Sequencer {
   /** Not null between the completion of {@link #runningCommit} and the next poll. */
   private @Nullable StoreSnapshot durableSnapshot;
 
+  private UndoState undoState = UndoState.NOT_STARTED;
+  private long reservedTick;
+  private boolean isReserving;
   private boolean isClosed;
 
   Sequencer(ShardContext context, Storage storage, StampAuthority authority, EpochStart start) {
@@ -118,10 +131,12 @@ final class Sequencer {
 
   long poll(long nowNanos) {
     long previousSealedTick = sealedTick;
-    if (runningCommit != null && durableSnapshot != null) {
-      if (getCommitAgeNanos(nowNanos) > COMMIT_TIMEOUT_NANOS && runningCommit.isReversible()) {
-        durableSnapshot.close();
-        durableSnapshot = null;
+    if (runningCommit != null
+        && durableSnapshot != null
+        && undoState != UndoState.BUILDING_INVERSE) {
+      if (getCommitAgeNanos(nowNanos) > COMMIT_TIMEOUT_NANOS
+          && runningCommit.isReversible()
+          && undoState == UndoState.NOT_STARTED) {
         undoCommit(runningCommit, nowNanos);
       } else {
         finishCommit(runningCommit, durableSnapshot, nowNanos);
@@ -149,7 +164,11 @@ final class Sequencer {
         }
       }
       boolean isTickOpen = runningCommit != null && runningCommit.hasWrites();
-      long emptyTick = isTickOpen ? sealedTick : Math.min(tick, metadata.ceilingTick);
+      long ceilingTick = Math.max(metadata.ceilingTick, reservedTick);
+      if (isNewTick && !isTickOpen && ceilingTick - tick < GroupCommit.RESERVED_TICKS / 4) {
+        reserveTicks(tick + GroupCommit.RESERVED_TICKS);
+      }
+      long emptyTick = isTickOpen ? sealedTick : Math.min(tick, ceilingTick);
       if (emptyTick > sealedTick || isRenewalDue || nowNanos >= renewalDeadlineNanos) {
         seal(emptyTick, KeySet.EMPTY, Dependencies.NONE, nowNanos);
       }
@@ -274,6 +293,20 @@ final class Sequencer {
     return runningCommit == null ? 0 : nowNanos - commitStartNanos;
   }
 
+  private void reserveTicks(long tick) {
+    if (!isReserving) {
+      isReserving = true;
+      storage.reserveTicks(
+          tick,
+          isReserved -> {
+            isReserving = false;
+            if (isReserved) {
+              reservedTick = tick;
+            }
+          });
+    }
+  }
+
   private void startCommit(long tick, long nowNanos) {
     int shardCount = context.topology().shardCount();
     GroupCommit commit =
@@ -285,6 +318,7 @@ final class Sequencer {
             chain.getFirstWriteIndex(),
             queue.takeCommit(tick, nowNanos));
     runningCommit = commit;
+    undoState = UndoState.NOT_STARTED;
     commitStartNanos = nowNanos;
     Function<StoreView, Mutations> builder =
         view -> commit.build(view, indexes, changeIndex, nowNanos);
@@ -313,13 +347,19 @@ final class Sequencer {
   /** Keeps {@code commit} running, and so invisible, until its inverse is durable. */
   private void undoCommit(GroupCommit commit, long nowNanos) {
     commit.abandonWrites();
-    history.<Mutations>read(
+    undoState = UndoState.BUILDING_INVERSE;
+    long maxBytes = indexes.maxInverseBytes;
+    history.<Optional<Mutations>>read(
         Storage.ReadKind.SCAN,
-        entries -> commit.buildInverse(entries.getLast().snapshot),
+        entries -> Optional.ofNullable(commit.buildInverse(entries.getLast().snapshot, maxBytes)),
         inverse -> {
-          if (!isClosed) {
+          if (inverse == null || inverse.isEmpty()) {
+            undoState = UndoState.NO_INVERSE;
+          } else if (!isClosed) {
+            Objects.requireNonNull(durableSnapshot).close();
+            durableSnapshot = null;
             storage.commit(
-                _ -> Objects.requireNonNull(inverse, "the store failed to read a replaced value"),
+                _ -> inverse.get(),
                 snapshot -> {
                   snapshot.close();
                   discardCommit(commit);

@@ -37,6 +37,7 @@ public final class ShardMetadata {
       metadata.nextKeyId = reader.readVarInt(Integer.MAX_VALUE);
       metadata.freeIdCount = reader.readVarInt(Integer.MAX_VALUE);
     }
+    metadata.ceilingTick = Math.max(metadata.ceilingTick, view.getReservedTick());
     return metadata;
   }
 

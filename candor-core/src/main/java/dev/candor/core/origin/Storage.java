@@ -40,6 +40,14 @@ public interface Storage {
   }
 
   /**
+   * Durably raises {@link StoreView#getReservedTick} to {@code tick}, although the disk refuses
+   * commits. The callback receives whether that succeeded.
+   */
+  default void reserveTicks(long tick, Consumer<Boolean> callback) {
+    callback.accept(false);
+  }
+
+  /**
    * Repeats {@code step} on the thread that builds commits, with the result of all earlier ones,
    * until it returns false. A commit waits for one step at most. A store may omit any step.
    */

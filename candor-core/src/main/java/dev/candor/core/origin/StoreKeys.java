@@ -121,6 +121,11 @@ public final class StoreKeys {
     return createKey('m', 4);
   }
 
+  /** Maps to the tick of the last commit that was undone; see {@link CommitOutcome}. */
+  static byte[] forUndoneTick() {
+    return createKey('m', 18);
+  }
+
   /** Maps to the wall-clock second at which this copy's last full compaction began. */
   public static byte[] forCompactionTime() {
     return createKey('m', 17);
@@ -129,6 +134,11 @@ public final class StoreKeys {
   /** Maps to the {@link StoredPlacement}. */
   static byte[] forPlacement() {
     return createKey('m', 16);
+  }
+
+  /** Maps to the {@link PlacementChange}. */
+  static byte[] forPlacementChange() {
+    return createKey('m', 19);
   }
 
   /** Returns the tick or index of a key that has one. */

@@ -12,6 +12,11 @@ public interface StoreView {
     return KeyOwnership.ALL_KEYS;
   }
 
+  /** Returns a tick ceiling that is stored outside the keys; see {@link Storage#reserveTicks}. */
+  default long getReservedTick() {
+    return 0;
+  }
+
   /** Visits the keys in {@code [fromKey, toKey)} in unsigned lexicographic order. */
   default void scan(byte[] fromKey, byte[] toKey, BiConsumer<byte[], byte[]> visitor) {
     scanWhile(

@@ -3,7 +3,9 @@ package dev.candor.core.origin;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
 import java.nio.ByteBuffer;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param previousRules earlier sets that another shard may still follow
  * @param tick when this record last changed; the lowest version of an absent key
  */
-public record StoredPlacement(String rules, List<String> previousRules, long tick) {
+public record StoredPlacement(
+    String rules, List<String> previousRules, long tick, @Nullable PlacementChange recentChange) {
   public static @Nullable StoredPlacement load(StoreView view) {
     byte[] encoded = view.get(StoreKeys.forPlacement());
     if (encoded == null) {
@@ -21,7 +24,10 @@ public record StoredPlacement(String rules, List<String> previousRules, long tic
     }
     WireReader reader = new WireReader(encoded);
     return new StoredPlacement(
-        reader.readString(), reader.readList(WireReader::readString), reader.readVarLong());
+        reader.readString(),
+        reader.readList(WireReader::readString),
+        reader.readVarLong(),
+        PlacementChange.load(view));
   }
 
   /**
@@ -31,7 +37,8 @@ public record StoredPlacement(String rules, List<String> previousRules, long tic
   public static Mutations createUpdate(StoreView view, String rules, List<String> previousRules) {
     Mutations mutations = new Mutations();
     long tick = 0;
-    if (load(view) != null) {
+    StoredPlacement replaced = load(view);
+    if (replaced != null) {
       ShardMetadata metadata = ShardMetadata.load(view);
       tick = ++metadata.ceilingTick;
 
@@ -40,6 +47,8 @@ public record StoredPlacement(String rules, List<String> previousRules, long tic
       ByteBuffer absentIds = ByteBuffer.allocate(StoreKeys.FIRST_KEY_ID * Integer.BYTES);
       IntStream.range(0, StoreKeys.FIRST_KEY_ID).forEach(absentIds::putInt);
       mutations.put(StoreKeys.forChangeLog(tick), absentIds.array());
+      long changeTick = replaced.rules.equals(rules) ? replaced.tick : tick;
+      new PlacementChange(replaced.listRecentRules(), changeTick).save(mutations);
     }
     WireWriter writer = new WireWriter();
     writer.writeString(rules);
@@ -47,5 +56,14 @@ public record StoredPlacement(String rules, List<String> previousRules, long tic
     writer.writeVarLong(tick);
     mutations.put(StoreKeys.forPlacement(), writer);
     return mutations;
+  }
+
+  private List<String> listRecentRules() {
+    Set<String> recentRules = new LinkedHashSet<>(previousRules);
+    recentRules.add(rules);
+    if (recentChange != null) {
+      recentRules.addAll(recentChange.formerRules());
+    }
+    return List.copyOf(recentRules);
   }
 }

@@ -8,11 +8,15 @@ final class WriteIndexes {
   KeyIndex keyIndex;
   final IdempotencyLog idempotencyLog;
 
+  /** The limit on a commit's inverse, which takes up to four times its size until it is stored. */
+  final long maxInverseBytes;
+
   /** Where {@link RecordWriter#deleteTagRecords} continues. */
   byte @Nullable [] nextTagKey = StoreKeys.forRecord(PurgeKeys.forTag(""));
 
   WriteIndexes(int shard, long seed, long keyIndexBytes) {
     keyIndex = new KeyIndex(seed, keyIndexBytes);
     idempotencyLog = new IdempotencyLog(shard, keyIndexBytes / 2);
+    maxInverseBytes = Math.min(keyIndexBytes / 8, 256 << 20);
   }
 }

@@ -18,6 +18,8 @@ public sealed interface WriteResult {
     IDEMPOTENCY_KEY_REUSED("a recent write with other content had this Idempotency-Key"),
     TOO_MANY_IDEMPOTENCY_KEYS(
         "the idempotency keys of the last 2 minutes fill 1/8 of the origin's heap"),
+    PLACEMENT_CHANGING(
+        "a key has just changed shard, and its former shard did not say whether it knows this Idempotency-Key"),
     STORE_FAILED("nothing was written, because the disk is full, or the store is damaged"),
     OVERLOADED("the write queue is full, or the store is too slow to drain it");
 

@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 final class ManualStorage implements Storage {
   final MemoryStore store;
   boolean isFull;
+  boolean canReserveTicks;
   private final Queue<Runnable> commits = new ArrayDeque<>();
   private final Queue<Runnable> reads = new ArrayDeque<>();
 
@@ -37,6 +38,18 @@ final class ManualStorage implements Storage {
     } else {
       commit(builder, onDurable);
     }
+  }
+
+  @Override
+  public void reserveTicks(long tick, Consumer<Boolean> callback) {
+    if (canReserveTicks) {
+      ShardMetadata metadata = ShardMetadata.load(store.openSnapshot());
+      metadata.ceilingTick = Math.max(metadata.ceilingTick, tick);
+      Mutations mutations = new Mutations();
+      metadata.save(mutations);
+      store.apply(mutations);
+    }
+    callback.accept(canReserveTicks);
   }
 
   @Override

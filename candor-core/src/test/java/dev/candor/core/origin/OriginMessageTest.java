@@ -23,6 +23,10 @@ class OriginMessageTest {
     for (Message message :
         List.of(
             new OriginMessage.TickQuery(queryNanos),
+            new OriginMessage.RepeatQuery(
+                queryNanos, tick, new IdempotencyKey(1, offsetNanos, shard)),
+            new OriginMessage.RepeatAnswer(
+                queryNanos, shard, OriginMessage.RepeatAnswer.Kind.WRITTEN, tick, 7),
             new OriginMessage.StoredRules(queryNanos, List.of(tick, offsetNanos), true, false),
             new OriginMessage.PositionReport(shard, new Position(new Lineage(1, 2, 3), tick)),
             new OriginMessage.TickReport(queryNanos, shard, tick, offsetNanos))) {

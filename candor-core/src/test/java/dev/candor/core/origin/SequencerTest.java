@@ -158,6 +158,56 @@ class SequencerTest {
     assertThat(deltas.getLast().keyIds()).isEqualTo(KeySet.of(keyId));
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 19900", "false, 0"})
+  void fullDiskSealsOnlyReservedTicks(boolean canReserveTicks, long minTickCount) {
+    Version first = put("/a", "1");
+    storage.isFull = true;
+    storage.canReserveTicks = canReserveTicks;
+    advanceMillis(20_000);
+    long publishedTick = deltas.getLast().toTick();
+
+    restart();
+
+    assertThat(publishedTick - first.tick()).isGreaterThan(minTickCount);
+    assertThat(deltas.getLast().toTick()).isGreaterThan(publishedTick);
+  }
+
+  @Test
+  void slowCommitWithTooLargeAnInverseStaysAndWasNotDeniedAfterItsTimeout() {
+    put("/a", "x".repeat(20_000));
+    int keyId = read("/a").keyId();
+    long arrivalNanos = nowNanos;
+    List<WriteResult> results = storeSlowDelete("/a");
+    assertThat(deltas.getLast().stampNanos() - arrivalNanos).isLessThanOrEqualTo(8_010_000_000L);
+    int deltaCount = deltas.size();
+
+    storage.completeReads();
+    advanceMillis(10);
+
+    assertThat(results).containsExactly(new WriteResult.Indeterminate());
+    assertThat(read("/a").value().body()).isNull();
+    assertThat(deltas.get(deltaCount).keyIds().contains(keyId)).isTrue();
+  }
+
+  @Test
+  void laterStoreTellsTheOutcomeOfACopiedCommit() {
+    put("/a", "1");
+    StoreView sealedCopy = storage.store.openSnapshot();
+    storeSlowDelete("/a");
+    StoreView slowCopy = storage.store.openSnapshot();
+    assertThat(CommitOutcome.findOutcome(sealedCopy, slowCopy)).isEqualTo(CommitOutcome.SEALED);
+    assertThat(CommitOutcome.findOutcome(slowCopy, slowCopy)).isEqualTo(CommitOutcome.PENDING);
+
+    storage.completeReads();
+    advanceMillis(10);
+    put("/b", "1");
+    put("/b", "2");
+
+    assertThat(CommitOutcome.findOutcome(slowCopy, storage.store.openSnapshot()))
+        .isEqualTo(CommitOutcome.UNDONE);
+  }
+
   @Test
   void sendsARenewalOnlyIfTheCommitIsSlow() {
     tickMillis = 50;
@@ -494,6 +544,16 @@ class SequencerTest {
     assertThat(submit(Precondition.NONE, changes)).isEmpty();
     assertThat(submit(Precondition.NONE, createPut("/a", "2"))).isEmpty();
     assertThat(submit(Precondition.NONE, changes)).containsExactly(new Refused(Cause.OVERLOADED));
+  }
+
+  /** Returns once the delete is durable, and before its inverse has been built. */
+  private List<WriteResult> storeSlowDelete(String key) {
+    isDiskStalled = true;
+    List<WriteResult> results = submit(Precondition.NONE, Change.createDelete(key));
+    advanceMillis(20_000);
+    isDiskStalled = false;
+    advanceMillis(10);
+    return results;
   }
 
   private List<WriteResult> submitKeyed(IdempotencyKey key, Precondition precondition) {

@@ -41,11 +41,19 @@ final class BatchFormat {
    * @throws ProblemException naming the first invalid line
    */
   static List<ConditionalChange> parse(byte[] body) {
+    return parse(body, () -> {});
+  }
+
+  /**
+   * Like {@link #parse(byte[])}, and runs {@code lineListener}, which may throw, before each line.
+   */
+  static List<ConditionalChange> parse(byte[] body, Runnable lineListener) {
     List<ConditionalChange> changes = new ArrayList<>();
     Set<String> conditionalKeys = new HashSet<>();
     try (JsonParser parser = JSON.createParser(new ByteArrayInputStream(body))) {
       checkEncoding(parser, body);
       while (parser.nextToken() != null) {
+        lineListener.run();
         int lineNumber = parser.currentTokenLocation().getLineNr();
         try {
           ConditionalChange line = parseLine(parser);

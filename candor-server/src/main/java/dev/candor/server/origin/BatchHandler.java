@@ -28,10 +28,10 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** {@code POST /_candor/batch}: validates every line, then writes each shard's part atomically. */
 final class BatchHandler implements HttpHandler, AutoCloseable {
@@ -48,10 +48,7 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
   private final OriginForwarder forwarder;
   private final ExecutorService parserThreads = StorageThreads.createPool("batch-parser", 2);
 
-  /** The KiB of bodies between their arrival and their response. A larger body takes all. */
-  private final int maxPendingKibibytes = (int) (Runtime.getRuntime().maxMemory() / 8 / 1_024);
-
-  private final Semaphore pendingKibibytes = new Semaphore(maxPendingKibibytes);
+  private final BatchBudget budget = new BatchBudget(Runtime.getRuntime().maxMemory() / 8);
 
   BatchHandler(NodeContext context, LocalShard localShard) {
     this.context = context;
@@ -78,15 +75,11 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
         headers.contains(OriginForwarder.SHARD_HEADER) ? MAX_FORWARDED_BODY_BYTES : MAX_BODY_BYTES,
         body -> {
           WriteFields fields = WriteFields.parse(exchange, context);
-          int kibibytes = Math.min(body.length >> 10, maxPendingKibibytes);
-          if (!pendingKibibytes.tryAcquire(kibibytes)) {
-            String detail = "pending batches exceed " + maxPendingKibibytes + " KiB";
-            throw Problem.createRefusal("overloaded", detail).toException();
-          }
+          BatchBudget.Reservation reservation = budget.reserveBody(body.length);
           exchange.respond(
               CompletableFuture.completedFuture(body)
-                  .thenComposeAsync(bytes -> writeBatch(bytes, fields), parserThreads)
-                  .whenComplete((_, _) -> pendingKibibytes.release(kibibytes))
+                  .thenComposeAsync(bytes -> writeBatch(bytes, fields, reservation), parserThreads)
+                  .whenComplete((outcomes, _) -> releaseAfterCommit(reservation, outcomes))
                   .thenApplyAsync(
                       outcomes -> createResponse(outcomes, headers), exchange.getEventLoop()));
         });
@@ -99,13 +92,25 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
   }
 
   private CompletableFuture<Map<Integer, ShardOutcome>> writeBatch(
-      byte[] body, WriteFields fields) {
-    List<ConditionalChange> batch = BatchFormat.parse(body);
+      byte[] body, WriteFields fields, BatchBudget.Reservation reservation) {
+    List<ConditionalChange> batch = BatchFormat.parse(body, reservation::addLine);
     for (ConditionalChange line : batch) {
       access.checkRouted(line.getKey());
       localShard.checkUnmapped(line.getKey());
     }
     return writeChanges(batch, fields, PATH, BatchFormat::format);
+  }
+
+  /** A commit that has timed out still holds its batch. */
+  private void releaseAfterCommit(
+      BatchBudget.Reservation reservation, @Nullable Map<Integer, ShardOutcome> outcomes) {
+    if (outcomes != null
+        && outcomes.get(localShard.getShard()) instanceof ShardOutcome.Failed failed
+        && failed.problem().status().equals(HttpResponseStatus.GATEWAY_TIMEOUT)) {
+      localShard.runAfterCommits(reservation::release);
+    } else {
+      reservation.release();
+    }
   }
 
   /** Writes each shard's part here, or posts it to {@code path} at that shard's leader. */

@@ -5,12 +5,16 @@ import dev.candor.core.broadcast.BroadcastMessage;
 import dev.candor.core.causal.EpochChain;
 import dev.candor.core.fill.ShardReader;
 import dev.candor.core.fill.Value;
+import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Peer;
+import dev.candor.core.node.Role;
 import dev.candor.core.node.StateMachine;
 import dev.candor.core.origin.Change;
+import dev.candor.core.origin.OriginMessage;
 import dev.candor.core.origin.OriginNode;
 import dev.candor.core.origin.OriginStatus;
 import dev.candor.core.origin.StampAuthority;
+import dev.candor.core.origin.Storage;
 import dev.candor.core.origin.WriteRequest;
 import dev.candor.core.origin.WriteResult;
 import dev.candor.core.origin.values.FillService;
@@ -62,6 +66,7 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
   private final SubscriberRegions subscriberRegions = new SubscriberRegions();
   private boolean hasSettingsConflict;
   private @Nullable CommitLog currentLog;
+  private volatile @Nullable FormerOwnerCheck formerOwners;
   private volatile OriginStatus status;
 
   private volatile long nextTick;
@@ -143,8 +148,42 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
             executor.execute(() -> callback.accept(new ShardOutcome.Failed(problem)));
             return;
           }
-          node.write(request, recordingCallback, nowNanos);
+          writeOnce(request, recordingCallback, nowNanos);
         });
+  }
+
+  private void writeOnce(WriteRequest request, Consumer<WriteResult> callback, long nowNanos) {
+    FormerOwnerCheck check = formerOwners;
+    if (check == null || !check.isActive()) {
+      node.write(request, callback, nowNanos);
+      return;
+    }
+    check.checkWrite(
+        request,
+        result -> {
+          if (result == null) {
+            node.write(request, callback, context.clock().readNanos());
+          } else {
+            callback.accept(result);
+          }
+        },
+        nowNanos);
+  }
+
+  /** Runs {@code action} once the running commit has been sealed, undone or left to a successor. */
+  void runAfterCommits(Runnable action) {
+    context.transport().execute(() -> awaitTickChange(node.getStatus().position().tick(), action));
+  }
+
+  private void awaitTickChange(long sealedTick, Runnable action) {
+    OriginStatus current = node.getStatus();
+    if (current.state() == OriginStatus.State.SERVING && current.position().tick() == sealedTick) {
+      CompletableFuture.delayedExecutor(
+              MAX_POLL_INTERVAL_NANOS, TimeUnit.NANOSECONDS, context.transport())
+          .execute(() -> awaitTickChange(sealedTick, action));
+    } else {
+      action.run();
+    }
   }
 
   /** Throws a {@code ProblemException} if only PostgreSQL may write {@code key}. */
@@ -270,7 +309,8 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
         return false;
       }
     }
-    return !needsFence(after);
+    FormerOwnerCheck check = formerOwners;
+    return !needsFence(after) && (check == null || !check.isActive());
   }
 
   /** Returns whether {@code version} names a write that its shard's store lacks. */
@@ -306,6 +346,7 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
         .execute(
             () -> {
               currentLog = null;
+              replaceFormerOwners(null);
               if (source != null) {
                 source.stopLeading();
               }
@@ -318,7 +359,17 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
     if (message instanceof BroadcastMessage.Subscribe) {
       subscriberRegions.recordSubscription(sender.region(), nowNanos);
     }
-    node.onMessage(sender, message, nowNanos);
+    FormerOwnerCheck check = sender.role() == Role.ORIGIN ? formerOwners : null;
+    if (check != null && message instanceof OriginMessage.RepeatQuery query) {
+      ShardReader.Seal seal = node.getReader().getSeal();
+      if (seal != null && Stamps.isFresh(seal.stampNanos(), nowNanos)) {
+        check.onQuery(sender.address(), query);
+      }
+    } else if (check != null && message instanceof OriginMessage.RepeatAnswer answer) {
+      check.onAnswer(answer);
+    } else {
+      node.onMessage(sender, message, nowNanos);
+    }
   }
 
   @Override
@@ -331,6 +382,10 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
     long nowNanos = writes.isEmpty() ? pollNanos : context.clock().readNanos();
     writes.forEach(write -> write.accept(nowNanos));
     long deadlineNanos = Math.min(node.poll(nowNanos), nowNanos + MAX_POLL_INTERVAL_NANOS);
+    FormerOwnerCheck check = formerOwners;
+    if (check != null) {
+      check.poll(nowNanos);
+    }
     flushResponses();
     OriginStatus current = node.getStatus();
     if (current.state() != status.state()) {
@@ -381,6 +436,14 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
     }
   }
 
+  private void replaceFormerOwners(@Nullable FormerOwnerCheck check) {
+    FormerOwnerCheck replaced = formerOwners;
+    formerOwners = check;
+    if (replaced != null) {
+      replaced.refuseWaiters();
+    }
+  }
+
   private void startLeading(CommitLog log, StampAuthority authority) {
     currentLog = log;
     Runnable restart =
@@ -389,8 +452,10 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
             startLeading(log, authority);
           }
         };
+    Storage storage = threads.createStorage(log, metrics::recordCommit, restart);
+    replaceFormerOwners(new FormerOwnerCheck(context, log, storage));
     node.startLeading(
-        threads.createStorage(log, metrics::recordCommit, restart),
+        storage,
         source == null
             ? authority
             : source.startLeading(

@@ -21,6 +21,11 @@ record OwnedKeysLog(CommitLog log, KeyOwnership ownership) implements CommitLog 
   }
 
   @Override
+  public boolean reserveTicks(long tick) {
+    return log.reserveTicks(tick);
+  }
+
+  @Override
   public @Nullable KeyIndex takeKeyIndex() {
     return log.takeKeyIndex();
   }
@@ -40,6 +45,11 @@ record OwnedKeysLog(CommitLog log, KeyOwnership ownership) implements CommitLog 
       @Override
       public KeyOwnership getOwnership() {
         return ownership;
+      }
+
+      @Override
+      public long getReservedTick() {
+        return snapshot.getReservedTick();
       }
 
       @Override

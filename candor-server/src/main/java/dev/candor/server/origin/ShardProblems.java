@@ -58,6 +58,7 @@ final class ShardProblems {
       case UNCONFIRMED_DEPENDENCY,
           LOST_VERSION,
           SHARD_FULL,
+          PLACEMENT_CHANGING,
           STORE_FAILED,
           OVERLOADED,
           WRITE_EXPIRED,

@@ -37,13 +37,17 @@ public final class StoreAdmin implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreAdmin.class);
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(2);
 
+  /** Below the command's default {@code --timeout}. */
+  private static final Duration ACCEPTANCE_TIMEOUT = Duration.ofSeconds(8);
+
   private final LocalShard localShard;
   private final ShardStore store;
   private final DataDirectory directory;
   private final ExecutorService backupThread = StorageThreads.createPool("store-backup", 1);
   private final Semaphore backupPermit = new Semaphore(1);
 
-  StoreAdmin(LocalShard localShard, ShardStore store, DataDirectory directory) {
+  StoreAdmin(LocalShard localShard, ShardStore store, DataDirectory directory) throws IOException {
+    BackupArchive.deleteTemporaryFiles(directory);
     this.localShard = localShard;
     this.store = store;
     this.directory = directory;
@@ -71,7 +75,10 @@ public final class StoreAdmin implements AutoCloseable {
   }
 
   private void acceptLoss(HttpExchange exchange) {
-    exchange.respond(localShard.acceptLoss().thenApply(this::createAcceptResponse));
+    exchange.respond(
+        localShard
+            .acceptLoss()
+            .thenApplyAsync(this::createAcceptResponse, Thread::startVirtualThread));
   }
 
   private FullHttpResponse createAcceptResponse(boolean isAccepted) {
@@ -81,6 +88,14 @@ public final class StoreAdmin implements AutoCloseable {
       return new Problem(HttpResponseStatus.CONFLICT, "not_rolled_back", detail).toResponse();
     }
     LOGGER.warn("An operator accepted the loss of writes on shard {}", localShard.getShard());
+    // A leader serves only once the commit that begins the new incarnation is durable.
+    if (!localShard.awaitServingLeader(ACCEPTANCE_TIMEOUT)) {
+      String detail =
+          "shard %d does not serve %d s after the loss was accepted; if its status names accept-loss again, run that command"
+              .formatted(localShard.getShard(), ACCEPTANCE_TIMEOUT.toSeconds());
+      return new Problem(HttpResponseStatus.GATEWAY_TIMEOUT, "outcome_unknown", detail)
+          .toResponse();
+    }
     return Responses.createJson(HttpResponseStatus.OK, Map.of("shard", localShard.getShard()));
   }
 

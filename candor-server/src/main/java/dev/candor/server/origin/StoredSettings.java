@@ -67,7 +67,9 @@ record StoredSettings(NodeConfig config, MappingAgreement mapping) {
     Topology topology = config.toTopology();
     int shard = config.origin().shard();
     return new KeyOwnership(
-        key -> topology.getShard(key) == shard && !movingKeys.test(key), stored.tick());
+        key -> topology.getShard(key) == shard && !movingKeys.test(key),
+        stored.tick(),
+        stored.recentChange());
   }
 
   /**

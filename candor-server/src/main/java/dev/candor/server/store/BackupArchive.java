@@ -1,11 +1,16 @@
 package dev.candor.server.store;
 
+import dev.candor.core.origin.CommitOutcome;
+import dev.candor.core.origin.StoreSnapshot;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
@@ -26,12 +31,28 @@ public final class BackupArchive {
               + DataDirectory.STORE_DIRECTORY
               + "/\\w[\\w.-]*");
 
+  private static final String CHECKPOINT_DIRECTORY = "backup";
+  private static final String SOURCE_DIRECTORY = "backup-source";
+  private static final String STAGING_DIRECTORY = "restore";
+
+  /** Exceeds the duration of any commit that is not undone. */
+  private static final Duration SEAL_TIMEOUT = Duration.ofSeconds(9);
+
+  private static final Duration SEAL_POLL_INTERVAL = Duration.ofMillis(10);
+
   private BackupArchive() {}
+
+  /** Deletes the copies of the store that a killed backup or restore has left. */
+  public static void deleteTemporaryFiles(DataDirectory directory) throws IOException {
+    for (String name : List.of(CHECKPOINT_DIRECTORY, SOURCE_DIRECTORY, STAGING_DIRECTORY)) {
+      FileUtils.deleteFully(directory.resolve(name));
+    }
+  }
 
   /** Writes a backup of {@code store}, which keeps taking writes. One call may run at a time. */
   public static void write(ShardStore store, DataDirectory directory, OutputStream output)
       throws IOException {
-    Path checkpoint = directory.resolve("backup");
+    Path checkpoint = directory.resolve(CHECKPOINT_DIRECTORY);
     FileUtils.deleteFully(checkpoint);
     try {
       createCompactCheckpoint(store, directory, checkpoint);
@@ -59,7 +80,7 @@ public final class BackupArchive {
       throw new IOException(
           directory.getRoot() + " already holds a store; restore into a new or empty directory");
     }
-    Path staging = directory.resolve("restore");
+    Path staging = directory.resolve(STAGING_DIRECTORY);
     FileUtils.deleteFully(staging);
     try {
       Path stagedStore = Files.createDirectories(staging.resolve(DataDirectory.STORE_DIRECTORY));
@@ -80,11 +101,12 @@ public final class BackupArchive {
   /** Rewrites a checkpoint, which verifies it and leaves out deleted and replaced values. */
   private static void createCompactCheckpoint(
       ShardStore store, DataDirectory directory, Path target) throws IOException {
-    Path source = directory.resolve("backup-source");
+    Path source = directory.resolve(SOURCE_DIRECTORY);
     FileUtils.deleteFully(source);
     try {
       store.createCheckpoint(source);
       try (RocksStore copy = RocksStore.openDirectory(source, 0)) {
+        awaitSeal(copy, store);
         copy.compactFully();
       }
       // Reopening starts a manifest that names no key of the replaced files.
@@ -93,6 +115,26 @@ public final class BackupArchive {
       }
     } finally {
       FileUtils.deleteFully(source);
+    }
+  }
+
+  /** A store has each commit before its leader decides whether that was too slow to be kept. */
+  private static void awaitSeal(RocksStore copy, ShardStore store) throws IOException {
+    long startNanos = System.nanoTime();
+    while (true) {
+      try (StoreSnapshot copied = copy.openSnapshot();
+          StoreSnapshot current = store.openSnapshot()) {
+        CommitOutcome outcome = CommitOutcome.findOutcome(copied, current);
+        if (outcome == CommitOutcome.SEALED) {
+          return;
+        }
+        if (outcome == CommitOutcome.UNDONE
+            || System.nanoTime() - startNanos > SEAL_TIMEOUT.toNanos()) {
+          throw new IOException(
+              "the store's last commit was too slow, and may not take effect; repeat the backup");
+        }
+      }
+      LockSupport.parkNanos(SEAL_POLL_INTERVAL.toNanos());
     }
   }
 

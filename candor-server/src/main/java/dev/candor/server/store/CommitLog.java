@@ -1,11 +1,12 @@
 package dev.candor.server.store;
 
 import dev.candor.core.origin.KeyIndex;
+import dev.candor.core.origin.KeyOwnership;
 import dev.candor.core.origin.Mutations;
 import dev.candor.core.origin.StoreSnapshot;
 import org.jspecify.annotations.Nullable;
 
-/** Makes the commits of one leadership durable. Only the commit thread calls it. */
+/** Makes the commits of one leadership durable. Only the commit thread appends. */
 public interface CommitLog {
   /** The leadership is ending or being transferred. If it continues, a new epoch must begin. */
   final class LeadershipException extends IllegalStateException {
@@ -32,6 +33,11 @@ public interface CommitLog {
     return openSnapshot();
   }
 
+  /** Returns what the snapshots of this log return from {@code getOwnership}. */
+  default KeyOwnership ownership() {
+    return KeyOwnership.ALL_KEYS;
+  }
+
   /** Hands over an index of the store's keys, if this replica kept one as a follower. */
   default @Nullable KeyIndex takeKeyIndex() {
     return null;
@@ -43,6 +49,11 @@ public interface CommitLog {
    * @return false if the leadership has ended; the outcome is then unknown
    */
   boolean append(Mutations mutations) throws InterruptedException;
+
+  /** The blocking form of {@code Storage.reserveTicks}. It runs while an append is retried. */
+  default boolean reserveTicks(long tick) {
+    return false;
+  }
 
   /** Like {@link #append}, but may throw a {@link RejectedException} instead of retrying. */
   default boolean tryAppend(Mutations mutations) throws InterruptedException {

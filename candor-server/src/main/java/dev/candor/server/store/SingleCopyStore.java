@@ -5,36 +5,40 @@ import dev.candor.core.origin.StampAuthority;
 import dev.candor.core.origin.StoreKeys;
 import dev.candor.core.origin.StoreSnapshot;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A shard with one replica, which always leads and syncs each commit to its own disk. */
-public final class SingleCopyStore implements ShardStore, CommitLog {
+public final class SingleCopyStore implements ShardStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(SingleCopyStore.class);
-  private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
+  private static final Duration REOPEN_INTERVAL = Duration.ofSeconds(1);
 
-  private final RocksStore store;
-  private volatile @Nullable String failure;
+  private final DataDirectory directory;
+  private final long blockCacheBytes;
+  private final TickReservation reservation;
+  private volatile SingleCopyLog log;
+  private volatile @Nullable Listener listener;
+  private boolean isClosed;
 
-  SingleCopyStore(RocksStore store) {
-    this.store = store;
+  SingleCopyStore(RocksStore store, DataDirectory directory, long blockCacheBytes)
+      throws IOException {
+    this.directory = directory;
+    this.blockCacheBytes = blockCacheBytes;
+    reservation = new TickReservation(directory);
+    log = new SingleCopyLog(store, reservation, new Reopener());
   }
 
   /** Opens the store of {@code identity}, or creates it with a new history. */
   public static SingleCopyStore open(
       DataDirectory directory, StoreIdentity identity, long blockCacheBytes) throws IOException {
     boolean isNew = identity.getId(StoreIdentity.Field.HISTORY_ID) == 0;
-    if (!isNew
-        && !Files.exists(directory.resolve(DataDirectory.RAFT_DIRECTORY))
-        && !Files.exists(directory.resolve(DataDirectory.STORE_DIRECTORY).resolve("CURRENT"))) {
-      throw new DamagedStoreException(
-          directory.getRoot(),
-          "its database is missing. Restore a backup, or start on an empty data directory");
+    if (!isNew && !Files.exists(directory.resolve(DataDirectory.RAFT_DIRECTORY))) {
+      requireDatabase(directory);
     }
     SingleCopyStore store = open(directory, blockCacheBytes);
     if (isNew) {
@@ -53,38 +57,23 @@ public final class SingleCopyStore implements ShardStore, CommitLog {
     Mutations mutations = new Mutations();
     mutations.delete(StoreKeys.forAppliedEntry());
     store.write(mutations.getCount(), true, mutations.getEncoded());
-    return new SingleCopyStore(store);
+    return new SingleCopyStore(store, directory, blockCacheBytes);
   }
 
   @Override
   public void start(Listener listener) {
-    listener.onLeadershipStarted(this, StampAuthority.SINGLE_COPY);
+    this.listener = listener;
+    listener.onLeadershipStarted(log, StampAuthority.SINGLE_COPY);
   }
 
-  /**
-   * Retries until the disk takes the commit. A failed sync may have reached the disk and reappear
-   * after a crash, so dropping the commit could leave a write without its invalidation.
-   */
-  @Override
-  public boolean append(Mutations mutations) throws InterruptedException {
-    while (writeCommit(mutations) != null) {
-      Thread.sleep(RETRY_INTERVAL);
-    }
-    return true;
-  }
-
-  @Override
-  public boolean tryAppend(Mutations mutations) throws InterruptedException {
-    UncheckedIOException error = writeCommit(mutations);
-    if (error != null && StoreFiles.isIncompleteWrite(error)) {
-      throw new RejectedException(error);
-    }
-    return error == null || append(mutations);
+  /** Blocks until {@code mutations} are durable. Only for a store that has not been started. */
+  public void append(Mutations mutations) throws InterruptedException {
+    log.append(mutations);
   }
 
   @Override
   public StoreSnapshot openSnapshot() {
-    return store.openSnapshot();
+    return log.openSnapshot();
   }
 
   @Override
@@ -94,36 +83,62 @@ public final class SingleCopyStore implements ShardStore, CommitLog {
 
   @Override
   public @Nullable String getFailure() {
-    DamagedStoreException damage = store.getDamage();
-    return damage == null ? failure : damage.getMessage() + "; restore a backup";
+    return log.getFailure();
   }
 
   @Override
   public void createCheckpoint(Path target) {
+    RocksStore store = log.getStore();
     store.verifyChecksums();
     store.createCheckpoint(target);
   }
 
   @Override
-  public void close() {
-    store.close();
+  public synchronized void close() {
+    isClosed = true;
+    log.close();
   }
 
-  /** Returns the disk's error, or null if the commit is durable. */
-  private @Nullable UncheckedIOException writeCommit(Mutations mutations) {
-    try {
-      store.write(mutations.getCount(), true, mutations.getEncoded());
-      if (failure != null) {
-        LOGGER.info("The store takes writes again");
-        failure = null;
+  private final class Reopener implements SingleCopyLog.Recovery {
+    @Override
+    public boolean probeDisk() {
+      return StoreFiles.probeDisk(directory.resolve(DataDirectory.STORE_DIRECTORY));
+    }
+
+    @Override
+    public void reopenStore() throws InterruptedException {
+      Listener started = Objects.requireNonNull(listener, "the store failed before its start");
+      LOGGER.warn("Reopening the store, because its disk takes writes again");
+      started.onLeadershipEnded();
+      log.close();
+      while (!tryOpenStore(started)) {
+        Thread.sleep(REOPEN_INTERVAL);
       }
-      return null;
-    } catch (UncheckedIOException e) {
-      if (failure == null) {
-        LOGGER.error("Refusing writes, because {}", e.getMessage());
+    }
+
+    /** Returns false if another attempt is needed. */
+    private boolean tryOpenStore(Listener started) {
+      synchronized (SingleCopyStore.this) {
+        try {
+          if (!isClosed) {
+            requireDatabase(directory);
+            log = new SingleCopyLog(RocksStore.open(directory, blockCacheBytes), reservation, this);
+            start(started);
+          }
+          return true;
+        } catch (IOException e) {
+          log.recordFailure(e);
+          return false;
+        }
       }
-      failure = e.getMessage();
-      return e;
+    }
+  }
+
+  private static void requireDatabase(DataDirectory directory) throws DamagedStoreException {
+    if (!Files.exists(directory.resolve(DataDirectory.STORE_DIRECTORY).resolve("CURRENT"))) {
+      throw new DamagedStoreException(
+          directory.getRoot(),
+          "its database is missing. Restore a backup, or start on an empty data directory");
     }
   }
 }

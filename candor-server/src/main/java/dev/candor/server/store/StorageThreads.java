@@ -37,6 +37,7 @@ public final class StorageThreads implements AutoCloseable {
   private final ExecutorService commitThread;
   private final ExecutorService lookupThreads = createPool("store-lookup", LOOKUP_THREAD_COUNT);
   private final ExecutorService scanThread = createPool("store-scan", 1);
+  private final ExecutorService reservationThread = createPool("store-reserve", 1);
 
   public StorageThreads(Executor meshThread) {
     this.meshThread = meshThread;
@@ -114,6 +115,15 @@ public final class StorageThreads implements AutoCloseable {
       }
 
       @Override
+      public void reserveTicks(long tick, Consumer<Boolean> callback) {
+        reservationThread.execute(
+            () -> {
+              boolean isReserved = log.reserveTicks(tick);
+              meshThread.execute(() -> callback.accept(isReserved));
+            });
+      }
+
+      @Override
       public void runBetweenCommits(Predicate<StoreView> step) {
         commitThread.execute(
             () -> {
@@ -144,6 +154,7 @@ public final class StorageThreads implements AutoCloseable {
     commitThread.shutdownNow();
     lookupThreads.shutdownNow();
     scanThread.shutdownNow();
+    reservationThread.shutdownNow();
   }
 
   /** Closes {@code view}. Returns null if the builder read a damaged block. */

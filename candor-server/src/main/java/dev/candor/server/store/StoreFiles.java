@@ -2,11 +2,16 @@ package dev.candor.server.store;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -100,6 +105,40 @@ public final class StoreFiles {
         || message.contains("While open a file for appending");
   }
 
+  /** Returns whether RocksDB reported {@code failure}, and will not resume its writes by itself. */
+  static boolean requiresReopening(UncheckedIOException failure) {
+    return Objects.requireNonNull(failure.getCause()).getCause() instanceof RocksDBException cause
+        && (cause.getStatus() == null || cause.getStatus().getSubCode() != Status.SubCode.NoSpace);
+  }
+
+  /**
+   * Returns whether the disk now syncs as many bytes as opening the database writes, which copies
+   * the write-ahead logs into tables.
+   */
+  static boolean probeDisk(Path directory) {
+    try (FileChannel probe =
+        FileChannel.open(
+            directory.resolve("disk-probe"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE,
+            StandardOpenOption.DELETE_ON_CLOSE)) {
+      ByteBuffer block = ByteBuffer.allocate(1 << 20);
+      long remainingBytes = block.capacity();
+      for (String name : listFileNames(directory, "\\d+\\.log")) {
+        remainingBytes += Files.size(directory.resolve(name));
+      }
+      // A compressing file system stores zeros without any space.
+      ThreadLocalRandom.current().nextBytes(block.array());
+      while (remainingBytes > 0) {
+        remainingBytes -= probe.write(block.clear());
+      }
+      probe.force(true);
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   private static boolean isCorruption(RocksDBException failure) {
     return failure.getStatus() != null && failure.getStatus().getCode() == Status.Code.Corruption;
   }
@@ -131,7 +170,7 @@ public final class StoreFiles {
     }
   }
 
-  private static Set<String> listFileNames(Path directory, String pattern) throws IOException {
+  static Set<String> listFileNames(Path directory, String pattern) throws IOException {
     try (Stream<Path> files = Files.list(directory)) {
       return files
           .map(file -> file.getFileName().toString())

@@ -130,7 +130,7 @@ class DamagedStoreTest {
 
   private String createBackup(RocksStore store) throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
-    BackupArchive.write(new SingleCopyStore(store), directory, output);
+    BackupArchive.write(new SingleCopyStore(store, directory, 0), directory, output);
     return output.toString(StandardCharsets.ISO_8859_1);
   }
 

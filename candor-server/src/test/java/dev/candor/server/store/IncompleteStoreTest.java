@@ -60,7 +60,9 @@ class IncompleteStoreTest {
       assertThatThrownBy(
               () ->
                   BackupArchive.write(
-                      new SingleCopyStore(store), directory, OutputStream.nullOutputStream()))
+                      new SingleCopyStore(store, directory, 0),
+                      directory,
+                      OutputStream.nullOutputStream()))
           .hasMessageContaining("its MANIFEST lacks the tables");
       assertThat(store.getDamage()).isNotNull();
     }

@@ -86,7 +86,7 @@ class RocksStoreTest {
       Mutations mutations = createMutations(new SplittableRandom(1));
       store.write(mutations.getCount(), true, mutations.getEncoded());
       expectedRows = listRows(store.openSnapshot());
-      BackupArchive.write(new SingleCopyStore(store), directory, output);
+      BackupArchive.write(new SingleCopyStore(store, directory, 0), directory, output);
     }
     byte[] intact = output.toByteArray();
     byte[] corrupt = intact.clone();

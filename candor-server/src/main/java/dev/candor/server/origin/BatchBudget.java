@@ -1,0 +1,72 @@
+package dev.candor.server.origin;
+
+import dev.candor.server.http.Problem;
+import io.netty.handler.codec.http.HttpResponseStatus;
+
+/**
+ * Limits the batches that an origin holds, from their arrival until their commit ends. A batch
+ * takes about four times its weight on the heap. Thread-safe.
+ */
+final class BatchBudget {
+  /** The weight of a line's objects, in addition to its bytes in the body. */
+  private static final int LINE_WEIGHT_BYTES = 80;
+
+  /** A batch of this many lines is never too large; if necessary, it takes the whole budget. */
+  private static final int MIN_LINE_LIMIT = 10_000;
+
+  private final long maxBytes;
+  private long reservedBytes;
+
+  BatchBudget(long maxBytes) {
+    this.maxBytes = maxBytes;
+  }
+
+  /** Reserves for a body that is not yet parsed, or throws a 503 {@code ProblemException}. */
+  Reservation reserveBody(int bodyBytes) {
+    Reservation reservation = new Reservation(bodyBytes);
+    reservation.setWeight(bodyBytes);
+    return reservation;
+  }
+
+  /** The weight of one batch. */
+  final class Reservation {
+    private final int bodyBytes;
+    private long lineCount;
+    private long weightBytes;
+
+    private Reservation(int bodyBytes) {
+      this.bodyBytes = bodyBytes;
+    }
+
+    /** Counts a parsed line. Throws status 413 if the batch can never fit, and 503 if not now. */
+    void addLine() {
+      long newWeightBytes = bodyBytes + ++lineCount * LINE_WEIGHT_BYTES;
+      if (newWeightBytes > maxBytes && lineCount > MIN_LINE_LIMIT) {
+        String detail =
+            "with this origin's heap, a batch of %d bytes may have %d lines; send smaller batches"
+                .formatted(bodyBytes, lineCount - 1);
+        throw new Problem(HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, "body_too_large", detail)
+            .toException();
+      }
+      setWeight(newWeightBytes);
+    }
+
+    void release() {
+      setWeight(0);
+    }
+
+    private void setWeight(long newWeightBytes) {
+      synchronized (BatchBudget.this) {
+        reservedBytes -= weightBytes;
+        weightBytes = Math.min(newWeightBytes, maxBytes);
+        if (reservedBytes + weightBytes > maxBytes) {
+          // Releasing at once lets the other of two growing batches continue.
+          weightBytes = 0;
+          String detail = "pending batches exceed " + (maxBytes >> 10) + " KiB";
+          throw Problem.createRefusal("overloaded", detail).toException();
+        }
+        reservedBytes += weightBytes;
+      }
+    }
+  }
+}

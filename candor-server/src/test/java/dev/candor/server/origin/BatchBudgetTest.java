@@ -1,0 +1,40 @@
+package dev.candor.server.origin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.candor.server.http.ProblemException;
+import org.junit.jupiter.api.Test;
+
+class BatchBudgetTest {
+  private final BatchBudget budget = new BatchBudget(2_000_000);
+
+  @Test
+  void linesCountUntilTheirBatchIsReleased() {
+    BatchBudget.Reservation first = reserveBatch(300_000, 10_000);
+    assertThatThrownBy(() -> reserveBatch(300_000, 10_000))
+        .isInstanceOfSatisfying(
+            ProblemException.class,
+            e -> assertThat(e.getProblem().cause()).isEqualTo("overloaded"));
+
+    first.release();
+
+    assertThatNoException().isThrownBy(() -> reserveBatch(400_000, 20_000));
+  }
+
+  @Test
+  void batchOfFewLinesMayExceedTheBudgetAlone() {
+    reserveBatch(3_000_000, 10_000);
+
+    assertThatThrownBy(() -> reserveBatch(30, 1)).isInstanceOf(ProblemException.class);
+  }
+
+  private BatchBudget.Reservation reserveBatch(int bodyBytes, int lineCount) {
+    BatchBudget.Reservation reservation = budget.reserveBody(bodyBytes);
+    for (int count = 0; count < lineCount; count++) {
+      reservation.addLine();
+    }
+    return reservation;
+  }
+}
