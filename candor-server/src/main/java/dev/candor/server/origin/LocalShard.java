@@ -1,7 +1,6 @@
 package dev.candor.server.origin;
 
 import dev.candor.client.Version;
-import dev.candor.core.broadcast.BroadcastMessage;
 import dev.candor.core.causal.EpochChain;
 import dev.candor.core.fill.ShardReader;
 import dev.candor.core.fill.Value;
@@ -63,7 +62,7 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
   private final @Nullable PostgresSource source;
   private final ShardProblems problems;
   private final HandoverGate handoverGate;
-  private final SubscriberRegions subscriberRegions = new SubscriberRegions();
+  private final SubscriberRegions subscriberRegions;
   private boolean hasSettingsConflict;
   private @Nullable CommitLog currentLog;
   private volatile @Nullable FormerOwnerCheck formerOwners;
@@ -95,6 +94,7 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
     this.metrics = metrics;
     this.source = source;
     problems = new ShardProblems(context.config(), source);
+    subscriberRegions = new SubscriberRegions(context.transport()::send);
     handoverGate = new HandoverGate(store, this::isLeaderAwaited, context.clock()::readNanos);
     status = node.getStatus();
   }
@@ -356,9 +356,7 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
 
   @Override
   public void onMessage(Peer sender, Message message, long nowNanos) {
-    if (message instanceof BroadcastMessage.Subscribe) {
-      subscriberRegions.recordSubscription(sender.region(), nowNanos);
-    }
+    subscriberRegions.onMessage(sender, message, nowNanos);
     FormerOwnerCheck check = sender.role() == Role.ORIGIN ? formerOwners : null;
     if (check != null && message instanceof OriginMessage.RepeatQuery query) {
       ShardReader.Seal seal = node.getReader().getSeal();

@@ -1,18 +1,38 @@
 package dev.candor.server.origin;
 
+import dev.candor.core.broadcast.BroadcastMessage;
+import dev.candor.core.lease.ClockMessage;
+import dev.candor.core.node.Address;
+import dev.candor.core.node.Peer;
+import dev.candor.core.node.Role;
+import dev.candor.core.wire.Message;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 
-/** Counts the regions whose gateways reach this replica. Confined to the mesh thread. */
+/**
+ * Counts the regions whose gateways exchange messages with this replica in both directions.
+ * Confined to the mesh thread.
+ */
 final class SubscriberRegions {
   /** A gateway renews its subscription to a follower at least every 1.5 s. */
   private static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(4);
 
   private final Map<String, Long> renewalNanosByRegion = new HashMap<>();
+  private final BiConsumer<Address, Message> messageSender;
 
-  void recordSubscription(String region, long nowNanos) {
-    renewalNanosByRegion.put(region, nowNanos);
+  SubscriberRegions(BiConsumer<Address, Message> messageSender) {
+    this.messageSender = messageSender;
+  }
+
+  /** Answers the position that accompanies each renewal with a ping, and records the pongs. */
+  void onMessage(Peer sender, Message message, long nowNanos) {
+    if (message instanceof BroadcastMessage.SeenPosition) {
+      messageSender.accept(sender.address(), new ClockMessage.Ping(nowNanos));
+    } else if (message instanceof ClockMessage.Pong && sender.role() == Role.EDGE) {
+      renewalNanosByRegion.put(sender.region(), nowNanos);
+    }
   }
 
   int countRegions(long nowNanos) {
