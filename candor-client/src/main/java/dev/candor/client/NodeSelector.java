@@ -37,6 +37,18 @@ public final class NodeSelector {
     return URI.create(url.getScheme() + "://" + url.getRawAuthority());
   }
 
+  /**
+   * Returns {@code url} without {@code target}, and so with the path prefix of a node behind a
+   * proxy. If it does not end with {@code target}, returns its scheme and authority.
+   */
+  static URI toBaseUrl(URI url, String target) {
+    URI node = toNodeUrl(url);
+    String path = url.getRawPath() + (url.getRawQuery() == null ? "" : "?" + url.getRawQuery());
+    return path.endsWith(target)
+        ? URI.create(node + path.substring(0, path.length() - target.length()).replaceAll("/$", ""))
+        : node;
+  }
+
   TickEstimate getTickEstimate() {
     return tickEstimate;
   }

@@ -93,7 +93,7 @@ final class RequestExecutor {
           boolean isProbeAnswered =
               recordReportedTick(response, selector) && attempts != null && attempts.isProbe();
           if (isProbeAnswered || !TRANSIENT_STATUSES.contains(response.statusCode())) {
-            selector.recordAnswer(NodeSelector.toNodeUrl(response.uri()));
+            selector.recordAnswer(NodeSelector.toBaseUrl(response.uri(), request.target()));
           }
           if (isAnswer(request, response)) {
             if (attempts != null) {
@@ -246,7 +246,7 @@ final class RequestExecutor {
           || redirectCount == MAX_REDIRECT_COUNT) {
         return response;
       }
-      URI next = NodeSelector.toNodeUrl(response.uri().resolve(location.get()));
+      URI next = NodeSelector.toBaseUrl(response.uri().resolve(location.get()), request.target());
       if (node.getScheme().equals("https") && !next.getScheme().equals("https")) {
         throw new ConnectException("refused a redirect from TLS to " + next);
       }

@@ -24,7 +24,8 @@ public final class ShardClient {
 
   public ShardClient(HttpClient http, List<URI> replicaUrls) {
     executor = new RequestExecutor(http, ANSWER_TIMEOUT, ATTEMPT_TIMEOUT, () -> "");
-    replicas = new NodeSelector(replicaUrls.stream().map(NodeSelector::toNodeUrl).toList());
+    replicas =
+        new NodeSelector(replicaUrls.stream().map(url -> NodeSelector.toBaseUrl(url, "")).toList());
   }
 
   /**
@@ -60,7 +61,7 @@ public final class ShardClient {
 
   /** Makes {@code url} the first replica that later calls try. */
   public void recordLeader(URI url) {
-    replicas.recordAnswer(NodeSelector.toNodeUrl(url));
+    replicas.recordAnswer(NodeSelector.toBaseUrl(url, ""));
   }
 
   /**
