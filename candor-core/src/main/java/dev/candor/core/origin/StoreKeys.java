@@ -141,6 +141,11 @@ public final class StoreKeys {
     return createKey('m', 19);
   }
 
+  /** Maps to the last {@link EpochStart.Plan#acceptedLossId} that began an incarnation. */
+  static byte[] forAcceptedLoss() {
+    return createKey('m', 20);
+  }
+
   /** Returns the tick or index of a key that has one. */
   public static long getNumber(byte[] storeKey) {
     return ByteBuffer.wrap(storeKey).getLong(1);
