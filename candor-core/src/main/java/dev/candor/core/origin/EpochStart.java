@@ -8,7 +8,9 @@ import dev.candor.core.delta.Lineage;
 import dev.candor.core.fill.ShardReader;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.wire.WireWriter;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -26,6 +28,8 @@ record EpochStart(EpochChain chain, ShardMetadata metadata, Delta firstDelta) {
    *
    * @param clockTick the lowest start tick
    * @param lostPosition if known, the furthest position whose loss an operator accepts
+   * @param acceptedLossId unless 0, identifies a loss that an operator accepted before an election
+   * @param seenPosition the furthest position that a peer has reported
    * @param isColdStart see {@link ColdStart}
    */
   record Plan(
@@ -34,6 +38,8 @@ record EpochStart(EpochChain chain, ShardMetadata metadata, Delta firstDelta) {
       long epoch,
       long clockTick,
       Position lostPosition,
+      long acceptedLossId,
+      Position seenPosition,
       boolean isColdStart) {}
 
   static EpochStart build(Plan plan, TickClock clock, StoreView view, Mutations mutations) {
@@ -51,11 +57,12 @@ record EpochStart(EpochChain chain, ShardMetadata metadata, Delta firstDelta) {
       links.addAll(previous.links());
       coldStarts.addAll(previous.coldStarts());
     }
-    if (plan.lostPosition.isKnown()) {
-      incarnation = Math.max(incarnation, plan.lostPosition.lineage().incarnation()) + 1;
+    if (saveAcceptedLoss(plan.acceptedLossId, view, mutations) || plan.lostPosition.isKnown()) {
+      Position lostPosition = plan.lostPosition.isKnown() ? plan.lostPosition : plan.seenPosition;
+      incarnation = Math.max(incarnation, lostPosition.lineage().incarnation()) + 1;
       links.clear();
       coldStarts.clear();
-      long lostTick = EpochChain.addLossJumps(plan.lostPosition.tick(), startTick);
+      long lostTick = EpochChain.addLossJumps(lostPosition.tick(), startTick);
       startTick = clock.getTickAbove(Math.max(startTick, lostTick) + EpochChain.LOSS_JUMP_TICKS);
       metadata.minimumTick = startTick;
     }
@@ -95,6 +102,16 @@ record EpochStart(EpochChain chain, ShardMetadata metadata, Delta firstDelta) {
     long fromTick = metadata.sealedTick;
     return new EpochStart(
         chain, metadata, factory.createDelta(fromTick, ChangeIndex.loadChangedIds(view, fromTick)));
+  }
+
+  /** Returns false if {@code lossId} is 0, or an earlier epoch has saved it. */
+  private static boolean saveAcceptedLoss(long lossId, StoreView view, Mutations mutations) {
+    byte[] encoded = ByteBuffer.allocate(Long.BYTES).putLong(lossId).array();
+    if (lossId == 0 || Arrays.equals(encoded, view.get(StoreKeys.forAcceptedLoss()))) {
+      return false;
+    }
+    mutations.put(StoreKeys.forAcceptedLoss(), encoded);
+    return true;
   }
 
   private static void addColdStart(List<ColdStart> coldStarts, EpochChain.Link link) {

@@ -25,6 +25,7 @@ final class Leadership {
   private final BooleanSupplier isColdStart;
   private boolean isEpochDue = true;
   private Position lostPosition = Position.NONE;
+  private long acceptedLossId;
   private @Nullable Opened opened;
   private @Nullable EpochChain chain;
   private @Nullable Sequencer sequencer;
@@ -100,6 +101,11 @@ final class Leadership {
     }
   }
 
+  /** Must precede the first poll. See {@link EpochStart.Plan#acceptedLossId}. */
+  void setAcceptedLossId(long lossId) {
+    acceptedLossId = lossId;
+  }
+
   boolean acceptLoss() {
     if (rollback == null || !isRollbackProven) {
       return false;
@@ -141,6 +147,8 @@ final class Leadership {
             epochs.getAsLong(),
             context.clock().getTick(nowNanos),
             lostPosition,
+            acceptedLossId,
+            peerPositions.findFurthestPosition(),
             isColdStart.getAsBoolean());
     List<EpochStart> result = new ArrayList<>(1);
     storage.commit(

@@ -52,6 +52,7 @@ public final class OriginNode implements StateMachine {
   private final StartupWait startupWait;
   private final ServingLeaderProbe leaderProbe;
   private @Nullable Leadership leadership;
+  private LongSupplier acceptedLossIds = () -> 0;
 
   /** The last time passed in, for calls that have none. An earlier stamp is always safe. */
   private long lastNanos = Stamps.NONE;
@@ -89,6 +90,15 @@ public final class OriginNode implements StateMachine {
     leadership =
         new Leadership(
             context, storage, authority, peerPositions, epochs, leaderProbe::isColdStart);
+    leadership.setAcceptedLossId(acceptedLossIds.getAsLong());
+  }
+
+  /**
+   * Sets the source of the ID of the last loss that was accepted while the shard had no leader; 0
+   * means none. The next leader begins a new incarnation for it.
+   */
+  public void setAcceptedLossIds(LongSupplier source) {
+    acceptedLossIds = source;
   }
 
   /** Stops serving, and completes every pending write. */

@@ -32,6 +32,13 @@ final class PeerPositions {
     }
   }
 
+  Position findFurthestPosition() {
+    return furthestByEpoch.values().stream()
+        .max(ORDER)
+        .map(SeenPosition::position)
+        .orElse(Position.NONE);
+  }
+
   /** Discards what {@code chain} covers, and returns the furthest remaining position, if any. */
   OriginStatus.@Nullable Rollback findRollback(EpochChain chain) {
     furthestByEpoch.values().removeIf(seenPosition -> !chain.contradicts(seenPosition.position));

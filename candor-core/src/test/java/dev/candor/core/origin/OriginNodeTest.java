@@ -115,6 +115,26 @@ class OriginNodeTest {
     assertThat(nodes[0].acceptLoss()).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void lossThatWasAcceptedBeforeTheElectionBeginsOneIncarnation(boolean hasWitness) {
+    write(0);
+    MemoryStore oldDisk = storages[0].store.createCopy();
+    write(0);
+    Position lost = nodes[0].getStatus().position();
+    start(0, oldDisk);
+    reportSeenPosition(hasWitness ? lost : Position.NONE);
+    nodes[0].setAcceptedLossIds(() -> 7);
+
+    for (int electionCount = 0; electionCount < 2; electionCount++) {
+      nodes[0].startLeading(storages[0], StampAuthority.SINGLE_COPY);
+      advanceMillis(200);
+
+      assertThat(nodes[0].getStatus().position().lineage().incarnation()).isEqualTo(2);
+      assertThat(readVersion("/key").tick()).isGreaterThan(lost.tick());
+    }
+  }
+
   @Test
   void chainStaysBoundedAndOnlyASeenPositionOfMoreWritesStopsTheShard() {
     write(0);

@@ -74,6 +74,7 @@ public final class OriginServer implements ManagedNode {
             new SecureRandom());
     node.setPushPolicies(RouteConfig.createPushPolicies(config.routes()));
     store = resources.push(openStore(context, directory));
+    node.setAcceptedLossIds(store::getAcceptedLossId);
 
     StorageThreads threads = resources.push(new StorageThreads(context.transport()));
     PostgresSource source =

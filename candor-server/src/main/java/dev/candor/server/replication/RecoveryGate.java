@@ -42,7 +42,6 @@ final class RecoveryGate {
   private final VolatileReplicaState memory;
   private final Map<Integer, ReplicaReport> reports = new HashMap<>();
   private @Nullable LogBounds bounds;
-  private TermIndex acceptedLossEntry = LogBounds.NO_ENTRY;
   private LogBounds lastDisk = new LogBounds(0, LogBounds.NO_ENTRY);
   private boolean isCurrent;
   private boolean isLeaving;
@@ -69,7 +68,9 @@ final class RecoveryGate {
         memory.setPeerId(probe.senderIndex(), probe.memoryId());
       }
       state = getState();
-      evidence = new ReplicaReport.Evidence(leaderTerm, memory.getSyncedEntry(), acceptedLossEntry);
+      evidence =
+          new ReplicaReport.Evidence(
+              leaderTerm, memory.getSyncedEntry(), memory.getAcceptedLossTerm());
     }
     // The disk must justify those values, and cover each vote that preceded the registration.
     LogBounds stored = disk.get();
@@ -97,7 +98,7 @@ final class RecoveryGate {
     if (report != null) {
       if (report.registeredMemoryId() == 0 || report.registeredMemoryId() == memory.getId()) {
         reports.put(peerIndex, report);
-        recordAcceptedLoss(report.evidence().acceptedLossEntry());
+        memory.raiseAcceptedLossTerm(report.evidence().acceptedLossTerm());
       } else if (bounds == null && memory.getBounds() != null) {
         memory.replaceId();
         reports.clear();
@@ -108,6 +109,9 @@ final class RecoveryGate {
       if (memory.getBounds() == null && disk.lastEntry().getIndex() == 0) {
         // The lost disk may have held the other copy of an entry that a peer has lost too.
         reports.values().forEach(peer -> memory.raiseSyncedEntry(peer.evidence().syncedEntry()));
+      }
+      if (isLossAcceptedByAll(memory.getSyncedEntry())) {
+        memory.clearSyncedEntry();
       }
       proven = proven.max(new LogBounds(memory.getTerm(), memory.getSyncedEntry()));
       // Each result is sufficient alone, and a log cannot reach a bound that keeps rising.
@@ -162,7 +166,7 @@ final class RecoveryGate {
   synchronized boolean acceptLoss() {
     TermIndex lostEntry = findLostEntry();
     if (lostEntry != null) {
-      recordAcceptedLoss(lostEntry);
+      memory.raiseAcceptedLossTerm(lostEntry.getTerm());
     }
     return lostEntry != null;
   }
@@ -211,14 +215,11 @@ final class RecoveryGate {
     return term == votedTerm && candidateIndex == votedIndex;
   }
 
-  /** Entries that are synced after an accepted loss have later terms than {@code lostEntry}. */
-  private void recordAcceptedLoss(TermIndex lostEntry) {
-    if (lostEntry.compareTo(acceptedLossEntry) > 0) {
-      acceptedLossEntry = lostEntry;
-      if (!isCurrent && lostEntry.compareTo(memory.getSyncedEntry()) >= 0) {
-        memory.clearSyncedEntry();
-      }
-    }
+  /** Any replica can be the next leader, which must begin a new incarnation. */
+  private boolean isLossAcceptedByAll(TermIndex entry) {
+    return hasAllReports()
+        && reports.values().stream()
+            .allMatch(report -> report.evidence().acceptedLossTerm() >= entry.getTerm());
   }
 
   private boolean hasAllReports() {

@@ -25,9 +25,9 @@ record ReplicaReport(
    *
    * @param leaderTerm the last term that it has led since it started
    * @param syncedEntry its {@link VolatileReplicaState#getSyncedEntry}
-   * @param acceptedLossEntry the entry up to which an operator has accepted a loss
+   * @param acceptedLossTerm its {@link VolatileReplicaState#getAcceptedLossTerm}
    */
-  record Evidence(long leaderTerm, TermIndex syncedEntry, TermIndex acceptedLossEntry) {}
+  record Evidence(long leaderTerm, TermIndex syncedEntry, long acceptedLossTerm) {}
 
   /**
    * Returns whether the sender's disk is empty, or lacks an entry that it is known to have held.
@@ -42,7 +42,7 @@ record ReplicaReport(
     return new ReplicaReport(
         reader.readEnum(RecoveryGate.State.values()),
         new LogBounds(reader.readVarLong(), readEntry(reader)),
-        new Evidence(reader.readVarLong(), readEntry(reader), readEntry(reader)),
+        new Evidence(reader.readVarLong(), readEntry(reader), reader.readVarLong()),
         reader.readLong(),
         reader.readBoolean(),
         reader.readVarInt(Integer.MAX_VALUE) + LeaderFitness.IN_CONFLICT,
@@ -56,7 +56,7 @@ record ReplicaReport(
     writeEntry(writer, bounds.lastEntry());
     writer.writeVarLong(evidence.leaderTerm);
     writeEntry(writer, evidence.syncedEntry);
-    writeEntry(writer, evidence.acceptedLossEntry);
+    writer.writeVarLong(evidence.acceptedLossTerm);
     writer.writeLong(registeredMemoryId);
     writer.writeBoolean(isLeaving);
     writer.writeVarLong((long) fitness - LeaderFitness.IN_CONFLICT);

@@ -98,6 +98,12 @@ public final class ReplicatedStore implements ShardStore {
     return current != null && current.acceptLoss();
   }
 
+  /** Each loss has a later term than the one before it. */
+  @Override
+  public long getAcceptedLossId() {
+    return group.memory().getAcceptedLossTerm();
+  }
+
   @Override
   public Map<String, Object> getDetails() {
     RaftReplica current = replica;

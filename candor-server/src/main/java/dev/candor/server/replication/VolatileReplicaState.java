@@ -37,7 +37,8 @@ final class VolatileReplicaState {
   private static final int HISTORY_SLOT = FIRST_PEER_SLOT + MAX_REPLICA_COUNT;
   private static final int SYNCED_TERM_SLOT = HISTORY_SLOT + 1;
   private static final int SYNCED_INDEX_SLOT = HISTORY_SLOT + 2;
-  private static final int SLOT_COUNT = SYNCED_INDEX_SLOT + 1;
+  private static final int ACCEPTED_LOSS_SLOT = HISTORY_SLOT + 3;
+  private static final int SLOT_COUNT = ACCEPTED_LOSS_SLOT + 1;
 
   private final MemorySegment segment;
 
@@ -139,6 +140,15 @@ final class VolatileReplicaState {
     setSlot(SYNCED_INDEX_SLOT, 0);
   }
 
+  /** Returns the term up to which an operator has accepted the loss of entries, or 0. */
+  long getAcceptedLossTerm() {
+    return getSlot(ACCEPTED_LOSS_SLOT);
+  }
+
+  void raiseAcceptedLossTerm(long term) {
+    setSlot(ACCEPTED_LOSS_SLOT, Math.max(term, getAcceptedLossTerm()));
+  }
+
   private void clearBounds() {
     setSlot(TERM_SLOT, 0);
     clearSyncedEntry();
@@ -151,6 +161,7 @@ final class VolatileReplicaState {
     long previousId = getSlot(HISTORY_SLOT);
     if (previousId != 0 && previousId != historyId) {
       clearBounds();
+      setSlot(ACCEPTED_LOSS_SLOT, 0);
     }
     setSlot(HISTORY_SLOT, historyId);
   }

@@ -46,6 +46,11 @@ public interface ShardStore extends AutoCloseable {
     return false;
   }
 
+  /** Identifies the last loss of {@link #acceptLoss}, which every later leader knows; 0 if none. */
+  default long getAcceptedLossId() {
+    return 0;
+  }
+
   /** Returns a snapshot of what this replica has stored, which may include unsealed commits. */
   StoreSnapshot openSnapshot();
 

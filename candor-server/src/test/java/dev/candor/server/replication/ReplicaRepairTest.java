@@ -124,6 +124,7 @@ class ReplicaRepairTest extends ReplicaCluster {
     assertThat(holders.getFirst().store.acceptLoss()).isTrue();
     assertThat(read(1)).hasSize(10);
     assertThat(replicas).allMatch(replica -> replica.store.findLoss() == null);
+    assertThat(replicas).allMatch(replica -> replica.store.getAcceptedLossId() != 0);
   }
 
   @Test

@@ -55,8 +55,7 @@ class ReplicationCodecTest {
         new ReplicaReport(
             state,
             new LogBounds(term + 1, TermIndex.valueOf(term, index)),
-            new ReplicaReport.Evidence(
-                term, TermIndex.valueOf(index, term), TermIndex.valueOf(term + 2, index)),
+            new ReplicaReport.Evidence(term, TermIndex.valueOf(index, term), term + 2),
             memoryId,
             index % 2 == 0,
             (int) (term % 40) + LeaderFitness.IN_CONFLICT,

@@ -5,7 +5,7 @@ final class Reports {
   private Reports() {}
 
   static ReplicaReport createReport(RecoveryGate.State state, LogBounds bounds) {
-    var evidence = new ReplicaReport.Evidence(0, LogBounds.NO_ENTRY, LogBounds.NO_ENTRY);
+    var evidence = new ReplicaReport.Evidence(0, LogBounds.NO_ENTRY, 0);
     return new ReplicaReport(state, bounds, evidence, 0, false, 0, LeaderView.NONE);
   }
 }
