@@ -13,6 +13,7 @@ import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -277,7 +278,13 @@ class RatisGuardTest extends ReplicaCluster {
       stalled.store.setFitness(false, 1);
       blocked.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
 
-      await().atMost(TIMEOUT).ignoreExceptions().until(() -> !write(2, 10).equals(stalled));
+      // The previous leader can still be refusing commits for its transfer.
+      Replica writer =
+          await()
+              .atMost(TIMEOUT)
+              .ignoreException(CommitLog.LeadershipException.class)
+              .until(() -> write(2, 10), Objects::nonNull);
+      assertThat(writer).isNotSameAs(stalled);
     } finally {
       released.complete(true);
     }
