@@ -8,7 +8,7 @@
 
 **Fix.** Origins fetch each other's chains at their start and at each new epoch. Every listed version is checked.
 
-**Test.** `LostVersionTest`, `OriginNodeTest.anotherShardRefusesADependencyOnALostVersion`
+**Test.** `LostDependencyTest`, `OriginNodeTest.anotherShardRefusesADependencyOnALostVersion`
 
 **Cost.** Two messages for each pair of shards and epoch.
 

@@ -1,50 +1,52 @@
 package dev.candor.cli.store;
 
-import static dev.candor.cli.store.Deployment.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
-import dev.candor.server.store.BackupArchive;
-import dev.candor.server.store.DataDirectory;
+import dev.candor.cli.Candor;
+import dev.candor.client.Version;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A shard is restored while no node runs, so only the client knows the lost write. */
 class LostVersionTest {
-  @TempDir Path root;
+  private static final int ORIGIN = 0;
+  private static final int EDGE = 1;
 
   @Test
-  void everyOriginRefusesALostVersionAlsoBesideALaterOne() throws Exception {
+  void oldDiskWithoutASeenPositionRefusesAClientThatKnowsALostWrite(@TempDir Path root)
+      throws Exception {
     try (Deployment nodes = new Deployment(root)) {
-      String settings =
-          """
-          shards: [%s, %s]
-          routes:
-            - {path: /price, access: public, placement: {shard: 0}}
-            - {path: /balance, access: public, placement: {shard: 1}}
-          """
-              .formatted(nodes.formatAddresses(0), nodes.formatAddresses(1));
-      nodes.startOrigin(0, "prices", settings);
-      nodes.saveBackup(0, root.resolve("backup.zip"));
-      String lost = writePrice(nodes);
+      String settings = "shards: [" + nodes.formatAddresses(ORIGIN) + "]";
+      nodes.startOrigin(ORIGIN, "current", settings);
+      String saved = write(nodes, "100");
+      nodes.stopNode(ORIGIN);
+      Candor.run(
+          new ProcessBuilder(
+              "cp", "-R", root.resolve("current").toString(), root.resolve("old").toString()));
+      nodes.startOrigin(ORIGIN, "current", settings);
+      String lost = write(nodes, "200");
       nodes.rebootHosts();
-      try (DataDirectory directory = DataDirectory.lock(root.resolve("restored"))) {
-        BackupArchive.restore(root.resolve("backup.zip"), directory);
-      }
-      nodes.startOrigin(0, "restored", settings);
-      String later = writePrice(nodes);
-      nodes.startOrigin(1, "balances", settings);
-      waitUntilAsserted(() -> assertThat(nodes.get(1, "/balance").statusCode()).isEqualTo(404));
+      // A restart begins above the reserved ticks, so the write may be ahead of the wall clock.
+      await().until(() -> System.currentTimeMillis() > Version.parse(lost).tick());
 
-      assertThat(nodes.get(0, "/price", "Candor-After", lost + ", " + later).body())
-          .contains("lost_version");
-      assertThat(nodes.get(1, "/balance", "Candor-After", lost).body()).contains("lost_version");
-      assertThat(nodes.get(1, "/balance", "Candor-After", later).statusCode()).isEqualTo(404);
+      nodes.startOrigin(ORIGIN, "old", settings);
+      nodes.startEdge(EDGE, settings);
+
+      for (int node : List.of(ORIGIN, EDGE)) {
+        Deployment.waitUntilAsserted(
+            () -> assertThat(nodes.get(node, "/a", "Candor-After", saved).body()).isEqualTo("100"));
+        assertThat(nodes.get(node, "/a", "Candor-After", lost).body()).contains("lost_version");
+        assertThat(nodes.get(node, "/a", "If-None-Match", '"' + lost + '"').body())
+            .isEqualTo("100");
+      }
     }
   }
 
-  private static String writePrice(Deployment nodes) throws Exception {
-    waitUntilAsserted(() -> assertThat(nodes.getAdmin(0, "/readyz").statusCode()).isEqualTo(200));
-    return nodes.put(0, "/price", "1").headers().firstValue("Candor-Version").orElseThrow();
+  private static String write(Deployment nodes, String value) throws Exception {
+    Deployment.waitUntilAsserted(
+        () -> assertThat(nodes.get(ORIGIN, "/a").statusCode()).isIn(200, 404));
+    return nodes.put(ORIGIN, "/a", value).headers().firstValue("Candor-Version").orElseThrow();
   }
 }
