@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.agrona.collections.IntArrayList;
+import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongArrayList;
 
 /**
@@ -51,6 +52,7 @@ final class History {
   final LongArrayList inputHashes = new LongArrayList();
 
   private final IntArrayList keyShards = new IntArrayList();
+  private final Long2LongHashMap firstIndexesByKeyAndTick = new Long2LongHashMap(-1);
   private final Findings findings;
   private long writeCount;
   private int shardCount;
@@ -193,6 +195,26 @@ final class History {
           timeNanos,
           () -> "key %s of shard %d has version %s".formatted(item.key(), knownShard, version));
     }
+    if (version != null && version.index() < Version.WHOLE_TICK_INDEX) {
+      checkTag(keyId, version, timeNanos);
+    }
     return keyId;
+  }
+
+  /** Checks the part of the index that {@link PackedVersions} omits. */
+  private void checkTag(int keyId, Version version, long timeNanos) {
+    long firstIndex = version.index() - version.index() % Version.MAX_WRITES_PER_TICK;
+    long knownIndex =
+        firstIndexesByKeyAndTick.put(
+            Long.rotateLeft(version.tick(), Integer.SIZE) ^ keyId, firstIndex);
+    if (knownIndex >= 0 && knownIndex != firstIndex) {
+      findings.addCase(
+          Promise.INTEGRITY,
+          false,
+          timeNanos,
+          () ->
+              "key %s has version %s, but the indexes of that tick begin at %d"
+                  .formatted(keys.getName(keyId), version, knownIndex));
+    }
   }
 }

@@ -21,7 +21,14 @@ class KeyCheckTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"/a 0:10:0 other", "/a 0:11:0 one", "/b 0:10:0 one", "/a 0:10:0 -", "/a 0:12:0 -"})
+      strings = {
+        "/a 0:10:0 other",
+        "/a 0:10:500000 one",
+        "/a 0:11:0 one",
+        "/b 0:10:0 one",
+        "/a 0:10:0 -",
+        "/a 0:12:0 -"
+      })
   void rejectsAnswerThatNoWriteProduced(String item) {
     history.addRead(20, "edge", item).assertViolates(INTEGRITY);
   }
