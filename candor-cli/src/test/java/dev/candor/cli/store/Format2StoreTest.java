@@ -26,7 +26,7 @@ class Format2StoreTest {
   @CsvSource({"single-copy.zip, 1", "three-replicas.zip, 3"})
   void opensStores(String fixtureName, int replicaCount) throws Exception {
     extractFixture(fixtureName, root);
-    assertServesEveryWrite(replicaCount);
+    assertServesEveryWrite(root, replicaCount);
   }
 
   @ParameterizedTest
@@ -35,11 +35,15 @@ class Format2StoreTest {
     try (DataDirectory directory = DataDirectory.lock(root.resolve("replica-0"))) {
       BackupArchive.restore(FIXTURES.resolve(fixtureName), directory);
     }
-    assertServesEveryWrite(replicaCount);
+    assertServesEveryWrite(root, replicaCount);
   }
 
   static void extractFixture(String fixtureName, Path target) throws IOException {
-    try (FileSystem archive = FileSystems.newFileSystem(FIXTURES.resolve(fixtureName));
+    extractArchive(FIXTURES.resolve(fixtureName), target);
+  }
+
+  static void extractArchive(Path archiveFile, Path target) throws IOException {
+    try (FileSystem archive = FileSystems.newFileSystem(archiveFile);
         Stream<Path> files = Files.walk(archive.getPath("/"))) {
       for (Path file : files.skip(1).toList()) {
         Files.copy(file, target.resolve(file.toString().substring(1)));
@@ -47,7 +51,7 @@ class Format2StoreTest {
     }
   }
 
-  private void assertServesEveryWrite(int replicaCount) throws Exception {
+  static void assertServesEveryWrite(Path root, int replicaCount) throws Exception {
     try (Deployment nodes = new Deployment(root)) {
       int[] replicas = IntStream.range(0, replicaCount).toArray();
       String settings = "shards: [" + nodes.formatAddresses(replicas) + "]";
@@ -69,7 +73,7 @@ class Format2StoreTest {
             for (int replica : replicas) {
               assertThat(root.resolve("replica-" + replica).resolve(DataDirectory.IDENTITY_FILE))
                   .content()
-                  .contains("format_version=3", "cluster_id=", "history_id=");
+                  .contains("format_version=4", "cluster_id=", "history_id=");
             }
           });
     }

@@ -27,7 +27,8 @@ import java.util.stream.Collectors;
 public final class StoreIdentity {
   private static final String FORMAT_VERSION = "format_version";
   private static final String ORIGINS = "origins";
-  private static final String UPGRADABLE_FORMAT_VERSION = "2";
+  private static final String FORMAT_WITHOUT_IDS = "2";
+  private static final String FORMAT_WITHOUT_COLD_STARTS = "3";
 
   /** A property that holds hexadecimal IDs, and is absent until they are known. */
   public enum Field {
@@ -93,7 +94,8 @@ public final class StoreIdentity {
     }
     Map<String, String> stored = new HashMap<>(identity.properties);
     boolean isUpgrade =
-        stored.replace(FORMAT_VERSION, UPGRADABLE_FORMAT_VERSION, expected.get(FORMAT_VERSION));
+        stored.replace(FORMAT_VERSION, FORMAT_WITHOUT_IDS, expected.get(FORMAT_VERSION));
+    stored.replace(FORMAT_VERSION, FORMAT_WITHOUT_COLD_STARTS, expected.get(FORMAT_VERSION));
     for (Map.Entry<String, String> property : expected.entrySet()) {
       String storedValue = stored.get(property.getKey());
       if (!property.getValue().equals(storedValue)) {
@@ -104,6 +106,8 @@ public final class StoreIdentity {
     }
     if (isUpgrade) {
       stored.put(Field.UPGRADE_ID.getName(), formatIds(List.of(createId())));
+    }
+    if (!stored.equals(identity.properties)) {
       identity.saveProperties(stored);
     }
     return identity;

@@ -1,0 +1,31 @@
+package dev.candor.cli.store;
+
+import dev.candor.server.store.BackupArchive;
+import dev.candor.server.store.DataDirectory;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Opens the stores and backups that 0.2.0 wrote; see {@code create-fixtures}. */
+class Format3StoreTest {
+  @ParameterizedTest
+  @CsvSource({
+    "single-copy.zip, 1",
+    "three-replicas.zip, 3",
+    "single-copy-backup.zip, 3",
+    "three-replicas-backup.zip, 1"
+  })
+  void opensStoresAndBackups(String fixtureName, int replicaCount, @TempDir Path root)
+      throws Exception {
+    Path fixture = Path.of("src/test/resources/format-3", fixtureName);
+    if (fixtureName.endsWith("-backup.zip")) {
+      try (DataDirectory directory = DataDirectory.lock(root.resolve("replica-0"))) {
+        BackupArchive.restore(fixture, directory);
+      }
+    } else {
+      Format2StoreTest.extractArchive(fixture, root);
+    }
+    Format2StoreTest.assertServesEveryWrite(root, replicaCount);
+  }
+}
