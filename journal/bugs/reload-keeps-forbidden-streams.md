@@ -10,4 +10,4 @@ Found by a model that tested the whole stack and wrote none of it.
 
 **Test.** `PageReloadIT.streamEndsOnlyIfTheNewRoutesForbidIt` and `AccessControlTest.watchEndsWhenAReloadRemovesItsOrigin`.
 
-**Cost.** A proxied event stream ends with its JWT. A download whose JWT has expired ends at a reload.
+**Cost.** A proxied event stream ends with its JWT.

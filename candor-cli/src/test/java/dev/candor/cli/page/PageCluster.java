@@ -147,6 +147,11 @@ final class PageCluster implements AutoCloseable {
   }
 
   String createAuthorization(String subject, int lifetimeSeconds) throws Exception {
+    return createAuthorization(signingKey, subject, lifetimeSeconds);
+  }
+
+  static String createAuthorization(ECKey signingKey, String subject, int lifetimeSeconds)
+      throws Exception {
     JWTClaimsSet claims =
         new JWTClaimsSet.Builder()
             .issuer("test")

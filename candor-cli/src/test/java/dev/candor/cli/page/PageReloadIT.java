@@ -8,6 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
+import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import dev.candor.cli.LocalCluster;
 import dev.candor.cli.SeparateEdge;
 import java.io.IOException;
@@ -34,10 +38,12 @@ class PageReloadIT {
   @TempDir static Path directory;
   @AutoClose private static LocalCluster cluster;
   @AutoClose private static SeparateEdge edge;
+  private static ECKey signingKey;
 
   @BeforeAll
-  static void startNodes() throws IOException {
-    Files.writeString(directory.resolve("jwks.json"), "{\"keys\": []}");
+  static void startNodes() throws Exception {
+    signingKey = new ECKeyGenerator(Curve.P_256).generate();
+    Files.writeString(directory.resolve("jwks.json"), new JWKSet(signingKey).toString());
     cluster = LocalCluster.start(directory, "--regions=1", "--edges-per-region=1", "--shards=1");
     edge = SeparateEdge.start(cluster, createSettings(""));
   }
@@ -98,6 +104,37 @@ class PageReloadIT {
     }
   }
 
+  @Test
+  void downloadOutlastsAReloadAfterItsJwtHasExpired() throws Exception {
+    try (var application = new ScriptedApplication()) {
+      application.addCounter("/app/other");
+      application.addPath(
+          "/app/download",
+          (exchange, _) -> {
+            exchange.sendResponseHeaders(200, 2);
+            exchange.getResponseBody().write('a');
+            exchange.getResponseBody().flush();
+            String authorization = exchange.getRequestHeaders().getFirst("Authorization");
+            await()
+                .until(
+                    () ->
+                        edge.get("/app/other", "Authorization", authorization).statusCode() == 401);
+            reloadRoute("jwt", application.getUrl());
+            Thread.sleep(700);
+            exchange.getResponseBody().write('b');
+          });
+      reloadRoute("jwt", application.getUrl());
+
+      assertThat(
+              edge.get(
+                      "/app/download",
+                      "Authorization",
+                      PageCluster.createAuthorization(signingKey, "alice", 4))
+                  .body())
+          .isEqualTo("ab");
+    }
+  }
+
   private static void reloadRoute(String access, String upstream) throws IOException {
     int logLength = edge.readLog().length();
     edge.writeSettings(
@@ -109,7 +146,7 @@ class PageReloadIT {
   private static String createSettings(String routes) {
     return """
         region: reload
-        access: {jwt: {jwks_file: %s, issuer: login, audience: candor}}
+        access: {jwt: {jwks_file: %s, issuer: test, audience: candor}}
         routes: [%s]
         """
         .formatted(directory.resolve("jwks.json"), routes);

@@ -28,6 +28,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -41,6 +42,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A port on loopback is open wherever no rule is configured; any other port is closed there.
  */
 public final class AccessControl implements AutoCloseable {
+  /** Replaces the clock for the checks within {@link #callAsOf}. */
+  private static final ScopedValue<Long> CHECK_MILLIS = ScopedValue.newInstance();
+
   /** Allows everything, like a loopback node without settings. */
   public static final AccessControl OPEN = create(ConfigLoader.parse("{}"));
 
@@ -117,6 +121,18 @@ public final class AccessControl implements AutoCloseable {
           .filter(unused -> unused != null && !unused.equals(verifier))
           .forEach(FileReloader::close);
     }
+  }
+
+  /** Returns the wall-clock time at which a JWT must be valid. */
+  public long getCheckMillis() {
+    return CHECK_MILLIS.isBound() ? CHECK_MILLIS.get() : clock.millis();
+  }
+
+  /**
+   * Runs {@code checks} with the present routes and keys, at an earlier {@link #getCheckMillis}.
+   */
+  public <T> T callAsOf(long checkMillis, Supplier<T> checks) {
+    return ScopedValue.where(CHECK_MILLIS, checkMillis).call(checks::get);
   }
 
   /** Returns the subject of a JWT that this node has verified, for a log. */
@@ -288,7 +304,9 @@ public final class AccessControl implements AutoCloseable {
     return jwt == null
         ? null
         : loadFile(
-            "access.jwt.jwks_file", jwt.jwksFile(), () -> new JwtVerifier(jwt, claimNames, clock));
+            "access.jwt.jwks_file",
+            jwt.jwksFile(),
+            () -> new JwtVerifier(jwt, claimNames, this::getCheckMillis));
   }
 
   private @Nullable Route matchRoute(String key) {

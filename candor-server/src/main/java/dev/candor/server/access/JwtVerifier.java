@@ -27,12 +27,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.text.ParseException;
-import java.time.InstantSource;
+import java.time.Instant;
 import java.util.Date;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +54,7 @@ final class JwtVerifier {
 
   private final DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
   private final Set<String> claimNames;
-  private final InstantSource clock;
+  private final LongSupplier millisClock;
   private final String audience;
   private final Cache<String, VerifiedJwt> verifiedTokens =
       Caffeine.newBuilder()
@@ -62,9 +63,10 @@ final class JwtVerifier {
           .executor(Runnable::run)
           .build();
 
-  JwtVerifier(JwtConfig config, Set<String> claimNames, InstantSource clock) throws IOException {
+  JwtVerifier(JwtConfig config, Set<String> claimNames, LongSupplier millisClock)
+      throws IOException {
     this.claimNames = claimNames;
-    this.clock = clock;
+    this.millisClock = millisClock;
     audience = config.audience();
     // The selector pairs each algorithm with keys of its own type only.
     Set<JWSAlgorithm> algorithms = new HashSet<>(JWSAlgorithm.Family.RSA);
@@ -85,7 +87,7 @@ final class JwtVerifier {
         new DefaultJWTClaimsVerifier<SecurityContext>(exactClaims, Set.of("exp")) {
           @Override
           protected Date currentTime() {
-            return Date.from(clock.instant());
+            return Date.from(Instant.ofEpochMilli(millisClock.getAsLong()));
           }
         });
   }
@@ -120,7 +122,7 @@ final class JwtVerifier {
   }
 
   private VerifiedJwt checkExpiry(VerifiedJwt verified) {
-    if (clock.millis() >= verified.expiryMillis()) {
+    if (millisClock.getAsLong() >= verified.expiryMillis()) {
       throw createRejection("Expired JWT");
     }
     return verified;

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -91,6 +92,7 @@ final class PageRouter {
     }
     String forwardedPath =
         !path.equals(rawPath) && AMBIGUOUS_SPELLING.matcher(rawPath).find() ? path : rawPath;
+    long checkMillis = access.getCheckMillis();
     String principal = access.checkPath(path, forwardedPath, getAuthorization(exchange, route));
     String query = exchange.getTarget().substring(rawPath.length());
     // HTTP/2 can carry characters that would end an HTTP/1.1 request line.
@@ -109,14 +111,21 @@ final class PageRouter {
         forwardedPath + query,
         principal,
         revision.get(),
+        checkMillis,
         access.createOriginCheck(List.of(path), exchange.getHeaders()));
   }
 
   /**
-   * As {@link #routeRequest}, but returns {@code routed} itself unless a reload has followed it.
+   * As {@link #routeRequest}, but returns {@code routed} itself unless a reload has followed it. A
+   * JWT that has expired since the request's arrival still counts.
    */
   @Nullable RoutedRequest updateRoute(RoutedRequest routed) {
-    return routed.revision() == revision.get() ? routed : routeRequest(routed.exchange());
+    if (routed.revision() == revision.get()) {
+      return routed;
+    }
+    return access
+        .callAsOf(routed.checkMillis(), () -> Optional.ofNullable(routeRequest(routed.exchange())))
+        .orElse(null);
   }
 
   @Nullable RouteConfig findUpstreamRoute(String path) {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param target the path and query that the application receives
  * @param principal the reader on a JWT route; null on a public one
  * @param revision the number of times that the routes had been loaded
+ * @param checkMillis the wall-clock time of the request's authorization
  * @param originCheck throws once {@code cors_origins} no longer admits the request's origin
  */
 record RoutedRequest(
@@ -26,6 +27,7 @@ record RoutedRequest(
     String target,
     @Nullable String principal,
     int revision,
+    long checkMillis,
     Runnable originCheck) {
   private static final int OVERHEAD_BYTES = 3 << 10;
   private static final int FIELD_OVERHEAD_BYTES = 192;
