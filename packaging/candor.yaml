@@ -2,7 +2,7 @@
 # What differs between hosts goes into /etc/candor/node.env, as docs/deployment.md shows.
 
 # One line per shard, with the mesh addresses of its replicas. A node also uses the next three ports.
-# The number of shards and the placement rules are fixed once data is written.
+# The number of shards, and the shard of each stored key, are fixed once data is written.
 shards:
   - [origin-a.example.com:7400, origin-b.example.com:7400, origin-c.example.com:7400]
   - [origin-a.example.com:7410, origin-b.example.com:7410, origin-c.example.com:7410]
