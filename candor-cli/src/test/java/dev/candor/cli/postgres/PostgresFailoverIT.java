@@ -11,6 +11,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -128,6 +130,46 @@ class PostgresFailoverIT {
                         != null);
         promoteAndUpdate(standby);
         cluster.assertFresh(KEY, PostgresCluster.formatItem(1, "new"));
+      }
+    }
+  }
+
+  /** Another shard's report of a misplaced row makes the origin store a later commit. */
+  @Test
+  void oldPrimaryDoesNotVouchForTheOrderOfCommitsAfterAPromotion() throws Exception {
+    try (var primary = new PostgresServer();
+        var standby = primary.createStandby();
+        var other = new PostgresServer()) {
+      List<TestDatabase> databases =
+          List.of(primary.createDatabase("shard0"), other.createDatabase("shard1"));
+      for (int shard = 0; shard < databases.size(); shard++) {
+        databases
+            .get(shard)
+            .execute(
+                PostgresCluster.ITEM_SCHEMA + "INSERT INTO items VALUES (" + shard + ", 'old')");
+      }
+      Path config =
+          PostgresCluster.writeConfig(
+              directory, databases, "postgres", PostgresCluster.ITEM_SETTINGS);
+      String target = "/_candor/snapshot?key=/items/0&key=" + KEY;
+      try (var cluster = PostgresCluster.start(config, 2, 1)) {
+        await()
+            .atMost(PostgresCluster.TIMEOUT)
+            .until(() -> cluster.readKey(target).statusCode() == 200);
+        promoteAndUpdate(standby);
+        databases.getLast().execute("SELECT pg_sleep(0.05); UPDATE items SET value = 'new'");
+        var snapshot =
+            CompletableFuture.supplyAsync(
+                () -> cluster.readKey(target),
+                CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS));
+        databases
+            .getFirst()
+            .execute(
+                "SELECT pg_sleep(0.1), pg_logical_emit_message(true, 'candor.rows.main', E'1\\n+/items/2')");
+        assertThat(snapshot.join())
+            .satisfiesAnyOf(
+                response -> assertThat(response.statusCode()).isEqualTo(503),
+                response -> assertThat(response.body()).doesNotContain("new"));
       }
     }
   }

@@ -322,19 +322,32 @@ class PostgresRowsIT {
     String table = "\"Odd; schema\".\"a\"\"b?\"";
     database.execute("INSERT INTO " + table + " VALUES ('rewritten', 1)");
     String body = openSessionAfterCommits().get("/local/odd/rewritten").getText();
-    try (Connection blocker = database.openConnection()) {
-      blocker.setAutoCommit(false);
-      TestDatabase.execute(blocker, "SELECT pg_current_xact_id()");
-      database.execute("DROP PUBLICATION candor_main_0");
-      awaitWalSender("wait_event = 'transactionid'");
-      cluster.nodes().getControl().pauseNode("origin-0");
-      blocker.commit();
-      awaitWalSender("wait_event = 'ClientRead'");
+    try (var _ = pauseAfterExport()) {
       database.execute("ALTER TABLE " + table + " ALTER secret TYPE text USING secret || ''");
-    } finally {
-      cluster.nodes().getControl().resumeNode("origin-0");
     }
     assertThat(openSessionAfterCommits().get("/local/odd/rewritten").getText()).isEqualTo(body);
+  }
+
+  /** The lock stops the snapshot after its copy of the row. */
+  @Test
+  void labelThatIsAddedAndRenamedDuringASnapshotIsCorrected() throws Exception {
+    try (Connection holder = database.openConnection()) {
+      try (var _ =
+          pauseAfterExport(
+              "ALTER TYPE side ADD VALUE 'early'",
+              "INSERT INTO typed (id, j) VALUES (9, 'early')")) {
+        TestDatabase.execute(holder, "BEGIN; LOCK parts");
+      }
+      await()
+          .atMost(PostgresCluster.TIMEOUT)
+          .until(
+              () ->
+                  database.queryText(
+                          "SELECT pid FROM pg_stat_activity WHERE wait_event = 'relation'")
+                      != null);
+      database.execute("ALTER TYPE side RENAME VALUE 'early' TO 'late'");
+    }
+    assertRow("typed", "9");
   }
 
   /**
@@ -610,6 +623,24 @@ class PostgresRowsIT {
             () ->
                 assertThat(cluster.readKey(key).body())
                     .contains("row_withheld", "misplaced in the database of shard 0"));
+  }
+
+  /**
+   * Causes a snapshot that waits for {@code transactions}, and pauses the origin before its copy.
+   */
+  private static AutoCloseable pauseAfterExport(String... transactions) throws SQLException {
+    try (Connection blocker = database.openConnection()) {
+      TestDatabase.execute(blocker, "BEGIN; SELECT pg_current_xact_id()");
+      database.execute("DROP PUBLICATION candor_main_0");
+      awaitWalSender("wait_event = 'transactionid'");
+      for (String statements : transactions) {
+        database.execute(statements);
+      }
+      cluster.nodes().getControl().pauseNode("origin-0");
+      TestDatabase.execute(blocker, "COMMIT");
+      awaitWalSender("wait_event = 'ClientRead'");
+    }
+    return () -> cluster.nodes().getControl().resumeNode("origin-0");
   }
 
   private static void awaitWalSender(String condition) {

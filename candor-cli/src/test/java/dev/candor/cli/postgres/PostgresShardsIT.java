@@ -106,6 +106,24 @@ class PostgresShardsIT {
   }
 
   @Test
+  void scanDoesNotSendTheKeysOfAReferenceTable() throws Exception {
+    String insert = "INSERT INTO prices (id) SELECT generate_series(1001, 9999, 2);";
+    TestDatabase odd = databases.getLast();
+    odd.execute(insert);
+    odd.execute("SELECT pg_create_logical_replication_slot('observer', 'pgoutput')");
+    // The DDL causes a copy, after which only the scan reports the rows.
+    databases
+        .getFirst()
+        .execute(
+            "ALTER TABLE prices ADD scanned int;" + insert + "INSERT INTO prices VALUES (10001)");
+    awaitMisplacement("/prices/10001");
+    String byteCount =
+        odd.queryText(
+            "SELECT sum(length(data)) FROM pg_logical_slot_get_binary_changes('observer', NULL, NULL, 'proto_version', '1', 'publication_names', 'candor_main_1', 'messages', 'true') WHERE position('+/prices/' IN data) > 0");
+    assertThat(Integer.parseInt(byteCount)).isLessThan(2_000);
+  }
+
+  @Test
   void unissuedVersionOfASilentShardDoesNotStopTheStream() throws Exception {
     try (var _ = pauseFirstShard()) {
       commitWithDependency("0:99999999999999:0");

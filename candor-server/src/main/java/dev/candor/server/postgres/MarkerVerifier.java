@@ -3,13 +3,10 @@ package dev.candor.server.postgres;
 import dev.candor.core.origin.StoreSnapshot;
 import dev.candor.server.config.KeyTemplate;
 import dev.candor.server.config.PostgresConfig;
-import java.net.URLDecoder;
-import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,7 +15,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -141,7 +137,9 @@ final class MarkerVerifier implements AutoCloseable {
     for (Map.Entry<Holder, List<String>> entry : keysByHolder.entrySet()) {
       Holder holder = entry.getKey();
       try {
-        Set<String> presentKeys = queryKeys(holder, entry.getValue());
+        Set<String> presentKeys =
+            PlacementCheck.queryKeys(
+                new Database(context.config(), holder.shard), holder.table, entry.getValue());
         String lines =
             entry.getValue().stream()
                 .filter(key -> presentKeys.contains(key) != isExpected)
@@ -160,35 +158,6 @@ final class MarkerVerifier implements AutoCloseable {
       }
     }
     return isComplete;
-  }
-
-  private Set<String> queryKeys(Holder holder, List<String> keys) throws SQLException {
-    Set<String> presentKeys = new HashSet<>();
-    String rows =
-        keys.stream().map(key -> formatRow(holder.table, key)).collect(Collectors.joining(", "));
-    PlacementCheck.scanKeys(
-        new Database(context.config(), holder.shard),
-        holder.table,
-        schema ->
-            "WHERE (%s) IN (%s)"
-                .formatted(schema.formatColumns(holder.table.key().getVariables(), ""), rows),
-        key -> {
-          presentKeys.add(key);
-          return true;
-        });
-    return presentKeys;
-  }
-
-  /** Returns untyped literals, so that the index applies. COPY takes no parameters. */
-  private static String formatRow(PostgresConfig.Table table, String key) {
-    String[] templateSegments = table.key().toString().split("/", -1);
-    String[] segments = key.split("/", -1);
-    return IntStream.range(0, segments.length)
-        .filter(index -> templateSegments[index].startsWith("{"))
-        .mapToObj(
-            index -> URLDecoder.decode(segments[index].replace("+", "%2B"), StandardCharsets.UTF_8))
-        .map(value -> "E'" + value.replace("\\", "\\\\").replace("'", "''") + "'")
-        .collect(Collectors.joining(", ", "(", ")"));
   }
 
   /** The thread repeats {@code step}, which returns the pause after it. */

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.ToIntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -43,6 +44,7 @@ public final class MisplacedRows implements AutoCloseable {
   private static final Pattern REASON_PATTERN = Pattern.compile(REASON_PREFIX + "([0-9]{1,4})");
   private static final int MAX_PENDING_COUNT = 65_536;
   private static final int MAX_MESSAGE_LENGTH = 32 << 10;
+  private static final int SCAN_BATCH_SIZE = 1_024;
   private static final Duration SEND_INTERVAL = Duration.ofMillis(100);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
 
@@ -191,10 +193,7 @@ public final class MisplacedRows implements AutoCloseable {
             tablesToScan.add(table);
           }
         }
-        List<String> lines = new ArrayList<>();
-        pendingLines.drainTo(lines);
-        lines.forEach(line -> appendLine(placement.applyAsInt(line.substring(1)), line));
-        List.copyOf(messagesByShard.keySet()).forEach(this::sendMessage);
+        sendPendingLines();
         if (!failedShards.isEmpty()) {
           isComplete &= !tablesToScan.addAll(tablesWithForeignRows);
         }
@@ -205,8 +204,43 @@ public final class MisplacedRows implements AutoCloseable {
     }
   }
 
+  private void sendPendingLines() {
+    List<String> lines = new ArrayList<>();
+    pendingLines.drainTo(lines);
+    lines.forEach(line -> appendLine(placement.applyAsInt(line.substring(1)), line));
+    List.copyOf(messagesByShard.keySet()).forEach(this::sendMessage);
+  }
+
+  /**
+   * Reports the {@code keys} that the database of {@code shard} lacks, at a limited rate. All keys
+   * of a reference table would delay that shard's fences.
+   */
+  private void sendScannedKeys(PostgresConfig.Table table, int shard, List<String> keys) {
+    if (keys.isEmpty() || failedShards.contains(shard)) {
+      return;
+    }
+    // After any one key, the shard verifies its deletes, which the lookup may precede.
+    appendLine(shard, "+" + keys.getFirst());
+    sendPendingLines();
+    Set<String> missingKeys = new HashSet<>(keys);
+    try {
+      if (new TableMapping(context.config(), context.node().routes())
+          .listTables(shard)
+          .contains(table)) {
+        missingKeys.removeAll(
+            PlacementCheck.queryKeys(new Database(context.config(), shard), table, keys));
+      }
+    } catch (SQLException e) {
+      LOGGER.debug(
+          "Cannot look up rows of {} in shard {}: {}", table.table(), shard, e.getMessage());
+    }
+    missingKeys.forEach(key -> appendLine(shard, "+" + key));
+    LockSupport.parkNanos(SEND_INTERVAL.toNanos() * missingKeys.size() / SCAN_BATCH_SIZE);
+  }
+
   /** Returns false if the scan must be repeated. The copy of a missing table requests its own. */
   private boolean scanTable(PostgresConfig.Table table) {
+    Map<Integer, List<String>> keysByShard = new HashMap<>();
     try {
       PlacementCheck.scanKeys(
           context.database(),
@@ -216,10 +250,16 @@ public final class MisplacedRows implements AutoCloseable {
             int shard = placement.applyAsInt(key);
             if (shard != ownShard) {
               tablesWithForeignRows.add(table);
-              appendLine(shard, "+" + key);
+              List<String> keys = keysByShard.computeIfAbsent(shard, _ -> new ArrayList<>());
+              keys.add(key);
+              if (keys.size() == SCAN_BATCH_SIZE) {
+                sendScannedKeys(table, shard, keys);
+                keys.clear();
+              }
             }
             return !thread.isInterrupted();
           });
+      keysByShard.forEach((shard, keys) -> sendScannedKeys(table, shard, keys));
       return true;
     } catch (SQLException e) {
       LOGGER.warn("Cannot scan the keys of {}: {}", table.table(), e.getMessage());

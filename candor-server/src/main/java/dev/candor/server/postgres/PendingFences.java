@@ -24,6 +24,8 @@ final class PendingFences {
   private final SourceStatus status;
   private final Deque<Fence> fences = new ArrayDeque<>();
   private long completedNanos = Stamps.NONE;
+  private long provenLsn;
+  private long provenInstant;
 
   PendingFences(StandbyMonitor standbys, SourceStatus status) {
     this.standbys = standbys;
@@ -42,23 +44,42 @@ final class PendingFences {
             : null);
   }
 
+  /** Returns the start of the latest fence that counts, or {@link Stamps#NONE}. */
+  long getCompletedNanos() {
+    return completedNanos;
+  }
+
+  /** Returns an instant before which no other server had a commit of the application, or 0. */
+  long getProvenInstant() {
+    return provenInstant;
+  }
+
+  /** Records a commit that was made while this server was the application's primary. */
+  void recordProvenCommit(long commitLsn, long instant) {
+    if (commitLsn > provenLsn) {
+      provenLsn = commitLsn;
+      provenInstant = instant;
+    }
+  }
+
   /**
    * Returns the latest fence that counts, or null if it has been returned before.
    *
-   * @param hasRowChanges whether the transaction that was streamed last is the application's
+   * @param isFromApplication whether the transaction that was streamed last is the application's
    */
-  @Nullable Fence takeCompleted(boolean hasRowChanges) {
+  @Nullable Fence takeCompleted(boolean isFromApplication) {
     Fence latest = null;
     while (!fences.isEmpty() && standbys.findProblem(fences.getFirst()) == null) {
       latest = fences.removeFirst();
     }
-    if (hasRowChanges && !fences.isEmpty()) {
+    if (isFromApplication && !fences.isEmpty()) {
       latest = fences.getLast();
     }
     if (latest == null || latest.startNanos <= completedNanos) {
       return null;
     }
     completedNanos = latest.startNanos;
+    recordProvenCommit(latest.commitLsn, latest.instant);
     return latest;
   }
 }

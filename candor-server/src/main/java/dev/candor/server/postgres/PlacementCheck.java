@@ -1,6 +1,8 @@
 package dev.candor.server.postgres;
 
 import dev.candor.server.config.PostgresConfig;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
@@ -11,6 +13,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.postgresql.copy.CopyOut;
 
@@ -176,5 +179,35 @@ final class PlacementCheck {
       }
       return true;
     }
+  }
+
+  /** Returns those of {@code keys} whose rows are in {@code database}. */
+  static Set<String> queryKeys(Database database, PostgresConfig.Table table, List<String> keys)
+      throws SQLException {
+    Set<String> presentKeys = new HashSet<>();
+    String rows = keys.stream().map(key -> formatRow(table, key)).collect(Collectors.joining(", "));
+    scanKeys(
+        database,
+        table,
+        schema ->
+            "WHERE (%s) IN (%s)"
+                .formatted(schema.formatColumns(table.key().getVariables(), ""), rows),
+        key -> {
+          presentKeys.add(key);
+          return true;
+        });
+    return presentKeys;
+  }
+
+  /** Returns untyped literals, so that the index applies. COPY takes no parameters. */
+  private static String formatRow(PostgresConfig.Table table, String key) {
+    String[] templateSegments = table.key().toString().split("/", -1);
+    String[] segments = key.split("/", -1);
+    return IntStream.range(0, segments.length)
+        .filter(index -> templateSegments[index].startsWith("{"))
+        .mapToObj(
+            index -> URLDecoder.decode(segments[index].replace("+", "%2B"), StandardCharsets.UTF_8))
+        .map(value -> "E'" + value.replace("\\", "\\\\").replace("'", "''") + "'")
+        .collect(Collectors.joining(", ", "(", ")"));
   }
 }

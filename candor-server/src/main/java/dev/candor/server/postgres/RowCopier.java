@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.copy.CopyOut;
@@ -83,7 +84,10 @@ final class RowCopier implements ChangeSink {
       if (rows != null) {
         addIfDifferent(rows.toChange(), stored, presentKeyIds);
       }
-      deleteKeys(stored, new KeyTemplate(table.mapping().key()), presentKeyIds);
+      deleteKeys(
+          stored,
+          new KeyTemplate(table.mapping().key()),
+          (key, keyId) -> presentKeyIds.get(keyId) || MisplacedRows.isMarker(stored, key));
     }
     progress.reportCompletion();
   }
@@ -92,14 +96,14 @@ final class RowCopier implements ChangeSink {
     connection.execute("ROLLBACK TO copy");
   }
 
-  /** Deletes the keys of {@code template} other than {@code keptKeyIds}. */
-  void deleteKeys(StoreView stored, KeyTemplate template, BitSet keptKeyIds)
+  /** Deletes the keys of {@code template} unless {@code isKept} accepts the key and its ID. */
+  void deleteKeys(StoreView stored, KeyTemplate template, BiPredicate<String, Integer> isKept)
       throws InterruptedException {
     ShardWriter.scanKeys(
         stored,
         template,
         (key, keyId) -> {
-          if (!keptKeyIds.get(keyId)) {
+          if (!isKept.test(key, keyId)) {
             addChange(Change.createDelete(key));
           }
         });

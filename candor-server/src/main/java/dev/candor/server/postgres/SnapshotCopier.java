@@ -6,7 +6,6 @@ import dev.candor.server.config.KeyTemplate;
 import dev.candor.server.config.PathPattern;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,12 +38,19 @@ record SnapshotCopier(SourceContext context, ShardWriter writer) {
       for (String pattern : checkpoint.keyPatterns()) {
         if (!context.listKeyPatterns().contains(pattern)) {
           completePatterns.add(new PathPattern(pattern));
-          copier.deleteKeys(stored, new KeyTemplate(completePatterns.getLast()), new BitSet());
+          copier.deleteKeys(stored, new KeyTemplate(completePatterns.getLast()), (_, _) -> false);
         }
       }
     }
     Map<String, TableSignature> signatures = new HashMap<>();
+    var publication = new Publication(connection, context.database());
     for (TableSchema table : tables) {
+      // The slot's creation can take long. A label that was added meanwhile is in no signature.
+      TableSchema exported = Catalog.readTable(publication, table.mapping());
+      if (exported == null
+          || !context.createSignature(exported).equals(context.createSignature(table))) {
+        continue;
+      }
       try {
         copier.copyTable(
             connection,

@@ -29,7 +29,7 @@ final class TransactionBuffer implements ChangeSink {
   private final MisplacedRows misplacedRows;
   private final Checkpoint previous;
   private final WalMessage.Begin begin;
-  private final long instant;
+  private long instant;
   private final Map<String, Change> changes = new LinkedHashMap<>();
 
   /** Withholdings and releases, which are stored with the last part. */
@@ -64,6 +64,11 @@ final class TransactionBuffer implements ChangeSink {
 
   long getInstant() {
     return instant;
+  }
+
+  /** A write claims that the shard has every commit before its instant. */
+  void setInstant(long provenInstant) {
+    instant = provenInstant;
   }
 
   /** Lets a transaction that will outgrow the buffer be stored while it is still being read. */

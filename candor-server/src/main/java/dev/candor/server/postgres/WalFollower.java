@@ -39,11 +39,11 @@ final class WalFollower implements AutoCloseable {
   private final SqlConnection connection;
   private final Publication publication;
   private final FenceWriter fences;
+  private final PendingFences pendingFences;
   private final MisplacedRows misplacedRows;
   private final List<FollowedTable> tables;
   private @Nullable XidSnapshot visibleXids;
   private long nextProbeNanos = System.nanoTime();
-  private boolean hasRowChanges;
   private boolean hasUnknownDependency;
 
   /** The transactions that this snapshot shows already follow every other shard. */
@@ -60,6 +60,7 @@ final class WalFollower implements AutoCloseable {
     this.reader = reader;
     this.connection = connection;
     this.fences = fences;
+    pendingFences = new PendingFences(fences.standbys(), context.status());
     misplacedRows = new MisplacedRows(context);
     publication = new Publication(connection, context.database());
     var copyPermits = new Semaphore(MAX_RUNNING_COPY_COUNT, true);
@@ -82,18 +83,12 @@ final class WalFollower implements AutoCloseable {
     }
     misplacedRows.startThread();
     Checkpoint stored = start;
-    var pendingFences = new PendingFences(fences.standbys(), context.status());
     long confirmedNanos = Stamps.NONE;
     while (true) {
       fences.commits().awaitReplication(transaction.getBegin());
       awaitVisibility(transaction);
       transaction.storeWithholdings();
-      long fenceStartNanos = readTransaction(transaction);
-      if (fenceStartNanos != Stamps.NONE) {
-        pendingFences.addFence(
-            new PendingFences.Fence(
-                fenceStartNanos, transaction.getBegin().commitLsn(), transaction.getInstant()));
-      }
+      PendingFences.Fence fence = readTransaction(transaction);
       if (hasUnknownDependency && !Objects.equals(orderedXids, visibleXids)) {
         transaction.addAllShardDependencies();
         orderedXids = visibleXids;
@@ -108,14 +103,13 @@ final class WalFollower implements AutoCloseable {
       }
       StandbyMonitor.Members members = fences.standbys().getMembers();
       boolean needsReconnect =
-          fenceStartNanos != Stamps.NONE && tables.stream().anyMatch(FollowedTable::needsReconnect);
+          fence != null && tables.stream().anyMatch(FollowedTable::needsReconnect);
       if (isConfirmDue
           || needsReconnect
           || !transaction.isEmpty()
           || !stored.members().equals(members)) {
         stored = transaction.commitChanges(collectSignatures(), members);
       }
-      PendingFences.Fence fence = pendingFences.takeCompleted(hasRowChanges);
       if (fence != null) {
         writer.runWhenSealed(
             version ->
@@ -125,7 +119,6 @@ final class WalFollower implements AutoCloseable {
         writer.awaitSealed();
         throw new SourceException.ReconnectRequired("a partition was attached");
       }
-      hasRowChanges = false;
       transaction = new TransactionBuffer(context, writer, misplacedRows, stored, readBegin());
     }
   }
@@ -154,10 +147,12 @@ final class WalFollower implements AutoCloseable {
     }
   }
 
-  /** Returns the start of the fence that the transaction is, or {@link Stamps#NONE}. */
-  private long readTransaction(TransactionBuffer transaction)
+  /** Returns the fence that counts from this transaction on, or null. */
+  private PendingFences.@Nullable Fence readTransaction(TransactionBuffer transaction)
       throws SQLException, InterruptedException {
-    long fenceStartNanos = Stamps.NONE;
+    PendingFences.Fence completed = null;
+    boolean isFromApplication = false;
+    long commitLsn = transaction.getBegin().commitLsn();
     transaction.setExpectedCount(reader.getUnreadCount());
     for (WalMessage message = reader.readMessage();
         !(message instanceof WalMessage.Commit);
@@ -169,30 +164,42 @@ final class WalFollower implements AutoCloseable {
             table.applyRowChange(relation, change, transaction);
           }
           context.status().recordRowChange();
-          hasRowChanges = true;
+          isFromApplication = true;
         }
         case WalMessage.Truncate truncate -> {
+          isFromApplication = true;
           for (FollowedTable table : tables) {
             table.applyTruncate(truncate, transaction);
           }
         }
-        case WalMessage.Logical logical when logical.prefix().equals(DEPENDENCY_PREFIX) ->
-            hasUnknownDependency |=
-                !transaction.addDependencies(
-                    logical.content(),
-                    hasUnknownDependency || Objects.equals(orderedXids, visibleXids));
+        case WalMessage.Logical logical when logical.prefix().equals(DEPENDENCY_PREFIX) -> {
+          isFromApplication = true;
+          hasUnknownDependency |=
+              !transaction.addDependencies(
+                  logical.content(),
+                  hasUnknownDependency || Objects.equals(orderedXids, visibleXids));
+        }
         case WalMessage.Logical logical when logical.prefix().equals(misplacedRows.getPrefix()) ->
             misplacedRows.applyMessage(logical.content(), tables, transaction);
         case WalMessage.Logical logical when logical.prefix().equals(fences.prefix()) -> {
-          fenceStartNanos = Long.parseLong(logical.content());
+          pendingFences.addFence(
+              new PendingFences.Fence(
+                  Long.parseLong(logical.content()), commitLsn, transaction.getInstant()));
+          completed = pendingFences.takeCompleted(false);
+          transaction.setInstant(pendingFences.getProvenInstant());
           for (FollowedTable table : tables) {
-            table.applyFence(fenceStartNanos, transaction);
+            table.applyFence(pendingFences.getCompletedNanos(), transaction);
           }
         }
         default -> {}
       }
     }
-    return fenceStartNanos;
+    if (isFromApplication) {
+      pendingFences.recordProvenCommit(commitLsn, transaction.getInstant());
+      return pendingFences.takeCompleted(true);
+    }
+    transaction.setInstant(pendingFences.getProvenInstant());
+    return completed;
   }
 
   private Map<String, TableSignature> collectSignatures() {
