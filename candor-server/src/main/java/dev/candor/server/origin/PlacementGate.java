@@ -131,7 +131,7 @@ final class PlacementGate implements ShardStore.Listener, StateMachine {
 
   @Override
   public long poll(long nowNanos) {
-    settings.mapping().sendReports(context.transport(), nowNanos);
+    settings.mapping().sendReports(context.transport(), conflict != null, nowNanos);
     if (term != null && nowNanos >= term.nextQueryNanos) {
       term.nextQueryNanos = nowNanos + QUERY_INTERVAL_NANOS;
       Message query = new OriginMessage.PlacementCheck(term.queryId, fingerprint, false);

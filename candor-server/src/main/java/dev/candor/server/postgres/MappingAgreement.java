@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread-safe.
  */
 public final class MappingAgreement {
+  private static final long NO_FINGERPRINT = 0;
   private static final long REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long REPORT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -42,17 +43,21 @@ public final class MappingAgreement {
     PostgresConfig postgres = config.postgres();
     mapping = postgres == null ? null : new TableMapping(postgres, config.routes());
     shard = config.origin().shard();
-    fingerprint = mapping == null ? 0 : mapping.computeFingerprint(shard);
+    fingerprint = mapping == null ? NO_FINGERPRINT : mapping.computeFingerprint(shard);
     List<Address> replicas = config.toTopology().origins().get(shard);
     Address self = replicas.get(config.origin().replica());
     peers = replicas.stream().filter(replica -> !replica.equals(self)).toList();
   }
 
-  /** Tells the other replicas this one's settings, if that is due. */
-  public synchronized void sendReports(Network network, long nowNanos) {
+  /**
+   * Tells the other replicas this one's settings, if that is due. Settings that {@code hasConflict}
+   * with the store join no majority, so the stored ones keep their leader.
+   */
+  public synchronized void sendReports(Network network, boolean hasConflict, long nowNanos) {
     if (mapping != null && nowNanos >= nextReportNanos) {
       nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
-      peers.forEach(peer -> network.send(peer, new OriginMessage.MappingReport(fingerprint)));
+      long reported = hasConflict && !isAwaitingMajority ? NO_FINGERPRINT : fingerprint;
+      peers.forEach(peer -> network.send(peer, new OriginMessage.MappingReport(reported)));
       reportsByPeer
           .values()
           .removeIf(report -> nowNanos - report.arrivalNanos > REPORT_TIMEOUT_NANOS);
@@ -63,7 +68,9 @@ public final class MappingAgreement {
   public synchronized boolean recordReport(
       Address sender, OriginMessage.MappingReport report, long nowNanos) {
     boolean hadOtherMajority = hasOtherMajority();
-    if (peers.contains(sender)) {
+    if (report.fingerprint() == NO_FINGERPRINT) {
+      reportsByPeer.remove(sender);
+    } else if (peers.contains(sender)) {
       reportsByPeer.put(sender, new Report(report.fingerprint(), nowNanos));
     }
     if (isAwaitingMajority
@@ -121,7 +128,7 @@ public final class MappingAgreement {
   }
 
   private boolean isChanged(Checkpoint stored, TableMapping current) {
-    return stored.mappingFingerprint() == 0
+    return stored.mappingFingerprint() == NO_FINGERPRINT
         ? !Set.copyOf(stored.keyPatterns()).equals(Set.copyOf(current.listKeyPatterns(shard)))
         : stored.mappingFingerprint() != fingerprint;
   }

@@ -56,6 +56,17 @@ class MappingAgreementTest {
     assertThat(agreement.findConflict(store.openSnapshot())).contains("no majority");
   }
 
+  @Test
+  void storedTablesLeadAgainOnceTheOthersConflictWithTheStore() {
+    var agreement = new MappingAgreement(parseConfig(PRICES + ", " + USERS));
+    agreement.recordReport(PEER, createReport(PRICES), 0);
+    agreement.recordReport(new Address("127.0.0.1", 7120), createReport(PRICES), 0);
+    assertThat(agreement.findConflict(store.openSnapshot())).isNotNull();
+
+    assertThat(agreement.recordReport(PEER, new OriginMessage.MappingReport(0), 1)).isTrue();
+    assertThat(agreement.findConflict(store.openSnapshot())).isNull();
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
