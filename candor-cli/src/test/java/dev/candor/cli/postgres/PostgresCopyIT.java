@@ -8,6 +8,8 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -19,7 +21,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Unusual values in a WIN1252 database, and the origin's effects on the application's own SQL. */
 class PostgresCopyIT {
   private static final List<String> TABLES =
-      List.of("large", "encoded", "locked", "renamed", "rekeyed");
+      List.of("large", "encoded", "locked", "renamed", "rekeyed", "bulk");
 
   private static PostgresServer server;
   private static TestDatabase database;
@@ -97,6 +99,41 @@ class PostgresCopyIT {
                 database.execute(
                     "ALTER TABLE rekeyed DROP CONSTRAINT rekeyed_pkey; UPDATE rekeyed SET id = 2; ALTER TABLE rekeyed ADD PRIMARY KEY (id)"))
         .doesNotThrowAnyException();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Fences wait until every earlier transaction is stored",
+      withExceptions = AssertionError.class)
+  void largeTransactionRefusesNoOtherTable() throws Exception {
+    database.execute("INSERT INTO bulk SELECT generate_series(2, 2000000), 'bulk'");
+    Set<Integer> statuses = ConcurrentHashMap.newKeySet();
+    await()
+        .atMost(PostgresCluster.TIMEOUT.multipliedBy(3))
+        .until(
+            () -> {
+              statuses.add(cluster.readKey("/rekeyed/1").statusCode());
+              return cluster.readKey("/bulk/2").statusCode() == 200;
+            });
+    assertThat(statuses).containsOnly(200);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The server converts EUC_JP, and fails on an undefined character",
+      withExceptions = AssertionError.class)
+  void multibyteCharacterWithoutAUtf8FormRefusesOnlyItsKey(@TempDir Path directory)
+      throws Exception {
+    database.execute("CREATE DATABASE japanese ENCODING EUC_JP TEMPLATE template0");
+    TestDatabase japanese = new TestDatabase(server, "japanese");
+    japanese.execute(
+        PostgresCluster.ITEM_SCHEMA + "INSERT INTO items VALUES (1, 'valid'), (2, E'\\xa9\\xa1')");
+    Path config =
+        PostgresCluster.writeConfig(
+            directory, List.of(japanese), "postgres", PostgresCluster.ITEM_SETTINGS);
+    try (PostgresCluster other = PostgresCluster.start(config, 1, 1)) {
+      assertThat(other.readKey("/items/1").statusCode()).isEqualTo(200);
+    }
   }
 
   /** Starts a copy that waits for a lock, and returns its {@code application_name}. */

@@ -29,6 +29,7 @@ class PostgresShardsIT {
           - {table: items, key: '/items/{id}'}
           - {table: prices, key: '/prices/{id}'}
           - {table: notes, key: '/notes/{id}'}
+          - {table: copied, key: '/copied/{id}'}
       routes:
         - {path: '/*/{id}', access: public, placement: {modulo: id}}
       """;
@@ -47,7 +48,7 @@ class PostgresShardsIT {
           .get(shard)
           .execute(
               PostgresCluster.ITEM_SCHEMA
-                  + "CREATE TABLE prices (id int PRIMARY KEY); CREATE TABLE notes (id int PRIMARY KEY); INSERT INTO items VALUES (%1$d, 'old'); INSERT INTO prices VALUES (%1$d)"
+                  + "CREATE TABLE prices (id int PRIMARY KEY); CREATE TABLE notes (id int PRIMARY KEY); CREATE TABLE copied (id int PRIMARY KEY); INSERT INTO items VALUES (%1$d, 'old'); INSERT INTO prices VALUES (%1$d)"
                       .formatted(shard));
     }
     cluster =
@@ -107,7 +108,7 @@ class PostgresShardsIT {
 
   @Test
   void scanDoesNotSendTheKeysOfAReferenceTable() throws Exception {
-    String insert = "INSERT INTO prices (id) SELECT generate_series(1001, 9999, 2);";
+    String insert = "INSERT INTO copied SELECT generate_series(1001, 9999, 2);";
     TestDatabase odd = databases.getLast();
     odd.execute(insert);
     odd.execute("SELECT pg_create_logical_replication_slot('observer', 'pgoutput')");
@@ -115,11 +116,11 @@ class PostgresShardsIT {
     databases
         .getFirst()
         .execute(
-            "ALTER TABLE prices ADD scanned int;" + insert + "INSERT INTO prices VALUES (10001)");
-    awaitMisplacement("/prices/10001");
+            "ALTER TABLE copied ADD added int;" + insert + "INSERT INTO copied VALUES (10001)");
+    awaitMisplacement("/copied/10001");
     String byteCount =
         odd.queryText(
-            "SELECT sum(length(data)) FROM pg_logical_slot_get_binary_changes('observer', NULL, NULL, 'proto_version', '1', 'publication_names', 'candor_main_1', 'messages', 'true') WHERE position('+/prices/' IN data) > 0");
+            "SELECT sum(length(data)) FROM pg_logical_slot_get_binary_changes('observer', NULL, NULL, 'proto_version', '1', 'publication_names', 'candor_main_1', 'messages', 'true') WHERE position('+/copied/' IN data) > 0");
     assertThat(Integer.parseInt(byteCount)).isLessThan(2_000);
   }
 

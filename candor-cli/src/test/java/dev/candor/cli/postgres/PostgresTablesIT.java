@@ -330,7 +330,7 @@ class PostgresTablesIT {
 
   private static void assertNoCopy(String table, int insertedId, String... transactions)
       throws SQLException {
-    cluster.awaitAllTables();
+    assertRow(table, insertedId);
     awaitFence();
     awaitFence();
     long copyCount = cluster.countCopies();

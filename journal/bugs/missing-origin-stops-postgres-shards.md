@@ -1,0 +1,13 @@
+# One missing origin of a new cluster stopped every PostgreSQL shard
+
+**Found by** a model that tested the whole stack and wrote none of it.
+
+**How it showed.** With five of six origins running, every read was 503, and no status named a cause.
+
+**Cause.** The slot's name needs the cluster ID, which needs every origin.
+
+**Fix.** After 10 s the shard's history ID names the slot. The first session that knows the cluster ID replaces it.
+
+**Tests.** `PostgresStoreIT.shardIsServedBeforeEveryOriginOfANewClusterHasStarted`.
+
+**Cost.** That replacement takes one snapshot.
