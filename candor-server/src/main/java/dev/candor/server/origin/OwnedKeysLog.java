@@ -5,7 +5,7 @@ import dev.candor.core.origin.KeyOwnership;
 import dev.candor.core.origin.Mutations;
 import dev.candor.core.origin.StoreSnapshot;
 import dev.candor.server.store.CommitLog;
-import java.util.function.BiPredicate;
+import dev.candor.server.store.ForwardingSnapshot;
 import org.jspecify.annotations.Nullable;
 
 /** A commit log whose snapshots carry {@code ownership}. */
@@ -41,30 +41,10 @@ record OwnedKeysLog(CommitLog log, KeyOwnership ownership) implements CommitLog 
   }
 
   private StoreSnapshot addOwnership(StoreSnapshot snapshot) {
-    return new StoreSnapshot() {
+    return new ForwardingSnapshot(snapshot) {
       @Override
       public KeyOwnership getOwnership() {
         return ownership;
-      }
-
-      @Override
-      public long getReservedTick() {
-        return snapshot.getReservedTick();
-      }
-
-      @Override
-      public byte @Nullable [] get(byte[] key) {
-        return snapshot.get(key);
-      }
-
-      @Override
-      public void scanWhile(byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
-        snapshot.scanWhile(fromKey, toKey, visitor);
-      }
-
-      @Override
-      public void close() {
-        snapshot.close();
       }
     };
   }

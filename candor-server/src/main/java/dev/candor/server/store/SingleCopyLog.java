@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Objects;
-import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,29 +22,6 @@ final class SingleCopyLog implements CommitLog, AutoCloseable {
 
     /** Closes this log, and begins a leadership with a new one. */
     void reopenStore() throws InterruptedException;
-  }
-
-  private record ReservedSnapshot(StoreSnapshot snapshot, long reservedTick)
-      implements StoreSnapshot {
-    @Override
-    public long getReservedTick() {
-      return reservedTick;
-    }
-
-    @Override
-    public byte @Nullable [] get(byte[] key) {
-      return snapshot.get(key);
-    }
-
-    @Override
-    public void scanWhile(byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
-      snapshot.scanWhile(fromKey, toKey, visitor);
-    }
-
-    @Override
-    public void close() {
-      snapshot.close();
-    }
   }
 
   private final RocksStore store;
@@ -114,7 +90,13 @@ final class SingleCopyLog implements CommitLog, AutoCloseable {
     if (isClosed) {
       throw new LeadershipException("the store is closed");
     }
-    return new ReservedSnapshot(store.openSnapshot(), reservation.getTick());
+    long reservedTick = reservation.getTick();
+    return new ForwardingSnapshot(store.openSnapshot()) {
+      @Override
+      public long getReservedTick() {
+        return reservedTick;
+      }
+    };
   }
 
   RocksStore getStore() {
