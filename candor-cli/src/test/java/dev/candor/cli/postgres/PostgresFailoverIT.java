@@ -212,7 +212,9 @@ class PostgresFailoverIT {
   /** Such a commit is visible at once, like one whose wait the client has cancelled. */
   @Test
   void commitThatSkipsItsSynchronousStandbyIsServedOnlyOnceReplicated() throws Exception {
-    try (var primary = new PostgresServer("synchronous_standby_names = standby");
+    try (var primary =
+            new PostgresServer(
+                "synchronous_standby_names = standby", "client_min_messages = error");
         var standby = primary.createStandby();
         var cluster = PostgresCluster.start(prepareDatabase(primary), 1, 1);
         Connection writer = new TestDatabase(primary, "shard0").openConnection()) {
@@ -225,6 +227,10 @@ class PostgresFailoverIT {
           .pollInterval(Duration.ofMillis(10))
           .until(
               () -> {
+                // A fence whose own wait is cancelled proves nothing either.
+                TestDatabase.execute(
+                    writer,
+                    "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query ^@ '/* fence'");
                 String body = cluster.readKey(KEY).body();
                 assertThat(body).doesNotContain("unreplicated");
                 return body.contains("postgres_unavailable");

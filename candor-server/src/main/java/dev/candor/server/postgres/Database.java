@@ -21,7 +21,7 @@ public final class Database {
       """
       SET TimeZone = 'UTC'; SET IntervalStyle = postgres; SET bytea_output = hex;
       SET extra_float_digits = 3; SET synchronous_commit = on; SET row_security = off;
-      SET default_transaction_read_only = off; SET jit = off;
+      SET default_transaction_read_only = off; SET jit = off; SET client_min_messages = warning;
       SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN ('statement_timeout',
         'idle_in_transaction_session_timeout', 'idle_session_timeout', 'transaction_timeout');
       SET default_transaction_isolation = 'read committed'; SET wal_sender_timeout = '30s';
