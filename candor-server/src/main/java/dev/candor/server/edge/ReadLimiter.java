@@ -9,13 +9,17 @@ import java.util.concurrent.TimeUnit;
  * the excess is refused on arrival (journal/read-admission.md). Thread-safe.
  *
  * <p>The limit starts to act when late windows outnumber the others by {@link #ONSET_WINDOW_COUNT},
- * so a pause, a takeover or a burst refuses nothing. From then on it shrinks after each late window
+ * so a pause, a takeover or a burst refuses nothing. Most reads must also have been near their timeout for half that time: an overload
+ * increases the delay until they are, and a JVM that only waits for its processors does not. From then on it shrinks after each late window
  * and grows after each other one.
  */
 final class ReadLimiter {
   static final int MAX_KEY_COUNT = 65_536;
   static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   static final int ONSET_WINDOW_COUNT = 20;
+
+  /** A late read that takes longer than this is near its timeout. */
+  private static final long CRITICAL_LATENCY_NANOS = ReadRequest.TIMEOUT_NANOS / 3;
 
   /** A late backlog of this size that still grows is a flood, which needs no such confirmation. */
   private static final int FLOOD_KEY_COUNT = 4_096;
@@ -59,7 +63,9 @@ final class ReadLimiter {
   private int lateCount;
   private int locallyLateCount;
   private int severeCount;
+  private int criticalCount;
   private int lateWindowCount;
+  private int criticalWindowCount;
   private int admittingWindowCount;
 
   /** Returns whether a read may start. If so, {@link #release} must follow. */
@@ -77,7 +83,7 @@ final class ReadLimiter {
     return true;
   }
 
-  synchronized void release(int readKeyCount, Delay delay, long nowNanos) {
+  synchronized void release(int readKeyCount, Delay delay, long latencyNanos, long nowNanos) {
     if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
       endWindow(nowNanos);
     }
@@ -86,6 +92,7 @@ final class ReadLimiter {
     finishedKeyCount += readKeyCount;
     lateCount += delay == Delay.NONE ? 0 : 1;
     locallyLateCount += delay == Delay.LOCAL || delay == Delay.SEVERE ? 1 : 0;
+    criticalCount += latencyNanos > CRITICAL_LATENCY_NANOS ? 1 : 0;
     severeCount += delay == Delay.SEVERE || delay == Delay.TIMEOUT ? 1 : 0;
   }
 
@@ -94,15 +101,14 @@ final class ReadLimiter {
     boolean isLate = 2 * locallyLateCount > finishedCount || 8 * lateCount > 7 * finishedCount;
     // Only a finished read ends a window, so one can last as long as several.
     long elapsedWindowCount = (nowNanos - windowStartNanos) / WINDOW_NANOS;
-    long change =
-        isLate ? Math.min(elapsedWindowCount, ONSET_WINDOW_COUNT / 4) : -elapsedWindowCount;
-    lateWindowCount = Math.clamp(lateWindowCount + change, 0, ONSET_WINDOW_COUNT);
+    lateWindowCount = updateWindowCount(lateWindowCount, isLate, elapsedWindowCount);
+    criticalWindowCount = updateWindowCount(criticalWindowCount, isLate && 2 * criticalCount > finishedCount, elapsedWindowCount);
     admittingWindowCount = Math.min(admittingWindowCount + 1, RELEASE_WINDOW_COUNT);
 
     if (keyLimit == MAX_KEY_COUNT) {
       boolean isFlood =
           isLate && lateWindowCount > 1 && keyCount > Math.max(FLOOD_KEY_COUNT, previousKeyCount);
-      if (isFlood || lateWindowCount == ONSET_WINDOW_COUNT) {
+      if (isFlood || (lateWindowCount == ONSET_WINDOW_COUNT && criticalWindowCount >= ONSET_WINDOW_COUNT / 2)) {
         // By Little's law, this many keys in progress take one window each.
         keyLimit =
             Math.clamp(finishedKeyCount / elapsedWindowCount, MIN_KEY_COUNT, MAX_KEY_COUNT - 1);
@@ -132,5 +138,11 @@ final class ReadLimiter {
     lateCount = 0;
     locallyLateCount = 0;
     severeCount = 0;
+    criticalCount = 0;
+  }
+
+  private static int updateWindowCount(int count, boolean isCounted, long elapsedWindowCount) {
+    long change = isCounted ? Math.min(elapsedWindowCount, ONSET_WINDOW_COUNT / 4) : -elapsedWindowCount;
+    return Math.clamp(count + change, 0, ONSET_WINDOW_COUNT);
   }
 }

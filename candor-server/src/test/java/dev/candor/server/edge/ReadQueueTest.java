@@ -126,6 +126,15 @@ class ReadQueueTest implements ReadQueue.Backend {
     }
   }
 
+  /** A JVM that is still compiling waits for its processors, but keeps up. */
+  @Test
+  void delayThatDoesNotGrowRefusesNoReadAtAHighLoad() {
+    for (int pause = 0; pause < 100; pause++) {
+      threadFreeNanos = nowNanos + 90 * MILLISECOND;
+      assertThat(countAdmitted(6, 100)).isEqualTo(600);
+    }
+  }
+
   @Test
   void stalledThreadHoldsBoundedQueue() {
     threadFreeNanos = Long.MAX_VALUE;
