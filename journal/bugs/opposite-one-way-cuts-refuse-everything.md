@@ -13,3 +13,6 @@ handshake takes both directions.
 **Test.** `PartialPathTest.regionsWithOppositeOneWayCutsServeEachOther`.
 
 **Cost.** While a shard is unreachable, its gateways' control messages are doubled.
+
+**Open.** No TCP connection crosses such cuts. A full segment in a detour exceeds a datagram, so one value over 1 KiB blocks the misses of the region that cannot hear the origin.
+Purges use TCP, so POSTs to pages are refused, and a restarted gateway gets no session. `largeValuesCrossOppositeOneWayCutsWithoutTcp` is expected to fail.

@@ -9,9 +9,10 @@ import java.util.concurrent.TimeUnit;
  * the excess is refused on arrival (journal/read-admission.md). Thread-safe.
  *
  * <p>The limit starts to act when late windows outnumber the others by {@link #ONSET_WINDOW_COUNT},
- * so a pause, a takeover or a burst refuses nothing. Most reads must also have been near their timeout for half that time: an overload
- * increases the delay until they are, and a JVM that only waits for its processors does not. From then on it shrinks after each late window
- * and grows after each other one.
+ * so a pause, a takeover or a burst refuses nothing. Most reads must also have been near their
+ * timeout for half that time: an overload increases the delay until they are, and a JVM that only
+ * waits for its processors does not. From then on it shrinks after each late window and grows after
+ * each other one.
  */
 final class ReadLimiter {
   static final int MAX_KEY_COUNT = 65_536;
@@ -102,13 +103,17 @@ final class ReadLimiter {
     // Only a finished read ends a window, so one can last as long as several.
     long elapsedWindowCount = (nowNanos - windowStartNanos) / WINDOW_NANOS;
     lateWindowCount = updateWindowCount(lateWindowCount, isLate, elapsedWindowCount);
-    criticalWindowCount = updateWindowCount(criticalWindowCount, isLate && 2 * criticalCount > finishedCount, elapsedWindowCount);
+    criticalWindowCount =
+        updateWindowCount(
+            criticalWindowCount, isLate && 2 * criticalCount > finishedCount, elapsedWindowCount);
     admittingWindowCount = Math.min(admittingWindowCount + 1, RELEASE_WINDOW_COUNT);
 
     if (keyLimit == MAX_KEY_COUNT) {
       boolean isFlood =
           isLate && lateWindowCount > 1 && keyCount > Math.max(FLOOD_KEY_COUNT, previousKeyCount);
-      if (isFlood || (lateWindowCount == ONSET_WINDOW_COUNT && criticalWindowCount >= ONSET_WINDOW_COUNT / 2)) {
+      if (isFlood
+          || (lateWindowCount == ONSET_WINDOW_COUNT
+              && criticalWindowCount >= ONSET_WINDOW_COUNT / 2)) {
         // By Little's law, this many keys in progress take one window each.
         keyLimit =
             Math.clamp(finishedKeyCount / elapsedWindowCount, MIN_KEY_COUNT, MAX_KEY_COUNT - 1);
@@ -142,7 +147,8 @@ final class ReadLimiter {
   }
 
   private static int updateWindowCount(int count, boolean isCounted, long elapsedWindowCount) {
-    long change = isCounted ? Math.min(elapsedWindowCount, ONSET_WINDOW_COUNT / 4) : -elapsedWindowCount;
+    long change =
+        isCounted ? Math.min(elapsedWindowCount, ONSET_WINDOW_COUNT / 4) : -elapsedWindowCount;
     return Math.clamp(count + change, 0, ONSET_WINDOW_COUNT);
   }
 }

@@ -112,7 +112,10 @@ final class ReadQueue {
       long nowNanos = clock.getAsLong();
       long localNanos = nowNanos - submittedNanos - remoteNanos;
       limiter.release(
-          request.keys().size(), classifyDelay(result, localNanos, remoteNanos), nowNanos - submittedNanos, nowNanos);
+          request.keys().size(),
+          classifyDelay(result, localNanos, remoteNanos),
+          nowNanos - submittedNanos,
+          nowNanos);
       callback.accept(result);
     }
 

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Simulates a read thread and an owner, each of which takes a fixed time for a read. */
 class ReadQueueTest implements ReadQueue.Backend {
@@ -129,9 +130,31 @@ class ReadQueueTest implements ReadQueue.Backend {
   /** A JVM that is still compiling waits for its processors, but keeps up. */
   @Test
   void delayThatDoesNotGrowRefusesNoReadAtAHighLoad() {
+    assertAdmittedBetweenPauses();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A limit that has begun lasts while reads wait over 10 ms, whatever the cause",
+      withExceptions = AssertionError.class)
+  void limitEndsAfterAnOverloadAlthoughASteadyDelayRemains() {
+    threadCostNanos = MILLISECOND / 2;
+    countAdmitted(6, 8_000);
+    threadCostNanos = MILLISECOND / 100;
     for (int pause = 0; pause < 100; pause++) {
-      threadFreeNanos = nowNanos + 90 * MILLISECOND;
-      assertThat(countAdmitted(6, 100)).isEqualTo(600);
+      countAdmittedAroundPause();
+    }
+    assertAdmittedBetweenPauses();
+  }
+
+  private int countAdmittedAroundPause() {
+    threadFreeNanos = nowNanos + 90 * MILLISECOND;
+    return countAdmitted(6, 100);
+  }
+
+  private void assertAdmittedBetweenPauses() {
+    for (int pause = 0; pause < 100; pause++) {
+      assertThat(countAdmittedAroundPause()).isEqualTo(600);
     }
   }
 

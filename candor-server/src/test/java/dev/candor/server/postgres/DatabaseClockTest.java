@@ -18,7 +18,7 @@ class DatabaseClockTest {
     assertThat(clock.assignInstant(3_601_000_000L)).isEqualTo(first + 144_000);
     assertThat(clock.getRecentOffset().minMicros()).isGreaterThan(3_599_000_000L);
     now = now.plusSeconds(1);
-    assertThat(clock.assignInstant(2_025_000)).isBetween(first + 41, first + 42);
+    assertThat(clock.assignInstant(2_025_000)).isEqualTo(first + 42);
   }
 
   @Test

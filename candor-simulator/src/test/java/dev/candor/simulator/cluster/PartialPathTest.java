@@ -23,6 +23,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Lasting faults of some links, which leave each reading edge a good path to the one origin. */
 class PartialPathTest {
@@ -55,8 +56,41 @@ class PartialPathTest {
   @Test
   void regionsWithOppositeOneWayCutsServeEachOther() {
     startCluster(0.2, 1, 3, 3);
-    injectFault(CUT, (from, to) -> from.getRegionIndex() == 2 && to.getRegionIndex() == 0);
-    injectFault(CUT, (from, to) -> from.getRegionIndex() == 0 && to.getRegionIndex() == 1);
+    cutOppositeDirections();
+    assertServed(_ -> true);
+  }
+
+  @Test
+  void logLeavesADeadRelayWhileDirectReportsOvertakeTheDetour() {
+    startCluster(0.7, 1, 1, 1);
+    injectFault(CUT, (from, to) -> from.equals(origin) && to.getRegionIndex() == 1);
+    assertServed(_ -> true);
+    cluster.getEdges().getFirst().killNode();
+    assertServed(host -> host.getRegionIndex() != 0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A full segment in a detour exceeds a datagram, and TCP needs both directions",
+      withExceptions = AssertionError.class)
+  void largeValuesCrossOppositeOneWayCutsWithoutTcp() {
+    startCluster(0.2, 1, 3, 3);
+    cutOppositeDirections();
+    injectBothWays(
+        new LinkFault.TcpBlackHole(),
+        (from, to) -> from.getRegionIndex() == 0 && to.getRegionIndex() != 0);
+    assertServed(_ -> true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An edge fetches for itself only if the owner is gone, and not if it is slow",
+      withExceptions = AssertionError.class)
+  void edgeWithASlowPathToTheOwnerFetchesForItself() {
+    startCluster(0.5, 1, 2);
+    injectFault(
+        new LinkFault.Delay(1_200 * MILLISECOND, 0),
+        (from, to) -> from.getRegionIndex() == 1 && to.getRegionIndex() == 1);
     assertServed(_ -> true);
   }
 
@@ -170,6 +204,11 @@ class PartialPathTest {
         .map(SimulatedEdge::getHost)
         .filter(host -> host.getRegionIndex() == 1)
         .toList();
+  }
+
+  private void cutOppositeDirections() {
+    injectFault(CUT, (from, to) -> from.getRegionIndex() == 2 && to.getRegionIndex() == 0);
+    injectFault(CUT, (from, to) -> from.getRegionIndex() == 0 && to.getRegionIndex() == 1);
   }
 
   private void injectBothWays(LinkFault.Effect effect, BiPredicate<Host, Host> selector) {

@@ -35,6 +35,7 @@ class CommitOrderTest {
 
   private final HistoryChecker checker = new HistoryChecker();
   private int refusedCount;
+  private int unansweredCount;
 
   @ParameterizedTest
   @CsvSource({"1, NONE, false", "2, MIXED, true", "3, LAG, false", "4, FAILOVER, false"})
@@ -138,6 +139,7 @@ class CommitOrderTest {
                 .limit(random.nextInt(2, 7))
                 .mapToObj(keys::get)
                 .toList();
+        unansweredCount++;
         client.readThrough(
             (request, callback) -> edge.readKeys(request, callback.andThen(this::countRefusal)),
             edge,
@@ -150,6 +152,14 @@ class CommitOrderTest {
       }
       scheduler.runFor(MILLISECOND);
     }
+    // The writes have ended, so every snapshot must be served whatever the clocks show.
+    client.requireAvailability();
+    cluster
+        .getEdges()
+        .forEach(edge -> client.readKeys(edge, new ReadRequest(keys, List.of()), _ -> {}));
+    scheduler.runFor(2 * SECOND);
+    assertThat(client.isIdle()).isTrue();
+    assertThat(unansweredCount).isZero();
     latencies.sort(null);
     System.out.printf(
         "%d ms commits, %d%% dependent, step of %d ms: simulated snapshot p50 %d ms, p99 %d ms; %d refused%n",
@@ -163,6 +173,7 @@ class CommitOrderTest {
   }
 
   private void countRefusal(ReadResult result) {
+    unansweredCount--;
     if (result instanceof ReadResult.Refused refused) {
       assertThat(refused.cause()).isEqualTo(ReadResult.Cause.CLOCK_SKEW);
       refusedCount++;

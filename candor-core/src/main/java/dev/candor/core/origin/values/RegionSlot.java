@@ -74,7 +74,11 @@ final class RegionSlot {
       reporters.put(edge, new Reporter(edge, report, lastLogId, context.network()));
     }
     Reporter reporter = reporters.get(edge);
-    if (reporter != null && reporter.acceptReport(report, relays, nowNanos)) {
+    if (reporter == null) {
+      return;
+    }
+    boolean hasLatestPath = reporter.acceptPath(report, relays);
+    if (reporter.acceptReport(report, nowNanos) || hasLatestPath) {
       report.interest().forEach(pushes::addInterest);
       if (election.isContested() || getOwner() == null) {
         runElection(nowNanos);

@@ -48,6 +48,7 @@ final class Reporter {
   /** When the last grant was sent. */
   long grantNanos;
 
+  private long pathSentNanos = Long.MIN_VALUE;
   private long requestNanos = Stamps.NONE;
   private final Network network;
   private final long[] recentSequences = new long[RECENT_SEQUENCE_COUNT];
@@ -61,16 +62,26 @@ final class Reporter {
     log = new ValueLog(sender);
   }
 
+  /**
+   * Takes the path of the log from {@code received}, and returns whether it did. A report that
+   * names a detour also comes directly, as a probe that may overtake the detoured ones.
+   */
+  boolean acceptPath(Report received, List<Address> receivedRelays) {
+    if (received.sentNanos() < pathSentNanos
+        || (received.detour() != null && receivedRelays.isEmpty())) {
+      return false;
+    }
+    pathSentNanos = received.sentNanos();
+    relays = receivedRelays;
+    return true;
+  }
+
   /** Returns false if a later report has overtaken {@code received}. */
-  boolean acceptReport(Report received, List<Address> receivedRelays, long nowNanos) {
+  boolean acceptReport(Report received, long nowNanos) {
     if (received.sentNanos() < report.sentNanos()) {
       return false;
     }
     report = received;
-    // A report that names a detour also comes directly, as a probe of that path.
-    if (received.detour() == null || !receivedRelays.isEmpty()) {
-      relays = receivedRelays;
-    }
     reportNanos = nowNanos;
     if (received.receipt().logId() == logId) {
       echoAdvanceNanos = received.receipt().echoNanos() > echoNanos ? nowNanos : echoAdvanceNanos;
