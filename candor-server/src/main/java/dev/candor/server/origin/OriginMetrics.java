@@ -56,14 +56,14 @@ final class OriginMetrics implements FillObserver {
     }
   }
 
-  void registerStatus(Supplier<OriginStatus> status) {
+  void registerStatus(Supplier<OriginStatus.State> reportedState, Supplier<OriginStatus> status) {
     GaugeWithCallback.builder()
         .name("candor_origin_state")
         .help("1 for the replica's current state")
         .labelNames("state")
         .callback(
             callback -> {
-              OriginStatus.State current = status.get().state();
+              OriginStatus.State current = reportedState.get();
               for (OriginStatus.State state : OriginStatus.State.values()) {
                 callback.call(state == current ? 1 : 0, formatLabel(state));
               }

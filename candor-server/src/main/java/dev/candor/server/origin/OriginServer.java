@@ -102,7 +102,7 @@ public final class OriginServer implements ManagedNode {
                 PostgresVersionHandler.PATH,
                 new PostgresVersionHandler(context, localShard)));
     storeAdmin = resources.push(new StoreAdmin(localShard, store, directory));
-    metrics.registerStatus(localShard::getStatus);
+    metrics.registerStatus(() -> getReportedState(localShard.getStatus()), localShard::getStatus);
     metrics.registerGauge(
         "store_failed",
         "1 while the disk takes no writes",
@@ -176,7 +176,7 @@ public final class OriginServer implements ManagedNode {
     OriginStatus status = node.getStatus();
     ShardReader.Seal seal = node.getReader().getSeal();
     Map<String, Object> details = new LinkedHashMap<>();
-    details.put("state", Meters.formatLabel(status.state()));
+    details.put("state", Meters.formatLabel(getReportedState(status)));
     details.put("leader", localShard.isLeaderOf(localShard.getShard()));
     if (seal != null) {
       details.put("key_count", status.keyCount());
@@ -227,6 +227,11 @@ public final class OriginServer implements ManagedNode {
   @Override
   public void close() {
     resources.close();
+  }
+
+  /** A loss that prevents an election is a rollback too, although no leader has found it. */
+  private OriginStatus.State getReportedState(OriginStatus status) {
+    return store.findLoss() == null ? status.state() : OriginStatus.State.ROLLED_BACK;
   }
 
   private @Nullable Problem findConflict() {
