@@ -30,6 +30,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SequencerTest {
   private final List<Delta> deltas = new ArrayList<>();
@@ -171,6 +172,35 @@ class SequencerTest {
 
     assertThat(publishedTick - first.tick()).isGreaterThan(minTickCount);
     assertThat(deltas.getLast().toTick()).isGreaterThan(publishedTick);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A region's first owner waits for a commit, which a full disk never ends",
+      withExceptions = AssertionError.class)
+  void newRegionGetsItsGrantWhileTheDiskIsFull() {
+    put("/a", "1");
+    storage.isFull = true;
+    List<String> grantedRegions = new ArrayList<>();
+
+    leadership.getSequencer().storeGrant("eu", new byte[1], () -> grantedRegions.add("eu"));
+    advanceMillis(10_000);
+
+    assertThat(grantedRegions).containsExactly("eu");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A commit whose sync failed is retried, and keeps its tick open",
+      withExceptions = AssertionError.class)
+  void leasesStayAliveWhileAFailedSyncIsRetried() {
+    put("/a", "1");
+    isDiskStalled = true;
+
+    submit(Precondition.NONE, createPut("/b", "2"));
+    advanceMillis(20_000);
+
+    assertThat(nowNanos - deltas.getLast().stampNanos()).isLessThan(10_000_000);
   }
 
   @Test
