@@ -193,6 +193,17 @@ class StoredSettingsTest {
         .hasMessageContaining("no 'postgres' settings");
   }
 
+  @Test
+  void savedBatchIsRepeatedAfterASecondPlacementChange() throws Exception {
+    String secondRule = ", {path: /unrelated/**, access: public, placement: {shard: 0}}]";
+    for (String rules : List.of(RULE, RULE.replace("]", secondRule))) {
+      restartOrigin(0, settings + rules);
+      restartOrigin(1, settings + rules);
+
+      waitUntilAsserted(() -> assertThat(postBatch("1", MOVED_KEY, OTHER_KEY)).isEqualTo(200));
+    }
+  }
+
   private int postBatch(String value, String... keys) throws IOException, InterruptedException {
     String body =
         Arrays.stream(keys)

@@ -122,7 +122,20 @@ final class FormerOwnerCheck {
           case PRECONDITION_FAILED -> new WriteResult.Refused(Cause.PRECONDITION_FAILED);
           case OTHER_CONTENT -> new WriteResult.Refused(Cause.IDEMPOTENCY_KEY_REUSED);
         };
-    if (result != null || waiter.awaitedShards.isEmpty()) {
+    if (answer.kind() == RepeatAnswer.Kind.OTHER_CONTENT) {
+      // That can be another part of the same batch. If this shard's log has the key, it answers.
+      waitersByQueryId.remove(answer.queryId());
+      storage.read(
+          Storage.ReadKind.SCAN,
+          () -> hasOwnResult(waiter.query.key()),
+          hasResult -> {
+            if (hasResult == null) {
+              waiter.callback.accept(new WriteResult.Refused(Cause.NOT_SERVING));
+            } else {
+              waiter.callback.accept(hasResult ? null : result);
+            }
+          });
+    } else if (result != null || waiter.awaitedShards.isEmpty()) {
       completeWaiter(waiter, result);
     }
   }
@@ -173,6 +186,12 @@ final class FormerOwnerCheck {
         .mapToObj(origins::get)
         .flatMap(List::stream)
         .forEach(replica -> context.transport().send(replica, waiter.query));
+  }
+
+  private boolean hasOwnResult(IdempotencyKey key) {
+    try (StoreSnapshot view = log.openSnapshot()) {
+      return new PriorResults(shard, Long.MAX_VALUE).findResult(view, key) != null;
+    }
   }
 
   private RepeatAnswer createAnswer(RepeatQuery query) {
