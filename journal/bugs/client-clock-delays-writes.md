@@ -6,7 +6,7 @@ Found by a model that tested the clients and wrote none of the code.
 
 **Cause.** The first attempt took its range of ticks from the client's wall clock.
 
-**Fix.** The client never reads its wall clock. Without an answer of the shard from the last 60 s, an attempt has an empty range: it cannot take effect, and its refusal names the tick. It is the whole request with its idempotency key, so it is safe even if a proxy drops `Candor-Ticks`. A leader that forwards a batch starts from its own tick.
+**Fix.** The client never reads its wall clock. Without an answer of the shard from the last 60 s, an attempt has an empty range: it cannot take effect, and its refusal names the tick. Unless it is [large](probe-uploads-a-large-write-twice.md), it is the whole request with its idempotency key, so it is safe even if a proxy drops `Candor-Ticks`. A leader that forwards a batch starts from its own tick.
 
 **Test.** `UnknownOutcomeTest.firstAttemptThatCanTakeEffectHasTheTicksOfTheShard` and `TickEstimateTest`.
 

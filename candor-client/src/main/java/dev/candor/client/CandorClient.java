@@ -100,7 +100,7 @@ public final class CandorClient implements AutoCloseable {
 
   HttpResponse<byte[]> sendWrite(Request request, String routingKey, WriteFence fence) {
     int shard = Keys.getShard(routingKey, estimatedShardCount.get());
-    return executor.executeWrite(request, getOrigins(shard), fence);
+    return executor.executeWrite(request, routingKey, getOrigins(shard), fence);
   }
 
   HttpResponse<byte[]> sendToShard(Request request, int shard) {

@@ -2,6 +2,7 @@ package dev.candor.client;
 
 import java.net.URI;
 import java.net.http.HttpRequest;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,6 +15,14 @@ import java.util.Map;
 record Request(String method, String target, Map<String, String> headers, byte[] body) {
   Request(String method, String target, Map<String, String> headers) {
     this(method, target, headers, new byte[0]);
+  }
+
+  static Request createBatch(String lines) {
+    return new Request(
+        "POST",
+        Keys.RESERVED_PREFIX + "batch",
+        Map.of("Content-Type", "application/jsonl"),
+        lines.getBytes(StandardCharsets.UTF_8));
   }
 
   Request withHeader(String name, String value) {

@@ -93,7 +93,13 @@ final class RequestExecutor {
           boolean isProbeAnswered =
               recordReportedTick(response, selector) && attempts != null && attempts.isProbe();
           if (isProbeAnswered || !TRANSIENT_STATUSES.contains(response.statusCode())) {
-            selector.recordAnswer(NodeSelector.toBaseUrl(response.uri(), request.target()));
+            selector.recordAnswer(NodeSelector.toBaseUrl(response.uri(), attempt.target()));
+            if (!isProbeAnswered && attempts != null && attempts.isSmallProbe()) {
+              // The answer is not the write's own.
+              attempts.disableSmallProbes();
+              nodes = selector.iterateNodes(System.nanoTime());
+              continue;
+            }
           }
           if (isAnswer(request, response)) {
             if (attempts != null) {
@@ -161,10 +167,11 @@ final class RequestExecutor {
    * fence} to the last tick at which it can take effect, and waits for that tick, because a
    * dependency on a future tick is invalid.
    */
-  HttpResponse<byte[]> executeWrite(Request request, NodeSelector selector, WriteFence fence) {
+  HttpResponse<byte[]> executeWrite(
+      Request request, String routingKey, NodeSelector selector, WriteFence fence) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     var allowedTicks = new TickRange(fence.getTick() + 1, TickRange.ALL.maxTick());
-    var attempts = new WriteAttempts(allowedTicks, deadlineNanos);
+    var attempts = new WriteAttempts(routingKey, allowedTicks, deadlineNanos);
     try {
       return execute(request, selector, attempts, RetryLimit.NONE);
     } catch (OutcomeUnknownException exception) {

@@ -143,13 +143,7 @@ public final class Session {
       return VersionVector.EMPTY;
     }
     String body = lines.stream().map(JsonNode::toString).collect(Collectors.joining("\n"));
-    return sendWrite(
-        new Request(
-            "POST",
-            Keys.RESERVED_PREFIX + "batch",
-            Map.of("Content-Type", "application/jsonl"),
-            body.getBytes(StandardCharsets.UTF_8)),
-        lines.getFirst().path("key").asText());
+    return sendWrite(Request.createBatch(body), lines.getFirst().path("key").asText());
   }
 
   /** Invalidates every page that carries one of {@code tags}. */

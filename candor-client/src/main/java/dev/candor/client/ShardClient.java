@@ -54,7 +54,7 @@ public final class ShardClient {
         executor.execute(
             new Request("POST", path, headers, body),
             replicas,
-            new WriteAttempts(allowedTicks, deadlineNanos),
+            new WriteAttempts(null, allowedTicks, deadlineNanos),
             retryLimit);
     return Version.parse(response.headers().firstValue("Candor-Version").orElse(""));
   }

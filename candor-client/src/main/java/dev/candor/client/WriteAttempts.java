@@ -1,6 +1,8 @@
 package dev.candor.client;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the attempts of one write take effect at most once, however long the network delays them.
@@ -8,7 +10,8 @@ import java.util.UUID;
  * ranges lie within the time for which a shard remembers the key.
  *
  * <p>Until the shard's tick is known, an attempt is a probe: its range is empty, so it cannot take
- * effect, and its refusal names the tick.
+ * effect, and its refusal names the tick. The probe of a large write is a small batch for the same
+ * shard.
  */
 final class WriteAttempts {
   private static final String KEY_HEADER = "Idempotency-Key";
@@ -16,15 +19,24 @@ final class WriteAttempts {
   /** How far the estimate may be ahead of the shard before the shard corrects it. */
   private static final long MAX_LEAD_TICKS = 2_000;
 
+  private static final int MAX_PROBE_BYTES = 4 << 10;
+
   private final String generatedKey = UUID.randomUUID().toString();
   private final long deadlineNanos;
   private TickRange allowedTicks;
   private TickRange attemptTicks = TickRange.ALL;
   private boolean isProbe;
+  private boolean isSmallProbe;
+  private @Nullable String probeKey;
   private long lastPossibleTick;
 
-  /** Creates attempts that take effect only in {@code allowedTicks} and before the deadline. */
-  WriteAttempts(TickRange allowedTicks, long deadlineNanos) {
+  /**
+   * Creates attempts that take effect only in {@code allowedTicks} and before the deadline.
+   *
+   * @param probeKey a key of the write's shard, or null if every probe is the whole request
+   */
+  WriteAttempts(@Nullable String probeKey, TickRange allowedTicks, long deadlineNanos) {
+    this.probeKey = probeKey;
     this.allowedTicks = allowedTicks;
     this.deadlineNanos = deadlineNanos;
   }
@@ -39,6 +51,10 @@ final class WriteAttempts {
             : new TickRange(
                 Math.max(allowedTicks.minTick(), estimate.getTick(nowNanos) - MAX_LEAD_TICKS),
                 Math.clamp(estimate.getTick(expiryNanos), 0, allowedTicks.maxTick()));
+    isSmallProbe = isProbe && probeKey != null && request.body().length > MAX_PROBE_BYTES;
+    if (isSmallProbe) {
+      return createSmallProbe(request.headers().getOrDefault("Authorization", ""));
+    }
     return request
         .withHeader(KEY_HEADER, request.headers().getOrDefault(KEY_HEADER, generatedKey))
         .withHeader(TickRange.HEADER, attemptTicks.toString());
@@ -47,6 +63,15 @@ final class WriteAttempts {
   /** Returns whether the last attempt only asked for the shard's tick. */
   boolean isProbe() {
     return isProbe;
+  }
+
+  /** Returns whether the last attempt was another request than the write. */
+  boolean isSmallProbe() {
+    return isSmallProbe;
+  }
+
+  void disableSmallProbes() {
+    probeKey = null;
   }
 
   /** Returns whether the range of the last attempt has any tick. */
@@ -66,5 +91,22 @@ final class WriteAttempts {
   /** Returns the highest tick at which an unanswered attempt can take effect. */
   long getLastPossibleTick() {
     return lastPossibleTick;
+  }
+
+  /**
+   * No key is both present and absent, so the line writes nothing, whichever fields a proxy drops.
+   */
+  private Request createSmallProbe(String authorization) {
+    String line =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("key", probeKey)
+            .put("value", "")
+            .put("if_match", "*")
+            .put("if_none_match", "*")
+            .toString();
+    return Request.createBatch(line)
+        .withHeader("Authorization", authorization)
+        .withHeader(TickRange.HEADER, TickRange.EMPTY.toString());
   }
 }

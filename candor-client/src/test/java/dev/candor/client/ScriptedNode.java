@@ -15,7 +15,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
  * A loopback HTTP server that gives scripted answers, repeats the last, and records requests. It
- * refuses a probe as an origin of two shards does, and records none.
+ * refuses a probe as an origin of two shards does, and records it separately.
  */
 final class ScriptedNode implements AutoCloseable {
   record ReceivedRequest(String target, Headers headers, String body) {}
@@ -23,6 +23,11 @@ final class ScriptedNode implements AutoCloseable {
   static final long INITIAL_TICK = 40_000;
 
   final List<ReceivedRequest> requests = new CopyOnWriteArrayList<>();
+  final List<ReceivedRequest> probes = new CopyOnWriteArrayList<>();
+
+  /** Whether the node acts as if a proxy removed {@code Candor-Ticks}. */
+  volatile boolean ignoresTicks;
+
   private final List<HttpHandler> answers = new CopyOnWriteArrayList<>();
   private final HttpServer server;
 
@@ -72,7 +77,11 @@ final class ScriptedNode implements AutoCloseable {
 
   private void handleRequest(HttpExchange exchange) throws IOException {
     String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
-    if ("1-0".equals(exchange.getRequestHeaders().getFirst("Candor-Ticks"))) {
+    var request =
+        new ReceivedRequest(
+            exchange.getRequestURI().toString(), exchange.getRequestHeaders(), body);
+    if (!ignoresTicks && "1-0".equals(exchange.getRequestHeaders().getFirst("Candor-Ticks"))) {
+      probes.add(request);
       createAnswer(
               503,
               "{\"cause\":\"write_expired\"}",
@@ -83,9 +92,7 @@ final class ScriptedNode implements AutoCloseable {
           .handle(exchange);
       return;
     }
-    requests.add(
-        new ReceivedRequest(
-            exchange.getRequestURI().toString(), exchange.getRequestHeaders(), body));
+    requests.add(request);
     answers.get(Math.min(requests.size(), answers.size()) - 1).handle(exchange);
   }
 }

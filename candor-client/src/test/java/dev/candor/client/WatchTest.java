@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -17,12 +19,17 @@ import org.junit.jupiter.api.Timeout;
 class WatchTest implements Watch.Listener {
   private final BlockingQueue<HttpExchange> exchanges = new LinkedBlockingQueue<>();
   private final BlockingQueue<String> events = new LinkedBlockingQueue<>();
+  private volatile Supplier<String> tokenSupplier = () -> "";
   private volatile Runnable snapshotAction = () -> {};
 
   @AutoClose private final ScriptedNode edge = new ScriptedNode().addHandler(exchanges::add);
 
   @AutoClose
-  private final CandorClient client = CandorClient.builder().edges(List.of(edge.getUrl())).build();
+  private final CandorClient client =
+      CandorClient.builder()
+          .edges(List.of(edge.getUrl()))
+          .bearerTokenSupplier(() -> tokenSupplier.get())
+          .build();
 
   @Override
   public void onSnapshot(Snapshot snapshot) {
@@ -65,6 +72,18 @@ class WatchTest implements Watch.Listener {
   }
 
   @Test
+  void exceptionOfTheTokenSupplierAtAReconnectionIsReported() throws Exception {
+    HttpExchange exchange = openWatch();
+    tokenSupplier =
+        () -> {
+          throw new IllegalStateException("the token service is unavailable");
+        };
+    exchange.close();
+
+    assertThat(List.of(events.take(), events.take())).containsExactly("stale", "failure ");
+  }
+
+  @Test
   void oversizedEventEndsTheWatch() throws Exception {
     sendText(openWatch(), "event: stale\ndata: {\"status\":400,\"cause\":\"event_too_large\"}\n\n");
     assertThat(List.of(events.take(), events.take()))
@@ -86,6 +105,9 @@ class WatchTest implements Watch.Listener {
         Thread.onSpinWait();
       }
       watch.close();
+      if (index == 0) {
+        assertThat(events.poll(300, TimeUnit.MILLISECONDS)).isNull();
+      }
     }
     client.close();
     assertThat(events).allMatch("stale"::equals);
