@@ -379,7 +379,7 @@ public final class AccessControl implements AutoCloseable {
           joinPrincipals(principal, authorizeAliases(proxied, match, reading, authorization));
     }
     if (proxied != null
-        && !proxied.pathPrefix().isEmpty()
+        && proxied.hasPathPrefix()
         && readings.stream().anyMatch(PathReadings::leavesRoot)) {
       throw Problem.createBadRequest(
               "ambiguous_path", "a reading of the path has a .. that leaves the upstream's prefix")

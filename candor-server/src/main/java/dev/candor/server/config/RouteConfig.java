@@ -75,12 +75,6 @@ public record RouteConfig(
     return names.isEmpty() ? -1 : path.findVariable(names.getFirst());
   }
 
-  /** Returns the path of {@code upstream} without a final slash, which precedes forwarded paths. */
-  public static String getPathPrefix(URI upstream) {
-    String path = upstream.getRawPath();
-    return path.endsWith("/") ? path.substring(0, path.length() - 1) : path;
-  }
-
   /** Returns the function that finds the push policy of a key among {@code routes}. */
   public static Function<String, PushPolicy> createPushPolicies(List<RouteConfig> routes) {
     if (routes.stream().allMatch(route -> route.push == PushPolicy.RECENT)) {

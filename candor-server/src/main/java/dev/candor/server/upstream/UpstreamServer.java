@@ -3,7 +3,6 @@ package dev.candor.server.upstream;
 import dev.candor.core.node.Address;
 import dev.candor.server.config.PagesConfig;
 import dev.candor.server.config.Ports;
-import dev.candor.server.config.RouteConfig;
 import dev.candor.server.transport.EventLoops;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -45,7 +44,7 @@ public final class UpstreamServer {
     this.url = url;
     this.resolver = resolver;
     this.config = config;
-    pathPrefix = RouteConfig.getPathPrefix(url);
+    pathPrefix = url.getRawPath().replaceFirst("/$", "");
     tls = url.getScheme().equals("https") ? createTlsContext() : null;
     address = Ports.getAddress(url);
     requestPermits = new Semaphore(config.maxRequests());

@@ -415,6 +415,24 @@ class AccessControlTest {
     assertThat(getVerdict(_ -> check.run(), null)).isEqualTo(expectedVerdict);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "/app@v2, /app%40v2",
+    ":80/app, /APP",
+    "/my%2Dapp, /my-app",
+    "/bücher, /b%C3%BCcher",
+    "/a//b/./, /a/b"
+  })
+  void privateRouteCoversEverySpellingOfItsServerAndPrefix(String suffix, String requestedPrefix) {
+    reloadRoutes(
+        "{path: '/accounts/{id}/**', access: jwt, upstream: 'http://localhost"
+            + suffix
+            + "'}, {path: /**, access: public, upstream: 'http://LOCALHOST'}");
+    assertThat(getReadVerdict(requestedPrefix + "/accounts/bob/x", null))
+        .isEqualTo("401 missing_token");
+    assertThat(getReadVerdict(requestedPrefix, null)).isEqualTo("allowed");
+  }
+
   private AccessControl createAccess(String yaml) {
     return new AccessControl(
         ConfigLoader.parse(yaml.replace("DIR", directory.toString())), () -> now);
