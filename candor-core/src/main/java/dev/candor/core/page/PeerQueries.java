@@ -14,11 +14,15 @@ final class PeerQueries {
   /** Beyond it, a query's sender turns to another owner. */
   private static final long MAX_REQUEST_BYTES = 16 << 20;
 
+  /** Exceeds the difference between the rates of two nodes' clocks. */
+  private static final double MAX_DRIFT_RATIO = 0.2;
+
   private record QueryKey(Address sender, long id) {}
 
   private final class PeerQuery implements Renderer {
     final QueryKey key;
     final int weight;
+    final long startNanos;
     @Nullable PageRead read;
 
     /** What the sender's next heartbeat gets. */
@@ -32,7 +36,8 @@ final class PeerQueries {
 
     boolean isClosed;
 
-    PeerQuery(QueryKey key, int weight) {
+    PeerQuery(QueryKey key, int weight, long startNanos) {
+      this.startNanos = startNanos;
       this.key = key;
       this.weight = weight;
       this.reply = new PageMessage.Pending(key.id);
@@ -78,7 +83,8 @@ final class PeerQueries {
       return;
     }
     PeerQuery query =
-        queries.computeIfAbsent(key, _ -> new PeerQuery(key, message.request().getWeight()));
+        queries.computeIfAbsent(
+            key, _ -> new PeerQuery(key, message.request().getWeight(), nowNanos));
     query.offsetNanos = Math.max(query.offsetNanos, message.sentNanos() - nowNanos);
     query.activityNanos = nowNanos;
     if (isHeartbeat) {
@@ -103,7 +109,14 @@ final class PeerQueries {
   void onRendered(Address sender, PageMessage.Outcome message, long nowNanos) {
     PeerQuery query = queries.get(new QueryKey(sender, message.id()));
     if (query != null) {
-      close(query, message.getAgedOutcome(nowNanos), nowNanos);
+      // A time in the future is on the clock of this edge's previous run, so the page's age is
+      // unknown.
+      boolean hasAge =
+          message.sentNanos() - nowNanos <= MAX_DRIFT_RATIO * (nowNanos - query.startNanos);
+      close(
+          query,
+          hasAge ? message.getAgedOutcome(nowNanos) : new RenderOutcome.Abandoned(),
+          nowNanos);
     }
   }
 

@@ -23,6 +23,19 @@ class PeerQueriesTest {
     assertThat(takeGrantedIds()).containsExactly(3L);
   }
 
+  @Test
+  void pageThatAnEarlierRunOfTheOwnerGrantedIsNotStored() {
+    sendQuery(1, 0);
+    var page = PageRegion.createResponse(PageRegion.createRequest(), 200, 2_000);
+    pages.onMessage(
+        region.peers.getLast(),
+        new PageMessage.Outcome(1, false, page, TimeUnit.HOURS.toNanos(1)),
+        0);
+    sendQuery(2, 0);
+
+    assertThat(takeGrantedIds()).containsExactly(1L, 2L);
+  }
+
   private void sendQuery(long id, long nowNanos) {
     var request = new PageRequest("/page", List.of());
     pages.onMessage(
