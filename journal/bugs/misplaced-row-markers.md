@@ -9,10 +9,10 @@ deleted at its own shard was 404.
 
 **Fix.** A shard looks up its markers every 3 s, and its deleted keys at once, in the databases that have reported rows. A copy keeps markers.
 
-**Open.** A shard that can own none of a table's keys does not follow the table, so a row there is 404. Only `postgres check` finds it. Following it
-would need a publication in a database that the settings exclude.
+A shard that can own none of a table's keys does not follow the table, so a row there was 404. It now scans such a table every 3 s or more,
+if its role may read it.
 
-**Tests.** `PostgresShardsIT.refusalEndsWhenTheMisplacedRowIsRemovedWithoutAMessage`, `PostgresShardsIT.rowThatMovesToAnotherDatabaseIsRefused`;
-expected to fail: `PostgresRowsIT.rowOfAPinnedTableInAnotherDatabaseIsRefused`.
+**Tests.** `PostgresShardsIT.refusalEndsWhenTheMisplacedRowIsRemovedWithoutAMessage`, `PostgresShardsIT.rowThatMovesToAnotherDatabaseIsRefused`,
+`PostgresRowsIT.rowOfAPinnedTableInAnotherDatabaseIsRefused`.
 
 **Cost.** With several shards, each session scans its stored rows once in the background.

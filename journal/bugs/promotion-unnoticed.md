@@ -9,11 +9,14 @@ Conversely, a standby whose old and new connections overlapped left an idle shar
 
 **Fix.** A fence counts once every listed host has answered since its start, and every standby that was connected, by name, has acknowledged it. Hosts
 are not matched with connections, which proxies and cascades prevent. Two connections of one name are two standbys only if the older one still
-acknowledges. A commit of the application also proves a fence, as before: with writers on two primaries, no answer is right.
+acknowledges. A model that tested this fix found three more cases. Standbys of listed standbys now count too, and a write to the old
+primary no longer proves a fence.
 
-A standby that is neither listed nor ever connected to the primary leaves no trace there, so no origin can notice its promotion.
+**Open.** A standby that connects to no listed host leaves no trace on one, and a new connection with an old name looks like a reconnect: PostgreSQL
+gives a standby no other identity. Listing the standby in the URL covers both. Expected to fail:
+`PostgresFailoverIT.newStandbyWithTheNameOfAPromotedOneDoesNotResumeTheFences`.
 
 **Tests.** `ConnectedStandbysTest`, `PostgresFailoverIT.listedStandbyThatDoesNotAnswerStopsTheFences`.
 
-**Cost.** The role needs `pg_read_all_stats`. An idle shard is refused while any standby is away, listed or not. With standbys, a fence counts about
-one interval later.
+**Cost.** The role needs `pg_read_all_stats`. A shard is refused while any standby is away or 0.9 s behind, listed or not. With standbys, fences and
+commits take effect one or two fence intervals later.

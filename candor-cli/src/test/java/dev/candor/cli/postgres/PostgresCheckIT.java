@@ -155,6 +155,8 @@ class PostgresCheckIT {
                   "CREATE TABLE items (serial int, id int UNIQUE, PRIMARY KEY (serial) INCLUDE (id))",
                   "synchronous_commit",
                   "ALTER DATABASE synchronous_commit SET synchronous_commit = off"));
+      schemasByCause.put(
+          "unsupported_type", "CREATE TABLE items (id int PRIMARY KEY, sources regclass[])");
       if (Integer.parseInt(
               new TestDatabase(server, "postgres").queryText("SHOW server_version_num"))
           < 180_000) {

@@ -21,7 +21,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Unusual values in a WIN1252 database, and the origin's effects on the application's own SQL. */
 class PostgresCopyIT {
   private static final List<String> TABLES =
-      List.of("large", "encoded", "locked", "renamed", "rekeyed", "bulk");
+      List.of("large", "encoded", "locked", "renamed", "rekeyed", "bulk", "arrays");
 
   private static PostgresServer server;
   private static TestDatabase database;
@@ -134,6 +134,17 @@ class PostgresCopyIT {
     try (PostgresCluster other = PostgresCluster.start(config, 1, 1)) {
       assertThat(other.readKey("/items/1").statusCode()).isEqualTo(200);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The limit applies to the array literal, which escapes each quote",
+      withExceptions = AssertionError.class)
+  void arrayWhoseJsonIsBelowTheLimitIsServed() throws Exception {
+    database.execute(
+        "ALTER TABLE arrays ALTER value TYPE jsonb[] USING NULL; INSERT INTO arrays VALUES (2, ARRAY[to_jsonb(array_fill('a'::text, '{180000}'))])");
+    cluster.awaitBody("/arrays/1", "{\"id\":1,\"value\":null}");
+    assertThat(cluster.readKey("/arrays/2").statusCode()).isEqualTo(200);
   }
 
   /** Starts a copy that waits for a lock, and returns its {@code application_name}. */

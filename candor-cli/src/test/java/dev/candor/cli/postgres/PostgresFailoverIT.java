@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A standby is promoted while the old primary keeps running. */
 class PostgresFailoverIT {
@@ -63,7 +64,7 @@ class PostgresFailoverIT {
   }
 
   @Test
-  void primaryThatLostAnUnlistedStandbyIsServedOnlyWhileItIsWritten() throws Exception {
+  void primaryThatLostAnUnlistedStandbyIsRefusedEvenIfItIsWritten() throws Exception {
     try (var primary = new PostgresServer();
         var standby = primary.createStandby()) {
       Path config = prepareDatabase(primary);
@@ -74,14 +75,10 @@ class PostgresFailoverIT {
             .contains("lacks some of the standbys [standby]");
         standby.killServer();
         cluster.assertRefusedAfterLease(KEY);
-        await()
-            .atMost(PostgresCluster.TIMEOUT)
-            .until(
-                () -> {
-                  database.execute("UPDATE items SET value = 'old'");
-                  return cluster.readKey(KEY).statusCode() == 200;
-                });
-        cluster.assertRefusedAfterLease(KEY);
+        for (int count = 0; count < 5; count++) {
+          database.execute("SELECT pg_sleep(0.1); UPDATE items SET value = 'old'");
+          assertThat(cluster.readKey(KEY).statusCode()).isEqualTo(503);
+        }
         standby.startServer();
         cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "old"));
         promoteAndUpdate(standby);
@@ -170,6 +167,39 @@ class PostgresFailoverIT {
             .satisfiesAnyOf(
                 response -> assertThat(response.statusCode()).isEqualTo(503),
                 response -> assertThat(response.body()).doesNotContain("new"));
+      }
+    }
+  }
+
+  @Test
+  void promotionOfAStandbyOfAListedStandbyStopsTheFences() throws Exception {
+    try (var primary = new PostgresServer();
+        var listed = primary.createStandby();
+        var cascaded = listed.createStandby()) {
+      Path config = prepareDatabase(primary);
+      listStandby(config, listed);
+      try (var cluster = PostgresCluster.start(config, 1, 1)) {
+        cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "old"));
+        promoteAndUpdate(cascaded);
+        cluster.assertRefusedAfterLease(KEY);
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The primary cannot tell two standbys with one name apart",
+      withExceptions = AssertionError.class)
+  void newStandbyWithTheNameOfAPromotedOneDoesNotResumeTheFences() throws Exception {
+    try (var primary = new PostgresServer();
+        var standby = primary.createStandby();
+        var cluster = PostgresCluster.start(prepareDatabase(primary), 1, 1)) {
+      cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "old"));
+      promoteAndUpdate(standby);
+      try (var _ = primary.createStandby()) {
+        for (int count = 0; count < 30; count++) {
+          cluster.assertRefusedAfterLease(KEY);
+        }
       }
     }
   }

@@ -24,7 +24,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Row changes, DDL and dependencies, from SQL to an edge. Most tables exist only on shard 0. */
 class PostgresRowsIT {
@@ -207,13 +206,15 @@ class PostgresRowsIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A shard that can own no key of a table does not follow it",
-      withExceptions = AssertionError.class)
   void rowOfAPinnedTableInAnotherDatabaseIsRefused() throws Exception {
     otherDatabase.execute(
         "CREATE TABLE books (id text PRIMARY KEY); INSERT INTO books VALUES ('misplaced')");
-    cluster.assertRefusedAfterLease("/local/books/misplaced");
+    await()
+        .atMost(PostgresCluster.TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(cluster.readKey("/local/books/misplaced").body())
+                    .contains("in the database of shard 1"));
   }
 
   @Test

@@ -61,7 +61,7 @@ final class PostgresServer implements AutoCloseable {
               stoppedPrimary.getDataDirectory().toString(),
               getDataDirectory().toString()));
       Files.setOwner(
-          Files.createFile(getDataDirectory().resolve("standby.signal")),
+          Files.writeString(getDataDirectory().resolve("standby.signal"), ""),
           Files.getOwner(directory));
     } else {
       runCommand(
@@ -105,6 +105,14 @@ final class PostgresServer implements AutoCloseable {
                     + port
                     + " user=postgres application_name=standby'"));
     startServer();
+    await("the standby's connection")
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () ->
+                "streaming"
+                    .equals(
+                        new TestDatabase(standby, "postgres")
+                            .queryText("SELECT status FROM pg_stat_wal_receiver")));
     return standby;
   }
 

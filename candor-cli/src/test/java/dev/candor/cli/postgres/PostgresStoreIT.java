@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A single copy whose store no longer matches its settings or its slot. */
 class PostgresStoreIT {
@@ -212,6 +213,30 @@ class PostgresStoreIT {
                 () ->
                     Candor.run("store", "accept-loss", "--url", origin.adminUrl()).exitCode() == 0);
         single.assertFresh(KEY, PostgresCluster.formatItem(1, "missed"));
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The store does not record the templates of tables that its shard does not follow",
+      withExceptions = AssertionError.class)
+  void removedTableLeavesNoMarkerOnAnotherShard(@TempDir Path directory) throws Exception {
+    try (PostgresServer server = new PostgresServer()) {
+      List<TestDatabase> databases =
+          List.of(server.createDatabase("holder"), server.createDatabase("owner"));
+      databases.getFirst().execute(PostgresCluster.ITEM_SCHEMA + "INSERT INTO items VALUES (1)");
+      String settings =
+          PostgresCluster.ITEM_SETTINGS.replace("table: items", "table: items\n      shards: [0]");
+      Path config = PostgresCluster.writeConfig(directory, databases, "postgres", settings);
+      try (PostgresCluster cluster = PostgresCluster.start(config, 2, 1)) {
+        await()
+            .atMost(PostgresCluster.TIMEOUT)
+            .until(() -> cluster.readKey(KEY).body().contains("misplaced"));
+      }
+      Files.writeString(config, Files.readString(config).replace("key: /items/", "key: /renamed/"));
+      try (PostgresCluster cluster = PostgresCluster.start(config, 2, 1)) {
+        assertThat(cluster.readKey(KEY).statusCode()).isEqualTo(404);
       }
     }
   }

@@ -4,6 +4,7 @@ import dev.candor.server.config.PostgresConfig;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -117,7 +118,18 @@ final class Catalog {
           SELECT attnum FROM pg_attribute WHERE attrelid = indrelid AND attname = ANY (?::name[]))
       """;
 
+  /** {@code aclitem} and the {@code reg*} types. */
+  private static final Set<Integer> OBJECT_NAME_TYPE_OIDS =
+      Set.of(24, 1033, 2202, 2203, 2204, 2205, 2206, 3734, 3769, 4089, 4096, 4191);
+
   private Catalog() {}
+
+  /** Returns whether a column's text changes when another object is renamed. */
+  static boolean hasObjectNames(SqlConnection connection, TableSchema table) throws SQLException {
+    long[] typeOids = table.columns().stream().mapToLong(TableSchema.Column::typeOid).toArray();
+    return connection.queryRows(TYPES_QUERY, row -> (int) row.getLong(1), typeOids, 0L).stream()
+        .anyMatch(OBJECT_NAME_TYPE_OIDS::contains);
+  }
 
   /** Omits the tables that do not exist. */
   static List<Long> queryTableOids(SqlConnection connection, List<PostgresConfig.Table> mappings)

@@ -124,6 +124,11 @@ final class MarkerVerifier implements AutoCloseable {
         LOGGER.warn("Cannot verify the misplaced rows of {}: {}", table.table(), e.toString());
       }
     }
+    return computePause(startNanos);
+  }
+
+  /** Returns the pause after a scan that began at {@code startNanos}. */
+  static Duration computePause(long startNanos) {
     return MIN_SCAN_INTERVAL.plusNanos(SCAN_PAUSE_FACTOR * (System.nanoTime() - startNanos));
   }
 

@@ -177,6 +177,7 @@ public final class MisplacedRows implements AutoCloseable {
   }
 
   private void runRounds() {
+    long nextPollNanos = System.nanoTime();
     try {
       while (true) {
         boolean isComplete = true;
@@ -193,6 +194,11 @@ public final class MisplacedRows implements AutoCloseable {
             tablesToScan.add(table);
           }
         }
+        long startNanos = System.nanoTime();
+        if (startNanos >= nextPollNanos) {
+          listUnfollowedTables().forEach(this::scanTable);
+          nextPollNanos = System.nanoTime() + MarkerVerifier.computePause(startNanos).toNanos();
+        }
         sendPendingLines();
         if (!failedShards.isEmpty()) {
           isComplete &= !tablesToScan.addAll(tablesWithForeignRows);
@@ -202,6 +208,15 @@ public final class MisplacedRows implements AutoCloseable {
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  /** Returns the tables that this database may have, although the shard owns none of their keys. */
+  private List<PostgresConfig.Table> listUnfollowedTables() {
+    List<PostgresConfig.Table> followed = context.listTables();
+    return context.config().tables().stream()
+        .filter(table -> table.shards().isEmpty() || table.shards().contains(ownShard))
+        .filter(table -> !followed.contains(table))
+        .toList();
   }
 
   private void sendPendingLines() {
@@ -262,7 +277,8 @@ public final class MisplacedRows implements AutoCloseable {
       keysByShard.forEach((shard, keys) -> sendScannedKeys(table, shard, keys));
       return true;
     } catch (SQLException e) {
-      LOGGER.warn("Cannot scan the keys of {}: {}", table.table(), e.getMessage());
+      (context.listTables().contains(table) ? LOGGER.atWarn() : LOGGER.atDebug())
+          .log("Cannot scan the keys of {}: {}", table.table(), e.getMessage());
       return false;
     }
   }

@@ -4,12 +4,11 @@ import dev.candor.core.lease.Stamps;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The streamed fences that the {@link StandbyMonitor} has not proven. One also counts once the
- * application has committed on this server after it, and so had not moved to another. The stream's
- * thread calls it.
+ * The streamed fences that the {@link StandbyMonitor} has not proven. The stream's thread calls it.
  */
 final class PendingFences {
   /** Over 2 s of fences. An older one yields no lease, and its version requests have timed out. */
@@ -54,28 +53,35 @@ final class PendingFences {
     return provenInstant;
   }
 
+  /**
+   * Blocks until no standby can have been promoted before {@code commit}, or no lease is left. Its
+   * write claims that the shard has every commit before its instant.
+   *
+   * @param commit starts after the transaction had committed
+   */
+  void awaitProof(Fence commit, LongSupplier clock) throws InterruptedException {
+    long deadlineNanos = completedNanos + FenceAuthority.LEASE_EXPIRY_WAIT.toNanos();
+    while (standbys.findProblem(commit) != null && clock.getAsLong() < deadlineNanos) {
+      Thread.sleep(1);
+    }
+    recordProvenCommit(commit.commitLsn, commit.instant);
+  }
+
   /** Records a commit that was made while this server was the application's primary. */
-  void recordProvenCommit(long commitLsn, long instant) {
+  private void recordProvenCommit(long commitLsn, long instant) {
     if (commitLsn > provenLsn) {
       provenLsn = commitLsn;
       provenInstant = instant;
     }
   }
 
-  /**
-   * Returns the latest fence that counts, or null if it has been returned before.
-   *
-   * @param isFromApplication whether the transaction that was streamed last is the application's
-   */
-  @Nullable Fence takeCompleted(boolean isFromApplication) {
+  /** Returns the latest fence that counts, or null if it has been returned before. */
+  @Nullable Fence takeCompleted() {
     Fence latest = null;
     while (!fences.isEmpty() && standbys.findProblem(fences.getFirst()) == null) {
       latest = fences.removeFirst();
     }
-    if (isFromApplication && !fences.isEmpty()) {
-      latest = fences.getLast();
-    }
-    if (latest == null || latest.startNanos <= completedNanos) {
+    if (latest == null) {
       return null;
     }
     completedNanos = latest.startNanos;

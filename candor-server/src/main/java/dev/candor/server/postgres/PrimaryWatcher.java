@@ -4,12 +4,16 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BinaryOperator;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,7 +63,8 @@ final class PrimaryWatcher implements AutoCloseable {
   }
 
   /** The result of a query that was sent after {@code sentNanos}. */
-  private record Answer(Server server, long sentNanos) {}
+  private record Answer(
+      Server server, long sentNanos, List<ConnectedStandbys.Sender> cascadedSenders) {}
 
   private record FollowedSlot(String name, long timeline) {}
 
@@ -143,6 +148,21 @@ final class PrimaryWatcher implements AutoCloseable {
     return names;
   }
 
+  /** Returns the connections of the standbys that replicate from a listed standby. */
+  Stream<ConnectedStandbys.Sender> streamCascadedSenders() {
+    // Two hosts can lead to one server.
+    Map<String, Answer> answersByStartTime = new TreeMap<>();
+    lastAnswersByHost
+        .values()
+        .forEach(
+            answer ->
+                answersByStartTime.merge(
+                    answer.server.startTime,
+                    answer,
+                    BinaryOperator.maxBy(Comparator.comparingLong(Answer::sentNanos))));
+    return answersByStartTime.values().stream().flatMap(answer -> answer.cascadedSenders.stream());
+  }
+
   /** Returns a host that may have replaced {@code primary} before {@code nanos}, or null. */
   @Nullable String findUnverifiedHost(Server primary, List<String> primaryHosts, long nanos) {
     for (String host : hosts) {
@@ -200,7 +220,14 @@ final class PrimaryWatcher implements AutoCloseable {
           while (true) {
             long sentNanos = clock.getAsLong();
             Server server = Server.query(connection);
-            lastAnswersByHost.put(host, new Answer(server, sentNanos));
+            lastAnswersByHost.put(
+                host,
+                new Answer(
+                    server,
+                    sentNanos,
+                    server.timeline == STANDBY
+                        ? StandbyMonitor.querySenders(connection)
+                        : List.of()));
             reachabilityByHost.put(host, true);
             highestTimeline.accumulateAndGet(server.timeline, Math::max);
             if (sentNanos >= nextDropNanos) {

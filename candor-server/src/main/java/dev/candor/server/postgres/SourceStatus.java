@@ -100,7 +100,7 @@ final class SourceStatus {
     setState(State.STREAMING, "following the WAL");
   }
 
-  /** Records why an idle database proves no freshness, or with null that it does. */
+  /** Records why the database proves no freshness, or with null that it does. */
   synchronized void setMissingStandby(@Nullable String problem) {
     missingStandby = problem;
   }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +21,9 @@ final class StandbyMonitor {
   /** Backups replay nothing. Without {@code pg_read_all_stats}, a role sees only the names. */
   private static final String QUERY =
       """
-      SELECT pid, r.application_name, write_lsn - '0/0', pg_current_wal_insert_lsn() - '0/0'
+      SELECT pid, r.application_name, write_lsn - '0/0',
+        CASE WHEN pg_is_in_recovery() THEN greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn())
+          ELSE pg_current_wal_insert_lsn() END - '0/0'
       FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid)
       WHERE datid IS NULL AND (r.state IS NULL OR replay_lsn IS NOT NULL)
         AND r.application_name !~ '^(pg_basebackup|pg_receivewal|barman_.*)$'
@@ -67,7 +70,7 @@ final class StandbyMonitor {
   /** Returns why a promotion cannot be ruled out or followed. */
   static Optional<Finding> checkStandbys(
       SqlConnection connection, Database database, PostgresConfig config) throws SQLException {
-    List<ConnectedStandbys.Sender> senders = querySenders(connection, config);
+    List<ConnectedStandbys.Sender> senders = removeIgnored(querySenders(connection), config);
     Finding error = findPrivilegeError(connection, senders);
     return error != null || senders.size() < database.listHosts().size()
         ? Optional.ofNullable(error)
@@ -82,7 +85,12 @@ final class StandbyMonitor {
 
   /** Must run between the start of each fence and its commit. */
   void pollStandbys(SqlConnection connection) throws SQLException {
-    List<ConnectedStandbys.Sender> senders = querySenders(connection, context.config());
+    List<ConnectedStandbys.Sender> senders =
+        removeIgnored(
+            Stream.concat(
+                    querySenders(connection).stream(), context.primaries().streamCascadedSenders())
+                .toList(),
+            context.config());
     connected.recordSenders(senders);
     context.primaries().getStandbyNamesByHost().forEach(this::recordName);
     privilegeError = findPrivilegeError(connection, senders);
@@ -140,17 +148,17 @@ final class StandbyMonitor {
         "GRANT pg_read_all_stats TO " + role + ";");
   }
 
-  private static List<ConnectedStandbys.Sender> querySenders(
-      SqlConnection connection, PostgresConfig config) throws SQLException {
-    return connection
-        .queryRows(
-            QUERY,
-            row ->
-                new ConnectedStandbys.Sender(
-                    row.getInt(1), row.getString(2), row.getLong(3), row.getLong(4)))
-        .stream()
-        .filter(sender -> !isIgnored(config, sender.name()))
-        .toList();
+  static List<ConnectedStandbys.Sender> querySenders(SqlConnection connection) throws SQLException {
+    return connection.queryRows(
+        QUERY,
+        row ->
+            new ConnectedStandbys.Sender(
+                row.getInt(1), row.getString(2), row.getLong(3), row.getLong(4)));
+  }
+
+  private static List<ConnectedStandbys.Sender> removeIgnored(
+      List<ConnectedStandbys.Sender> senders, PostgresConfig config) {
+    return senders.stream().filter(sender -> !isIgnored(config, sender.name())).toList();
   }
 
   private static boolean isIgnored(PostgresConfig config, String name) {

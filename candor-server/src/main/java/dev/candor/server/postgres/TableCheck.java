@@ -162,6 +162,14 @@ final class TableCheck {
               + " do not exist, are not in the WAL, or are partition columns that are not listed",
           "-- correct postgres.tables; column names are case-sensitive");
     }
+    if (Catalog.hasObjectNames(connection, table)) {
+      addError(
+          "unsupported_type",
+          "a column of "
+              + table.getName()
+              + " uses aclitem or a reg* type such as regclass, whose text a RENAME changes without a trace in the WAL",
+          "-- change its type to text, or list the other columns in postgres.tables");
+    }
     List<String> omittedKinds =
         connection.queryRows(
             "SELECT attgenerated FROM pg_attribute WHERE attrelid = ?::oid AND attgenerated <> '' AND attname <> ALL (?::name[])",

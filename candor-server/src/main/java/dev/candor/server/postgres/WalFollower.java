@@ -43,6 +43,7 @@ final class WalFollower implements AutoCloseable {
   private final MisplacedRows misplacedRows;
   private final List<FollowedTable> tables;
   private @Nullable XidSnapshot visibleXids;
+  private long probeNanos;
   private long nextProbeNanos = System.nanoTime();
   private boolean hasUnknownDependency;
 
@@ -143,6 +144,7 @@ final class WalFollower implements AutoCloseable {
         served.get(index).checkHash(state.hashes().get(index), transaction);
       }
       visibleXids = state.snapshot();
+      probeNanos = context.clock().getAsLong();
       nextProbeNanos = System.nanoTime() + PROBE_PAUSE_NANOS;
     }
   }
@@ -157,6 +159,12 @@ final class WalFollower implements AutoCloseable {
     for (WalMessage message = reader.readMessage();
         !(message instanceof WalMessage.Commit);
         message = reader.readMessage()) {
+      if (!isFromApplication && isApplicationMessage(message)) {
+        isFromApplication = true;
+        pendingFences.awaitProof(
+            new PendingFences.Fence(probeNanos, commitLsn, transaction.getInstant()),
+            context.clock());
+      }
       switch (message) {
         case WalMessage.RowChange change -> {
           WalMessage.Relation relation = reader.getRelation(change.relationOid());
@@ -164,16 +172,13 @@ final class WalFollower implements AutoCloseable {
             table.applyRowChange(relation, change, transaction);
           }
           context.status().recordRowChange();
-          isFromApplication = true;
         }
         case WalMessage.Truncate truncate -> {
-          isFromApplication = true;
           for (FollowedTable table : tables) {
             table.applyTruncate(truncate, transaction);
           }
         }
         case WalMessage.Logical logical when logical.prefix().equals(DEPENDENCY_PREFIX) -> {
-          isFromApplication = true;
           hasUnknownDependency |=
               !transaction.addDependencies(
                   logical.content(),
@@ -185,7 +190,7 @@ final class WalFollower implements AutoCloseable {
           pendingFences.addFence(
               new PendingFences.Fence(
                   Long.parseLong(logical.content()), commitLsn, transaction.getInstant()));
-          completed = pendingFences.takeCompleted(false);
+          completed = pendingFences.takeCompleted();
           transaction.setInstant(pendingFences.getProvenInstant());
           for (FollowedTable table : tables) {
             table.applyFence(pendingFences.getCompletedNanos(), transaction);
@@ -194,12 +199,17 @@ final class WalFollower implements AutoCloseable {
         default -> {}
       }
     }
-    if (isFromApplication) {
-      pendingFences.recordProvenCommit(commitLsn, transaction.getInstant());
-      return pendingFences.takeCompleted(true);
+    if (!isFromApplication) {
+      transaction.setInstant(pendingFences.getProvenInstant());
     }
-    transaction.setInstant(pendingFences.getProvenInstant());
     return completed;
+  }
+
+  private static boolean isApplicationMessage(WalMessage message) {
+    return message instanceof WalMessage.RowChange
+        || message instanceof WalMessage.Truncate
+        || (message instanceof WalMessage.Logical logical
+            && logical.prefix().equals(DEPENDENCY_PREFIX));
   }
 
   private Map<String, TableSignature> collectSignatures() {
