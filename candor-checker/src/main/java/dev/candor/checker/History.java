@@ -203,7 +203,7 @@ final class History {
 
   /** Checks the part of the index that {@link PackedVersions} omits. */
   private void checkTag(int keyId, Version version, long timeNanos) {
-    long firstIndex = version.index() - version.index() % Version.MAX_WRITES_PER_TICK;
+    int firstIndex = version.index() - version.index() % Version.MAX_WRITES_PER_TICK;
     long knownIndex =
         firstIndexesByKeyAndTick.put(
             Long.rotateLeft(version.tick(), Integer.SIZE) ^ keyId, firstIndex);
