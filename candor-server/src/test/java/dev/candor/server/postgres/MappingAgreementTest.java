@@ -9,12 +9,14 @@ import dev.candor.core.origin.OriginMessage;
 import dev.candor.core.origin.StoreKeys;
 import dev.candor.server.config.ConfigLoader;
 import dev.candor.server.config.NodeConfig;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MappingAgreementTest {
   private static final String PRICES = "{table: prices, key: '/prices/{id}'}";
@@ -81,6 +83,29 @@ class MappingAgreementTest {
     assertThat(agreement.findConflict(store.openSnapshot())).isNull();
     agreement.recordReport(PEER, createReport(PRICES + ", " + USERS), 1);
     assertThat(agreement.findConflict(store.openSnapshot())).contains("no majority");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the tables that a shard follows are compared with its keys",
+      withExceptions = AssertionError.class)
+  void tableOfAnotherShardConflictsWithAnHttpKey() {
+    MemoryStore httpStore = new MemoryStore();
+    Mutations mutations = new Mutations();
+    mutations.put("v/prices/1".getBytes(StandardCharsets.UTF_8), new byte[] {1, 1, 0, 0});
+    httpStore.apply(mutations);
+    String settings =
+        """
+        shards: [['127.0.0.1:7100'], ['127.0.0.1:7110']]
+        postgres:
+          shards: ['jdbc:postgresql://127.0.0.1/a', 'jdbc:postgresql://127.0.0.1/b']
+          tables: [{table: prices, key: '/prices/{id}', shards: [1]}]
+        """;
+
+    assertThat(
+            new MappingAgreement(ConfigLoader.parse(settings))
+                .findConflict(httpStore.openSnapshot()))
+        .contains("from an HTTP write");
   }
 
   private static OriginMessage.MappingReport createReport(String tables) {
