@@ -2,6 +2,7 @@ package dev.candor.server.origin;
 
 import dev.candor.core.broadcast.BroadcastMessage;
 import dev.candor.core.lease.ClockMessage;
+import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.Role;
@@ -12,8 +13,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 
 /**
- * Counts the regions whose gateways exchange messages with this replica in both directions.
- * Confined to the mesh thread.
+ * Counts the regions whose gateways exchange messages with this replica in both directions, fast
+ * enough for a lease. Confined to the mesh thread.
  */
 final class SubscriberRegions {
   /** A gateway renews its subscription to a follower at least every 1.5 s. */
@@ -30,7 +31,9 @@ final class SubscriberRegions {
   void onMessage(Peer sender, Message message, long nowNanos) {
     if (message instanceof BroadcastMessage.SeenPosition) {
       messageSender.accept(sender.address(), new ClockMessage.Ping(nowNanos));
-    } else if (message instanceof ClockMessage.Pong && sender.role() == Role.EDGE) {
+    } else if (message instanceof ClockMessage.Pong pong
+        && sender.role() == Role.EDGE
+        && Stamps.isFresh(pong.pingNanos(), nowNanos)) {
       renewalNanosByRegion.put(sender.region(), nowNanos);
     }
   }

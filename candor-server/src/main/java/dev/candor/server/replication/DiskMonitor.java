@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * the leader. One thread polls; any thread may read.
  */
 final class DiskMonitor {
-  private static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   /** A log index that follows another. */
   private static final class Progress {

@@ -60,7 +60,12 @@ final class LeaderFitness {
 
   /** Returns whether this replica, as the leader, must hand over to one of {@code followers}. */
   synchronized boolean hasFitterFollower(List<Integer> followers, long nowNanos) {
-    long minNanos = getOwnFitness() == IN_CONFLICT ? 0 : MIN_ADVANTAGE_NANOS;
+    long minNanos =
+        switch (getOwnFitness()) {
+          case IN_CONFLICT -> 0;
+          case DISK_BLOCKED -> MIN_ADVANTAGE_NANOS - DiskMonitor.MAX_WAIT_NANOS;
+          default -> MIN_ADVANTAGE_NANOS;
+        };
     return fitterSinceNanos.entrySet().stream()
         .anyMatch(
             peer -> followers.contains(peer.getKey()) && nowNanos - peer.getValue() >= minNanos);

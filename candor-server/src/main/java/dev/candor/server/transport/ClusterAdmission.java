@@ -57,7 +57,8 @@ public final class ClusterAdmission {
   private final ClusterClaim configuredClaim;
   private final List<Address> otherOrigins = new ArrayList<>();
   private final Set<Address> originsWithoutId = new HashSet<>();
-  private final Set<Address> originsWithReplacedId = new HashSet<>();
+  private final Set<Long> replacedIds = new HashSet<>();
+  private final Map<Address, Long> claimedIdsByOrigin = new HashMap<>();
   private final Set<Address> refusedEdges = new HashSet<>();
   private final List<Connection> firstProbes = new ArrayList<>();
   private final List<Runnable> deferredTasks = new ArrayList<>();
@@ -66,7 +67,7 @@ public final class ClusterAdmission {
   private Runnable changeListener = () -> {};
   private volatile long clusterId;
   private volatile @Nullable String conflict;
-  private long replacedId;
+
   private boolean isEnabled;
   private boolean isProbed = true;
   private boolean isConfirmed;
@@ -171,7 +172,7 @@ public final class ClusterAdmission {
               .formatted(peer.name(), settings.self().name()));
     }
     boolean isReplacement = !isOrigin() && claim.status() == ClusterClaim.Status.CREATED;
-    if (peer.role() == Role.ORIGIN && replacedId != 0) {
+    if (peer.role() == Role.ORIGIN && !replacedIds.isEmpty()) {
       countReturningOrigin(peer.address(), claim.clusterId());
     }
     if ((clusterId == 0 || isReplacement)
@@ -207,11 +208,11 @@ public final class ClusterAdmission {
 
   /** Origins that created an ID on empty directories may return to their own ones. */
   private void countReturningOrigin(Address origin, long claimedId) {
-    if (claimedId != replacedId) {
-      originsWithReplacedId.remove(origin);
-    } else if (originsWithReplacedId.add(origin)
-        && originsWithReplacedId.size() > otherOrigins.size() / 2) {
-      setClusterId(replacedId);
+    claimedIdsByOrigin.put(origin, claimedId);
+    if (replacedIds.contains(claimedId)
+        && Collections.frequency(claimedIdsByOrigin.values(), claimedId)
+            > otherOrigins.size() / 2) {
+      setClusterId(claimedId);
     }
   }
 
@@ -312,8 +313,11 @@ public final class ClusterAdmission {
     } catch (IOException e) {
       LOGGER.warn("The cluster ID was not stored, and will be learned again: {}", e.getMessage());
     }
-    replacedId = clusterId;
-    originsWithReplacedId.clear();
+    if (clusterId != 0) {
+      replacedIds.add(clusterId);
+    }
+    replacedIds.remove(newId);
+    claimedIdsByOrigin.clear();
     clusterId = newId;
     LOGGER.info("{} belongs to cluster {}", settings.self().name(), "%016x".formatted(newId));
   }

@@ -37,6 +37,15 @@ class SubscriberRegionsTest {
     assertThat(regions.countRegions(0)).isZero();
   }
 
+  @Test
+  void regionWithARoundTripBeyondTheLeaseDoesNotCount() {
+    Peer gateway = new Peer("edge", Role.EDGE, "eu", new Address("127.0.0.1", 1), 1);
+    long roundTripNanos = TimeUnit.MILLISECONDS.toNanos(1_200);
+    regions.onMessage(gateway, new ClockMessage.Pong(2, 0, 0), roundTripNanos);
+
+    assertThat(regions.countRegions(roundTripNanos)).isZero();
+  }
+
   private void renewSubscription(String region, boolean isReceiving, long nowNanos) {
     Peer gateway = new Peer("edge", Role.EDGE, region, new Address("127.0.0.1", 1), 1);
     regions.onMessage(gateway, new BroadcastMessage.SeenPosition(0, Position.NONE, 0), nowNanos);

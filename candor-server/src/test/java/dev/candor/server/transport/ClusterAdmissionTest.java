@@ -29,6 +29,7 @@ class ClusterAdmissionTest {
   @Test
   void edgeReturnsToItsFormerClusterWithAMajorityOfTheOrigins() throws RefusedPeerException {
     admitOrigin(0, 7, ClusterClaim.Status.NORMAL);
+    admitOrigin(0, 9, ClusterClaim.Status.CREATED);
     admitOrigin(0, 8, ClusterClaim.Status.CREATED);
 
     assertThatThrownBy(() -> admitOrigin(1, 7, ClusterClaim.Status.IN_CONFLICT))

@@ -33,6 +33,8 @@ class StartupRunTest {
             report -> {
               assertThat(report.removalMillis()).isLessThan(10_000);
               assertThat(report.falseRemovalCount()).isZero();
+              assertThat(report.originConnections() - 2 * options.otherRegionCount)
+                  .isLessThanOrEqualTo(40);
             });
   }
 }

@@ -1,0 +1,13 @@
+# An edge forgot its cluster after two starts on empty directories
+
+**Found by** a model that tested the storage fixes and wrote none of them.
+
+**Symptom.** It refused the origins that returned to their own directories.
+
+**Cause.** It kept only the last replaced ID.
+
+**Fix.** It keeps all of them.
+
+**Test.** `ClusterAdmissionTest`
+
+**Cost.** None.
