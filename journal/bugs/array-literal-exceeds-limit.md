@@ -6,6 +6,9 @@
 
 **Cause.** The limit applies to the array's literal, which escapes each quote.
 
-**Open.** Not attempted. `RowMapper` and `ValueTruncator` must change together.
+**Fix.** A literal may have 3 MiB, which is more than the 7 bytes that it needs for each 3 of its JSON. Only arrays of a domain over arrays, whose
+escapes double with each level, can still reach that limit first.
 
-**Tests.** Expected to fail: `PostgresCopyIT.arrayWhoseJsonIsBelowTheLimitIsServed`.
+**Tests.** `PostgresCopyIT.arrayWhoseJsonIsBelowTheLimitIsServed`.
+
+**Cost.** The origin holds up to 3 MiB of an oversized column, instead of 1 MiB.

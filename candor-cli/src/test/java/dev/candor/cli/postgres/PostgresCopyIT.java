@@ -21,7 +21,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Unusual values in a WIN1252 database, and the origin's effects on the application's own SQL. */
 class PostgresCopyIT {
   private static final List<String> TABLES =
-      List.of("large", "encoded", "locked", "renamed", "rekeyed", "bulk", "arrays");
+      List.of("large", "encoded", "locked", "renamed", "rekeyed", "bulk", "arrays", "parted");
 
   private static PostgresServer server;
   private static TestDatabase database;
@@ -39,6 +39,12 @@ class PostgresCopyIT {
           (PostgresCluster.ITEM_SCHEMA + "INSERT INTO items VALUES (1, 'first')")
               .replace("items", table));
     }
+    database.execute(
+        """
+        ALTER TABLE parted RENAME TO parted_1;
+        CREATE TABLE parted (LIKE parted_1 INCLUDING ALL) PARTITION BY LIST (id);
+        ALTER TABLE parted ATTACH PARTITION parted_1 FOR VALUES IN (1)
+        """);
     String settings =
         TABLES.stream()
             .map(table -> "{table: %1$s, key: '/%1$s/{id}'}".formatted(table))
@@ -137,14 +143,51 @@ class PostgresCopyIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The limit applies to the array literal, which escapes each quote",
-      withExceptions = AssertionError.class)
   void arrayWhoseJsonIsBelowTheLimitIsServed() throws Exception {
     database.execute(
         "ALTER TABLE arrays ALTER value TYPE jsonb[] USING NULL; INSERT INTO arrays VALUES (2, ARRAY[to_jsonb(array_fill('a'::text, '{180000}'))])");
     cluster.awaitBody("/arrays/1", "{\"id\":1,\"value\":null}");
     assertThat(cluster.readKey("/arrays/2").statusCode()).isEqualTo(200);
+    // The literal of these empty JSON strings has 7 bytes for each 3 of the body.
+    database.execute(
+        "INSERT INTO arrays SELECT id, array_fill('\"\"'::jsonb, ARRAY[count]) FROM (VALUES (3, 349000), (4, 350000), (5, 900000)) counts(id, count)");
+    cluster.assertFresh(
+        "/arrays/3", database.queryText("SELECT row_to_json(arrays) FROM arrays WHERE id = 3"));
+    assertThat(cluster.readKey("/arrays/4").body()).contains("row_withheld", "exceeds");
+    assertThat(cluster.readKey("/arrays/5").body()).contains("row_withheld", "exceeds");
+  }
+
+  @Test
+  void partitionThatIsAttachedOnlyDuringACopyLeavesNoRow() throws Exception {
+    cluster.awaitBody("/parted/1", PostgresCluster.formatItem(1, "first"));
+    try (Connection writer = database.openConnection();
+        Connection holder = database.openConnection()) {
+      cluster.nodes().getControl().pauseNode("origin-0");
+      database.execute("ALTER TABLE parted ADD added int");
+      TestDatabase.execute(writer, "BEGIN; UPDATE parted SET added = 1");
+      cluster.nodes().getControl().resumeNode("origin-0");
+      await("a copy that has read the catalog")
+          .atMost(PostgresCluster.TIMEOUT)
+          .until(
+              () ->
+                  cluster
+                      .nodes()
+                      .readLog("origin-0")
+                      .matches("(?s).*table parted [^\n]*waiting for the open.*"));
+      database.execute(
+          """
+          CREATE TABLE parted_2 (LIKE parted INCLUDING ALL);
+          INSERT INTO parted_2 VALUES (2, 'detached');
+          ALTER TABLE parted ATTACH PARTITION parted_2 FOR VALUES IN (2)
+          """);
+      TestDatabase.execute(holder, "BEGIN; LOCK parted_2");
+      TestDatabase.execute(writer, "COMMIT");
+      awaitLockWaiter();
+      // The DETACH waits for the copy's lock, and so follows its COPY at once.
+      TestDatabase.execute(holder, "COMMIT; ALTER TABLE parted DETACH PARTITION parted_2");
+    }
+    cluster.assertFresh("/parted/1", "{\"id\":1,\"value\":\"first\",\"added\":1}");
+    cluster.assertFresh("/parted/2", null);
   }
 
   /** Starts a copy that waits for a lock, and returns its {@code application_name}. */
@@ -154,14 +197,19 @@ class PostgresCopyIT {
       database.execute("ALTER TABLE locked ADD added int");
       TestDatabase.execute(holder, "BEGIN; LOCK locked");
       cluster.nodes().getControl().resumeNode("origin-0");
-      return await()
-          .atMost(PostgresCluster.TIMEOUT)
-          .until(
-              () ->
-                  database.queryText(
-                      "SELECT application_name FROM pg_stat_activity WHERE wait_event = 'relation'"),
-              name -> name != null);
+      return awaitLockWaiter();
     }
+  }
+
+  /** Returns the {@code application_name} of a session that waits for a table's lock. */
+  private static String awaitLockWaiter() {
+    return await()
+        .atMost(PostgresCluster.TIMEOUT)
+        .until(
+            () ->
+                database.queryText(
+                    "SELECT application_name FROM pg_stat_activity WHERE wait_event = 'relation'"),
+            name -> name != null);
   }
 
   /** Checks the stream, and then a copy. */

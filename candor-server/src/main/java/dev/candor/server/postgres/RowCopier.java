@@ -80,6 +80,7 @@ final class RowCopier implements ChangeSink {
           }
         }
       }
+      requireExpectedRelations(connection, table);
       unlockTable(connection);
       if (rows != null) {
         addIfDifferent(rows.toChange(), stored, presentKeyIds);
@@ -161,6 +162,25 @@ final class RowCopier implements ChangeSink {
         "SELECT relfilenode <> pg_relation_filenode(oid) FROM pg_class WHERE oid = ANY (?::oid[])",
         (Object) table.listRelationOids())) {
       throw new SourceException.CopyRequired("it was rewritten as its copy began");
+    }
+  }
+
+  /**
+   * A query resolves names and partitions in the current catalog, whatever its snapshot, and no
+   * signature shows a change that is reverted after it. Its locks name the relations that it read.
+   */
+  private static void requireExpectedRelations(SqlConnection connection, TableSchema table)
+      throws SQLException {
+    if (connection.queryBoolean(
+        """
+        SELECT EXISTS (SELECT FROM unnest(?::oid[]) expected
+          FULL JOIN (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid()) locked ON relation = expected
+          WHERE CASE WHEN expected IS NOT NULL THEN relation IS NULL
+            ELSE pg_partition_root(relation) IS NOT NULL
+              AND NOT EXISTS (SELECT FROM pg_class WHERE oid = relation AND relkind IN ('i', 'I', 'p')) END)
+        """,
+        (Object) table.listRelationOids())) {
+      throw new SourceException.CopyRequired("its name or its partitions changed during its copy");
     }
   }
 

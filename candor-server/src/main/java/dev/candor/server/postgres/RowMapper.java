@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class RowMapper {
   static final String CONTENT_TYPE = "application/json";
 
+  /** The literal of a JSON array escapes each quote, so it can have 7 bytes for 3 of the body. */
+  static final int MAX_ARRAY_LITERAL_BYTES = 3 * Value.MAX_BODY_BYTES;
+
   /** What the mappers of one shard share. */
   record Context(
       int shard, ToIntFunction<String> placement, BiConsumer<DataError, String> errorListener) {}
@@ -83,7 +86,9 @@ final class RowMapper {
     for (int index = 0; index < bodyIndexes.length; index++) {
       output.writeByte(index == 0 ? '{' : ',');
       byte[] text = row.values().get(bodyIndexes[index]);
-      if (text != null && text.length > Value.MAX_BODY_BYTES - output.size()) {
+      boolean isArray = !table.columns().get(index).delimiters().isEmpty();
+      int maxLength = isArray ? MAX_ARRAY_LITERAL_BYTES : Value.MAX_BODY_BYTES;
+      if (output.size() + (text == null ? 0 : text.length) > maxLength) {
         return withholdOversizedRow(key);
       } else if (text != null && !isUtf8(text)) {
         return withholdRow(

@@ -1,6 +1,5 @@
 package dev.candor.server.postgres;
 
-import dev.candor.core.fill.Value;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -16,10 +15,11 @@ import org.postgresql.core.VisibleBufferedInputStream;
 
 /**
  * Filters the messages of a server, and cuts each column of a COPY or replication stream to one
- * byte more than a body may have. The driver allocates whole messages, which can have 1 GB.
+ * byte more than {@link RowMapper} accepts. The driver allocates whole messages, which can have 1
+ * GB.
  */
 final class ValueTruncator extends InputStream {
-  private static final int MAX_VALUE_BYTES = Value.MAX_BODY_BYTES + 1;
+  private static final int MAX_VALUE_BYTES = RowMapper.MAX_ARRAY_LITERAL_BYTES + 1;
   private static final int HEADER_BYTES = 1 + Integer.BYTES;
 
   /** The type {@code w}, two LSNs and a time precede each pgoutput message. */
