@@ -8,6 +8,7 @@
 
 **Fix.** There, an attached partition withholds its table, the stream reopens at a later fence, and then the table is copied.
 
-**Tests.** `PostgresTablesIT.partitionThatWasLoadedBeforeItsAttachmentIsFollowed`, with `postgres.bin` set to version 14.
+**Tests.** `PostgresTablesIT.partitionThatWasLoadedBeforeItsAttachmentIsFollowed`, which `make test` also runs on version 14. Expected to fail
+there: `PostgresTablesIT.partitionThatWasEmptyAtItsAttachmentKeepsTheStreamOpen`.
 
 **Cost.** On version 14 each ATTACH costs a reconnect and a copy, even if the partition is empty.

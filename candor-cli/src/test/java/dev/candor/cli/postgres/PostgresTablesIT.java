@@ -22,6 +22,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -188,7 +189,9 @@ class PostgresTablesIT {
     assertRow("trades", 7);
   }
 
-  /** Needs its own handling only on version 14, which the property {@code postgres.bin} selects. */
+  /**
+   * Needs its own handling only on version 14, which the property {@code postgres.version} selects.
+   */
   @Test
   void partitionThatWasLoadedBeforeItsAttachmentIsFollowed() throws Exception {
     executeAsAdmin(
@@ -197,6 +200,22 @@ class PostgresTablesIT {
     assertRow("trades", 8);
     executeAsAdmin("UPDATE trades SET note = 'updated' WHERE id = 8");
     assertRow("trades", 8);
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "postgres.version", matches = "14\\..*")
+  @ExpectedToFail(
+      value = "Version 14 streams an attached partition only after the stream is reopened",
+      withExceptions = AssertionError.class)
+  void partitionThatWasEmptyAtItsAttachmentKeepsTheStreamOpen() throws Exception {
+    String query = "SELECT active_pid FROM pg_replication_slots";
+    assertRow("trades", 10);
+    String walSenderPid = database.queryText(query);
+    executeAsAdmin(
+        "CREATE TABLE trades_10 (LIKE trades); ALTER TABLE trades ATTACH PARTITION trades_10 FOR VALUES IN (10)");
+    executeAsAdmin("INSERT INTO trades VALUES (10, 10, 'new')");
+    assertRow("trades", 10);
+    assertThat(database.queryText(query)).isEqualTo(walSenderPid);
   }
 
   @Test
