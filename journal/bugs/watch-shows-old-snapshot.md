@@ -1,17 +1,23 @@
 # Watches showed old snapshots as fresh
 
-Found by a model that tested the clients, the example and the load balancers and wrote none of the code.
+Found by a model that tested the clients, the example and the load balancers and wrote none of the code. Open for clients that ignore `heartbeat`, and for an edge's clock that is over 0.1% fast.
 
-**Symptom.** Prices 13 to 60 s old appeared without a warning: with a slow Java listener or browser handler, on a slow link behind a load balancer, and in a browser whose edge was paused. The example also never reconnected after a 503.
+**Symptom.** Prices 13 to 60 s old appeared without a warning: with a slow Java listener or browser handler, on a slow link behind a load balancer, and in a browser whose edge was paused. The example also never reconnected after a 503. After the first fix, a Java watch behind a one-way delay of 270 ms still showed a value for 1,185 ms after its replacement.
 
-**Cause.** Only the edge's own socket skipped snapshots; every later buffer queued them. No event had a time, and the only heartbeat was a comment, which `EventSource` hides.
+**Cause.** Only the edge's own socket skipped snapshots; every later buffer queued them. No event had a time, and the only heartbeat was a comment, which `EventSource` hides. The first fix mapped the edge's time to the client's by the fastest message, which omits that message's delay.
 
-**Fix.** A `heartbeat` event follows each snapshot and renews it. It names the snapshot's freshness stamp, counted from the start of the response. The Java client, the documented script and the example show a snapshot only until 1 s after that stamp, and then reconnect, which drops any backlog. The Java client also drains its stream apart from the listener.
+**Fix.** A `heartbeat` event follows each snapshot and renews it. It names the snapshot's freshness stamp, counted from the start of the response. The Java client, the documented script and the example show a snapshot only until 1 s after that stamp, and then reconnect, which drops any backlog.
 
-The client maps the edge's count to its own clock by the connection's fastest message, and allows that at most 1 s. Counting from the request would be exact, but would include the handshakes, so a distant client would never see a fresh snapshot. Clock drift ends in a reconnection, which starts a new count.
+- They count from the sending of the request, which precedes the response. The same run now shows 898 ms.
+- Handshakes do not count. The script opens its connection with a HEAD. The Java client notes when the HTTP client asks for the body's length, which it must do before it sends the head.
+- They allow 0.1% for drift, and so replace the stream every 60 s, without a gap or an older version.
+- The count is on the edge's monotonic clock. It was on the lease clock, which jumps 7 s at a step of the wall clock.
+- A watch that does not declare the check is paced at 32 KiB/s. A 4 KB value that changes 30 times a second then arrives at most 0.1 s after its replacement on a 512 kbit/s link behind nginx or HAProxy, where it took 15 s.
 
-The load balancers' settings are unchanged. Send buffers of 64 KiB only cut the delay on a 512 kbit/s link from 17 s to under 6 s, and would limit every other response.
+**What has no fix.** A client that handles only `snapshot` and `stale` changes its display only when bytes arrive. A paused edge sends none, and no edge can recall or overtake bytes in a proxy, so no behaviour of the edge bounds the age. Pacing only moves the limit, to links below 256 kbit/s or larger snapshots; an edge whose lease is 500 ms old has no time left for it. The one acknowledgement that such a client gives is its reconnection, but ending the stream after each snapshot would show a warning between any two, and end clients that do not reconnect. Send buffers of 64 KiB in the load balancers left almost 6 s, and would limit every other response.
 
-**Test.** `WatchStateTest`, `WatchTest`, `WatchLoopTest` and `BrowserClientIT.portfolioPageUpdatesAndTurnsStaleInAPartitionOrPause`.
+A one-way stream also cannot tell a fast clock from a delay that grows at the same rate. The mesh's allowance of 18.2% would need a round trip every second, to the same edge, which is polling. With a clock that fast, the error is at most the connection's delay, since no heartbeat arrives before its `sent_at_ms`.
 
-**Cost.** One more write of about 50 bytes per snapshot. With a lease over 100 ms old, heartbeats are more frequent: 3 a second at 300 ms, and 20 at most. A Java client that needs over about 1.4 s to connect, or a browser that needs over 1 s, reports stale. Scripts that ignore `heartbeat` keep working, without the check.
+**Test.** `WatchStateTest`, `WatchTest`, `EdgeWatchTest`, `WatchLoopTest`, `WatchScriptIT` and `BrowserClientIT.portfolioPageUpdatesAndTurnsStaleInAPartitionOrPause`. Expected to fail: `WatchLoopTest.clientThatChecksNoAgeGetsNoReplacedSnapshotFromABuffer` and `WatchStateTest.fastClockOfTheEdgeDoesNotHideAGrowingDelay`.
+
+**Cost.** One more write of about 70 bytes per snapshot, and 4 heartbeats a second in place of 2; 6 with a lease 300 ms old, and 20 at most. One more request and snapshot a minute, with a second connection for that moment. A client whose round trip exceeds two thirds of what the lease leaves of 1 s reports stale. A client without `checks_age` gets fewer snapshots above 32 KiB/s, each up to 500 ms later.

@@ -78,7 +78,10 @@ public final class CandorClient implements AutoCloseable {
     Iterator<URI> nodes = getEdges().iterateNodes(System.nanoTime());
     Watch watch =
         new Watch(
-            () -> executor.openStream(request.get(), nodes.next()),
+            () -> {
+              URI node = nodes.next();
+              return () -> executor.openStream(request.get(), node);
+            },
             versionListener,
             listener,
             watches::remove);

@@ -76,7 +76,7 @@ public final class Session {
    * Follows 1 to 256 keys until the watch or the client is closed. The session sees each snapshot.
    */
   public Watch watchKeys(List<String> keys, Watch.Listener listener) {
-    Request request = new Request("GET", formatTarget("watch", keys), Map.of());
+    Request request = new Request("GET", formatTarget("watch", keys) + "&checks_age", Map.of());
     return client.startWatch(() -> addCandorAfter(request), this::addVersions, listener);
   }
 

@@ -1,9 +1,9 @@
 package dev.candor.client;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,9 +28,9 @@ public final class Watch implements AutoCloseable {
     void onFailure(CandorException failure);
   }
 
-  /** Opens the stream at the next edge. */
+  /** Selects the next edge, and returns a source of streams at it. */
   interface Connector {
-    WatchStream openStream();
+    Supplier<WatchStream> selectEdge();
   }
 
   private static final long MAX_BACKOFF_MILLIS = 200;
@@ -91,11 +91,11 @@ public final class Watch implements AutoCloseable {
     }
   }
 
-  /** Follows one connection. Returns a final refusal, or null if the next edge may answer. */
+  /** Follows one edge. Returns a final refusal, or null if the next edge may answer. */
   private @Nullable CandorException followEdge() throws InterruptedException {
-    WatchStream stream;
+    EdgeWatch stream;
     try {
-      stream = connector.openStream();
+      stream = new EdgeWatch(connector.selectEdge(), EdgeWatch.RENEWAL_INTERVAL_MILLIS);
     } catch (RuntimeException exception) {
       return new CandorException(
           "cannot create the request of a watch: " + exception, 0, exception);
@@ -104,9 +104,7 @@ public final class Watch implements AutoCloseable {
       while (!isClosed) {
         Snapshot snapshot;
         try {
-          String json = stream.awaitChange();
-          snapshot =
-              json == null ? null : Snapshot.parse(json.getBytes(StandardCharsets.UTF_8), "");
+          snapshot = stream.awaitChange();
         } catch (IOException _) {
           return null;
         } catch (CandorException failure) {

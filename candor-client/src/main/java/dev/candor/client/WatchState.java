@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What the events of one connection prove (docs/browsers.md). It keeps only the latest snapshot.
- * Times are milliseconds since the request was sent. Not thread-safe.
+ * Times are milliseconds since the stream was opened. Not thread-safe.
  */
 final class WatchState {
   private static final ObjectMapper JSON = new ObjectMapper();
@@ -20,15 +20,15 @@ final class WatchState {
 
   private static final long STALE_TIMEOUT_MILLIS = 2_000;
 
-  /** A longer time to connect and answer counts toward the age of every event. */
-  private static final long MAX_START_MILLIS = 1_000;
+  /** The edge's clock may run this much faster than the client's without an effect on freshness. */
+  private static final double MAX_CLOCK_DRIFT = 0.001;
 
   private final String request;
   private ByteArrayOutputStream line = new ByteArrayOutputStream();
   private String eventName = "";
   private String eventData = "";
 
-  /** The time at which the edge's count of {@code current_at_ms} began. */
+  /** A time no later than the start of the edge's count of {@code current_at_ms}. */
   private long startMillis;
 
   private long lastByteMillis;
@@ -38,10 +38,13 @@ final class WatchState {
   private @Nullable String freshSnapshot;
   private long changeCount;
 
-  /** Creates the state of a response whose head arrived at {@code nowMillis}. */
-  WatchState(String request, long nowMillis) {
+  /**
+   * Creates the state of a response whose head arrived at {@code nowMillis}, and whose request left
+   * no earlier than {@code sentMillis}.
+   */
+  WatchState(String request, long sentMillis, long nowMillis) {
     this.request = request;
-    startMillis = Math.min(nowMillis, MAX_START_MILLIS);
+    startMillis = sentMillis;
     lastByteMillis = nowMillis;
     staleSinceMillis = nowMillis;
   }
@@ -106,7 +109,7 @@ final class WatchState {
         staleSinceMillis = unconfirmedSnapshot == null ? nowMillis : staleSinceMillis;
         unconfirmedSnapshot = eventData;
       }
-      case "heartbeat" -> confirmSnapshot(parseNumber("current_at_ms"), nowMillis);
+      case "heartbeat" -> confirmSnapshot(nowMillis);
       case "stale" -> {
         // After any other status, another edge or a new token may succeed.
         if (parseNumber("status") == 400) {
@@ -122,10 +125,13 @@ final class WatchState {
     }
   }
 
-  private void confirmSnapshot(long currentAtMillis, long nowMillis) {
-    // No event arrives before the time that it names.
-    startMillis = Math.min(startMillis, nowMillis - currentAtMillis);
-    long expiryMillis = startMillis + currentAtMillis + MAX_AGE_MILLIS;
+  private void confirmSnapshot(long nowMillis) throws IOException {
+    long currentAtMillis = parseNumber("current_at_ms");
+    long sentAtMillis = JSON.readTree(eventData).path("sent_at_ms").asLong(currentAtMillis);
+    // No event arrives before it was sent, which limits the error of a larger drift.
+    startMillis = Math.min(startMillis, nowMillis - sentAtMillis);
+    long driftMillis = (long) (Math.abs(sentAtMillis) * MAX_CLOCK_DRIFT);
+    long expiryMillis = startMillis + currentAtMillis - driftMillis + MAX_AGE_MILLIS;
     if (expiryMillis <= nowMillis) {
       return;
     }

@@ -9,6 +9,7 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Flow;
@@ -22,11 +23,32 @@ import org.jspecify.annotations.Nullable;
 final class WatchStream implements HttpResponse.BodySubscriber<Void>, AutoCloseable {
   private static final int MAX_PROBLEM_BYTES = 64 << 10;
 
-  private final long sentNanos = System.nanoTime();
+  /** The JSON of the fresh snapshot, or null if the edge has none. */
+  record Change(@Nullable String json) {}
+
+  /**
+   * An empty body that records when the request leaves. The head names the body's length, so the
+   * HTTP client asks for it before it sends the head, and does so after the TCP and TLS handshakes.
+   */
+  private final class SendTimeRecorder implements HttpRequest.BodyPublisher {
+    @Override
+    public long contentLength() {
+      recordSendTime();
+      return 0;
+    }
+
+    @Override
+    public void subscribe(Flow.Subscriber<? super ByteBuffer> subscriber) {
+      HttpRequest.BodyPublishers.noBody().subscribe(subscriber);
+    }
+  }
+
+  private final long openedNanos = System.nanoTime();
   private final String description;
   private final long timeoutMillis;
   private final ByteArrayOutputStream problem = new ByteArrayOutputStream();
   private int status;
+  private OptionalLong sentMillis = OptionalLong.empty();
 
   /** Null until the head of a 200 has arrived. */
   private @Nullable WatchState state;
@@ -44,8 +66,12 @@ final class WatchStream implements HttpResponse.BodySubscriber<Void>, AutoClosea
   /** Sends {@code request}, which must have a timeout. */
   static WatchStream open(HttpClient http, HttpRequest request) {
     WatchStream stream = new WatchStream(request);
+    HttpRequest timedRequest =
+        HttpRequest.newBuilder(request, (_, _) -> true)
+            .method(request.method(), stream.new SendTimeRecorder())
+            .build();
     var _ =
-        http.sendAsync(request, stream::onHead)
+        http.sendAsync(timedRequest, stream::onHead)
             .whenComplete(
                 (_, failure) -> {
                   if (failure != null) {
@@ -56,23 +82,28 @@ final class WatchStream implements HttpResponse.BodySubscriber<Void>, AutoClosea
   }
 
   /**
-   * Waits for a change, and returns the JSON of the fresh snapshot, or null if the edge has none.
+   * Waits at most {@code maxWaitMillis} for a change. Returns null if there was none.
    *
    * @throws IOException if the connection has ended, or has proved nothing for too long
    * @throws CandorException if the edge refused the watch
    */
-  synchronized @Nullable String awaitChange() throws IOException, InterruptedException {
+  synchronized @Nullable Change awaitChange(long maxWaitMillis)
+      throws IOException, InterruptedException {
+    long endMillis = getElapsedMillis() + maxWaitMillis;
     while (failure == null) {
-      long remainingMillis =
-          (state == null ? timeoutMillis : state.getDeadlineMillis()) - getElapsedMillis();
-      if (remainingMillis <= 0) {
+      long nowMillis = getElapsedMillis();
+      long deadlineMillis = state == null ? timeoutMillis : state.getDeadlineMillis();
+      if (nowMillis >= deadlineMillis) {
         throw new HttpTimeoutException(description + ": no fresh snapshot");
       }
       if (state != null && state.getChangeCount() != seenChangeCount) {
         seenChangeCount = state.getChangeCount();
-        return state.getFreshSnapshot();
+        return new Change(state.getFreshSnapshot());
       }
-      wait(remainingMillis);
+      if (nowMillis >= endMillis) {
+        return null;
+      }
+      wait(Math.min(deadlineMillis, endMillis) - nowMillis);
     }
     if (failure instanceof CandorException refusal) {
       throw refusal;
@@ -152,12 +183,19 @@ final class WatchStream implements HttpResponse.BodySubscriber<Void>, AutoClosea
 
   private synchronized HttpResponse.BodySubscriber<Void> onHead(HttpResponse.ResponseInfo head) {
     status = head.statusCode();
-    state = status == 200 ? new WatchState(description, getElapsedMillis()) : null;
+    state =
+        status == 200
+            ? new WatchState(description, sentMillis.orElse(0), getElapsedMillis())
+            : null;
     notifyAll();
     return this;
   }
 
+  private synchronized void recordSendTime() {
+    sentMillis = OptionalLong.of(sentMillis.orElse(getElapsedMillis()));
+  }
+
   private long getElapsedMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sentNanos);
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - openedNanos);
   }
 }

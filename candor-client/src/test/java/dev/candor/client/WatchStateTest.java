@@ -5,9 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WatchStateTest {
-  private WatchState state = new WatchState("GET /", 100);
+  private WatchState state = new WatchState("GET /", 0, 100);
 
   static String formatSnapshot(String data, long currentAtMillis) {
     return "event: snapshot\ndata:" + data + "\n\n" + formatHeartbeat(currentAtMillis);
@@ -22,25 +23,55 @@ class WatchStateTest {
     addText(formatSnapshot("1", -50), 110);
     addText(":\n\nevent: snapshot\ndata:2\n\n", 900);
     assertThat(state.getFreshSnapshot()).isEqualTo("1");
-    assertThat(state.getDeadlineMillis()).isEqualTo(1_050);
+    assertThat(state.getDeadlineMillis()).isEqualTo(950);
   }
 
   @Test
   void timeInABufferCountsAsAge() throws IOException {
     addText(formatSnapshot("1", 0), 900);
-    assertThat(state.getDeadlineMillis()).isEqualTo(1_100);
+    assertThat(state.getDeadlineMillis()).isEqualTo(1_000);
     addText(formatSnapshot("2", 10), 1_200);
     assertThat(state.getFreshSnapshot()).isEqualTo("1");
-    assertThat(state.getDeadlineMillis()).isEqualTo(1_100);
+    assertThat(state.getDeadlineMillis()).isEqualTo(1_000);
+  }
+
+  @Test
+  void ageCountsFromTheRequestAndNotFromItsHandshakes() throws IOException {
+    state = new WatchState("GET /", 600, 900);
+    addText(formatSnapshot("1", 0), 900);
+    assertThat(state.getDeadlineMillis()).isEqualTo(1_600);
+  }
+
+  @Test
+  void allowanceForClockDriftGrowsWithTheStreamsAge() throws IOException {
+    addText(formatSnapshot("1", 60_000), 60_100);
+    assertThat(state.getDeadlineMillis()).isEqualTo(60_940);
+  }
+
+  @Test
+  void fastClockOfTheEdgeDoesNotHideTheAgeOfItsLease() throws IOException {
+    addText("event: snapshot\ndata:1\n\n", 400);
+    addText("event: heartbeat\ndata: {\"current_at_ms\":300,\"sent_at_ms\":900}\n\n", 400);
+    assertThat(state.getDeadlineMillis()).isEqualTo(800);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a one-way stream cannot tell a fast clock from a delay that grows at the same rate",
+      withExceptions = AssertionError.class)
+  void fastClockOfTheEdgeDoesNotHideAGrowingDelay() throws IOException {
+    // Sent at 30,000 by an edge whose clock is 8% fast.
+    addText(formatSnapshot("1", 32_400), 32_400);
+    assertThat(state.getFreshSnapshot()).isNull();
   }
 
   @Test
   void delayedHeadDoesNotHideTheDelayOfEvents() throws IOException {
-    state = new WatchState("GET /", 2_400);
+    state = new WatchState("GET /", 0, 2_400);
     addText(formatSnapshot("1", 0), 2_400);
     assertThat(state.getFreshSnapshot()).isNull();
     addText(formatHeartbeat(2_390), 2_400);
-    assertThat(state.getDeadlineMillis()).isEqualTo(3_400);
+    assertThat(state.getDeadlineMillis()).isEqualTo(3_388);
   }
 
   @Test

@@ -278,10 +278,10 @@ class BrowserClientIT {
                       EventSource = class extends EventSource {
                         constructor(url) {
                           super(url);
-                          if (url === "/_candor/watch" && ++count === 2) resolve("reconnected");
+                          if (url.startsWith("/_candor/watch?none") && ++count === 2) resolve("reconnected");
                         }
                       };
-                      watchKeys("/_candor/watch");
+                      watchKeys("/_candor/watch?none");
                     })"""))
             .isEqualTo("reconnected");
       }

@@ -29,8 +29,8 @@ final class WatchGroup {
 
   private static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** A client trusts a stamp for 1 s, so an old lease needs heartbeats between the regular ones. */
-  private static final long RENEWAL_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
+  /** A client trusts a stamp for this long, and counts its own round trip as age. */
+  private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final long MIN_RENEWAL_GAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final int MAX_EVENT_BYTES = 4 << 20;
@@ -137,7 +137,8 @@ final class WatchGroup {
     long leaseStampNanos = computeLeaseStamp(nowNanos);
     boolean hasLeases = Stamps.isFresh(leaseStampNanos, nowNanos);
     boolean isCurrent = checkEntries(nowNanos);
-    stampNanos = isCurrent ? leaseStampNanos : stampNanos;
+    // Before the first snapshot, nothing ages but the leases.
+    stampNanos = isCurrent || versions.isEmpty() ? leaseStampNanos : stampNanos;
     if (!isStale && !Stamps.isFresh(stampNanos, nowNanos)) {
       reportStale(hasLeases ? ReadResult.Cause.TIMEOUT : ReadResult.Cause.SHARD_UNREACHABLE);
     }
@@ -225,9 +226,10 @@ final class WatchGroup {
     return ByteBufUtil.getBytes(event);
   }
 
+  /** Of the time that the stamp has left, two thirds are for the client's round trip. */
   private boolean isRenewalDue(long nowNanos) {
-    return nowNanos >= announcedStampNanos + RENEWAL_AGE_NANOS
-        && stampNanos >= announcedStampNanos + MIN_RENEWAL_GAIN_NANOS;
+    long gainNanos = Math.max(MIN_RENEWAL_GAIN_NANOS, (stampNanos + MAX_AGE_NANOS - nowNanos) / 3);
+    return stampNanos >= announcedStampNanos + gainNanos;
   }
 
   private void reportStale(ReadResult.Cause cause) {

@@ -40,10 +40,11 @@ public final class WatchHandler implements HttpHandler {
   public void handle(HttpExchange exchange) {
     if (!exchange.getPath().equals(PATH)) {
       next.handle(exchange);
-    } else if (exchange.getMethod().equals(HttpMethod.GET)) {
+    } else if (exchange.getMethod().equals(HttpMethod.GET)
+        || exchange.getMethod().equals(HttpMethod.HEAD)) {
       startWatch(exchange);
     } else {
-      exchange.respond(Responses.createMethodNotAllowed(exchange, "GET"));
+      exchange.respond(Responses.createMethodNotAllowed(exchange, "GET, HEAD"));
     }
   }
 
@@ -68,9 +69,12 @@ public final class WatchHandler implements HttpHandler {
         // nginx would otherwise buffer the events.
         .set("x-accel-buffering", "no");
     exchange.startResponse(head);
-
+    if (exchange.getMethod().equals(HttpMethod.HEAD)) {
+      exchange.endResponse();
+      return;
+    }
     loops
         .computeIfAbsent(exchange.getEventLoop(), loop -> new WatchLoop(source, loop))
-        .addWatcher(request, new Watcher(exchange, tokenCheck, source.clock().readNanos()));
+        .addWatcher(request, new Watcher(exchange, tokenCheck, source.clock()));
   }
 }

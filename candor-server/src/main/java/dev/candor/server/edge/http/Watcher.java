@@ -1,6 +1,7 @@
 package dev.candor.server.edge.http;
 
 import dev.candor.client.Version;
+import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.read.ReadResult;
 import dev.candor.server.http.HttpExchange;
 import dev.candor.server.http.Problem;
@@ -22,20 +23,38 @@ final class Watcher {
   static final String LAST_EVENT_ID = "last-event-id";
   private static final String COMMENT = ":\n\n";
 
+  /** The query parameter of a client that shows a snapshot only while a heartbeat proves it. */
+  private static final String CHECKS_AGE = "checks_age";
+
+  /** Any other client would show a backlog as fresh, so it gets what a slow link can carry. */
+  private static final long PACED_BYTES_PER_SECOND = 32 << 10;
+
+  /** Pacing delays a snapshot only until the stamp of the previous one has this age. */
+  private static final long MAX_PACED_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private final HttpExchange exchange;
   private final Runnable tokenCheck;
-  private final long startNanos;
+  private final LeaseClock clock;
+  private final boolean isPaced;
+
+  /**
+   * Heartbeats count on the monotonic clock, because a client cannot follow a jump of the other.
+   */
+  private final long startNanos = System.nanoTime();
+
   private @Nullable ChannelFuture snapshotWrite;
   private Runnable lagListener = () -> {};
   private List<Version> sentVersions = List.of();
   private int pendingWriteCount;
+  private boolean isPacingDelayActive;
   private boolean hasSkippedSnapshot;
   private boolean isStale;
   private boolean isEnded;
 
   /** Creates a watcher whose {@code tokenCheck} throws once its token has expired or is revoked. */
-  Watcher(HttpExchange exchange, Runnable tokenCheck, long startNanos) {
-    this.startNanos = startNanos;
+  Watcher(HttpExchange exchange, Runnable tokenCheck, LeaseClock clock) {
+    this.clock = clock;
+    isPaced = !exchange.getParameters().containsKey(CHECKS_AGE);
     this.exchange = exchange;
     this.tokenCheck = tokenCheck;
     exchange.setAbortListener(() -> isEnded = true);
@@ -50,8 +69,8 @@ final class Watcher {
   /** Returns whether the client needs the snapshot of {@code versions} and can take it now. */
   boolean offerVersions(List<Version> versions) {
     boolean isNeeded = !isEnded && !versions.equals(sentVersions);
-    hasSkippedSnapshot = isNeeded && pendingWriteCount > 0;
-    return isNeeded && pendingWriteCount == 0;
+    hasSkippedSnapshot = isNeeded && !canTakeSnapshot();
+    return isNeeded && canTakeSnapshot();
   }
 
   void sendSnapshot(List<Version> versions, byte[] event, long stampNanos) {
@@ -68,6 +87,9 @@ final class Watcher {
       snapshotWrite = written;
       trackWrite(written);
       sendText(formatHeartbeat(versions, stampNanos));
+      if (isPaced) {
+        delayNextSnapshot(event.length, stampNanos);
+      }
     }
   }
 
@@ -115,6 +137,30 @@ final class Watcher {
     endStream(formatStale(reason, ""));
   }
 
+  private void delayNextSnapshot(int sentByteCount, long stampNanos) {
+    long delayNanos =
+        Math.min(
+            TimeUnit.SECONDS.toNanos(sentByteCount) / PACED_BYTES_PER_SECOND,
+            stampNanos + MAX_PACED_AGE_NANOS - clock.readNanos());
+    isPacingDelayActive = true;
+    Runnable endDelay =
+        () -> {
+          isPacingDelayActive = false;
+          reportLag();
+        };
+    var _ = exchange.getEventLoop().schedule(endDelay, delayNanos, TimeUnit.NANOSECONDS);
+  }
+
+  private boolean canTakeSnapshot() {
+    return pendingWriteCount == 0 && !isPacingDelayActive;
+  }
+
+  private void reportLag() {
+    if (hasSkippedSnapshot && canTakeSnapshot()) {
+      lagListener.run();
+    }
+  }
+
   private void endStream(String lastEvent) {
     if (!isEnded) {
       isEnded = true;
@@ -134,11 +180,16 @@ final class Watcher {
   }
 
   private String formatHeartbeat(List<Version> versions, long stampNanos) {
-    return sentVersions.isEmpty() || !sentVersions.equals(versions)
-        ? ""
-        : "event: heartbeat\ndata: {\"current_at_ms\":"
-            + TimeUnit.NANOSECONDS.toMillis(stampNanos - startNanos)
-            + "}\n\n";
+    if (sentVersions.isEmpty() || !sentVersions.equals(versions)) {
+      return "";
+    }
+    long sentAtMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    long ageMillis = Math.ceilDiv(clock.readNanos() - stampNanos, 1_000_000);
+    return "event: heartbeat\ndata: {\"current_at_ms\":"
+        + (sentAtMillis - ageMillis)
+        + ",\"sent_at_ms\":"
+        + sentAtMillis
+        + "}\n\n";
   }
 
   private static Problem describeCause(ReadResult.Cause cause) {
@@ -170,9 +221,8 @@ final class Watcher {
         written.addListener(
             _ -> {
               isEnded |= !written.isSuccess();
-              if (--pendingWriteCount == 0 && hasSkippedSnapshot) {
-                lagListener.run();
-              }
+              pendingWriteCount--;
+              reportLag();
             });
   }
 }

@@ -31,17 +31,23 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Watches on a real port, with a fake clock and a scripted read rule. */
 @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -54,8 +60,11 @@ class WatchLoopTest implements EdgeReader {
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
+  private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
   private final AtomicLong nowMillis = new AtomicLong();
   private final AtomicInteger futureReadCount = new AtomicInteger();
+  private final AtomicLong tick = new AtomicLong(5);
+  private final AtomicLong wallStepMillis = new AtomicLong();
   private final CausalState state = new CausalState(1, 0);
   private final WatchSource source =
       new WatchSource(
@@ -63,12 +72,14 @@ class WatchLoopTest implements EdgeReader {
           new HitPath(state, new CaffeineEntryCache(1 << 20)),
           state,
           ConfigLoader.parse("{}").toTopology(),
-          new LeaseClock(() -> nowMillis.get() * 1_000_000, nowMillis::get));
+          new LeaseClock(
+              () -> nowMillis.get() * 1_000_000, () -> nowMillis.get() + wallStepMillis.get()));
   private HttpServer server = startServer(new WatchHandler(source, AccessControl.OPEN, _ -> {}));
 
   @AfterEach
   void stopClient() {
     http.shutdownNow();
+    timer.shutdownNow();
   }
 
   @Override
@@ -90,7 +101,7 @@ class WatchLoopTest implements EdgeReader {
         request.after().contains(LOST_VERSION)
             ? new ReadResult.Refused(ReadResult.Cause.LOST_VERSION, 0)
             : new ReadResult.Served(
-                List.of(new Value(new Version(0, 5, 0), "", body)), ReadResult.Source.HIT);
+                List.of(new Value(new Version(0, tick.get(), 0), "", body)), ReadResult.Source.HIT);
     executor.execute(() -> callback.accept(result));
   }
 
@@ -100,16 +111,72 @@ class WatchLoopTest implements EdgeReader {
     Iterator<String> lines = openWatch("/a", "");
     assertThat(readEvent(lines)).isEqualTo(":");
     assertThat(readEvent(lines)).startsWith("event: snapshot").endsWith("}]}");
-    assertThat(readEvent(lines)).isEqualTo("event: heartbeat|data: {\"current_at_ms\":-400}");
+    assertThat(parseAgeMillis(readEvent(lines))).isEqualTo(400);
 
     setTimes(10_200, 9_800);
-    assertThat(readEvent(lines)).isEqualTo("event: heartbeat|data: {\"current_at_ms\":-200}");
+    assertThat(parseAgeMillis(readEvent(lines))).isEqualTo(400);
 
     setTimes(11_000, 9_800);
     assertThat(readEvent(lines)).startsWith("event: stale");
     assertThat(readEvent(lines)).isEqualTo(":");
     setTimes(11_500, 9_800);
     assertThat(readEvent(lines)).isEqualTo(":");
+  }
+
+  @Test
+  void jumpOfTheLeaseClockDoesNotAdvanceTheCountOfHeartbeats() throws Exception {
+    startClock();
+    long startNanos = System.nanoTime();
+    Iterator<String> lines = openWatch("/a", "");
+    readEvent(lines, "event: heartbeat");
+    wallStepMillis.set(100);
+    tick.set(6);
+    readEvent(lines, "event: snapshot.id: 0:6:0");
+    assertThat(parseMillis(readEvent(lines, "event: heartbeat"), "current_at_ms"))
+        .isLessThanOrEqualTo((System.nanoTime() - startNanos) / 1_000_000);
+  }
+
+  @Test
+  void onlyAClientThatChecksNoAgeIsPaced() throws Exception {
+    startClock();
+    assertThat(measureSnapshotIntervals("/a", 2)).allMatch(millis -> millis >= 480);
+    assertThat(measureSnapshotIntervals("/a&checks_age", 10)).anyMatch(millis -> millis < 480);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an edge cannot recall what lies in a buffer, and this client reads no heartbeat",
+      withExceptions = AssertionError.class)
+  void clientThatChecksNoAgeGetsNoReplacedSnapshotFromABuffer() throws Exception {
+    startClock();
+    Iterator<String> lines = openWatch("/a", "");
+    while (!lines.next().equals("event: snapshot")) {
+      assertThat(lines).hasNext();
+    }
+    tick.set(6);
+    Thread.sleep(1_100);
+
+    assertThat(lines.next()).isEqualTo("id: 0:6:0");
+  }
+
+  @Test
+  void watchIsNotStaleWhileItsFirstReadRunsUnderALiveLease() throws Exception {
+    setTimes(10_000, 9_600);
+    Iterator<String> lines = openWatch("/a", FUTURE_VERSION.toString());
+    assertThat(readEvent(lines)).isEqualTo(":");
+    setTimes(10_500, 10_100);
+    assertThat(readEvent(lines)).isEqualTo(":");
+    setTimes(11_100, 10_100);
+    assertThat(readEvent(lines)).startsWith("event: stale").contains("shard_unreachable");
+  }
+
+  @Test
+  void headRequestLeavesTheConnectionOpenForTheWatch() throws Exception {
+    RawClient client = servers.connectClient(server);
+    for (String method : List.of("HEAD", "GET")) {
+      client.sendText(formatHead(method + " /_candor/watch?key=/a"));
+      assertThat(client.readHead().status()).isEqualTo(200);
+    }
   }
 
   @Test
@@ -129,7 +196,7 @@ class WatchLoopTest implements EdgeReader {
               loop.get()
                   .addWatcher(
                       new ReadRequest(List.of("/a"), List.of()),
-                      new Watcher(exchange, tokenCheck, 0));
+                      new Watcher(exchange, tokenCheck, source.clock()));
             });
     RawClient client = servers.connectClient(server);
     client.sendText(formatHead("GET /expired").repeat(3));
@@ -166,6 +233,30 @@ class WatchLoopTest implements EdgeReader {
     assertThat(lines).isExhausted();
   }
 
+  /** Returns the milliseconds from each snapshot's stamp to the sending of the next snapshot. */
+  private List<Long> measureSnapshotIntervals(String key, int count) throws Exception {
+    Iterator<String> lines = openWatch(key, "");
+    String previous = readEvent(lines, "event: heartbeat");
+    List<Long> intervals = new ArrayList<>();
+    while (intervals.size() < count) {
+      readEvent(lines, "event: snapshot.id: 0:" + tick.incrementAndGet() + ":0");
+      String heartbeat = readEvent(lines, "event: heartbeat");
+      intervals.add(parseMillis(heartbeat, "sent_at_ms") - parseMillis(previous, "current_at_ms"));
+      previous = heartbeat;
+    }
+    return intervals;
+  }
+
+  /** Advances the clock no faster than real time, and keeps the lease new. */
+  private void startClock() {
+    Runnable advanceClock =
+        () -> {
+          nowMillis.addAndGet(10);
+          setLeaseStamp(source.clock().readNanos());
+        };
+    var _ = timer.scheduleWithFixedDelay(advanceClock, 0, 10, TimeUnit.MILLISECONDS);
+  }
+
   private void assertSnapshotArrives() throws IOException, InterruptedException {
     Iterator<String> lines = openWatch("/other", "");
     String event = readEvent(lines);
@@ -197,11 +288,36 @@ class WatchLoopTest implements EdgeReader {
     return event.toString();
   }
 
-  private void setTimes(long clockMillis, long leaseStampMillis)
-      throws ReflectiveOperationException {
-    Field stamp = ShardStream.class.getDeclaredField("stampNanos");
-    stamp.setAccessible(true);
-    stamp.setLong(state.getStream(0), leaseStampMillis * 1_000_000);
+  /** Returns the next event whose start matches {@code pattern}. */
+  private static String readEvent(Iterator<String> lines, String pattern) {
+    String event = readEvent(lines);
+    while (!Pattern.compile(pattern).matcher(event).lookingAt()) {
+      event = readEvent(lines);
+    }
+    return event;
+  }
+
+  private static long parseAgeMillis(String heartbeat) {
+    return parseMillis(heartbeat, "sent_at_ms") - parseMillis(heartbeat, "current_at_ms");
+  }
+
+  private static long parseMillis(String heartbeat, String name) {
+    assertThat(heartbeat).startsWith("event: heartbeat|");
+    return Long.parseLong(heartbeat.replaceAll(".*\"" + name + "\":(-?\\d+).*", "$1"));
+  }
+
+  private void setLeaseStamp(long stampNanos) {
+    try {
+      Field stamp = ShardStream.class.getDeclaredField("stampNanos");
+      stamp.setAccessible(true);
+      stamp.setLong(state.getStream(0), stampNanos);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("ShardStream has no field stampNanos", e);
+    }
+  }
+
+  private void setTimes(long clockMillis, long leaseStampMillis) {
+    setLeaseStamp(leaseStampMillis * 1_000_000);
     nowMillis.set(clockMillis);
   }
 }

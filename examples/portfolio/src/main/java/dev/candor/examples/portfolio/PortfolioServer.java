@@ -49,44 +49,61 @@ public final class PortfolioServer implements AutoCloseable {
           showStatus("live");
         }
         function watchKeys(url) {
-          const watch = new EventSource(url);
-          let startMs, received, confirmed, timer;
+          const streams = []; // The shown stream, and at times its successor.
+          let shown = [], pending, timer, isClosed;
           const setTimer = (action, delayMs) => {
             clearTimeout(timer);
             timer = setTimeout(action, delayMs);
           };
           const reconnect = () => {
-            watch.close();
-            confirmed = null;
+            [isClosed, pending] = [true, null];
+            streams.forEach((stream) => stream.close());
+            clearInterval(renewal);
             // After 1 s, no edge serves a version that the last snapshot had replaced.
             setTimer(() => watchKeys(url), 1000 + Math.random() * 500);
             showWarning();
           };
-          setTimer(reconnect, 1000);
-          watch.addEventListener("open", () => {
-            startMs = Date.now();
-            setTimer(reconnect, 30000);
-          });
-          watch.addEventListener("snapshot", (event) => (received = JSON.parse(event.data).entries));
-          watch.addEventListener("heartbeat", (event) => {
-            const currentAtMs = JSON.parse(event.data).current_at_ms;
-            startMs = Math.min(startMs, Date.now() - currentAtMs);
-            const remainingMs = startMs + currentAtMs + 1000 - Date.now();
-            if (remainingMs <= 0) return;
-            setTimer(reconnect, remainingMs);
-            [confirmed, received] = [received ?? confirmed, null];
-            // Of the snapshots that arrive together, only the last is shown.
-            setTimeout(() => {
-              if (confirmed) showEntries(confirmed);
-              confirmed = null;
+          const isOlder = (entry, index) =>
+            entry.version.localeCompare(shown[index]?.version ?? "", "en", { numeric: true }) < 0;
+          async function openStream() {
+            // Opens a connection, so that its handshakes do not count as age.
+            await fetch(url, { method: "HEAD", signal: AbortSignal.timeout(5000) }).catch(() => {});
+            if (isClosed) return;
+            // The monotonic clock can stop in a suspend, and the wall clock can step back.
+            const [wallMs, monotonicMs] = [Date.now(), performance.now()];
+            const getElapsedMs = () => Math.max(Date.now() - wallMs, performance.now() - monotonicMs);
+            const stream = new EventSource(`${url}&checks_age`);
+            streams.splice(1, 1, stream)[0]?.close();
+            let received, startMs = 0;
+            stream.addEventListener("open", () => shown.length || setTimer(reconnect, 30000));
+            stream.addEventListener("snapshot", (event) => (received = JSON.parse(event.data).entries));
+            stream.addEventListener("heartbeat", (event) => {
+              const { current_at_ms, sent_at_ms = current_at_ms } = JSON.parse(event.data);
+              startMs = Math.min(startMs, getElapsedMs() - sent_at_ms);
+              const expiryMs = startMs + current_at_ms - sent_at_ms * 0.001 + 1000;
+              if (expiryMs <= getElapsedMs() || (stream !== streams[0] && received.some(isOlder))) return;
+              if (stream !== streams[0]) streams.shift().close();
+              setTimer(reconnect, expiryMs - getElapsedMs());
+              if (received !== shown) pending = shown = received;
+              // Of the snapshots that arrive together, only the last is shown.
+              setTimeout(() => {
+                if (!pending || expiryMs <= getElapsedMs()) return;
+                pending = null;
+                showEntries(shown);
+              });
             });
-          });
-          watch.addEventListener("stale", () => {
-            confirmed = null;
-            setTimer(reconnect, 5000);
-            showWarning();
-          });
-          watch.addEventListener("error", reconnect);
+            stream.addEventListener("stale", () => {
+              if (stream !== streams[0]) return;
+              pending = null;
+              setTimer(reconnect, 5000);
+              showWarning();
+            });
+            stream.addEventListener("error", () => (stream === streams[0] ? reconnect() : stream.close()));
+          }
+          // The allowance for clock drift grows with a stream's age.
+          const renewal = setInterval(openStream, 60000);
+          setTimer(reconnect, 5000);
+          openStream();
         }
         watchKeys(`/_candor/watch?${query}`);
       </script>

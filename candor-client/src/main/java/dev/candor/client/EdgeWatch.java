@@ -1,0 +1,129 @@
+package dev.candor.client;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A watch at one edge. A stream's allowance for clock drift grows with its age, so a successor
+ * replaces it at intervals, once that has a fresh snapshot which is no older. Not thread-safe.
+ */
+final class EdgeWatch implements AutoCloseable {
+  static final long RENEWAL_INTERVAL_MILLIS = 60_000;
+  private static final long SUCCESSOR_POLL_MILLIS = 10;
+
+  private final Supplier<WatchStream> streams;
+  private final long renewalIntervalMillis;
+  private WatchStream stream;
+  private @Nullable WatchStream successor;
+  private long renewalNanos;
+
+  /** The versions of the last snapshot that was returned. */
+  private List<Version> versions = List.of();
+
+  private boolean isFresh;
+
+  EdgeWatch(Supplier<WatchStream> streams, long renewalIntervalMillis) {
+    this.streams = streams;
+    this.renewalIntervalMillis = renewalIntervalMillis;
+    stream = streams.get();
+    scheduleRenewal();
+  }
+
+  /**
+   * Waits for a change, and returns the fresh snapshot, or null if the edge has none.
+   *
+   * @throws IOException if the stream has ended, or has proved nothing for too long
+   * @throws CandorException if the edge refused the watch
+   */
+  @Nullable Snapshot awaitChange() throws IOException, InterruptedException {
+    while (true) {
+      if (System.nanoTime() - renewalNanos >= 0) {
+        openSuccessor();
+      }
+      Snapshot renewed = switchToSuccessor();
+      if (renewed != null && !(isFresh && getVersions(renewed).equals(versions))) {
+        return recordSnapshot(renewed);
+      }
+      WatchStream.Change change =
+          stream.awaitChange(
+              successor != null
+                  ? SUCCESSOR_POLL_MILLIS
+                  : TimeUnit.NANOSECONDS.toMillis(renewalNanos - System.nanoTime()) + 1);
+      if (change != null) {
+        return recordSnapshot(parseSnapshot(change));
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    stream.close();
+    closeSuccessor();
+  }
+
+  private void scheduleRenewal() {
+    renewalNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(renewalIntervalMillis);
+  }
+
+  private void openSuccessor() {
+    closeSuccessor();
+    scheduleRenewal();
+    try {
+      successor = streams.get();
+    } catch (RuntimeException _) {
+      // From the token supplier. The stream continues, and a reconnection reports the exception.
+    }
+  }
+
+  /** Returns the successor's snapshot if it has replaced the stream, and otherwise null. */
+  private @Nullable Snapshot switchToSuccessor() throws InterruptedException {
+    if (successor == null) {
+      return null;
+    }
+    try {
+      Snapshot snapshot = parseSnapshot(successor.awaitChange(0));
+      if (snapshot == null || hasOlderVersion(getVersions(snapshot))) {
+        return null;
+      }
+      stream.close();
+      stream = successor;
+      successor = null;
+      return snapshot;
+    } catch (IOException | CandorException _) {
+      closeSuccessor();
+      return null;
+    }
+  }
+
+  private void closeSuccessor() {
+    if (successor != null) {
+      successor.close();
+      successor = null;
+    }
+  }
+
+  private boolean hasOlderVersion(List<Version> candidates) {
+    return IntStream.range(0, versions.size())
+        .anyMatch(index -> candidates.get(index).compareTo(versions.get(index)) < 0);
+  }
+
+  private @Nullable Snapshot recordSnapshot(@Nullable Snapshot snapshot) {
+    isFresh = snapshot != null;
+    versions = snapshot == null ? versions : getVersions(snapshot);
+    return snapshot;
+  }
+
+  private static @Nullable Snapshot parseSnapshot(WatchStream.@Nullable Change change) {
+    String json = change == null ? null : change.json();
+    return json == null ? null : Snapshot.parse(json.getBytes(StandardCharsets.UTF_8), "");
+  }
+
+  private static List<Version> getVersions(Snapshot snapshot) {
+    return snapshot.entries().stream().map(Entry::version).toList();
+  }
+}
