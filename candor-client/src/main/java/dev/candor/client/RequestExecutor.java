@@ -175,13 +175,14 @@ final class RequestExecutor {
     try {
       return execute(request, selector, attempts, RetryLimit.NONE);
     } catch (OutcomeUnknownException exception) {
-      fence.raiseTo(attempts.getLastPossibleTick(), shardCount.get());
       long nowNanos = System.nanoTime();
       long remainingTicks =
           attempts.getLastPossibleTick() - selector.getTickEstimate().getTick(nowNanos);
+      long remainingNanos =
+          Math.min(TimeUnit.MILLISECONDS.toNanos(remainingTicks), deadlineNanos - nowNanos);
+      fence.raiseTo(attempts.getLastPossibleTick(), nowNanos + remainingNanos, shardCount.get());
       try {
-        TimeUnit.NANOSECONDS.sleep(
-            Math.min(TimeUnit.MILLISECONDS.toNanos(remainingTicks), deadlineNanos - nowNanos));
+        TimeUnit.NANOSECONDS.sleep(remainingNanos);
       } catch (InterruptedException _) {
         Thread.currentThread().interrupt();
       }

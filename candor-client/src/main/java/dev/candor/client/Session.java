@@ -34,11 +34,11 @@ public final class Session {
 
   /**
    * Returns what the session has seen or may have written, to continue it elsewhere or to store in
-   * a cookie.
+   * a cookie. After an interrupted write, it first waits until that write cannot begin any more.
    */
   public VersionVector getVersions() {
     // The fence is read first, because a write clears it only after adding its own version.
-    return fence.getVersions().merge(getSeenVersions());
+    return fence.awaitVersions().merge(getSeenVersions());
   }
 
   /** Orders later calls after versions that were learned outside this session. */

@@ -1,5 +1,7 @@
 package dev.candor.client;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /**
@@ -8,8 +10,11 @@ import java.util.stream.IntStream;
  */
 final class WriteFence {
   private VersionVector versions = VersionVector.EMPTY;
+  private long reachedNanos = System.nanoTime();
 
-  synchronized void raiseTo(long tick, int shardCount) {
+  /** The shards reach {@code tick} at {@code tickNanos} of {@link System#nanoTime}. */
+  synchronized void raiseTo(long tick, long tickNanos, int shardCount) {
+    reachedNanos = tickNanos - reachedNanos > 0 ? tickNanos : reachedNanos;
     versions =
         versions.merge(
             new VersionVector(
@@ -27,6 +32,25 @@ final class WriteFence {
 
   synchronized VersionVector getVersions() {
     return versions;
+  }
+
+  /**
+   * Returns the versions once their tick has passed. An interrupted write does not wait for that,
+   * and PostgreSQL cannot retry a dependency on a future tick. Keeps the interrupt status.
+   */
+  VersionVector awaitVersions() {
+    VersionVector current;
+    long remainingNanos;
+    synchronized (this) {
+      current = versions;
+      remainingNanos = reachedNanos - System.nanoTime();
+    }
+    if (!current.isEmpty() && remainingNanos > 0) {
+      new CompletableFuture<>()
+          .completeOnTimeout(true, remainingNanos, TimeUnit.NANOSECONDS)
+          .join();
+    }
+    return current;
   }
 
   /** Returns the fence's tick, or 0 if it is empty. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +31,21 @@ class UnknownOutcomeTest {
     assertThat(getHeader(2, "Candor-After")).isNull();
     assertThat(getHeader(3, "Candor-After")).isEqualTo("0:7:0, " + fence);
     assertThat(session.getVersions()).hasToString("0:7:0, 1:60000:0");
+  }
+
+  @Test
+  void interruptedWriteExportsItsFenceOnlyOnceThatTickHasPassed() {
+    Thread caller = Thread.currentThread();
+    node.addHandler(_ -> caller.interrupt());
+    long startNanos = System.nanoTime();
+    assertThatThrownBy(() -> session.put("/price", "2"))
+        .isInstanceOf(OutcomeUnknownException.class);
+
+    long fenceTick = session.getVersions().getVersion(0).tick();
+
+    assertThat(Thread.interrupted()).isTrue();
+    long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    assertThat(fenceTick).isLessThanOrEqualTo(ScriptedNode.INITIAL_TICK + elapsedMillis + 1);
   }
 
   @Test
