@@ -8,7 +8,7 @@
 
 **Fix.** An input must also be unchanged through a tick whose stamp follows the edge's receipt of the other snapshots' inputs
 ([the proof](clock-offset-inverts-commit-order.md)). Otherwise the render is repeated. `StampHistory` keeps receipt times at a resolution of an eighth of their
-age, so a slow render can still join an old input with one that keeps changing.
+age, so that a slow render is not refused for joining an old input with one that keeps changing. The rounding only demands a later tick, never an earlier one.
 
 **Test.** `PageInputsTest.joinedSnapshotsFollowCommitOrder`.
 

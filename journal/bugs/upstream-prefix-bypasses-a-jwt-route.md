@@ -6,7 +6,7 @@ Found by a model that tested pages and wrote none of the code.
 
 **Cause.** Readings dropped a `..` above the root, and the prefix was added afterwards.
 
-**Fix.** A reading that leaves the prefix gets 400. An earlier `jwt` route also covers its pages where a later route reaches them through another prefix of the same server. A second model found that this compared raw text; it now compares host and port, and decoded segments.
+**Fix.** A reading that leaves the prefix gets 400. An earlier `jwt` route also covers its pages where a later route reaches them through another prefix of the same server. A second model found that this compared raw text; it now compares decoded segments, [whatever the host](two-names-of-one-application.md).
 
 **Test.** `AccessControlTest.refusesAReadingThatLeavesTheUpstreamsPrefix`, `privateRouteCoversItsPagesUnderAnotherPrefixOfTheServer` and `privateRouteCoversEverySpellingOfItsServerAndPrefix`.
 

@@ -19,12 +19,14 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * What ordinary web applications and their clients expect of a reverse proxy, on real processes.
@@ -52,6 +54,40 @@ class WebApplicationIT {
     assertThat(pages.get(path).body()).isEqualTo("1");
     assertThat(pages.get(path, "Cookie", "user=a").body()).isEqualTo(expectedBody);
     assertThat(pages.get(path).body()).isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"field", "body", "gzip"})
+  void pageThatNamesAnEdgesPortIsNotServedOnAnotherPort(String part) throws IOException {
+    String path = "/pages/own-port/" + part;
+    application.addPath(
+        path,
+        (exchange, _) -> {
+          String host = exchange.getRequestHeaders().getFirst("Host");
+          exchange.getResponseHeaders().set("Cache-Control", "max-age=600");
+          exchange
+              .getResponseHeaders()
+              .set("Link", part.equals("field") ? "<//" + host + ">" : "</>");
+          if (part.equals("gzip")) {
+            exchange.getResponseHeaders().set("Content-Encoding", "gzip");
+            exchange.sendResponseHeaders(200, 0);
+            try (var body = new GZIPOutputStream(exchange.getResponseBody())) {
+              body.write(host.repeat(100).getBytes(US_ASCII));
+            }
+          } else {
+            send(exchange, 200, part.equals("body") ? host : "constant");
+          }
+        });
+    for (var edge : pages.edges) {
+      var connection = URI.create(edge.url() + path).toURL().openConnection();
+      try (InputStream body =
+          part.equals("gzip")
+              ? new GZIPInputStream(connection.getInputStream())
+              : connection.getInputStream()) {
+        assertThat(connection.getHeaderField("Link") + new String(body.readAllBytes(), US_ASCII))
+            .contains(edge.url().getAuthority());
+      }
+    }
   }
 
   @Test

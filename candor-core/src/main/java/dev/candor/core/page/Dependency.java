@@ -11,8 +11,9 @@ import dev.candor.core.wire.WireWriter;
  * @param version the version that the page shows
  * @param throughTick the page reflects every write to {@code key} up to this tick, and is
  *     superseded by any later one
- * @param joinedTick the highest tick among the inputs that the page took from other snapshots,
- *     whose past may hold a later write to {@code key}; 0 if there are none
+ * @param joinedTick the highest tick among the inputs whose past may hold a later write to {@code
+ *     key}: those of other snapshots, or for a purge those written during the render; 0 if there
+ *     are none
  */
 public record Dependency(String key, Version version, long throughTick, long joinedTick) {
   public Dependency {

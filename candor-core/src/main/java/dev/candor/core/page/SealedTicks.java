@@ -31,10 +31,21 @@ public final class SealedTicks {
     return new SealedTicks(ticks);
   }
 
-  /** Returns the dependency on a tag or path of a render that began after these ticks. */
-  public Dependency createDependency(String purgeKey, Topology topology) {
+  /**
+   * Returns the dependency on a tag or path of a render that began after these ticks. An input that
+   * was written later can have a purge in its past that the render has missed.
+   */
+  public Dependency createDependency(String purgeKey, List<Dependency> inputs, Topology topology) {
+    long joinedTick =
+        inputs.stream()
+            .map(Dependency::version)
+            .filter(version -> version.tick() > getTick(version.shard()))
+            .mapToLong(Version::tick)
+            .max()
+            .orElse(0);
     int shard = topology.getShard(purgeKey);
-    return new Dependency(purgeKey, new Version(shard, getTick(shard), 0), getTick(shard));
+    return new Dependency(
+        purgeKey, new Version(shard, getTick(shard), 0), getTick(shard), joinedTick);
   }
 
   /** Returns the value of the render's {@code Candor-After}. */

@@ -216,8 +216,8 @@ final class Validation {
   }
 
   /**
-   * Makes a page that joins snapshots consistent, or returns false if that needs a later stamp. The
-   * past of an applied version is below both its own tick and the applied vector.
+   * Makes a page that joins snapshots and purges consistent, or returns false if that needs a later
+   * stamp. The past of an applied version is below both its own tick and the applied vector.
    */
   private boolean raisePastTicks() {
     Map<Long, List<Version>> versionsByJoinedTick = new HashMap<>();
@@ -225,8 +225,11 @@ final class Validation {
     for (int index = 0; index < pastTicks.length; index++) {
       Lookup lookup = lookups.get(index);
       long joinedTick = lookup.dependency.joinedTick();
+      // A purge is no database commit, so commit order does not cover it.
       List<Version> joined =
-          versionsByJoinedTick.computeIfAbsent(joinedTick, this::listInputVersions);
+          lookup.isInput()
+              ? versionsByJoinedTick.computeIfAbsent(joinedTick, this::listInputVersions)
+              : List.of();
       pastTicks[index] =
           Math.max(
               Math.min(joinedTick, state.getAppliedTick(lookup.shard)),

@@ -28,8 +28,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -52,17 +52,12 @@ public final class AccessControl implements AutoCloseable {
   public static final String ANY_ORIGIN = "*";
 
   private static final String BEARER_PREFIX = "Bearer ";
-  private static final List<AsciiString> PROXY_FIELD_NAMES =
-      Stream.of("forwarded", "x-forwarded-for", "x-real-ip", "via")
-          .map(AsciiString::cached)
-          .toList();
-  private static final Pattern LOOPBACK_ORIGIN =
-      Pattern.compile("https?://(?:localhost|127(?:\\.[0-9]+){3}|\\[::1])(?::[0-9]+)?");
 
   private final @Nullable JwtConfig jwt;
   private final InstantSource clock;
   private final @Nullable String cookieName;
 
+  private final LocalSenders localSenders;
   private final boolean clientPortIsLoopback;
   private final boolean adminPortIsLoopback;
   private final @Nullable FileReloader<TokenSet> writeTokens;
@@ -81,6 +76,7 @@ public final class AccessControl implements AutoCloseable {
         access.writeTokenFile() != null || clientPortIsLoopback || config.role() != Role.ORIGIN,
         "access.write_token_file",
         "is required for an origin that listens beyond loopback; create the file with `openssl rand -hex 32`");
+    localSenders = new LocalSenders(config);
     jwt = access.jwt();
     this.clock = clock;
     cookieName = jwt == null ? null : jwt.cookie();
@@ -268,11 +264,21 @@ public final class AccessControl implements AutoCloseable {
 
   /** Authorizes a write, a batch or a purge. */
   public void checkWrite(HttpHeaders headers) {
-    checkToken(writeTokens, clientPortIsLoopback, "access.write_token_file", headers::get);
+    checkToken(
+        writeTokens,
+        clientPortIsLoopback,
+        localSenders::isLocalWrite,
+        "access.write_token_file",
+        headers::get);
   }
 
   public void checkAdmin(HttpHeaders headers) {
-    checkToken(adminTokens, adminPortIsLoopback, "access.admin_token_file", headers::get);
+    checkToken(
+        adminTokens,
+        adminPortIsLoopback,
+        localSenders::isLocalRequest,
+        "access.admin_token_file",
+        headers::get);
   }
 
   @Override
@@ -333,7 +339,7 @@ public final class AccessControl implements AutoCloseable {
       return authorizeWriter(route, key, fields);
     }
     // On a node with private data, a key without a route may be private too.
-    if (route == null && hasPrivateRoutes && isRelayed(fields)) {
+    if (route == null && hasPrivateRoutes && !localSenders.isLocalRequest(fields)) {
       throw createNoRoute(key);
     }
     return authorizeReadings(route, key, authorization);
@@ -347,7 +353,12 @@ public final class AccessControl implements AutoCloseable {
     boolean isOpenLocally =
         clientPortIsLoopback && route.config().access() == RouteConfig.Access.PUBLIC;
     try {
-      checkToken(writeTokens, isOpenLocally, "access.write_token_file", fields);
+      checkToken(
+          writeTokens,
+          isOpenLocally,
+          localSenders::isLocalRequest,
+          "access.write_token_file",
+          fields);
     } catch (ProblemException e) {
       throw createForbidden(
           "no_route",
@@ -489,18 +500,10 @@ public final class AccessControl implements AutoCloseable {
         || PathPattern.decodeSegment(first).equals(PathPattern.decodeSegment(second));
   }
 
-  /** A local proxy or browser connects from loopback on behalf of anyone. */
-  private static boolean isRelayed(Function<AsciiString, @Nullable String> fields) {
-    if (PROXY_FIELD_NAMES.stream().anyMatch(name -> fields.apply(name) != null)) {
-      return true;
-    }
-    String origin = fields.apply(HttpHeaderNames.ORIGIN);
-    return origin != null && !LOOPBACK_ORIGIN.matcher(origin).matches();
-  }
-
   private static void checkToken(
       @Nullable FileReloader<TokenSet> tokens,
       boolean isLoopback,
+      Predicate<Function<AsciiString, @Nullable String>> isLocal,
       String setting,
       Function<AsciiString, @Nullable String> fields) {
     if (tokens == null) {
@@ -509,10 +512,10 @@ public final class AccessControl implements AutoCloseable {
             "no_tokens_configured",
             "this port listens beyond loopback and " + setting + " is unset");
       }
-      if (isRelayed(fields)) {
+      if (!isLocal.test(fields)) {
         throw createForbidden(
             "no_tokens_configured",
-            "the request comes through a proxy or from another site's page, and "
+            "the request comes through a proxy, from another site's page or under a host name that is not in this node's settings, and "
                 + setting
                 + " is unset");
       }

@@ -19,7 +19,20 @@ import java.util.stream.Stream;
 final class PathReadings {
   private static final int MAX_READING_COUNT = 256;
   private static final int MAX_TOTAL_BYTES = 256 << 10;
-  private static final Pattern AMBIGUITY = Pattern.compile(";|//|%(?:2F|5C|3B|25|3F|23|00)");
+
+  /**
+   * Whitespace that ends the target of a request line (RFC 9112, 3). Servers that read the line as
+   * Latin-1 also split it at 0x85 and 0xA0; within a UTF-8 character, those leave a stray lead
+   * byte.
+   */
+  private static final String TARGET_END =
+      "(?:%20|(?<!%[C-F].|%[EF].%..|%F.%..%..)%(?:85|A0))(?:HTTP/.*)?$";
+
+  /** Decoded, these end a request line, or are dropped by URL parsers. NUL ends the path. */
+  private static final Pattern CONTROL_CHARACTER = Pattern.compile("%(?:0[1-9A-F]|1)");
+
+  private static final Pattern AMBIGUITY =
+      Pattern.compile(";|//|%(?:2F|5C|3B|25|3F|23|[01])|" + TARGET_END);
 
   private static final List<UnaryOperator<String>> SEPARATOR_STEPS =
       List.of(
@@ -36,6 +49,7 @@ final class PathReadings {
                   // A proxy decodes the path, and the next server parses the result.
                   createReplacement("%3B", ";"),
                   createReplacement("%(?:3F|23|00).*", ""),
+                  createReplacement(TARGET_END, ""),
                   createReplacement("%25(?=\\p{XDigit}{2})", "%"),
                   // A URL parser takes the first segment of //a/b for a host.
                   createReplacement("^//+[^/]*/?", "/")))
@@ -60,6 +74,12 @@ final class PathReadings {
     int maxCount = Math.min(MAX_READING_COUNT, MAX_TOTAL_BYTES / path.length());
     while (!unexpanded.isEmpty()) {
       String reading = unexpanded.remove();
+      if (isProxied && CONTROL_CHARACTER.matcher(reading).find()) {
+        throw Problem.createBadRequest(
+                "ambiguous_path",
+                "the path has an escaped control character, which a proxy may decode into its request line")
+            .toException();
+      }
       for (UnaryOperator<String> step : isProxied ? APPLICATION_STEPS : SEPARATOR_STEPS) {
         String next = step.apply(reading);
         if (readings.add(next)) {

@@ -2,33 +2,29 @@ package dev.candor.server.access;
 
 import dev.candor.client.Keys;
 import dev.candor.server.config.PathPattern;
-import dev.candor.server.config.Ports;
 import java.net.URI;
 import java.util.List;
-import java.util.Locale;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of an application server that an upstream's URL names, however that is spelled.
+ * The path of an upstream's URL. Its host and port are left out, because nothing shows whether two
+ * addresses lead to one application: a server has several names, and may be behind a load balancer.
  *
- * @param server the lower-case host and the port
  * @param path normalized, and without a final slash
  */
-record UpstreamPrefix(String server, String path) {
+record UpstreamPrefix(String path) {
   static UpstreamPrefix parse(URI upstream) {
     String path = Keys.normalizeUrlPath(upstream.getRawPath() + "/").replaceAll("/+", "/");
-    return new UpstreamPrefix(
-        Ports.getAddress(upstream).toString().toLowerCase(Locale.ROOT),
-        path.substring(0, path.length() - 1));
+    return new UpstreamPrefix(path.substring(0, path.length() - 1));
   }
 
   /**
    * Returns the path under this prefix of what is at {@code otherPath} under {@code other}, or null
-   * unless they are different prefixes on one server, and this one contains it.
+   * unless they are different prefixes, and this one contains it.
    */
   @Nullable String translatePath(@Nullable UpstreamPrefix other, String otherPath) {
-    if (other == null || path.equals(other.path) || !server.equals(other.server)) {
+    if (other == null || path.equals(other.path)) {
       return null;
     }
     List<String> prefix = List.of(path.split("/", -1));

@@ -18,20 +18,16 @@ public final class EntityTags {
   private EntityTags() {}
 
   /**
-   * Returns the newest version that If-None-Match lists, if it is a later version of the shard than
-   * {@code served}. The client then holds a newer value, and the read must wait for that version.
+   * Returns the lowest version in If-None-Match that is a later version of the shard than {@code
+   * served}. The client then holds a newer value, and the read must wait for that version.
    */
   public static @Nullable Version findNewerVersion(List<String> ifNoneMatch, Version served) {
-    Version newest = served;
-    for (String condition : ifNoneMatch) {
-      for (Matcher matcher = VERSION_TAG.matcher(condition); matcher.find(); ) {
-        Version listed = Version.parse(matcher.group(1));
-        if (listed.shard() == served.shard() && listed.compareTo(newest) > 0) {
-          newest = listed;
-        }
-      }
-    }
-    return newest.equals(served) ? null : newest;
+    return ifNoneMatch.stream()
+        .flatMap(condition -> VERSION_TAG.matcher(condition).results())
+        .map(tag -> Version.parse(tag.group(1)))
+        .filter(listed -> listed.shard() == served.shard() && listed.compareTo(served) > 0)
+        .min(Version::compareTo)
+        .orElse(null);
   }
 
   /** Returns the tag of a stored version: the version in double quotes. */

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.greenbytes.http.sfv.ListElement;
 import org.greenbytes.http.sfv.Parser;
 
@@ -38,9 +39,20 @@ record CacheDirectives(Map<String, String> values, boolean isTargeted) {
       return new CacheDirectives(targeted, true);
     }
     Map<String, String> surrogate = parse(headers, SURROGATE_CONTROL);
-    return surrogate.containsKey("max-age") || surrogate.containsKey("no-store")
+    return surrogate.containsKey("max-age")
         ? new CacheDirectives(surrogate, true)
         : parseCacheControl(headers);
+  }
+
+  /**
+   * Returns whether any of the three fields says no-store or private. RFC 9213 would let a targeted
+   * field override the others, but one that a server adds to all responses would then publish
+   * personal ones.
+   */
+  static boolean forbidsStorage(HttpHeaders headers) {
+    return Stream.of(CDN_CACHE_CONTROL, SURROGATE_CONTROL, HttpHeaderNames.CACHE_CONTROL)
+        .map(name -> parse(headers, name))
+        .anyMatch(values -> values.containsKey("no-store") || values.containsKey("private"));
   }
 
   static CacheDirectives parseCacheControl(HttpHeaders headers) {

@@ -1,6 +1,8 @@
 package dev.candor.server.page;
 
 import dev.candor.core.page.Dependency;
+import dev.candor.core.page.PurgeKeys;
+import dev.candor.core.page.SealedTicks;
 import dev.candor.core.read.ReadRequest;
 import dev.candor.server.edge.http.InputsHeader;
 import dev.candor.server.http.CandorHeaders;
@@ -9,8 +11,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** Converts the {@code Candor-Inputs} of an application's response to dependencies. */
+/** Converts the {@code Candor-Inputs} and the tags of an application's response to dependencies. */
 final class DeclaredInputs {
   private DeclaredInputs() {}
 
@@ -52,5 +55,30 @@ final class DeclaredInputs {
       }
     }
     return List.copyOf(parsed);
+  }
+
+  /**
+   * Returns {@code inputs}, and the path and tags of a render that began after {@code ticks},
+   * unless a 304 has kept them.
+   */
+  static List<Dependency> addPurges(
+      List<Dependency> inputs,
+      String path,
+      List<String> tags,
+      SealedTicks ticks,
+      PageServices services) {
+    Set<String> inputKeys = inputs.stream().map(Dependency::key).collect(Collectors.toSet());
+    Stream<Dependency> purges =
+        Stream.concat(Stream.of(PurgeKeys.forPath(path)), tags.stream().map(PurgeKeys::forTag))
+            .filter(key -> !inputKeys.contains(key))
+            .map(key -> ticks.createDependency(key, inputs, services.topology()));
+    return Stream.concat(inputs.stream(), purges).toList();
+  }
+
+  /** Returns whether an input's past may hold a purge that the render has missed. */
+  static boolean mayMissPurge(List<Dependency> dependencies) {
+    return dependencies.stream()
+        .anyMatch(
+            dependency -> dependency.joinedTick() > 0 && PurgeKeys.isPurgeKey(dependency.key()));
   }
 }

@@ -1,7 +1,6 @@
 package dev.candor.server.page;
 
 import dev.candor.client.Version;
-import dev.candor.client.VersionVector;
 import dev.candor.core.edge.EdgeNode;
 import dev.candor.core.page.CachedPage;
 import dev.candor.core.page.PageFailure;
@@ -152,10 +151,7 @@ public final class PageHandler implements HttpHandler {
     HttpExchange exchange = routed.exchange();
     HttpHeaders headers = exchange.getHeaders();
     List<Version> after = Requests.parseAfter(headers, shardCount);
-    List<Version> afterTags =
-        headers.contains(HttpHeaderNames.IF_NONE_MATCH)
-            ? new VersionVector(after).merge(PageTags.parseVersions(headers, shardCount)).versions()
-            : after;
+    List<Version> tagVersions = PageTags.parseVersions(headers, shardCount);
     PageRequest request = null;
     // Credentials that this edge has not verified name no principal to store the page under.
     if ((principal != null || !routed.isAuthorized())
@@ -164,7 +160,13 @@ public final class PageHandler implements HttpHandler {
       String key = router.createKey(routed);
       request = new PageRequest(key, PageFields.combine(ProxyHeaders.copyEndToEnd(exchange)));
       CachedPage hit =
-          services.pages().findHit(key, request, afterTags, services.node().clock().readNanos());
+          services
+              .pages()
+              .findHit(
+                  key,
+                  request,
+                  PageMiss.concatenateVersions(after, tagVersions),
+                  services.node().clock().readNanos());
       if (hit != null) {
         PageMiss.sendPage(services, routed, hit, hit.getVersions(), ReadResult.Source.HIT);
         return;
@@ -172,7 +174,7 @@ public final class PageHandler implements HttpHandler {
     }
     PageMiss miss =
         new PageMiss(services, routed, headers.contains(HttpHeaderNames.RANGE) ? null : request);
-    miss.start(after, afterTags, reserveRead(routed));
+    miss.start(after, tagVersions, reserveRead(routed));
   }
 
   private void forward(RoutedRequest routed) {

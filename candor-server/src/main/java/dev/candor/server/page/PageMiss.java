@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Connects a GET or HEAD that was no hit to its read on the mesh thread, and answers it. */
@@ -52,26 +53,45 @@ final class PageMiss implements Renderer {
   /**
    * Starts the read, and runs {@code endListener} on the mesh thread when it ends.
    *
-   * @param afterTags {@code after} and the versions in If-None-Match. A browser cannot drop its
-   *     entity tag, so one that the live streams do not know is ignored.
+   * @param tagVersions the versions in If-None-Match. A browser cannot drop its entity tag, so
+   *     those that the live streams do not know are ignored.
    */
-  void start(List<Version> after, List<Version> afterTags, Runnable endListener) {
+  void start(List<Version> after, List<Version> tagVersions, Runnable endListener) {
     // A render goes on without its client, because other reads may be waiting for it.
     exchange.setAbortListener(() -> isFinished = true);
-    this.after = afterTags;
+    List<Version> required = concatenateVersions(after, tagVersions);
+    this.after = required;
     Consumer<PageResult> callback =
         result -> {
-          if (result instanceof PageResult.Refused(ReadResult.Refused refusal)
-              && refusal.isVersionRefused()
-              && !afterTags.equals(after)) {
-            exchange.getEventLoop().execute(() -> start(after, after, endListener));
+          List<Version> knownVersions =
+              result instanceof PageResult.Refused(ReadResult.Refused refusal)
+                      && refusal.isVersionRefused()
+                  ? tagVersions.stream().filter(version -> !isRefused(version, refusal)).toList()
+                  : tagVersions;
+          if (knownVersions.size() < tagVersions.size()) {
+            exchange.getEventLoop().execute(() -> start(after, knownVersions, endListener));
           } else {
             endListener.run();
             exchange.execute(() -> onResult(result));
           }
         };
     services.executeOnMesh(
-        nowNanos -> services.pages().read(request, afterTags, this, callback, nowNanos));
+        nowNanos -> services.pages().read(request, required, this, callback, nowNanos));
+  }
+
+  /** Keeps every version, because a later one covers an earlier one only if neither is lost. */
+  static List<Version> concatenateVersions(List<Version> after, List<Version> tagVersions) {
+    return tagVersions.isEmpty()
+        ? after
+        : Stream.concat(after.stream(), tagVersions.stream()).toList();
+  }
+
+  /** Returns whether {@code version} alone would get such a refusal. Runs on the mesh thread. */
+  private boolean isRefused(Version version, ReadResult.Refused refusal) {
+    return services.state().isLost(version)
+        || (refusal.cause() == ReadResult.Cause.UNKNOWN_VERSION
+            && !services.state().isApplied(version)
+            && (version.shard() == refusal.shard() || services.hasLease(version.shard())));
   }
 
   @Override
@@ -209,7 +229,7 @@ final class PageMiss implements Renderer {
     } else {
       forwardedHeaders.remove(HttpHeaderNames.RANGE).remove(HttpHeaderNames.IF_RANGE);
       isFinished = false;
-      start(after, after, () -> {});
+      start(after, List.of(), () -> {});
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.candor.server.page;
 
 import dev.candor.client.Keys;
+import dev.candor.core.page.PageRequest;
 import dev.candor.server.access.AccessControl;
 import dev.candor.server.config.JwtConfig;
 import dev.candor.server.config.NodeConfig;
@@ -40,6 +41,7 @@ final class PageRouter {
   private final PagesConfig config;
   private final boolean isSecurePort;
   private final String issuerKey;
+  private final int port;
   private final List<String> ownAuthorities;
   private volatile Map<URI, UpstreamServer> upstreams = Map.of();
   private final AtomicInteger revision = new AtomicInteger();
@@ -53,7 +55,7 @@ final class PageRouter {
         jwt == null
             ? ""
             : "?" + URLEncoder.encode(jwt.issuer() + "\n" + jwt.audience(), StandardCharsets.UTF_8);
-    int port = node.getHttpBindAddress().getPort();
+    port = node.getHttpBindAddress().getPort();
     ownAuthorities =
         Stream.of("127.0.0.1:", "localhost:", "[::1]:").map(host -> host + port).toList();
   }
@@ -163,6 +165,12 @@ final class PageRouter {
         + (route.cacheWithCookies() ? 'c' : '-')
         + (isOwnAuthority ? '*' : '-')
         + (isOwnAuthority ? authority.substring(0, authority.lastIndexOf(':')) : authority);
+  }
+
+  /** Returns whether a response depends on a port in Host that {@link #createKey} has left out. */
+  boolean dependsOnOmittedPort(PageRequest request, HttpHeaders response, byte[] body) {
+    return ownAuthorities.contains(Objects.requireNonNullElse(request.getField("host"), ""))
+        && PortReferences.mayContainPort(response, body, port);
   }
 
   /**

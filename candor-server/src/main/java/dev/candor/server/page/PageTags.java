@@ -77,7 +77,7 @@ final class PageTags {
   }
 
   /** Returns the versions of this cluster's shards that the tags in If-None-Match name. */
-  static VersionVector parseVersions(HttpHeaders request, int shardCount) {
+  static List<Version> parseVersions(HttpHeaders request, int shardCount) {
     List<Version> versions = new ArrayList<>();
     for (String condition : request.getAll(HttpHeaderNames.IF_NONE_MATCH)) {
       for (Matcher matcher = VERSION.matcher(condition); matcher.find(); ) {
@@ -85,7 +85,7 @@ final class PageTags {
       }
     }
     versions.removeIf(version -> version.shard() >= shardCount);
-    return new VersionVector(versions);
+    return versions;
   }
 
   /**

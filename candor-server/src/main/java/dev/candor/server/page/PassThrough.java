@@ -2,6 +2,7 @@ package dev.candor.server.page;
 
 import dev.candor.client.Version;
 import dev.candor.client.VersionVector;
+import dev.candor.core.page.Dependency;
 import dev.candor.core.page.Page;
 import dev.candor.core.page.PageFailure;
 import dev.candor.core.page.PageResult;
@@ -29,6 +30,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +63,7 @@ final class PassThrough implements UpstreamCall.Listener, Renderer {
   private @Nullable UpstreamCall call;
   private @Nullable Response response;
 
+  private SealedTicks sentTicks = SealedTicks.of();
   private boolean isAborted;
 
   PassThrough(PageServices services, RoutedRequest routed) {
@@ -111,6 +114,7 @@ final class PassThrough implements UpstreamCall.Listener, Renderer {
   }
 
   private void sendRequest(SealedTicks ticks) {
+    sentTicks = ticks;
     HttpRequest request =
         new DefaultHttpRequest(
             HttpVersion.HTTP_1_1,
@@ -176,10 +180,22 @@ final class PassThrough implements UpstreamCall.Listener, Renderer {
         new Response(
             head, body, hasEffect ? new ResponsePurge(services, routed, head.headers()) : null);
     try {
-      report(new RenderOutcome.Unshared(DeclaredInputs.parse(head.headers(), List.of(), services)));
+      report(new RenderOutcome.Unshared(listDependencies(head.headers())));
     } catch (IllegalArgumentException e) {
       report(new RenderOutcome.Failed(PageFailure.MALFORMED_INPUTS));
     }
+  }
+
+  /**
+   * An unsafe request may itself purge its tags and then write its inputs, so only those are
+   * checked.
+   */
+  private List<Dependency> listDependencies(HttpHeaders headers) {
+    List<Dependency> inputs = DeclaredInputs.parse(headers, List.of(), services);
+    List<String> tags = Objects.requireNonNullElse(Tags.parseIfValid(headers), List.of());
+    List<Dependency> all =
+        DeclaredInputs.addPurges(inputs, routed.path(), tags, sentTicks, services);
+    return isSafe && DeclaredInputs.mayMissPurge(all) ? all : inputs;
   }
 
   @Override

@@ -7,7 +7,6 @@ import dev.candor.core.page.Page;
 import dev.candor.core.page.PageFailure;
 import dev.candor.core.page.PageRequest;
 import dev.candor.core.page.PageResult;
-import dev.candor.core.page.PurgeKeys;
 import dev.candor.core.page.RenderOutcome;
 import dev.candor.core.page.Renderer;
 import dev.candor.core.page.SealedTicks;
@@ -30,15 +29,13 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.concurrent.Future;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One request to the application for a page, up to its outcome. It runs on the client's loop. */
@@ -231,8 +228,11 @@ final class Render implements UpstreamCall.Listener {
       onFailure(PageFailure.MALFORMED_INPUTS);
       return;
     }
-    List<String> tags = parseTags(response.headers());
-    dependencies = tags == null ? List.of() : listDependencies(tags);
+    List<String> tags = Tags.parseIfValid(response.headers());
+    dependencies =
+        tags == null
+            ? List.of()
+            : DeclaredInputs.addPurges(inputs, routed.path(), tags, ticks, services);
     // A page that lacked one of its tags would survive that tag's purge.
     Function<byte[], RenderOutcome> toOutcome =
         request == null || tags == null ? null : planStorage(request, response, tags);
@@ -279,45 +279,25 @@ final class Render implements UpstreamCall.Listener {
             && !StoragePolicy.hasValidator(headers))) {
       return null;
     }
-    String variantKey = shared.getVariantKey(shared.key(), varyNames);
     List<Field> fields = PageFields.toStored(headers);
     int status = response.status().code();
-    return bytes ->
-        new RenderOutcome.Storable(
-            new Page(
-                variantKey,
-                varyNames,
-                dependencies,
-                lifetimeMillis.getAsLong(),
-                status,
-                fields,
-                bytes,
-                isSharedWithCookies),
-            computeAgeMillis(headers));
-  }
-
-  /** Returns null if the tags are malformed or exceed a limit. */
-  private static @Nullable List<String> parseTags(HttpHeaders headers) {
-    try {
-      return Tags.parse(headers);
-    } catch (IllegalArgumentException e) {
-      return null;
-    }
-  }
-
-  /** A key can occur several times, and the page is then current only while each occurrence is. */
-  private List<Dependency> listDependencies(List<String> tags) {
-    List<Dependency> all = new ArrayList<>(inputs);
-    Set<String> keys = new HashSet<>();
-    inputs.forEach(input -> keys.add(input.key()));
-    List<String> purgeKeys = new ArrayList<>(List.of(PurgeKeys.forPath(routed.path())));
-    tags.forEach(tag -> purgeKeys.add(PurgeKeys.forTag(tag)));
-    for (String key : purgeKeys) {
-      if (keys.add(key)) {
-        all.add(ticks.createDependency(key, services.topology()));
-      }
-    }
-    return List.copyOf(all);
+    return bytes -> {
+      List<String> keyNames =
+          services.router().dependsOnOmittedPort(shared, headers, bytes)
+              ? Stream.concat(varyNames.stream(), Stream.of("host")).distinct().sorted().toList()
+              : varyNames;
+      return new RenderOutcome.Storable(
+          new Page(
+              shared.getVariantKey(shared.key(), keyNames),
+              keyNames,
+              dependencies,
+              lifetimeMillis.getAsLong(),
+              status,
+              fields,
+              bytes,
+              isSharedWithCookies),
+          computeAgeMillis(headers));
+    };
   }
 
   private long computeAgeMillis(HttpHeaders headers) {
@@ -346,16 +326,17 @@ final class Render implements UpstreamCall.Listener {
   }
 
   /**
-   * A new render needs no proof that it follows the purges. Their versions are only for its entity
-   * tag, so they are not worth a refusal.
+   * A new render follows the purges before it. Unless an input may follow a later one, their
+   * versions are only for its entity tag, and so are not worth a refusal.
    */
   private void reportUnshared() {
     HttpResponse response = Objects.requireNonNull(head);
     omitsPurges =
-        dependencies.size() < 2
-            || !(isBuffering() || response.headers().contains(HttpHeaderNames.ETAG))
-            || !dependencies.stream()
-                .allMatch(dependency -> services.hasLease(dependency.version().shard()));
+        !DeclaredInputs.mayMissPurge(dependencies)
+            && (dependencies.size() < 2
+                || !(isBuffering() || response.headers().contains(HttpHeaderNames.ETAG))
+                || !dependencies.stream()
+                    .allMatch(dependency -> services.hasLease(dependency.version().shard())));
     report(
         RenderOutcome.Unshared.forStatus(
             response.status().code(), omitsPurges ? inputs : dependencies),

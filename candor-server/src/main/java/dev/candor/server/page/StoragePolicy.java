@@ -35,10 +35,7 @@ final class StoragePolicy {
     List<String> varyNames = parseVaryNames(headers);
     boolean isCacheableByDefault = CACHEABLE_BY_DEFAULT.contains(response.status().code());
     if (NEVER_STORED.contains(response.status().code())
-        || directives.contains("no-store")
-        || directives.contains("private")
-        // RFC 9213 would let a targeted field override this one.
-        || CacheDirectives.parseCacheControl(headers).contains("private")
+        || CacheDirectives.forbidsStorage(headers)
         || (directives.contains("must-understand") && !isCacheableByDefault)
         || headers.contains(HttpHeaderNames.SET_COOKIE)
         || varyNames.contains("*")

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.greenbytes.http.sfv.ListElement;
 import org.greenbytes.http.sfv.Parser;
 import org.greenbytes.http.sfv.StringItem;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The header fields that name tags. All of them share one case-sensitive namespace. A comma
@@ -43,6 +44,15 @@ public final class Tags {
                 .flatMap(name -> headers.getAll(name).stream())
                 .flatMap(SPACES_OR_COMMAS::splitAsStream),
             parseGroups(headers, CACHE_GROUPS)));
+  }
+
+  /** As {@link #parse}, but returns null if a field is malformed or a limit is exceeded. */
+  static @Nullable List<String> parseIfValid(HttpHeaders headers) {
+    try {
+      return parse(headers);
+    } catch (IllegalArgumentException e) {
+      return null;
+    }
   }
 
   static boolean hasTagField(HttpHeaders headers) {

@@ -367,6 +367,60 @@ class AccessControlTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"http://127.0.0.1:1", "https://balancer.test"})
+  void privateRouteCoversItsPagesUnderAnotherNameOfTheServer(String otherUpstream) {
+    reloadRoutes(
+        "{path: '/accounts/{id}/**', access: jwt, upstream: 'http://localhost:1/app'}, {path: /**, access: public, upstream: '"
+            + otherUpstream
+            + "'}");
+    assertThat(getReadVerdict("/app/accounts/bob/x", null)).isEqualTo("401 missing_token");
+    assertThat(getReadVerdict("/app/news", null)).isEqualTo("allowed");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/portfolio%20HTTP/1.0%0D%0AX:, 400 ambiguous_path",
+    "/news%250aX:, 400 ambiguous_path",
+    "/port%09folio, 400 ambiguous_path",
+    "/portfolio%20, 401 missing_token",
+    "/portfolio%A0%85%20, 401 missing_token",
+    "/portfolio%2520, 401 missing_token",
+    "/portfolio%20%20HTTP%2F1.1, 401 missing_token",
+    "/portfolio%20tips, allowed",
+    "/menu/x/voil%C3%A0, allowed",
+    "/menu/x/%E2%A0%85, allowed"
+  })
+  void pathIsAuthorizedAsAProxyDecodesItIntoARequestLine(String path, String expectedVerdict) {
+    reloadRoutes(
+        "{path: /portfolio, access: jwt, upstream: 'http://localhost:1'}, {path: /menu/x/voilà, access: public, upstream: 'http://localhost:1'}, {path: /menu/x/⠅, access: public, upstream: 'http://localhost:1'}, {path: /*, access: public, upstream: 'http://localhost:1'}, {path: '/{name}/{version}', access: public, upstream: 'http://localhost:1'}");
+    assertThat(getReadVerdict(path, null)).isEqualTo(expectedVerdict);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "www.test:7402, false",
+    "localhost.test, false",
+    "127.0.0.1.test, false",
+    "LOCALHOST:7402, true",
+    "app.localhost, true",
+    "127.0.0.1, true",
+    "[::1]:7402, true",
+    "origin.test:7402, true"
+  })
+  void loopbackPortIsReadOnlyUnderItsOwnNames(String host, boolean isLocal) {
+    try (AccessControl local =
+        createAccess(
+            "{shards: [[origin.test]], routes: [{path: /**, access: public, upstream: 'http://localhost:1'}]}")) {
+      assertThat(getVerdict(headers -> local.checkAdmin(headers.set("Host", host)), null))
+          .isEqualTo(isLocal ? "allowed" : "403 no_tokens_configured");
+      assertThat(getVerdict(headers -> local.checkRead("/a", headers.set("Host", host)), null))
+          .isEqualTo(isLocal ? "allowed" : "403 no_route");
+      assertThat(getVerdict(headers -> local.checkWrite(headers.set("Host", host)), null))
+          .isEqualTo("allowed");
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"/pages/7", "/portfolio"})
   void upstreamRouteGrantsAStoredKeyOnlyToAWriteToken(String key) throws Exception {
     Consumer<HttpHeaders> read = headers -> access.checkRead(key, headers);

@@ -45,7 +45,11 @@ class StoragePolicyTest {
       60 | 200 | Expires: Tuesday, 01-Jan-30 00:01:00 GMT
       60 | 200 | Expires: Tue Jan  1 00:01:00 2030
        0 | 200 | Expires: Tue, 01 Jan 2030 00:01:00 UTC
-       9 | 200 | CDN-Cache-Control: max-age=9 & Cache-Control: no-store
+      -1 | 200 | CDN-Cache-Control: max-age=9 & Cache-Control: no-store
+      -1 | 200 | Surrogate-Control: max-age=9 & Cache-Control: no-store
+      -1 | 200 | CDN-Cache-Control: max-age=9 & Surrogate-Control: no-store
+      -1 | 200 | CDN-Cache-Control: Private & Cache-Control: max-age=9
+       9 | 200 | CDN-Cache-Control: max-age=9 & Cache-Control: max-age=1
       -1 | 200 | CDN-Cache-Control: max-age="9" & Cache-Control: no-store
       -1 | 200 | CDN-Cache-Control: max-age=9 & Cache-Control: private
        9 | 200 | Surrogate-Control: max-age=9 & Cache-Control: no-cache

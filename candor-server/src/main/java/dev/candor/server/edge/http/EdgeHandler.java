@@ -140,20 +140,23 @@ public final class EdgeHandler implements HttpHandler {
     Entry hit = reader.findHit(key, after);
     exchange.allowPipelining();
     if (hit != null) {
-      sendNewestValue(exchange, key, hit.getValue(), ReadResult.Source.HIT, 0);
+      sendNewestValue(exchange, key, hit.getValue(), ReadResult.Source.HIT, hit.getVersion(), 0);
       return;
     }
     long startNanos = System.nanoTime();
     readThroughMesh(
         exchange,
         new ReadRequest(List.of(key), after),
-        served ->
-            sendNewestValue(
-                exchange,
-                key,
-                served.values().getFirst(),
-                served.source(),
-                System.nanoTime() - startNanos));
+        served -> {
+          Value value = served.values().getFirst();
+          sendNewestValue(
+              exchange,
+              key,
+              value,
+              served.source(),
+              value.version(),
+              System.nanoTime() - startNanos);
+        });
   }
 
   private static boolean holdsNewerVersion(DirectRequest request, Version served) {
@@ -164,23 +167,38 @@ public final class EdgeHandler implements HttpHandler {
   }
 
   /**
-   * Sends {@code value}, or reads again after a newer version in {@code If-None-Match}. A browser
-   * cannot drop its entity tag, so one that the live stream does not know is ignored.
+   * Sends {@code value}, or reads again after each version in {@code If-None-Match} above {@code
+   * checkedVersion}. A browser cannot drop its entity tag, so one that is lost or not reached is
+   * ignored. The lowest comes first, because an unreached one takes the whole timeout.
    */
   private void sendNewestValue(
-      HttpExchange exchange, String key, Value value, ReadResult.Source source, long elapsedNanos) {
+      HttpExchange exchange,
+      String key,
+      Value value,
+      ReadResult.Source source,
+      Version checkedVersion,
+      long elapsedNanos) {
     Version held =
         EntityTags.findNewerVersion(
-            exchange.getHeaders().getAll(HttpHeaderNames.IF_NONE_MATCH), value.version());
+            exchange.getHeaders().getAll(HttpHeaderNames.IF_NONE_MATCH), checkedVersion);
     if (held == null) {
       sendValue(exchange, value, source);
       return;
     }
+    long startNanos = System.nanoTime() - elapsedNanos;
     Consumer<ReadResult> answer =
         result -> {
           switch (result) {
             case ReadResult.Served served ->
-                sendValue(exchange, served.values().getFirst(), served.source());
+                sendNewestValue(
+                    exchange,
+                    key,
+                    served.values().getFirst(),
+                    served.source(),
+                    held,
+                    System.nanoTime() - startNanos);
+            case ReadResult.Refused refused when refused.cause() == ReadResult.Cause.LOST_VERSION ->
+                sendNewestValue(exchange, key, value, source, held, System.nanoTime() - startNanos);
             case ReadResult.Refused refused when refused.isVersionRefused() ->
                 sendValue(exchange, value, source);
             case ReadResult.Refused refused -> sendRefusal(exchange, refused);

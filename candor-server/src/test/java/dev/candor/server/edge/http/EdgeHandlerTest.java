@@ -82,6 +82,24 @@ class EdgeHandlerTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"1:25:0, LOST_VERSION", "1:90:0, LOST_VERSION", "1:90:0, UNKNOWN_VERSION"})
+  void refusedEntityTagDoesNotDiscardANewerValidOne(String refusedVersion, ReadResult.Cause cause)
+      throws IOException {
+    reader.readListener =
+        () -> {
+          boolean isRefused = reader.lastAfter.contains(Version.parse(refusedVersion));
+          reader.refusal = isRefused ? new ReadResult.Refused(cause, 1) : null;
+          if (!isRefused) {
+            reader.putValue("/a", "1:30:0", "", new byte[0]);
+          }
+        };
+    Response response =
+        client.sendRequest("GET /a", "If-None-Match: \"" + refusedVersion + "\", \"1:30:0\"");
+    assertThat(response.status()).isEqualTo(304);
+    assertThat(response.fields()).containsEntry("candor-version", "1:30:0");
+  }
+
+  @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       textBlock =

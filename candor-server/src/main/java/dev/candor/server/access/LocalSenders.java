@@ -1,0 +1,65 @@
+package dev.candor.server.access;
+
+import dev.candor.server.config.NodeConfig;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.util.AsciiString;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Recognizes the requests that a local proxy or browser sends from loopback on behalf of anyone.
+ */
+final class LocalSenders {
+  private static final List<AsciiString> PROXY_FIELD_NAMES =
+      Stream.of("forwarded", "x-forwarded-for", "x-real-ip", "via")
+          .map(AsciiString::cached)
+          .toList();
+  private static final Pattern LOOPBACK_ORIGIN =
+      Pattern.compile("https?://(?:localhost|127(?:\\.[0-9]+){3}|\\[::1])(?::[0-9]+)?");
+  private static final Pattern PORT = Pattern.compile(":[0-9]*$");
+
+  /** The hosts that no DNS server resolves: address literals, and localhost (RFC 6761). */
+  private static final Pattern FIXED_HOST = Pattern.compile("[0-9.]*|\\[.*]|(?:.*\\.)?localhost");
+
+  private final Set<String> configuredHosts;
+
+  LocalSenders(NodeConfig config) {
+    configuredHosts =
+        Stream.concat(
+                Stream.of(
+                    config.listen().host(),
+                    config.listen().adminHost(),
+                    config.listen().advertisedHost()),
+                config.shards().stream()
+                    .flatMap(List::stream)
+                    .map(replica -> replica.getMeshAddress().host()))
+            .filter(Objects::nonNull)
+            .map(host -> host.toLowerCase(Locale.ROOT))
+            .collect(Collectors.toSet());
+  }
+
+  /** Returns whether a write is local. A browser sends Origin with every write. */
+  boolean isLocalWrite(Function<AsciiString, @Nullable String> fields) {
+    String origin = fields.apply(HttpHeaderNames.ORIGIN);
+    return PROXY_FIELD_NAMES.stream().allMatch(name -> fields.apply(name) == null)
+        && (origin == null || LOOPBACK_ORIGIN.matcher(origin).matches());
+  }
+
+  /**
+   * Returns whether a request of any method is local. A GET from a site whose name resolves to
+   * loopback has no Origin, so only its Host shows that site.
+   */
+  boolean isLocalRequest(Function<AsciiString, @Nullable String> fields) {
+    String authority = Objects.requireNonNullElse(fields.apply(HttpHeaderNames.HOST), "");
+    String host = PORT.matcher(authority).replaceFirst("").toLowerCase(Locale.ROOT);
+    return isLocalWrite(fields)
+        && (FIXED_HOST.matcher(host).matches() || configuredHosts.contains(host));
+  }
+}

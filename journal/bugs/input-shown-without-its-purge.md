@@ -1,0 +1,15 @@
+# A page showed an input without the purge in its past
+
+Found by a model that tested the whole stack and wrote none of it.
+
+**Symptom.** During a render, a writer purged a tag and then wrote an input with that purge as `Candor-After`. The page had the new input beside the old tagged data. If it was not stored, its `ETag` then yielded 304 for that body.
+
+**Cause.** Tags and the path were checked only through the read's arrival. They are in effect another snapshot, taken when the render begins.
+
+**Fix.** If an input was written during the render, the tags and the path must be unchanged through its past, as for joined snapshots. Otherwise the render is repeated.
+
+**Not ordered.** The purge of a path whose shard the edge cannot reach, because requiring that shard would stop every page with a busy input. The tags of an unsafe request's answer, because that request may itself purge and write.
+
+**Test.** `PageOrderIT.pageShowsNoInputWithoutThePurgeInItsPast`.
+
+**Cost.** A page whose tag and input both change during 8 renders in a row gets 503. An unstored page needs its tags' shards if an input changed during its render.
