@@ -1,14 +1,16 @@
 # A copy kept the rows of a partition that was attached only while it ran
 
-**Found by** a model that read the PostgreSQL connector for faults in its table copies.
+**Found by** a model that read the PostgreSQL connector for faults in its table copies, and a model that tested the connector and wrote none of it.
 
 **How it showed.** A partition was attached after a copy had read the catalog, and detached right after the COPY. Its rows stayed served, with no end.
+So did the rows of another table, or the values of an unlisted column, that had the mapped name only during a snapshot.
 
 **Cause.** A query resolves names and partitions in the current catalog, whatever its snapshot. The table's signature was equal before and after the copy.
 
 **Fix.** Before it releases the table, a copy or snapshot compares the relations that its query has locked with those that it expected, and starts again if
-they differ. That also covers another table that has the mapped name for that time.
+they differ. That also covers another table that has the mapped name for that time. A snapshot then reads each table's columns again, as a copy
+did already, and leaves a table with an altered column to a copy.
 
-**Tests.** `PostgresCopyIT.partitionThatIsAttachedOnlyDuringACopyLeavesNoRow`.
+**Tests.** `PostgresCopyIT.partitionThatIsAttachedOnlyDuringACopyLeavesNoRow`, `PostgresHiddenDdlIT.namesThatAreSwappedOnlyDuringASnapshotLeakNothing`.
 
-**Cost.** One query of `pg_locks` for each copied table.
+**Cost.** One query of `pg_locks` for each copied table, and a copy if a served column is altered during a snapshot.

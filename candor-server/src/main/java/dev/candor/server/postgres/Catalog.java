@@ -28,7 +28,8 @@ final class Catalog {
 
   /**
    * ATTACH PARTITION updates every column's row, so one that has the command ID of the system
-   * columns' rows proves that the relation was created as a partition.
+   * columns' rows proves that the relation was created as a partition. WAL replay resets command
+   * IDs, so that holds only for a transaction that began after this connection.
    */
   private static final String RELATIONS_QUERY =
       """
@@ -42,7 +43,8 @@ final class Catalog {
         relfilenode IN (0, c.oid) AND EXISTS (
           SELECT FROM pg_attribute a JOIN pg_attribute system USING (attrelid)
           WHERE attrelid = c.oid AND system.attnum = -1 AND a.attinhcount > 0
-            AND a.xmin = system.xmin AND a.cmin = system.cmin AND a.xmax = 0 AND system.xmax = 0),
+            AND a.xmin = system.xmin AND a.cmin = system.cmin AND a.xmax = 0 AND system.xmax = 0
+            AND age(a.xmin) <= age(current_setting('candor.first_xid')::xid8::xid)),
         ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0
           AND NOT attisdropped AND attgenerated::text IN ('', generated) ORDER BY attnum),
         coalesce(names, '{}'), is_generated AND current_setting('server_version_num')::int >= 180000

@@ -15,7 +15,8 @@ import org.postgresql.PGProperty;
 public final class Database {
   /**
    * Makes COPY and pgoutput print equal text whatever the role's defaults are. No timeout may end a
-   * long copy; those that are set by name do not exist in every version.
+   * long copy; those that are set by name do not exist in every version. No recovery has replayed a
+   * transaction from {@code candor.first_xid} on, since it would have ended the connection.
    */
   private static final String SESSION_SETTINGS =
       """
@@ -25,7 +26,8 @@ public final class Database {
       SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN ('statement_timeout',
         'idle_in_transaction_session_timeout', 'idle_session_timeout', 'transaction_timeout');
       SET default_transaction_isolation = 'read committed'; SET wal_sender_timeout = '30s';
-      SET plan_cache_mode = force_generic_plan; SET logical_decoding_work_mem = '1MB'
+      SET plan_cache_mode = force_generic_plan; SET logical_decoding_work_mem = '1MB';
+      SELECT set_config('candor.first_xid', pg_snapshot_xmax(pg_current_snapshot())::text, false)
       """;
 
   private static final int TIMEOUT_SECONDS = 5;

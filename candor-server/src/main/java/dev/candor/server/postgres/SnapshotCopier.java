@@ -42,7 +42,7 @@ record SnapshotCopier(SourceContext context, ShardWriter writer) {
         }
       }
     }
-    Map<String, TableSignature> signatures = new HashMap<>();
+    List<TableSchema> copiedTables = new ArrayList<>();
     var publication = new Publication(connection, context.database());
     for (TableSchema table : tables) {
       // The slot's creation can take long. A label that was added meanwhile is in no signature.
@@ -56,10 +56,19 @@ record SnapshotCopier(SourceContext context, ShardWriter writer) {
             connection,
             table,
             progress -> context.status().setState(SourceStatus.State.SNAPSHOT, progress));
-        signatures.put(table.mapping().key().toString(), context.createSignature(table));
-        completePatterns.add(table.mapping().key());
+        copiedTables.add(table);
       } catch (SQLException | SourceException.CopyRequired _) {
         RowCopier.unlockTable(connection);
+      }
+    }
+    connection.execute("COMMIT");
+    Map<String, TableSignature> signatures = new HashMap<>();
+    for (TableSchema table : copiedTables) {
+      // COPY resolves a column's name in the current catalog, where another column may have had it.
+      TableSchema current = Catalog.readTable(publication, table.mapping());
+      if (current != null && current.columns().equals(table.columns())) {
+        signatures.put(table.mapping().key().toString(), context.createSignature(table));
+        completePatterns.add(table.mapping().key());
       }
     }
     for (PathPattern pattern : completePatterns) {

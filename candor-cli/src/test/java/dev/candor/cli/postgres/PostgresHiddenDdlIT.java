@@ -1,0 +1,122 @@
+package dev.candor.cli.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.candor.checker.Promise;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** DDL that the catalog no longer shows, because it was reverted or the server replayed it. */
+class PostgresHiddenDdlIT {
+  private static PostgresServer server;
+  private static TestDatabase database;
+  private static PostgresCluster cluster;
+
+  @BeforeAll
+  static void startCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
+      throws Exception {
+    server = new PostgresServer();
+    database = server.createDatabase("shard0");
+    database.execute(
+        """
+        CREATE TABLE notes (id int PRIMARY KEY, value text, unlisted text);
+        CREATE TABLE drafts (LIKE notes);
+        CREATE TABLE trades (id int PRIMARY KEY, value text) PARTITION BY LIST (id);
+        CREATE TABLE trades_1 PARTITION OF trades FOR VALUES IN (1);
+        INSERT INTO notes VALUES (1, 'public', 'secret');
+        INSERT INTO drafts VALUES (1, 'secret');
+        INSERT INTO trades VALUES (1, 'first')
+        """);
+    String settings =
+        """
+          tables:
+            - {table: public.notes, key: '/notes/{id}', columns: [id, value]}
+            - {table: public.trades, key: '/trades/{id}'}
+        """;
+    cluster =
+        PostgresCluster.start(
+            PostgresCluster.writeConfig(directory, List.of(database), "postgres", settings), 1, 1);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+    server.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE notes RENAME value TO swapped; ALTER TABLE notes RENAME unlisted TO value; ALTER TABLE notes RENAME swapped TO unlisted;",
+        "ALTER TABLE notes RENAME TO swapped; ALTER TABLE drafts RENAME TO notes; ALTER TABLE swapped RENAME TO drafts;"
+      })
+  void namesThatAreSwappedOnlyDuringASnapshotLeakNothing(String swap) throws Exception {
+    String expectedBody = PostgresCluster.formatItem(1, "public");
+    cluster.awaitBody("/notes/1", expectedBody);
+    try (Connection holder = database.openConnection()) {
+      TestDatabase.execute(holder, "BEGIN; SELECT pg_current_xact_id()");
+      try (var _ = pauseOrigin()) {
+        database.execute(
+            "SELECT pg_terminate_backend(active_pid, 10000) FROM pg_replication_slots; SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots");
+      }
+      awaitSession("backend_type = 'walsender' AND wait_event = 'transactionid'");
+      try (var _ = pauseOrigin()) {
+        TestDatabase.execute(holder, "COMMIT");
+        awaitSession("backend_type = 'walsender' AND wait_event = 'ClientRead'");
+        database.execute(swap);
+        TestDatabase.execute(holder, "BEGIN; LOCK trades");
+      }
+      awaitSession("wait_event = 'relation'");
+      TestDatabase.execute(holder, swap + "COMMIT");
+    }
+    // The edge's lease from before the snapshot has ended by then.
+    Thread.sleep(Duration.ofNanos(Promise.FRESHNESS_NANOS));
+    String body =
+        await()
+            .atMost(PostgresCluster.TIMEOUT)
+            .pollInterval(Duration.ofMillis(10))
+            .until(() -> cluster.readKey("/notes/1"), response -> response.statusCode() != 503)
+            .body();
+    assertThat(body).isEqualTo(expectedBody);
+  }
+
+  /** A replayed row has the command ID 0, like the rows of a transaction's first statement. */
+  @Test
+  void partitionThatWasLoadedAndAttachedBeforeACrashIsCopied() throws Exception {
+    cluster.awaitBody("/trades/1", PostgresCluster.formatItem(1, "first"));
+    try (var _ = pauseOrigin()) {
+      database.execute(
+          """
+          CREATE TABLE trades_2 (LIKE trades INCLUDING ALL);
+          INSERT INTO trades_2 VALUES (2, 'loaded');
+          ALTER TABLE trades ATTACH PARTITION trades_2 FOR VALUES IN (2)
+          """);
+      server.killServer();
+      server.startServer();
+    }
+    cluster.assertFresh("/trades/2", PostgresCluster.formatItem(2, "loaded"));
+  }
+
+  private static AutoCloseable pauseOrigin() {
+    cluster.nodes().getControl().pauseNode("origin-0");
+    return () -> cluster.nodes().getControl().resumeNode("origin-0");
+  }
+
+  private static void awaitSession(String condition) {
+    await("a session with " + condition)
+        .atMost(PostgresCluster.TIMEOUT)
+        .until(
+            () ->
+                database.queryText("SELECT pid FROM pg_stat_activity WHERE " + condition) != null);
+  }
+}
