@@ -1,15 +1,21 @@
 # An edge that dies between a POST and its purge loses the purge
 
-Open. The project's own documents recorded this limit. The arguments are a model's, and no fix was built.
+Fixed for the request's own path, and open for other pages. The project's own documents recorded this limit; the arguments are a model's.
 
-**Symptom.** The application processes an unsafe request, and its edge is killed, or is stopped while the purge's shard is unreachable. The client gets no answer or a 504, and the old page stays until it expires.
+**Symptom.** The application processes an unsafe request, and its edge is killed. The client gets no answer, and the old page stays until it expires. A running edge did not purge either if the application committed and then crashed or timed out.
 
-**Cause.** Edges have no disk, so only that edge's memory records the purge. A running edge [repeats it](dead-shard-drops-other-purges.md) without limit.
+**Cause.** Only the response started a purge, and only the edge's memory recorded that one was due.
 
-**No fix for tags and `Location`.** Only the response names them, and it died with the edge. The only safe substitute is to purge every page.
+**Fix.** Before it forwards the request, the edge registers an intent at the path's shard, which replaces the [probe](post-forwarded-without-a-purge-path.md). It renews that every 200 ms, and ends it once the purge is durable or the request had no effect.
+After 500 ms of silence the leader purges the path. The application may commit later, so the leader repeats that every 500 ms for the route's response timeout. It copies intents to its replicas, so they outlast a leader that dies with the edge.
 
-**Left to try.** Before it forwards, the edge could commit a record of the request at the path's shard. If no purge follows, the origin purges the path, or every page. The application may commit at any later time, so such pages must also stay uncached for at least `pages.response_timeout`. It costs a commit before every unsafe request, and a new kind of stored record.
+**Still open.**
+- Tags and `Location` are named only by the lost response. The one safe substitute is to purge every page of every shard, twice a second for a minute, whenever any edge stalls for 500 ms during a POST. One edge's crash would then overload the application for all regions, which breaks "no coordinator".
+- Intents are in memory, so they are lost if the edge and every replica of the shard stop together. Storing them would add a kind of record that backups, placement checks and table copies must all skip.
+- No cache can bound an application that commits after the timeout.
 
-**Avoiding it.** Pages with declared inputs are not affected. An application can also purge at an origin, and repeat that until it gets 204.
+Pages with declared inputs are not affected. An application can also purge at an origin, and repeat that until it gets 204.
 
-**Test.** `PurgeLossIT`, expected to fail.
+**Test.** `PurgeLossIT`; `pageInLocationIsPurgedAlthoughTheEdgeOfItsPostIsKilled` is expected to fail.
+
+**Cost.** Every unsafe request first waits for a round trip and a commit at the origin; before, only the first after an idle second did. After a lost response, its path is rendered twice a second until the timeout. The wire format changed.

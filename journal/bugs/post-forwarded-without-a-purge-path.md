@@ -6,8 +6,8 @@ Found by a model that tested pages and wrote none of the code.
 
 **Cause.** The check before forwarding was the lease, which proves only the direction from the origin.
 
-**Fix.** An unsafe request is forwarded only if the path's shard has confirmed a purge of this edge within 1 s. Otherwise the edge first purges a reserved tag, which also detects a shard that cannot write. Purging the path itself would let a rejected POST empty the cache.
+**Fix.** An unsafe request is forwarded only once the path's shard has confirmed [its intent](edge-dies-before-its-purge.md). The leader first purges a reserved tag, which also detects a shard that cannot write. Purging the path itself would let a rejected POST empty the cache.
 
-**Test.** `PurgeClientTest.keyIsPurgeableOnlyAfterItsShardHasConfirmedAProbe`.
+**Test.** `PurgeClientTest.requestMayStartOnlyAfterItsShardHasConfirmedItsIntent`.
 
-**Cost.** The first unsafe request after an idle second waits for one more round trip and commit.
+**Cost.** An unsafe request waits for one more round trip and commit.

@@ -5,61 +5,178 @@ import static org.awaitility.Awaitility.await;
 
 import dev.candor.cli.LocalCluster;
 import dev.candor.cli.cluster.ClusterManifest.Node;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-@Timeout(60)
+/** Unsafe requests whose response never reaches a running edge, on real processes. */
+@Timeout(90)
 class PurgeLossIT {
+  private static final String PAGE_PATH = "/article";
+
+  /** Runs in the application, after it has received a POST and before it commits. */
+  private interface Fault {
+    void inject() throws Exception;
+  }
+
+  @TempDir private Path directory;
+  private final AtomicReference<String> content = new AtomicReference<>("old");
+  private ScriptedApplication application;
+  private LocalCluster cluster;
+  private Node reader;
+  private Node forwarder;
+
+  @AfterEach
+  void stopProcesses() {
+    if (cluster != null) {
+      cluster.close();
+    }
+    application.close();
+  }
+
+  @Test
+  void pageIsPurgedAlthoughTheEdgeOfItsPostIsKilled() throws Exception {
+    startCluster(1);
+    postChange(PAGE_PATH, this::killForwarder);
+    Thread.sleep(1_100);
+    assertThat(cluster.get(reader, PAGE_PATH).body()).isEqualTo("new");
+
+    // The application may commit long after it received the request.
+    content.set("late");
+    Thread.sleep(1_100);
+    assertThat(cluster.get(reader, PAGE_PATH).body()).isEqualTo("late");
+  }
+
+  @Test
+  void nextLeaderPurgesThePageAndThenLetsItBeCached() throws Exception {
+    startCluster(3, "--set=pages.response_timeout=10s");
+    Node leader = await().until(this::findLeader, Optional::isPresent).orElseThrow();
+    postChange(
+        PAGE_PATH,
+        () -> {
+          cluster.getControl().killNode(leader.name());
+          killForwarder();
+        });
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .until(() -> cluster.get(reader, PAGE_PATH).body().equals("new"));
+    await().atMost(Duration.ofSeconds(40)).during(Duration.ofSeconds(2)).until(this::isHit);
+  }
+
+  @Test
+  void slowRejectedPostLeavesThePageCached() throws Exception {
+    startCluster(1);
+    application.addPath(
+        PAGE_PATH,
+        (exchange, number) -> {
+          boolean isPost = exchange.getRequestMethod().equals("POST");
+          Thread.sleep(isPost ? 1_500 : 0);
+          ScriptedApplication.send(
+              exchange, isPost ? 403 : 200, "render " + number, "Cache-Control", "max-age=600");
+        });
+    Callable<Boolean> isKept =
+        () -> {
+          String body =
+              await()
+                  .until(() -> cluster.get(reader, PAGE_PATH), page -> page.statusCode() == 200)
+                  .body();
+          int status =
+              cluster.send("POST", URI.create(forwarder.url() + PAGE_PATH), "").statusCode();
+          Thread.sleep(1_100);
+          return status == 403 && cluster.get(reader, PAGE_PATH).body().equals(body);
+        };
+    // An edge that stalls for half a second counts as dead, which costs a render.
+    await().atMost(Duration.ofSeconds(30)).until(isKept);
+  }
+
+  @Test
+  void pageIsPurgedAlthoughTheApplicationDoesNotAnswerItsPost() throws Exception {
+    startCluster(1);
+    postChange(
+        PAGE_PATH,
+        () -> {
+          content.set("new");
+          throw new IOException("the application crashes before it answers");
+        });
+    Thread.sleep(1_100);
+    assertThat(cluster.get(reader, PAGE_PATH).body()).isEqualTo("new");
+  }
+
   @Test
   @ExpectedToFail(
-      value = "Only the forwarding edge's memory records that a purge is due",
+      value = "Only the lost response names the other pages",
       withExceptions = AssertionError.class)
-  void pageIsPurgedAlthoughTheEdgeOfItsPostIsKilled(@TempDir Path directory) throws Exception {
-    try (var application = new ScriptedApplication();
-        LocalCluster cluster =
-            LocalCluster.start(
-                directory,
-                "--regions=2",
-                "--edges-per-region=1",
-                "--shards=1",
-                "--set=routes=[{path: /**, access: public, upstream: '"
-                    + application.getUrl()
-                    + "'}]")) {
-      Node reader = cluster.getEdges().getFirst();
-      Node forwarder = cluster.getEdges().getLast();
-      AtomicReference<String> content = new AtomicReference<>("old");
-      application.addPath(
-          "/article",
-          (exchange, _) -> {
-            if (exchange.getRequestMethod().equals("POST")) {
-              cluster.getControl().killNode(forwarder.name());
-              content.set("new");
-            }
-            ScriptedApplication.send(exchange, 200, content.get(), "Cache-Control", "max-age=600");
-          });
-      await()
-          .until(
-              () ->
-                  PageCluster.getField(cluster.get(reader, "/article"), "Cache-Status")
-                      .equals("candor; hit"));
-      await()
-          .ignoreException(UncheckedIOException.class)
-          .until(
-              () ->
-                  content.get().equals("new")
-                      || cluster
-                              .send("POST", URI.create(forwarder.url() + "/article"), "")
-                              .statusCode()
-                          == 200);
-      Thread.sleep(1_100);
+  void pageInLocationIsPurgedAlthoughTheEdgeOfItsPostIsKilled() throws Exception {
+    startCluster(1);
+    postChange(PAGE_PATH + "/comments", this::killForwarder);
+    Thread.sleep(1_100);
+    assertThat(cluster.get(reader, PAGE_PATH).body()).isEqualTo("new");
+  }
 
-      assertThat(cluster.get(reader, "/article").body()).isEqualTo("new");
-    }
+  private void startCluster(int replicaCount, String... flags) throws IOException {
+    application = new ScriptedApplication();
+    Stream<String> commonFlags =
+        Stream.of(
+            "--regions=2",
+            "--edges-per-region=1",
+            "--shards=1",
+            "--replicas=" + replicaCount,
+            "--set=routes=[{path: /**, access: public, upstream: '" + application.getUrl() + "'}]");
+    cluster =
+        LocalCluster.start(
+            directory, Stream.concat(commonFlags, Stream.of(flags)).toArray(String[]::new));
+    reader = cluster.getEdges().getFirst();
+    forwarder = cluster.getEdges().getLast();
+  }
+
+  /** Caches the page, and posts to {@code path} until the application has changed it. */
+  private void postChange(String path, Fault fault) {
+    application.addPath(
+        PAGE_PATH,
+        (exchange, _) -> {
+          if (exchange.getRequestMethod().equals("POST")) {
+            fault.inject();
+            content.set("new");
+            ScriptedApplication.send(exchange, 303, "", "Location", PAGE_PATH);
+          } else {
+            ScriptedApplication.send(exchange, 200, content.get(), "Cache-Control", "max-age=600");
+          }
+        });
+    await().until(this::isHit);
+    await()
+        .ignoreException(UncheckedIOException.class)
+        .until(
+            () ->
+                content.get().equals("new")
+                    || cluster.send("POST", URI.create(forwarder.url() + path), "").statusCode()
+                        == 303);
+  }
+
+  private void killForwarder() {
+    cluster.getControl().killNode(forwarder.name());
+  }
+
+  private boolean isHit() {
+    return PageCluster.getField(cluster.get(reader, PAGE_PATH), "Cache-Status")
+        .equals("candor; hit");
+  }
+
+  private Optional<Node> findLeader() {
+    return cluster.getOrigins().stream()
+        .filter(
+            origin ->
+                cluster.send("PUT", URI.create(origin.url() + "/key"), "").statusCode() == 204)
+        .findFirst();
   }
 }

@@ -24,7 +24,7 @@ public final class LeaseClock {
 
   private static final long TOLERANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
-  private record Offsets(long wallNanos, long resultNanos) {}
+  private record Offsets(long wallNanos, long resultNanos, long uncountedNanos) {}
 
   private final LongSupplier monotonicNanos;
   private final LongSupplier wallMillis;
@@ -35,7 +35,7 @@ public final class LeaseClock {
     this.monotonicNanos = monotonicNanos;
     this.wallMillis = wallMillis;
     long startNanos = monotonicNanos.getAsLong();
-    offsets = new AtomicReference<>(new Offsets(readWallNanos() - startNanos, -startNanos));
+    offsets = new AtomicReference<>(new Offsets(readWallNanos() - startNanos, -startNanos, 0));
   }
 
   public long readNanos() {
@@ -48,10 +48,23 @@ public final class LeaseClock {
       }
       // A thread that was descheduled between the two readings has seen no jump, and retries.
       if (monotonicNanos.getAsLong() - beforeNanos <= TOLERANCE_NANOS / 8) {
+        long excessNanos = Math.max(0, wallNanos - beforeNanos - current.wallNanos - JUMP_NANOS);
         offsets.compareAndSet(
-            current, new Offsets(wallNanos - beforeNanos, current.resultNanos + JUMP_NANOS));
+            current,
+            new Offsets(
+                wallNanos - beforeNanos,
+                current.resultNanos + JUMP_NANOS,
+                current.uncountedNanos + excessNanos));
       }
     }
+  }
+
+  /**
+   * Returns by how much the suspends and forward steps up to the last reading have exceeded their
+   * jumps.
+   */
+  public long getUncountedNanos() {
+    return Objects.requireNonNull(offsets.get()).uncountedNanos;
   }
 
   private long readWallNanos() {

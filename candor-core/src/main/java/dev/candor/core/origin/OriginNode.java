@@ -46,6 +46,7 @@ public final class OriginNode implements StateMachine {
   private final LeaderDirectory leaders;
   private final PeerClocks peerClocks;
   private final FillService fillService;
+  private final PurgeService purgeService;
   private final PeerPositions peerPositions = new PeerPositions();
   private final PeerChains peerChains = new PeerChains();
   private final SealedShard sealedShard = new SealedShard();
@@ -79,6 +80,8 @@ public final class OriginNode implements StateMachine {
     startupWait = new StartupWait(context, settings.minStartupWaitNanos());
     leaderProbe = new ServingLeaderProbe(self.address(), context);
     peerClocks = new PeerClocks(self, network);
+    purgeService =
+        new PurgeService(self.address(), context, this::write, () -> getSequencer() != null);
     fillService =
         new FillService(settings.shard(), network, sealedShard, sealedShard, fillObserver);
   }
@@ -223,6 +226,7 @@ public final class OriginNode implements StateMachine {
   @Override
   public long poll(long nowNanos) {
     lastNanos = nowNanos;
+    long purgeNanos = purgeService.poll(nowNanos);
     long deadlineNanos = startupWait.poll(leadership != null, nowNanos);
     if (leadership != null && startupWait.isFinished()) {
       deadlineNanos = leadership.poll(nowNanos);
@@ -232,7 +236,7 @@ public final class OriginNode implements StateMachine {
     } else if (leaderProbe.isColdStart()) {
       deadlineNanos = Math.min(deadlineNanos, leaderProbe.queryReplicas(nowNanos));
     }
-    deadlineNanos = Math.min(deadlineNanos, publisher.poll(nowNanos));
+    deadlineNanos = Math.min(deadlineNanos, Math.min(purgeNanos, publisher.poll(nowNanos)));
     return Math.min(deadlineNanos, fillService.poll(nowNanos));
   }
 
@@ -263,18 +267,9 @@ public final class OriginNode implements StateMachine {
     }
   }
 
-  /** An edge repeats its purge until it is confirmed, so a failure needs no answer. */
   private void onPageMessage(Peer sender, Message message, long nowNanos) {
-    if (message instanceof PageMessage.Purge(long id, String key, _)
-        && context.topology().getShard(key) == settings.shard()) {
-      write(
-          new WriteRequest(List.of(Change.createDelete(key)), List.of()),
-          result -> {
-            if (result instanceof WriteResult.Written(Version version)) {
-              context.network().send(sender.address(), new PageMessage.Purged(id, version));
-            }
-          },
-          nowNanos);
+    if (message instanceof PageMessage.Purge purge) {
+      purgeService.onPurge(sender, purge, nowNanos);
     }
   }
 

@@ -101,12 +101,29 @@ public final class EdgePages implements StateMachine {
   }
 
   /**
-   * Calls back with null if this edge can purge {@code key} now, and otherwise with the cause. A
-   * lease does not tell, since it proves only that the shard's messages arrive here.
+   * Calls back with null once the path's shard has recorded {@code intent} and shown that it can
+   * write, and otherwise with the cause. After null, exactly one of the next three methods must
+   * follow.
    */
-  public void checkPurgeable(
-      String key, Consumer<ReadResult.@Nullable Cause> callback, long nowNanos) {
-    purges.checkPurgeable(key, callback, nowNanos);
+  public void registerIntent(
+      PurgeIntent intent, Consumer<ReadResult.@Nullable Cause> callback, long nowNanos) {
+    purges.registerIntent(intent, callback, nowNanos);
+  }
+
+  /** As {@link #purge}, for the path of a request that took effect. That purge ends the intent. */
+  public void completeIntent(
+      PurgeIntent intent, Consumer<@Nullable Version> callback, long nowNanos) {
+    purges.completeIntent(intent, callback, nowNanos);
+  }
+
+  /** Ends the intent of a request that had no effect. */
+  public void cancelIntent(PurgeIntent intent, long nowNanos) {
+    purges.cancelIntent(intent, nowNanos);
+  }
+
+  /** Leaves the purges to the origin, because the request's outcome is unknown. */
+  public void abandonIntent(PurgeIntent intent) {
+    purges.abandonIntent(intent);
   }
 
   @Override

@@ -1,6 +1,8 @@
 package dev.candor.core.page;
 
 import dev.candor.client.Version;
+import dev.candor.core.lease.LeaseClock;
+import dev.candor.core.node.Address;
 import dev.candor.core.wire.Lane;
 import dev.candor.core.wire.MalformedMessageException;
 import dev.candor.core.wire.Message;
@@ -8,6 +10,7 @@ import dev.candor.core.wire.Protocol;
 import dev.candor.core.wire.TrafficKind;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The messages of rendered pages. A page's owner decides which edge of its region renders it, and
@@ -77,9 +80,15 @@ public sealed interface PageMessage extends Message {
       return outcome instanceof RenderOutcome.Storable(Page page, _) ? page.body().length : 0;
     }
 
-    /** Returns the outcome with its age at the receiver, however long it has waited in a socket. */
+    /**
+     * Returns the outcome with its age at the receiver, however long it has waited in a socket. A
+     * wait that may include a suspend has no known length.
+     */
     RenderOutcome getAgedOutcome(long nowNanos) {
-      return outcome.addAge(Math.max(0, nowNanos - sentNanos));
+      return outcome instanceof RenderOutcome.Storable
+              && nowNanos - sentNanos >= LeaseClock.JUMP_NANOS
+          ? new RenderOutcome.Abandoned()
+          : outcome.addAge(Math.max(0, nowNanos - sentNanos));
     }
 
     @Override
@@ -95,8 +104,10 @@ public sealed interface PageMessage extends Message {
    * Asks an origin to purge one of the {@link PurgeKeys}. An edge that receives it is a detour.
    *
    * @param relayCount the edges that have passed it on
+   * @param intent if not null, the purge is due only if an unsafe request's outcome is lost
    */
-  record Purge(long id, String key, int relayCount) implements PageMessage {
+  record Purge(long id, String key, int relayCount, @Nullable Intent intent)
+      implements PageMessage {
     private static final int TYPE = 4;
 
     public Purge {
@@ -110,10 +121,44 @@ public sealed interface PageMessage extends Message {
       encodeHeader(TYPE, id, writer);
       writer.writeString(key);
       writer.writeByte(relayCount);
+      writer.writeBoolean(intent != null);
+      if (intent != null) {
+        intent.encode(writer);
+      }
     }
   }
 
-  /** Confirms that a purge is durable. */
+  /**
+   * The state of an unsafe request, for the origin that purges its path if its edge falls silent.
+   *
+   * @param requestId unique among all runs of {@code edge}
+   * @param timeoutMillis for how long after the last message the application may still commit
+   */
+  record Intent(Address edge, long requestId, Phase phase, int timeoutMillis) {
+    /** {@code RENEW} gets no {@link Purged}. */
+    public enum Phase {
+      BEGIN,
+      RENEW,
+      END
+    }
+
+    static Intent decode(WireReader reader) {
+      return new Intent(
+          Address.decode(reader),
+          reader.readLong(),
+          reader.readEnum(Phase.values()),
+          reader.readVarInt(Integer.MAX_VALUE));
+    }
+
+    void encode(WireWriter writer) {
+      edge.encode(writer);
+      writer.writeLong(requestId);
+      writer.writeEnum(phase);
+      writer.writeVarLong(timeoutMillis);
+    }
+  }
+
+  /** Confirms that a purge is durable, or that the shard's leader has taken an intent's phase. */
   record Purged(long id, Version version) implements PageMessage {
     private static final int TYPE = 5;
 
@@ -134,7 +179,12 @@ public sealed interface PageMessage extends Message {
       case Grant.TYPE -> new Grant(id, SealedTicks.decode(reader), reader.readLong());
       case Outcome.TYPE ->
           new Outcome(id, reader.readBoolean(), RenderOutcome.decode(reader), reader.readLong());
-      case Purge.TYPE -> new Purge(id, reader.readString(), reader.readByte());
+      case Purge.TYPE ->
+          new Purge(
+              id,
+              reader.readString(),
+              reader.readByte(),
+              reader.readBoolean() ? Intent.decode(reader) : null);
       case Purged.TYPE -> new Purged(id, Dependency.decodeVersion(reader));
       default -> throw new MalformedMessageException("unknown page message type " + type);
     };

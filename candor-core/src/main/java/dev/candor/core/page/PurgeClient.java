@@ -5,15 +5,19 @@ import dev.candor.core.fill.LogMessage;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.Role;
+import dev.candor.core.page.PageMessage.Intent.Phase;
 import dev.candor.core.read.ReadResult;
+import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Writes the purges that follow unsafe requests, and decides whether such a request may start. */
+/** Writes the purges that follow unsafe requests, and the intents that precede them. */
 final class PurgeClient {
   /** Any response may name a tag of the shard that is behind, so this limit is for all shards. */
   static final long MAX_UNSENT_BYTES = 16 << 20;
@@ -24,24 +28,62 @@ final class PurgeClient {
   /** The shards whose last purge was confirmed through another edge. */
   private final BitSet detouredShards = new BitSet();
 
+  private final Set<PurgeIntent> renewedIntents = new LinkedHashSet<>();
+
+  /** Those that a queue's callback has ended. Their messages follow when the queue has returned. */
+  private final ArrayDeque<PurgeIntent> endedIntents = new ArrayDeque<>();
+
+  private long nextRequestId;
+
   PurgeClient(PageContext context) {
     this.context = context;
+    nextRequestId = context.environment().self().bootId();
   }
 
   void purge(String key, Consumer<@Nullable Version> callback, long nowNanos) {
     getQueue(key).add(key, callback, nowNanos);
   }
 
-  void checkPurgeable(String key, Consumer<ReadResult.@Nullable Cause> callback, long nowNanos) {
+  void registerIntent(
+      PurgeIntent intent, Consumer<ReadResult.@Nullable Cause> callback, long nowNanos) {
     if (queues.values().stream().mapToLong(PurgeQueue::getUnsentBytes).sum() >= MAX_UNSENT_BYTES) {
       callback.accept(ReadResult.Cause.OVERLOADED);
-    } else {
-      getQueue(key)
-          .awaitConfirmation(
-              version ->
-                  callback.accept(version == null ? ReadResult.Cause.SHARD_UNREACHABLE : null),
-              nowNanos);
+      return;
     }
+    intent.requestId = nextRequestId++;
+    renewedIntents.add(intent);
+    sendIntent(
+        intent,
+        Phase.BEGIN,
+        version -> {
+          if (version == null) {
+            endedIntents.add(intent);
+          }
+          callback.accept(version == null ? ReadResult.Cause.SHARD_UNREACHABLE : null);
+        },
+        nowNanos);
+  }
+
+  void completeIntent(PurgeIntent intent, Consumer<@Nullable Version> callback, long nowNanos) {
+    intent.deadlineNanos = nowNanos + EdgePages.PURGE_TIMEOUT_NANOS;
+    purge(
+        intent.key,
+        version -> {
+          if (version != null) {
+            endedIntents.add(intent);
+          }
+          callback.accept(version);
+        },
+        nowNanos);
+  }
+
+  void cancelIntent(PurgeIntent intent, long nowNanos) {
+    renewedIntents.remove(intent);
+    sendIntent(intent, Phase.END, _ -> {}, nowNanos);
+  }
+
+  void abandonIntent(PurgeIntent intent) {
+    renewedIntents.remove(intent);
   }
 
   /** Makes one attempt for an edge that cannot reach the origin itself. */
@@ -53,7 +95,7 @@ final class PurgeClient {
           }
         };
     if (message.relayCount() < LogMessage.Detour.MAX_RELAY_COUNT) {
-      getQueue(message.key()).sendOnce(message.key(), message.relayCount() + 1, callback, nowNanos);
+      getQueue(message.key()).relay(message, callback, nowNanos);
     }
   }
 
@@ -62,6 +104,7 @@ final class PurgeClient {
     if (queue != null && (queue.onPurged(message, nowNanos) || sender.role() == Role.ORIGIN)) {
       detouredShards.set(message.version().shard(), sender.role() == Role.EDGE);
     }
+    cancelEndedIntents(nowNanos);
   }
 
   boolean isIdle() {
@@ -70,11 +113,33 @@ final class PurgeClient {
         return false;
       }
     }
-    return true;
+    return renewedIntents.isEmpty();
   }
 
   void checkTimeouts(long nowNanos) {
     queues.values().forEach(queue -> queue.checkTimeouts(nowNanos));
+    cancelEndedIntents(nowNanos);
+    renewedIntents.removeIf(intent -> nowNanos >= intent.deadlineNanos);
+    for (PurgeIntent intent : renewedIntents) {
+      if (nowNanos >= intent.renewalNanos) {
+        sendIntent(intent, Phase.RENEW, _ -> {}, nowNanos);
+      }
+    }
+  }
+
+  private void cancelEndedIntents(long nowNanos) {
+    while (!endedIntents.isEmpty()) {
+      cancelIntent(endedIntents.remove(), nowNanos);
+    }
+  }
+
+  private void sendIntent(
+      PurgeIntent intent, Phase phase, Consumer<@Nullable Version> callback, long nowNanos) {
+    intent.renewalNanos = nowNanos + PageContext.HEARTBEAT_NANOS;
+    var message =
+        new PageMessage.Intent(
+            context.environment().self().address(), intent.requestId, phase, intent.timeoutMillis);
+    getQueue(intent.key).sendIntent(intent.key, message, callback, nowNanos);
   }
 
   private PurgeQueue getQueue(String key) {
@@ -82,7 +147,6 @@ final class PurgeClient {
         context.environment().topology().getShard(key),
         shard ->
             new PurgeQueue(
-                shard,
                 context.environment().self().bootId(),
                 (purge, attemptIndex) -> send(shard, purge, attemptIndex)));
   }

@@ -1,13 +1,12 @@
 package dev.candor.core.page;
 
 import dev.candor.client.Version;
-import dev.candor.core.node.Topology;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,10 +15,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class PurgeQueue {
   static final int MAX_SENT_COUNT = 4_096;
+  private static final int MAX_RELAYED_COUNT = 4 * MAX_SENT_COUNT;
   static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
-
-  /** For this long after a confirmation, the shard counts as taking purges. */
-  private static final long CONFIRMATION_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** Sends one attempt of a purge. */
   interface Sender {
@@ -31,7 +28,7 @@ final class PurgeQueue {
   private static final class PendingPurge {
     final PageMessage.Purge message;
     final ArrayDeque<Waiter> waiters = new ArrayDeque<>(1);
-    long deadlineNanos;
+    final long deadlineNanos;
     long sentNanos;
     int attemptCount;
 
@@ -45,19 +42,17 @@ final class PurgeQueue {
     }
   }
 
-  private final String probeKey;
   private final Sender sender;
   private final Map<Long, PendingPurge> sent = new LinkedHashMap<>();
   private final LinkedHashMap<String, PendingPurge> unsent = new LinkedHashMap<>();
-  private final ArrayDeque<Waiter> confirmationWaiters = new ArrayDeque<>();
-  private @Nullable PendingPurge probe;
-  private @Nullable Version confirmedVersion;
-  private long confirmedNanos;
+
+  /** Intents and relayed purges. They end at a deadline, and take no place in the window. */
+  private final Map<Long, PendingPurge> expiring = new LinkedHashMap<>();
+
   private long unsentBytes;
   private long nextId;
 
-  PurgeQueue(int shard, long firstId, Sender sender) {
-    probeKey = Topology.PROBE_KEY_PREFIX + shard;
+  PurgeQueue(long firstId, Sender sender) {
     nextId = firstId;
     this.sender = sender;
   }
@@ -68,7 +63,7 @@ final class PurgeQueue {
   void add(String key, Consumer<@Nullable Version> callback, long nowNanos) {
     PendingPurge purge = unsent.get(key);
     if (purge == null) {
-      purge = createPurge(key, 0, Long.MAX_VALUE);
+      purge = new PendingPurge(new PageMessage.Purge(nextId++, key, 0, null), Long.MAX_VALUE);
       unsent.put(key, purge);
     } else {
       unsentBytes -= purge.getWeight();
@@ -79,51 +74,39 @@ final class PurgeQueue {
     fillWindow(nowNanos);
   }
 
-  /** Makes at most one attempt, for a caller that repeats the purge itself. */
-  void sendOnce(String key, int relayCount, Consumer<@Nullable Version> callback, long nowNanos) {
-    if (sent.size() < MAX_SENT_COUNT) {
-      PendingPurge purge = createPurge(key, relayCount, nowNanos + RETRY_NANOS);
-      purge.waiters.add(new Waiter(callback, purge.deadlineNanos));
-      send(purge, nowNanos);
-    }
+  /**
+   * Repeats an intent's phase until it is confirmed, or calls back with null at the timeout. A
+   * renewal is sent once, and has no callback.
+   */
+  void sendIntent(
+      String key, PageMessage.Intent intent, Consumer<@Nullable Version> callback, long nowNanos) {
+    sendExpiring(new PageMessage.Purge(nextId++, key, 0, intent), callback, nowNanos);
   }
 
-  /**
-   * Calls back with the version of a purge that the shard has just confirmed, or with null at the
-   * timeout. Without a recent one, it purges a tag that no page has.
-   */
-  void awaitConfirmation(Consumer<@Nullable Version> callback, long nowNanos) {
-    if (confirmedVersion != null && nowNanos - confirmedNanos < CONFIRMATION_LIFETIME_NANOS) {
-      callback.accept(confirmedVersion);
-      return;
-    }
-    long deadlineNanos = nowNanos + EdgePages.PURGE_TIMEOUT_NANOS;
-    confirmationWaiters.add(new Waiter(callback, deadlineNanos));
-    if (probe != null && sent.containsKey(probe.message.id())) {
-      probe.deadlineNanos = deadlineNanos;
-    } else {
-      probe = createPurge(probeKey, 0, deadlineNanos);
-      send(probe, nowNanos);
+  /** Makes at most one attempt, for an edge that repeats {@code message} itself. */
+  void relay(PageMessage.Purge message, Consumer<@Nullable Version> callback, long nowNanos) {
+    if (expiring.size() < MAX_RELAYED_COUNT) {
+      sendExpiring(
+          new PageMessage.Purge(
+              nextId++, message.key(), message.relayCount() + 1, message.intent()),
+          callback,
+          nowNanos);
     }
   }
 
   /** Returns whether {@code message} is the first confirmation of its purge. */
   boolean onPurged(PageMessage.Purged message, long nowNanos) {
-    PendingPurge purge = sent.remove(message.id());
+    PendingPurge purge = (sent.containsKey(message.id()) ? sent : expiring).remove(message.id());
     if (purge == null) {
       return false;
     }
-    confirmedVersion = message.version();
-    confirmedNanos = nowNanos;
-    purge.waiters.addAll(confirmationWaiters);
-    confirmationWaiters.clear();
     purge.waiters.forEach(waiter -> waiter.callback.accept(message.version()));
     fillWindow(nowNanos);
     return true;
   }
 
   boolean isIdle() {
-    return sent.isEmpty();
+    return sent.isEmpty() && expiring.isEmpty();
   }
 
   long getUnsentBytes() {
@@ -131,14 +114,15 @@ final class PurgeQueue {
   }
 
   void checkTimeouts(long nowNanos) {
-    removeOverdue(confirmationWaiters, nowNanos);
-    sent.values().removeIf(purge -> nowNanos >= purge.deadlineNanos);
-    for (PendingPurge purge : List.copyOf(sent.values())) {
-      if (nowNanos - purge.sentNanos >= RETRY_NANOS) {
+    for (PendingPurge purge :
+        Stream.concat(sent.values().stream(), expiring.values().stream()).toList()) {
+      if (nowNanos >= purge.deadlineNanos) {
+        expiring.remove(purge.message.id());
+        removeOverdue(purge.waiters, nowNanos);
+      } else if (purge.message.relayCount() == 0 && nowNanos - purge.sentNanos >= RETRY_NANOS) {
         send(purge, nowNanos);
       }
     }
-    fillWindow(nowNanos);
   }
 
   private static void removeOverdue(ArrayDeque<Waiter> waiters, long nowNanos) {
@@ -147,20 +131,26 @@ final class PurgeQueue {
     }
   }
 
-  private PendingPurge createPurge(String key, int relayCount, long deadlineNanos) {
-    return new PendingPurge(new PageMessage.Purge(nextId++, key, relayCount), deadlineNanos);
+  private void sendExpiring(
+      PageMessage.Purge message, Consumer<@Nullable Version> callback, long nowNanos) {
+    PendingPurge purge = new PendingPurge(message, nowNanos + EdgePages.PURGE_TIMEOUT_NANOS);
+    purge.waiters.add(new Waiter(callback, purge.deadlineNanos));
+    if (message.intent() == null || message.intent().phase() != PageMessage.Intent.Phase.RENEW) {
+      expiring.put(message.id(), purge);
+    }
+    send(purge, nowNanos);
   }
 
   private void fillWindow(long nowNanos) {
     while (!unsent.isEmpty() && sent.size() < MAX_SENT_COUNT) {
       PendingPurge purge = unsent.sequencedValues().removeFirst();
       unsentBytes -= purge.getWeight();
+      sent.put(purge.message.id(), purge);
       send(purge, nowNanos);
     }
   }
 
   private void send(PendingPurge purge, long nowNanos) {
-    sent.put(purge.message.id(), purge);
     purge.sentNanos = nowNanos;
     sender.send(purge.message, purge.attemptCount++);
   }

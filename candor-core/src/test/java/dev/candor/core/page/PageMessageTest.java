@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.candor.client.Version;
 import dev.candor.core.WireCopies;
+import dev.candor.core.node.Address;
 import dev.candor.core.node.Topology;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -38,7 +39,13 @@ class PageMessageTest {
         new PageMessage.Outcome(6, false, new RenderOutcome.Abandoned(), 0),
         new PageMessage.Outcome(7, true, RenderOutcome.Unshared.WITHOUT_INPUTS, 0),
         new PageMessage.Outcome(7, true, new RenderOutcome.Unshared(List.of(), true), 0),
-        new PageMessage.Purge(8, PurgeKeys.forTag("news"), 2),
+        new PageMessage.Purge(8, PurgeKeys.forTag("news"), 2, null),
+        new PageMessage.Purge(
+            8,
+            PurgeKeys.forPath("/news"),
+            0,
+            new PageMessage.Intent(
+                new Address("edge", 1), -7, PageMessage.Intent.Phase.RENEW, 60_000)),
         new PageMessage.Purged(9, VERSION));
   }
 
@@ -53,7 +60,7 @@ class PageMessageTest {
 
   @Test
   void edgeCannotWriteAStoredKeyThroughAPurge() {
-    assertThatThrownBy(() -> new PageMessage.Purge(1, "/prices/BTC-USD", 0))
+    assertThatThrownBy(() -> new PageMessage.Purge(1, "/prices/BTC-USD", 0, null))
         .isInstanceOf(IllegalArgumentException.class);
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.client.Version;
 import dev.candor.core.node.Peer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -14,6 +15,10 @@ import org.junit.jupiter.api.Test;
 class PurgeClientTest {
   private static final String LIVE_KEY = PurgeKeys.forTag("shard-0");
   private static final String DEAD_KEY = PurgeKeys.forTag("shard-1");
+
+  private static final String LIVE_PATH = "/shard-0";
+  private static final String DEAD_PATH = "/shard-1";
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
   private final PageRegion region = new PageRegion();
   private final EdgePages edge = region.edges.getFirst();
@@ -26,8 +31,7 @@ class PurgeClientTest {
     purgeKey(DEAD_KEY + "/last");
     purgeKey(LIVE_KEY);
     assertThat(confirmPurges(0)).containsExactly(LIVE_KEY);
-    assertThat(checkPurgeable(LIVE_KEY)).containsExactly("purgeable");
-
+    assertRegistered(LIVE_PATH, 0);
     region.network.takeMessages(_ -> true);
     region.nowNanos += TimeUnit.HOURS.toNanos(1);
     region.advanceMillis(100);
@@ -36,17 +40,32 @@ class PurgeClientTest {
   }
 
   @Test
-  void keyIsPurgeableOnlyAfterItsShardHasConfirmedAProbe() {
-    List<String> live = checkPurgeable(LIVE_KEY);
-    List<String> dead = checkPurgeable(DEAD_KEY);
+  void requestMayStartOnlyAfterItsShardHasConfirmedItsIntent() {
+    var intent = new PurgeIntent(LIVE_PATH, TIMEOUT);
+    List<String> live = registerIntent(intent);
+    List<String> dead = registerIntent(new PurgeIntent(DEAD_PATH, TIMEOUT));
     assertThat(live).isEmpty();
-    assertThat(confirmPurges(0)).hasSize(1).doesNotContain(LIVE_KEY);
+    assertThat(confirmPurges(0)).containsExactly("BEGIN");
     region.advanceMillis(5_100);
-
     assertThat(live).containsExactly("purgeable");
     assertThat(dead).containsExactly("SHARD_UNREACHABLE");
+    assertThat(confirmPurges(1)).endsWith("END");
+
+    edge.completeIntent(intent, _ -> {}, region.nowNanos);
+    assertThat(confirmPurges(0)).contains("RENEW").doesNotContain("END").endsWith(intent.getKey());
+    assertThat(confirmPurges(0)).containsExactly("END");
     assertThat(edge.isIdle()).isTrue();
-    assertThat(checkPurgeable(LIVE_KEY)).isEmpty();
+  }
+
+  @Test
+  void relayPassesOnAConfirmationThatTakesLongerThanARetry() {
+    Peer sender = region.peers.getLast();
+    edge.onMessage(sender, new PageMessage.Purge(7, LIVE_KEY, 0, null), region.nowNanos);
+    region.advanceMillis(1_500);
+    assertThat(confirmPurges(0)).containsExactly(LIVE_KEY);
+    assertThat(region.network.takeMessages(sent -> sent.destination().equals(sender.address())))
+        .map(envelope -> (PageMessage) envelope.message())
+        .containsExactly(new PageMessage.Purged(7, new Version(0, 1, 0)));
   }
 
   @Test
@@ -56,7 +75,7 @@ class PurgeClientTest {
     for (int index = 0; index < purgeCount; index++) {
       purgeKey(DEAD_KEY + padding + index);
     }
-    assertThat(checkPurgeable(LIVE_KEY)).containsExactly("OVERLOADED");
+    assertThat(registerIntent(new PurgeIntent(LIVE_PATH, TIMEOUT))).containsExactly("OVERLOADED");
 
     assertThat(
             Stream.generate(() -> confirmPurges(1))
@@ -64,29 +83,38 @@ class PurgeClientTest {
                 .takeWhile(count -> count > 0)
                 .sum())
         .isEqualTo(purgeCount);
-    assertThat(checkPurgeable(DEAD_KEY)).containsExactly("purgeable");
+    assertRegistered(DEAD_PATH, 1);
   }
 
   private void purgeKey(String key) {
     edge.purge(key, _ -> {}, region.nowNanos);
   }
 
+  private void assertRegistered(String path, int shard) {
+    List<String> verdicts = registerIntent(new PurgeIntent(path, TIMEOUT));
+    assertThat(confirmPurges(shard)).containsExactly("BEGIN");
+    assertThat(verdicts).containsExactly("purgeable");
+  }
+
   /** Returns a list that receives the verdict. */
-  private List<String> checkPurgeable(String key) {
+  private List<String> registerIntent(PurgeIntent intent) {
     List<String> verdicts = new ArrayList<>();
-    edge.checkPurgeable(
-        key, cause -> verdicts.add(Objects.toString(cause, "purgeable")), region.nowNanos);
+    edge.registerIntent(
+        intent, cause -> verdicts.add(Objects.toString(cause, "purgeable")), region.nowNanos);
     return verdicts;
   }
 
-  /** Confirms the purges that are on their way to {@code shard}, and returns their keys. */
+  /**
+   * Confirms the purges that are on their way to {@code shard}, and returns their keys or their
+   * intents' phases.
+   */
   private List<String> confirmPurges(int shard) {
     Peer origin = PageRegion.ORIGINS.get(shard);
     List<String> keys = new ArrayList<>();
     for (var envelope :
         region.network.takeMessages(sent -> sent.destination().equals(origin.address()))) {
       var purge = (PageMessage.Purge) envelope.message();
-      keys.add(purge.key());
+      keys.add(purge.intent() == null ? purge.key() : purge.intent().phase().name());
       edge.onMessage(
           origin, new PageMessage.Purged(purge.id(), new Version(shard, 1, 0)), region.nowNanos);
     }

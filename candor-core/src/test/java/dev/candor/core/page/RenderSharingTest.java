@@ -5,6 +5,7 @@ import static dev.candor.core.page.PageRegion.createRequest;
 import static dev.candor.core.page.PageRegion.createResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.page.PageRegion.Read;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -112,6 +113,18 @@ class RenderSharingTest {
     region.advanceMillis(400);
     first.completeRender(PAGE);
     region.advanceMillis(2_500);
+    region.pausedIndex = -1;
+
+    Read second = region.startRead(OWNER, REQUEST);
+    assertThat(region.renders).containsExactly(first, second);
+  }
+
+  @Test
+  void pageThatMayHaveWaitedThroughASuspendIsNotUsed() {
+    Read first = region.startRead(1, REQUEST);
+    region.pausedIndex = OWNER;
+    first.completeRender(createResponse(REQUEST, 200, 15_000));
+    region.nowNanos += LeaseClock.JUMP_NANOS;
     region.pausedIndex = -1;
 
     Read second = region.startRead(OWNER, REQUEST);

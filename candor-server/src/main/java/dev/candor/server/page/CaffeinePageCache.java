@@ -2,39 +2,64 @@ package dev.candor.server.page;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.page.PageCache;
 import dev.candor.core.page.PageSlot;
 import org.jspecify.annotations.Nullable;
 
-/** The edge's page cache, with W-TinyLFU admission and lock-free reads. */
+/**
+ * The edge's page cache, with W-TinyLFU admission and lock-free reads. It is emptied when the clock
+ * has missed a part of a suspend, because its pages are then older than their ages say.
+ */
 final class CaffeinePageCache implements PageCache {
-  private final Cache<String, PageSlot> slots;
+  private record Generation(long uncountedNanos, Cache<String, PageSlot> slots) {}
 
-  CaffeinePageCache(long capacityBytes) {
-    slots =
-        Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .maximumWeight(capacityBytes)
-            .<String, PageSlot>weigher((key, slot) -> key.length() + slot.getWeight())
-            .build();
+  private final long capacityBytes;
+  private final LeaseClock clock;
+  private volatile Generation generation;
+
+  CaffeinePageCache(long capacityBytes, LeaseClock clock) {
+    this.capacityBytes = capacityBytes;
+    this.clock = clock;
+    generation = createGeneration();
   }
 
   @Override
   public @Nullable PageSlot get(String key) {
-    return slots.getIfPresent(key);
+    return getSlots().getIfPresent(key);
   }
 
   @Override
   public void put(String key, PageSlot slot) {
-    slots.put(key, slot);
+    getSlots().put(key, slot);
   }
 
   @Override
   public void remove(String key, PageSlot slot) {
-    slots.asMap().remove(key, slot);
+    getSlots().asMap().remove(key, slot);
   }
 
   long getByteCount() {
-    return slots.policy().eviction().orElseThrow().weightedSize().orElseThrow();
+    return getSlots().policy().eviction().orElseThrow().weightedSize().orElseThrow();
+  }
+
+  private Cache<String, PageSlot> getSlots() {
+    Generation current = generation;
+    if (current.uncountedNanos != clock.getUncountedNanos()) {
+      // Threads that race here only lose each other's new pages.
+      current = createGeneration();
+      generation = current;
+    }
+    return current.slots;
+  }
+
+  private Generation createGeneration() {
+    return new Generation(
+        clock.getUncountedNanos(),
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(capacityBytes)
+            .<String, PageSlot>weigher((key, slot) -> key.length() + slot.getWeight())
+            .build());
   }
 }

@@ -52,7 +52,8 @@ public final class PageHandler implements HttpHandler {
   /** Must run before the mesh thread starts, or on it. */
   public PageHandler(NodeContext context, EdgeNode node, EdgeHandler keyHandler) {
     NodeConfig config = context.config();
-    CaffeinePageCache cache = new CaffeinePageCache(config.pages().cacheSize().bytes());
+    CaffeinePageCache cache =
+        new CaffeinePageCache(config.pages().cacheSize().bytes(), context.clock());
     int maxBufferedBytes =
         (int) Math.min(Integer.MAX_VALUE / 2, Runtime.getRuntime().maxMemory() / 16);
     router = new PageRouter(config, context.access());

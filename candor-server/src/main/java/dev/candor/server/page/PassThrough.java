@@ -6,6 +6,7 @@ import dev.candor.core.page.Dependency;
 import dev.candor.core.page.Page;
 import dev.candor.core.page.PageFailure;
 import dev.candor.core.page.PageResult;
+import dev.candor.core.page.PurgeIntent;
 import dev.candor.core.page.RenderOutcome;
 import dev.candor.core.page.Renderer;
 import dev.candor.core.page.SealedTicks;
@@ -59,6 +60,7 @@ final class PassThrough implements UpstreamCall.Listener, Renderer {
   private final HttpExchange exchange;
 
   private final boolean isSafe;
+  private final PurgeIntent intent;
   private Renderer.@Nullable Callback renderCallback;
   private @Nullable UpstreamCall call;
   private @Nullable Response response;
@@ -71,6 +73,7 @@ final class PassThrough implements UpstreamCall.Listener, Renderer {
     this.routed = routed;
     exchange = routed.exchange();
     isSafe = SAFE_METHODS.contains(exchange.getMethod());
+    intent = new PurgeIntent(routed.path(), routed.getResponseTimeout(services.getConfig()));
   }
 
   /**
@@ -96,7 +99,7 @@ final class PassThrough implements UpstreamCall.Listener, Renderer {
     if (isSafe) {
       refusalListener.accept(null);
     } else {
-      ResponsePurge.checkReachable(services, routed.path(), refusalListener);
+      ResponsePurge.registerIntent(services, intent, refusalListener);
     }
   }
 
@@ -178,7 +181,9 @@ final class PassThrough implements UpstreamCall.Listener, Renderer {
     boolean hasEffect = !isSafe && head.status().code() < 400;
     response =
         new Response(
-            head, body, hasEffect ? new ResponsePurge(services, routed, head.headers()) : null);
+            head,
+            body,
+            hasEffect ? new ResponsePurge(services, routed, intent, head.headers()) : null);
     try {
       report(new RenderOutcome.Unshared(listDependencies(head.headers())));
     } catch (IllegalArgumentException e) {
@@ -219,7 +224,19 @@ final class PassThrough implements UpstreamCall.Listener, Renderer {
     }
   }
 
+  /** Ends the intent, unless the response's purge does. */
+  private void releaseIntent() {
+    if (response == null && call != null && call.isRequestSent()) {
+      services.executeOnMesh(_ -> services.pages().abandonIntent(intent));
+    } else if (response == null || response.purge == null) {
+      services.executeOnMesh(nowNanos -> services.pages().cancelIntent(intent, nowNanos));
+    }
+  }
+
   private void onResult(PageResult result) {
+    if (!isSafe) {
+      releaseIntent();
+    }
     Response received = response;
     if (received == null) {
       services.sendFailure(exchange, result);

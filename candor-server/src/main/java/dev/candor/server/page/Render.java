@@ -369,11 +369,12 @@ final class Render implements UpstreamCall.Listener {
     }
     services.metrics().recordRender(outcome, isNotModified());
     services.executeOnMesh(
-        nowNanos -> callback.onRendered(outcome.addAge(nowNanos - endNanos), nowNanos));
+        nowNanos -> callback.onRendered(outcome.addAge(readNanos() - endNanos), nowNanos));
   }
 
+  /** Returns a time for ages, which includes all of a suspend. */
   private long readNanos() {
-    return services.node().clock().readNanos();
+    return services.node().clock().readNanos() + services.node().clock().getUncountedNanos();
   }
 
   private void releaseBytes() {

@@ -5,6 +5,7 @@ import dev.candor.client.Keys;
 import dev.candor.client.Version;
 import dev.candor.client.VersionVector;
 import dev.candor.core.page.EdgePages;
+import dev.candor.core.page.PurgeIntent;
 import dev.candor.core.page.PurgeKeys;
 import dev.candor.core.read.ReadResult;
 import dev.candor.server.http.HttpExchange;
@@ -46,11 +47,12 @@ final class ResponsePurge {
   private final long startNanos = System.nanoTime();
   private @Nullable Problem problem;
 
-  /** Starts the purges that {@code response} calls for. */
-  ResponsePurge(PageServices services, RoutedRequest routed, HttpHeaders response) {
+  /** Starts the purges that {@code response} calls for, and completes {@code intent}. */
+  ResponsePurge(
+      PageServices services, RoutedRequest routed, PurgeIntent intent, HttpHeaders response) {
     this.services = services;
     exchange = routed.exchange();
-    keys.add(PurgeKeys.forPath(routed.path()));
+    keys.add(intent.getKey());
     for (CharSequence name : List.of(HttpHeaderNames.LOCATION, HttpHeaderNames.CONTENT_LOCATION)) {
       response.getAll(name).forEach(location -> addLocation(routed.path(), location));
     }
@@ -63,22 +65,21 @@ final class ResponsePurge {
               HttpResponseStatus.BAD_GATEWAY,
               "its Cache-Group-Invalidation is invalid: " + e.getMessage());
     }
-    keys.forEach(key -> sendPurge(services, key, versions));
+    keys.forEach(key -> sendPurge(services, key, intent, versions));
   }
 
   /**
-   * Calls back with null if this edge can purge the normalized {@code path} now, and otherwise with
-   * a 503. The callback runs on any thread.
+   * Calls back with null once the path's shard has {@code intent}, and otherwise with a 503. The
+   * callback runs on any thread.
    */
-  static void checkReachable(
-      PageServices services, String path, Consumer<@Nullable Problem> callback) {
-    String key = PurgeKeys.forPath(path);
-    int shard = services.topology().getShard(key);
+  static void registerIntent(
+      PageServices services, PurgeIntent intent, Consumer<@Nullable Problem> callback) {
+    int shard = services.topology().getShard(intent.getKey());
     Consumer<ReadResult.@Nullable Cause> causeListener =
         cause -> callback.accept(cause == null ? null : describeRefusal(cause, shard));
     if (services.hasLease(shard)) {
       services.executeOnMesh(
-          nowNanos -> services.pages().checkPurgeable(key, causeListener, nowNanos));
+          nowNanos -> services.pages().registerIntent(intent, causeListener, nowNanos));
     } else {
       causeListener.accept(ReadResult.Cause.SHARD_UNREACHABLE);
     }
@@ -110,7 +111,8 @@ final class ResponsePurge {
   }
 
   /** The callback can outlive the exchange by minutes, so it must not refer to it. */
-  private static void sendPurge(PageServices services, String key, Queue<Version> versions) {
+  private static void sendPurge(
+      PageServices services, String key, PurgeIntent intent, Queue<Version> versions) {
     Consumer<@Nullable Version> callback =
         version -> {
           if (version != null) {
@@ -118,7 +120,14 @@ final class ResponsePurge {
             versions.add(version);
           }
         };
-    services.executeOnMesh(nowNanos -> services.pages().purge(key, callback, nowNanos));
+    services.executeOnMesh(
+        nowNanos -> {
+          if (key.equals(intent.getKey())) {
+            services.pages().completeIntent(intent, callback, nowNanos);
+          } else {
+            services.pages().purge(key, callback, nowNanos);
+          }
+        });
   }
 
   /** Adds the page that {@code location} names, if it is on the request's host. */
