@@ -188,7 +188,7 @@ class PostgresFailoverIT {
 
   @Test
   @ExpectedToFail(
-      value = "The primary cannot tell two standbys with one name apart",
+      value = "The primary cannot tell two standbys with one name, address and slot apart",
       withExceptions = AssertionError.class)
   void newStandbyWithTheNameOfAPromotedOneDoesNotResumeTheFences() throws Exception {
     try (var primary = new PostgresServer();
@@ -198,6 +198,109 @@ class PostgresFailoverIT {
       promoteAndUpdate(standby);
       try (var _ = primary.createStandby()) {
         for (int count = 0; count < 30; count++) {
+          cluster.assertRefusedAfterLease(KEY);
+        }
+      }
+    }
+  }
+
+  @Test
+  void newStandbyWithTheNameOfAPromotedOneAndAnotherSlotDoesNotResumeTheFences() throws Exception {
+    try (var primary = new PostgresServer()) {
+      Path config = prepareDatabase(primary);
+      TestDatabase database = new TestDatabase(primary, "shard0");
+      database.execute(
+          "SELECT pg_create_physical_replication_slot(name) FROM unnest('{first,second}'::text[]) name");
+      try (var standby = primary.createStandby("primary_slot_name = first");
+          var cluster = PostgresCluster.start(config, 1, 1)) {
+        cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "old"));
+        promoteAndUpdate(standby);
+        try (var _ = primary.createStandby("primary_slot_name = second")) {
+          awaitProblem(cluster, "with the slot first has stopped replicating");
+          for (int count = 0; count < 5; count++) {
+            cluster.assertRefusedAfterLease(KEY);
+          }
+        }
+      }
+    }
+  }
+
+  /** Like one that restores from an archive, this standby leaves no trace on the primary. */
+  @Test
+  @ExpectedToFail(
+      value = "No listed host shows a standby that has not been connected to one",
+      withExceptions = AssertionError.class)
+  void promotionOfAStandbyOfAnUnlistedStandbyStopsTheFences() throws Exception {
+    try (var primary = new PostgresServer()) {
+      Path config = prepareDatabase(primary);
+      try (var unlisted = primary.createStandby();
+          var cascaded = unlisted.createStandby();
+          var cluster = PostgresCluster.start(config, 1, 1)) {
+        cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "old"));
+        promoteAndUpdate(cascaded);
+        cluster.assertRefusedAfterLease(KEY);
+      }
+    }
+  }
+
+  @Test
+  void listedStandbyThatAnswersNeedNotReplicate() throws Exception {
+    try (var primary = new PostgresServer();
+        var standby = primary.createStandby()) {
+      Path config = prepareDatabase(primary);
+      listStandby(config, standby);
+      TestDatabase database = new TestDatabase(primary, "shard0");
+      try (var cluster = PostgresCluster.start(config, 1, 1)) {
+        cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "old"));
+        disconnectStandby(standby);
+        await()
+            .atMost(PostgresCluster.TIMEOUT)
+            .until(
+                () ->
+                    database.queryText(
+                            "SELECT pid FROM pg_stat_replication WHERE application_name = 'standby'")
+                        == null);
+        cluster.nodes().getControl().killNode("origin-0");
+        database.execute("UPDATE items SET value = 'unreplicated'");
+        cluster.nodes().getControl().startNode("origin-0");
+        cluster.assertFresh(KEY, PostgresCluster.formatItem(1, "unreplicated"));
+        promoteAndUpdate(standby);
+        cluster.assertFresh(KEY, PostgresCluster.formatItem(1, "new"));
+      }
+    }
+  }
+
+  @Test
+  void listedStandbyDoesNotVouchForItsUnlistedUpstreamOfTheSameName() throws Exception {
+    try (var primary = new PostgresServer();
+        var unlisted = primary.createStandby();
+        var listed = unlisted.createStandby()) {
+      Path config = prepareDatabase(primary);
+      listStandby(config, listed);
+      try (var cluster = PostgresCluster.start(config, 1, 1)) {
+        cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "old"));
+        disconnectStandby(listed);
+        promoteAndUpdate(unlisted);
+        cluster.assertRefusedAfterLease(KEY);
+      }
+    }
+  }
+
+  @Test
+  void listedStandbyOnALaterTimelineStopsTheFences() throws Exception {
+    try (var primary = new PostgresServer()) {
+      Path config = prepareDatabase(primary);
+      try (var unlisted = primary.createStandby();
+          var listed = unlisted.createStandby()) {
+        listStandby(config, listed);
+        Files.writeString(
+            config,
+            Files.readString(config)
+                .replace("  tables:", "  ignored_standbys: [standby]\n  tables:"));
+        try (var cluster = PostgresCluster.start(config, 1, 1)) {
+          cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "old"));
+          promoteAndUpdate(unlisted);
+          awaitProblem(cluster, "does not answer as a standby of this timeline");
           cluster.assertRefusedAfterLease(KEY);
         }
       }
@@ -280,6 +383,21 @@ class PostgresFailoverIT {
     Files.writeString(
         config,
         Files.readString(config).replace("/shard0", ",127.0.0.1:" + standby.getPort() + "/shard0"));
+  }
+
+  private static void disconnectStandby(PostgresServer standby) throws SQLException {
+    TestDatabase database = new TestDatabase(standby, "postgres");
+    database.execute("ALTER SYSTEM SET primary_conninfo = ''");
+    database.execute("SELECT pg_reload_conf()");
+  }
+
+  private static void awaitProblem(PostgresCluster cluster, String expectedText) {
+    await()
+        .atMost(PostgresCluster.TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(cluster.nodes().getAdmin(cluster.nodes().getOrigin(0), "/status").body())
+                    .contains(expectedText));
   }
 
   private static void setAuthenticationMethod(PostgresServer server, String method)

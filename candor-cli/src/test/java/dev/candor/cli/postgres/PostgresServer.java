@@ -94,7 +94,7 @@ final class PostgresServer implements AutoCloseable {
   }
 
   /** Starts a streaming standby named {@code standby}. This server restarts. */
-  PostgresServer createStandby() throws IOException {
+  PostgresServer createStandby(String... settings) throws IOException {
     runCommand(createCommand("pg_ctl", "--mode=fast", "stop"));
     var standby =
         new PostgresServer(
@@ -103,7 +103,8 @@ final class PostgresServer implements AutoCloseable {
             List.of(
                 "primary_conninfo = 'host=127.0.0.1 port="
                     + port
-                    + " user=postgres application_name=standby'"));
+                    + " user=postgres application_name=standby'",
+                String.join("\n", settings)));
     startServer();
     await("the standby's connection")
         .atMost(Duration.ofMinutes(1))

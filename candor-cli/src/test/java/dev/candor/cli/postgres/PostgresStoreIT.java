@@ -5,15 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.candor.cli.Candor;
+import dev.candor.cli.LocalCluster;
 import dev.candor.cli.cluster.ClusterManifest;
 import dev.candor.cli.store.Deployment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A single copy whose store no longer matches its settings or its slot. */
 class PostgresStoreIT {
@@ -218,9 +219,6 @@ class PostgresStoreIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The store does not record the templates of tables that its shard does not follow",
-      withExceptions = AssertionError.class)
   void removedTableLeavesNoMarkerOnAnotherShard(@TempDir Path directory) throws Exception {
     try (PostgresServer server = new PostgresServer()) {
       List<TestDatabase> databases =
@@ -237,6 +235,61 @@ class PostgresStoreIT {
       Files.writeString(config, Files.readString(config).replace("key: /items/", "key: /renamed/"));
       try (PostgresCluster cluster = PostgresCluster.start(config, 2, 1)) {
         assertThat(cluster.readKey(KEY).statusCode()).isEqualTo(404);
+      }
+    }
+  }
+
+  @Test
+  void lastTableCanBeRemoved(@TempDir Path directory) throws Exception {
+    try (PostgresServer server = new PostgresServer()) {
+      TestDatabase source = server.createDatabase("emptied");
+      source.execute(PostgresCluster.ITEM_SCHEMA + "INSERT INTO items VALUES (1, 'row')");
+      Path config =
+          PostgresCluster.writeConfig(
+              directory, List.of(source), "postgres", PostgresCluster.ITEM_SETTINGS);
+      PostgresCluster.start(config, 1, 1).close();
+      PostgresCluster.writeConfig(directory, List.of(source), "postgres", "  tables: []");
+      try (PostgresCluster cluster = PostgresCluster.start(config, 1, 1)) {
+        cluster.awaitBody(KEY, null);
+        assertThat(cluster.nodes().put(KEY, "ordinary").statusCode()).isEqualTo(204);
+        cluster.assertFresh(KEY, "ordinary");
+        assertThat(source.queryText("SELECT tablename FROM pg_publication_tables")).isNull();
+      }
+    }
+  }
+
+  @Test
+  void followerWhoseTemplateMatchesAnHttpKeyIsNotReadyUntilTheKeyIsDeleted(@TempDir Path directory)
+      throws Exception {
+    try (PostgresServer server = new PostgresServer()) {
+      TestDatabase source = server.createDatabase("conflicting");
+      source.execute(PostgresCluster.ITEM_SCHEMA);
+      Path config =
+          PostgresCluster.writeConfig(
+              directory, List.of(source), "postgres", PostgresCluster.ITEM_SETTINGS);
+      try (PostgresCluster cluster = PostgresCluster.start(config, 1, 1, "--replicas=3")) {
+        LocalCluster nodes = cluster.nodes();
+        assertThat(nodes.put("/saved/1", "saved").statusCode()).isEqualTo(204);
+        String leaderName = cluster.awaitLeader(0).name();
+        ClusterManifest.Node follower =
+            nodes.getOrigins().stream()
+                .filter(origin -> !origin.name().equals(leaderName))
+                .findFirst()
+                .orElseThrow();
+        Files.writeString(config, Files.readString(config).replace("key: /items/", "key: /saved/"));
+        nodes.getControl().killNode(follower.name());
+        var start = CompletableFuture.runAsync(() -> nodes.getControl().startNode(follower.name()));
+        await()
+            .atMost(PostgresCluster.TIMEOUT)
+            .ignoreExceptions()
+            .until(() -> nodes.getAdmin(follower, "/status").body().contains("from an HTTP write"));
+        assertThat(nodes.getAdmin(follower, "/readyz").statusCode()).isEqualTo(503);
+
+        assertThat(nodes.delete("/saved/1").statusCode()).isEqualTo(204);
+        await()
+            .atMost(PostgresCluster.TIMEOUT)
+            .until(() -> nodes.getAdmin(follower, "/readyz").statusCode() == 200);
+        start.join();
       }
     }
   }

@@ -11,6 +11,7 @@ import org.postgresql.Driver;
  * Makes PostgreSQL the source of the keys that {@code tables} map. See docs/postgres.md.
  *
  * @param shards one JDBC URL per shard; may contain passwords
+ * @param tables may be empty, but not omitted, because the rows of unlisted tables are deleted
  * @param name distinguishes the slots and publications of clusters that follow the same database
  * @param ignoredStandbys the application names of standbys that never replace a running primary, or
  *     {@code *}
@@ -19,7 +20,7 @@ import org.postgresql.Driver;
  */
 public record PostgresConfig(
     List<String> shards,
-    List<Table> tables,
+    @Default("null") List<Table> tables,
     @Default("main") String name,
     List<String> ignoredStandbys,
     @Default("25ms") Duration fenceInterval,
@@ -66,7 +67,6 @@ public record PostgresConfig(
           "shards[" + shard + "]",
           "repeats the database of shard " + shards.indexOf(url));
     }
-    ConfigException.require(!tables.isEmpty(), "tables", "must list at least one table");
     for (int index = 0; index < tables.size(); index++) {
       for (int shard : tables.get(index).shards()) {
         ConfigException.requireRange(shard, 0, shards.size() - 1L, "tables[" + index + "].shards");

@@ -51,6 +51,7 @@ public final class OriginServer implements ManagedNode {
   private final StoreIdentity identity;
   private final AdmissionGate admissionGate;
   private final PlacementGate placementGate;
+  private final FollowerSettingsCheck settingsCheck;
   private @Nullable ShardHistory history;
 
   private final Executor meshExecutor;
@@ -116,7 +117,11 @@ public final class OriginServer implements ManagedNode {
     placementGate = new PlacementGate(context, threads, localShard, node);
     admissionGate = new AdmissionGate(context, identity, store, placementGate);
     store.setHandoverAction(localShard::handOverLeadership);
+    settingsCheck = resources.push(new FollowerSettingsCheck(new StoredSettings(config), store));
     store.start(admissionGate);
+    if (history != null) {
+      settingsCheck.startThread();
+    }
   }
 
   public static OriginServer start(NodeContext context) throws IOException {
@@ -167,6 +172,7 @@ public final class OriginServer implements ManagedNode {
       return Stamps.isFresh(seal.stampNanos(), nowNanos);
     }
     return store.isCurrent()
+        && settingsCheck.hasPassed()
         && store.getLeaderIndex() != ShardStore.NO_LEADER
         && !localShard.isLeaderOf(localShard.getShard());
   }
@@ -196,6 +202,7 @@ public final class OriginServer implements ManagedNode {
       details.put("postgres", source.getDetails());
       problem = problem == null ? source.findProblem() : problem;
     }
+    problem = problem == null ? settingsCheck.getConflict() : problem;
     Problem conflict = findConflict();
     problem = conflict == null ? problem : conflict.detail();
     problem =

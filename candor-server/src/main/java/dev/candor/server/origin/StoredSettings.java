@@ -26,6 +26,17 @@ record StoredSettings(NodeConfig config, MappingAgreement mapping) {
 
   /** Returns why the store cannot be served with these settings, or null. May scan the store. */
   @Nullable String findConflict(StoreView view) {
+    String conflict = findPlacementConflict(view);
+    return conflict != null ? conflict : mapping.findConflict(view);
+  }
+
+  /** Like {@link #findConflict}, without the conflicts that other replicas' settings can end. */
+  @Nullable String findKeyConflict(StoreView view) {
+    String conflict = findPlacementConflict(view);
+    return conflict != null ? conflict : mapping.findKeyConflict(view);
+  }
+
+  private @Nullable String findPlacementConflict(StoreView view) {
     int shard = config.origin().shard();
     PostgresConfig postgres = config.postgres();
     if (postgres == null && view.get(StoreKeys.forSourcePosition()) != null) {
@@ -56,7 +67,7 @@ record StoredSettings(NodeConfig config, MappingAgreement mapping) {
         afterKey = keys.getLast();
       }
     }
-    return mapping.findConflict(view);
+    return null;
   }
 
   /**

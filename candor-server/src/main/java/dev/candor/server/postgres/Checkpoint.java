@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the store holds, saved atomically with each transaction of the source.
  *
- * @param keyPatterns the templates of all keys that the source may have stored
+ * @param keyPatterns the templates of all rows that the source may have stored
+ * @param markerPatterns the templates of the other tables, of which the shard stores only markers
+ *     of {@link MisplacedRows}; null in an earlier format
  * @param mappingFingerprint see {@link TableMapping#computeFingerprint}; 0 in an earlier format
  * @param tables by key pattern, the tables whose stored rows are those after {@code transaction}
  * @param transaction the last stored transaction; null if the store matches no point in the WAL
@@ -24,11 +26,12 @@ import org.jspecify.annotations.Nullable;
 record Checkpoint(
     Source source,
     List<String> keyPatterns,
+    @Nullable List<String> markerPatterns,
     long mappingFingerprint,
     Map<String, TableSignature> tables,
     StandbyMonitor.Members members,
     WalMessage.@Nullable Begin transaction) {
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
   private static final int FORMAT_2_SIGNATURE_BYTES = 9 * Long.BYTES;
 
   /** What identifies a stream. After any change, the WAL does not continue the store. */
@@ -70,12 +73,15 @@ record Checkpoint(
     return new Checkpoint(
         source,
         keyPatterns,
+        version > 3 && reader.readBoolean() ? reader.readList(WireReader::readString) : null,
         reader.readLong(),
         readMap(reader, TableSignature::decode),
-        new StandbyMonitor.Members(
-            reader.readList(WireReader::readString),
-            reader.readList(WireReader::readString),
-            readMap(reader, WireReader::readString)),
+        version == 3
+            ? readFormat3Members(reader)
+            : new StandbyMonitor.Members(
+                reader.readList(StandbyIdentity::decode),
+                reader.readList(WireReader::readString),
+                readMap(reader, StandbyIdentity::decode)),
         reader.readBoolean()
             ? new WalMessage.Begin(reader.readLong(), reader.readLong(), reader.readInt())
             : null);
@@ -84,7 +90,13 @@ record Checkpoint(
   Checkpoint withState(
       Map<String, TableSignature> newTables, WalMessage.@Nullable Begin newTransaction) {
     return new Checkpoint(
-        source, keyPatterns, mappingFingerprint, newTables, members, newTransaction);
+        source,
+        keyPatterns,
+        markerPatterns,
+        mappingFingerprint,
+        newTables,
+        members,
+        newTransaction);
   }
 
   Checkpoint withoutTables(Set<String> patterns) {
@@ -93,12 +105,15 @@ record Checkpoint(
     return withState(remaining, transaction);
   }
 
-  Checkpoint withMapping(List<String> newPatterns, long newFingerprint) {
-    return new Checkpoint(source, newPatterns, newFingerprint, tables, members, transaction);
+  Checkpoint withMapping(
+      List<String> newPatterns, List<String> newMarkerPatterns, long newFingerprint) {
+    return new Checkpoint(
+        source, newPatterns, newMarkerPatterns, newFingerprint, tables, members, transaction);
   }
 
   Checkpoint withMembers(StandbyMonitor.Members newMembers) {
-    return new Checkpoint(source, keyPatterns, mappingFingerprint, tables, newMembers, transaction);
+    return new Checkpoint(
+        source, keyPatterns, markerPatterns, mappingFingerprint, tables, newMembers, transaction);
   }
 
   byte[] encode() {
@@ -108,11 +123,15 @@ record Checkpoint(
     writer.writeVarLong(source.timeline);
     writer.writeVarLong(source.publicationOid);
     writer.writeList(keyPatterns, (pattern, output) -> output.writeString(pattern));
+    writer.writeBoolean(markerPatterns != null);
+    if (markerPatterns != null) {
+      writer.writeList(markerPatterns, (pattern, output) -> output.writeString(pattern));
+    }
     writer.writeLong(mappingFingerprint);
     writeMap(writer, tables, TableSignature::encode);
-    writer.writeList(members.standbyNames(), (name, output) -> output.writeString(name));
+    writer.writeList(members.standbys(), StandbyIdentity::encode);
     writer.writeList(members.primaryHosts(), (host, output) -> output.writeString(host));
-    writeMap(writer, members.namesByHost(), (name, output) -> output.writeString(name));
+    writeMap(writer, members.identitiesByHost(), StandbyIdentity::encode);
     writer.writeBoolean(transaction != null);
     if (transaction != null) {
       writer.writeLong(transaction.commitLsn());
@@ -120,6 +139,14 @@ record Checkpoint(
       writer.writeInt(transaction.xid());
     }
     return writer.toByteArray();
+  }
+
+  private static StandbyMonitor.Members readFormat3Members(WireReader reader) {
+    List<String> standbyNames = reader.readList(WireReader::readString);
+    List<String> primaryHosts = reader.readList(WireReader::readString);
+    readMap(reader, WireReader::readString); // Each host's name, which identifies no connection.
+    return new StandbyMonitor.Members(List.of(), primaryHosts, Map.of())
+        .withStandbyNames(standbyNames);
   }
 
   private static <T> Map<String, T> readMap(WireReader reader, Function<WireReader, T> decoder) {
@@ -142,6 +169,7 @@ record Checkpoint(
     return new Checkpoint(
         source,
         keyPatterns,
+        null,
         0,
         Map.of(),
         StandbyMonitor.Members.NONE.withStandbyNames(standbyNames),

@@ -1,84 +1,151 @@
 package dev.candor.server.postgres;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The standbys that have been connected to the primary on its timeline. A promotion ends the WAL
  * receiver, so a standby that acknowledges a commit was not promoted before it. Thread-safe.
  *
- * <p>A standby's identity is its {@code application_name}. Two connections with one name are two
- * standbys only if the older one acknowledges WAL from after the newer one appeared. Otherwise the
- * standby has reconnected, and the older one awaits {@code wal_sender_timeout}.
+ * <p>Two connections with one {@link StandbyIdentity} are two standbys only if the older one
+ * acknowledges WAL from after the newer one appeared. Otherwise the standby has reconnected, and
+ * the older one awaits {@code wal_sender_timeout}.
  */
 final class ConnectedStandbys {
   /** A row of {@code pg_stat_replication}. {@code writeLsn} is 0 if the role may not see it. */
-  record Sender(int pid, String name, long writeLsn, long primaryLsn) {}
+  record Sender(String connectionId, StandbyIdentity identity, long writeLsn, long primaryLsn) {}
 
-  private final List<String> expectedNames;
-  private final Map<Integer, Long> appearanceLsnsByPid = new HashMap<>();
+  private final List<StandbyIdentity> expected;
+  private final Map<String, StandbyIdentity> identitiesByHost;
+
+  /** The primary's LSN when an identity became expected, if that was in this session. */
+  private final Map<StandbyIdentity, Long> additionLsns = new HashMap<>();
+
+  /** The highest LSN that all standbys with an identity have exceeded in this session. */
+  private final Map<StandbyIdentity, Long> acknowledgedLsns = new HashMap<>();
+
+  /** Each has the identity and the {@code primaryLsn} of its first poll. The oldest is first. */
   private List<Sender> senders = List.of();
 
-  ConnectedStandbys(List<String> storedNames) {
-    expectedNames = new ArrayList<>(storedNames);
+  ConnectedStandbys(List<StandbyIdentity> stored, Map<String, StandbyIdentity> storedByHost) {
+    expected = new ArrayList<>(stored);
+    identitiesByHost = new HashMap<>(storedByHost);
   }
 
   /** {@code current} has the oldest first. */
   synchronized void recordSenders(List<Sender> current) {
-    senders = current;
-    appearanceLsnsByPid.keySet().retainAll(current.stream().map(Sender::pid).toList());
-    for (int index = 0; index < current.size(); index++) {
-      Sender sender = current.get(index);
-      long appearanceLsn = appearanceLsnsByPid.computeIfAbsent(sender.pid, _ -> sender.primaryLsn);
-      long olderCount = countAcknowledging(current.subList(0, index), sender.name, appearanceLsn);
-      if (Collections.frequency(expectedNames, sender.name) <= olderCount) {
-        expectedNames.add(sender.name);
+    Map<String, Sender> previousById = new HashMap<>();
+    senders.forEach(sender -> previousById.put(sender.connectionId, sender));
+    senders =
+        current.stream()
+            .map(
+                sender -> {
+                  // A sender releases its slot before its row disappears.
+                  Sender first = previousById.getOrDefault(sender.connectionId, sender);
+                  return new Sender(
+                      first.connectionId, first.identity, sender.writeLsn, first.primaryLsn);
+                })
+            .toList();
+    for (int index = 0; index < senders.size(); index++) {
+      Sender sender = senders.get(index);
+      Sender previous = previousById.get(sender.connectionId);
+      long olderCount =
+          countAcknowledging(senders.subList(0, index), sender.identity, sender.primaryLsn);
+      boolean mayBeLive = previous == null || previous.writeLsn < sender.writeLsn || olderCount > 0;
+      if (mayBeLive && Collections.frequency(expected, sender.identity) <= olderCount) {
+        addStandby(sender);
+      }
+    }
+    for (Sender sender : senders) {
+      if (isAcknowledged(sender.identity, sender.writeLsn - 1)) {
+        acknowledgedLsns.merge(sender.identity, sender.writeLsn, Math::max);
       }
     }
   }
 
   /**
-   * Records that a host of the URL has changed its name.
-   *
-   * @return false if the call must be repeated, because its connections have not both changed yet
+   * Records that {@code host} of the URL has the connection that satisfies {@code isOwn}. Its
+   * earlier identity is forgotten unless both were live at once, as behind a load balancer.
    */
-  synchronized boolean renameStandby(String oldName, String newName) {
-    Sender renamed =
-        senders.stream().filter(sender -> sender.name.equals(newName)).findFirst().orElse(null);
-    int expectedCount = Collections.frequency(expectedNames, oldName);
-    if (renamed == null) {
-      return false;
-    } else if (countAcknowledging(senders, oldName, -1) < expectedCount) {
-      return expectedNames.remove(oldName);
+  synchronized void recordHost(String host, Predicate<StandbyIdentity> isOwn) {
+    List<StandbyIdentity> matches =
+        senders.stream().map(Sender::identity).filter(isOwn).distinct().toList();
+    if (matches.size() != 1) {
+      return;
     }
-    // If all of them are live, the host cascaded from another standby.
-    long appearanceLsn = Objects.requireNonNull(appearanceLsnsByPid.get(renamed.pid));
-    return countAcknowledging(senders, oldName, appearanceLsn) >= expectedCount;
+    StandbyIdentity current = matches.getFirst();
+    StandbyIdentity earlier = identitiesByHost.put(host, current);
+    if (earlier != null
+        && !earlier.equals(current)
+        && acknowledgedLsns.getOrDefault(earlier, 0L) <= additionLsns.getOrDefault(current, -1L)) {
+      expected.remove(earlier);
+    }
   }
 
-  /** Returns one name for each standby. */
-  synchronized List<String> getExpectedNames() {
-    return List.copyOf(expectedNames);
+  /** Returns one identity for each standby. */
+  synchronized List<StandbyIdentity> getExpected() {
+    return List.copyOf(expected);
   }
 
-  /** Returns the name of a standby that has acknowledged no WAL after {@code lsn}, or null. */
-  synchronized @Nullable String findMissingName(long lsn) {
-    return expectedNames.stream()
+  synchronized Map<String, StandbyIdentity> getIdentitiesByHost() {
+    return Map.copyOf(identitiesByHost);
+  }
+
+  /**
+   * Returns a standby that has acknowledged no WAL after {@code lsn}, or null.
+   *
+   * @param recoveringHosts distinct servers that have proven themselves that they were not promoted
+   */
+  synchronized @Nullable StandbyIdentity findMissing(long lsn, Collection<String> recoveringHosts) {
+    List<StandbyIdentity> recovering =
+        recoveringHosts.stream()
+            .filter(identitiesByHost::containsKey)
+            .map(identitiesByHost::get)
+            .toList();
+    // If only some standbys of an identity are listed, an acknowledgement may come from those.
+    return expected.stream()
         .filter(
-            name ->
-                countAcknowledging(senders, name, lsn) < Collections.frequency(expectedNames, name))
+            identity ->
+                !isAcknowledged(identity, lsn)
+                    && Collections.frequency(recovering, identity)
+                        < Collections.frequency(expected, identity))
         .findFirst()
         .orElse(null);
   }
 
-  private static long countAcknowledging(List<Sender> candidates, String name, long lsn) {
+  private void addStandby(Sender sender) {
+    StandbyIdentity added = sender.identity;
+    if (added.address().isEmpty()
+        && expected.stream().anyMatch(identity -> identity.name().equals(added.name()))) {
+      return; // No fence counts until the role can see which standby this is.
+    }
+    expected.stream()
+        .filter(identity -> !identity.equals(added) && identity.isContinuedBy(added))
+        .filter(identity -> !isAcknowledged(identity, -1))
+        .findFirst()
+        .ifPresent(
+            replaced -> {
+              expected.remove(replaced);
+              identitiesByHost.values().removeIf(replaced::equals);
+            });
+    expected.add(added);
+    additionLsns.put(added, sender.primaryLsn);
+  }
+
+  private boolean isAcknowledged(StandbyIdentity identity, long lsn) {
+    return countAcknowledging(senders, identity, lsn) >= Collections.frequency(expected, identity);
+  }
+
+  private static long countAcknowledging(
+      List<Sender> candidates, StandbyIdentity identity, long lsn) {
     return candidates.stream()
-        .filter(sender -> sender.name.equals(name) && sender.writeLsn > lsn)
+        .filter(sender -> sender.identity.equals(identity) && sender.writeLsn > lsn)
         .count();
   }
 }

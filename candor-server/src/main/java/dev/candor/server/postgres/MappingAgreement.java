@@ -8,9 +8,11 @@ import dev.candor.server.config.KeyTemplate;
 import dev.candor.server.config.NodeConfig;
 import dev.candor.server.config.PathPattern;
 import dev.candor.server.config.PostgresConfig;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -97,10 +99,27 @@ public final class MappingAgreement {
       return "no majority of the replicas of shard %d runs with this origin's 'postgres.tables', so it cannot lead; the shard stores %s"
           .formatted(shard, stored.keyPatterns());
     }
+    return findKeyConflict(view);
+  }
+
+  /** Returns why no majority could let this replica lead, or null. May scan the store. */
+  public @Nullable String findKeyConflict(StoreView view) {
+    if (mapping == null) {
+      return null;
+    }
+    Checkpoint stored = Checkpoint.load(view);
     List<String> storedPatterns = stored == null ? List.of() : stored.keyPatterns();
-    for (PostgresConfig.Table table : mapping.listTables(shard)) {
+    List<String> checkedPatterns = new ArrayList<>(storedPatterns);
+    if (stored != null) {
+      // An earlier release accepted these templates over HTTP keys, and its stores must open.
+      List<String> markerPatterns = mapping.listMarkerPatterns(shard);
+      markerPatterns.stream()
+          .filter(Objects.requireNonNullElse(stored.markerPatterns(), markerPatterns)::contains)
+          .forEach(checkedPatterns::add);
+    }
+    for (PostgresConfig.Table table : mapping.postgres().tables()) {
       String key =
-          storedPatterns.contains(table.key().toString())
+          checkedPatterns.contains(table.key().toString())
               ? null
               : findHttpKey(view, table.key(), storedPatterns);
       if (key != null) {

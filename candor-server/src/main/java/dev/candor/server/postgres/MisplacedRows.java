@@ -2,8 +2,11 @@ package dev.candor.server.postgres;
 
 import dev.candor.core.fill.Value;
 import dev.candor.core.origin.Change;
+import dev.candor.core.origin.StoreSnapshot;
 import dev.candor.core.origin.StoreView;
 import dev.candor.core.origin.StoredRecord;
+import dev.candor.server.config.KeyTemplate;
+import dev.candor.server.config.PathPattern;
 import dev.candor.server.config.PostgresConfig;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
@@ -87,6 +90,39 @@ public final class MisplacedRows implements AutoCloseable {
         REASON_PATTERN.matcher(
             new String(Objects.requireNonNull(stored.content().body()), StandardCharsets.UTF_8));
     return reason.matches() ? Integer.valueOf(reason.group(1)) : null;
+  }
+
+  /**
+   * Deletes the markers of the templates that have left the settings, and returns the checkpoint
+   * without them. No HTTP write may be accepted meanwhile.
+   */
+  static Checkpoint deleteUnmappedMarkers(
+      SourceContext context, ShardWriter writer, Checkpoint stored) throws InterruptedException {
+    List<PathPattern> mapped =
+        context.config().tables().stream().map(PostgresConfig.Table::key).toList();
+    List<String> removedPatterns =
+        new ArrayList<>(Objects.requireNonNullElse(stored.markerPatterns(), List.of()));
+    List<String> retainedPatterns = new ArrayList<>(removedPatterns);
+    mapped.forEach(pattern -> removedPatterns.remove(pattern.toString()));
+    if (!retainedPatterns.removeAll(removedPatterns)) {
+      return stored;
+    }
+    RowCopier copier = new RowCopier(context, writer);
+    try (StoreSnapshot view = writer.openSnapshot()) {
+      for (String pattern : removedPatterns) {
+        copier.deleteKeys(
+            view,
+            new KeyTemplate(new PathPattern(pattern)),
+            (key, _) ->
+                !isMarker(view, key) || mapped.stream().anyMatch(other -> other.matches(key)));
+      }
+    }
+    copier.flushChanges();
+    Checkpoint updated =
+        stored.withMapping(stored.keyPatterns(), retainedPatterns, stored.mappingFingerprint());
+    writer.writeChanges(List.of(), List.of(), updated);
+    writer.awaitSealed();
+    return updated;
   }
 
   static void emitMessage(Database database, PostgresConfig config, String message)

@@ -3,11 +3,14 @@ package dev.candor.server.postgres;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -26,6 +29,7 @@ final class PrimaryWatcher implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PrimaryWatcher.class);
   private static final Duration DROP_INTERVAL = Duration.ofSeconds(2);
   private static final long STANDBY = 0;
+  private static final int DEFAULT_PORT = 5432;
   private static final Duration RECONNECT_DELAY = Duration.ofMillis(250);
   private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(100);
 
@@ -33,9 +37,9 @@ final class PrimaryWatcher implements AutoCloseable {
       """
       SELECT CASE WHEN pg_is_in_recovery() THEN '0' ELSE left(pg_walfile_name(pg_current_wal_lsn()), 8) END,
         extract(epoch FROM pg_postmaster_start_time())::text,
-        (SELECT coalesce(substring(conninfo FROM ' application_name=(.*) fallback_application_name='),
-            nullif(current_setting('cluster_name'), ''), 'walreceiver')
-          FROM pg_stat_wal_receiver WHERE conninfo IS NOT NULL)
+        CASE WHEN pg_is_in_recovery() THEN greatest((SELECT received_tli FROM pg_stat_wal_receiver),
+          (pg_control_recovery()).min_recovery_end_timeline) END,
+        concat(host(inet_server_addr()), ':', inet_server_port())
       """;
 
   /**
@@ -43,28 +47,40 @@ final class PrimaryWatcher implements AutoCloseable {
    *
    * @param timeline {@link #STANDBY} during recovery
    * @param startTime equal for two hosts that lead to one server
-   * @param standbyName the {@code application_name} of its WAL receiver, if it has one
+   * @param recoveryTimeline the timeline that a standby follows; 0 on a primary
+   * @param endpoint its {@code ADDRESS:PORT}, without proxies
    */
-  record Server(long timeline, String startTime, @Nullable String standbyName) {
+  record Server(long timeline, String startTime, long recoveryTimeline, String endpoint) {
     static Server query(SqlConnection connection) throws SQLException {
       return connection
           .queryRows(
               SERVER_QUERY,
               row ->
                   new Server(
-                      Long.parseLong(row.getString(1), 16), row.getString(2), row.getString(3)))
+                      Long.parseLong(row.getString(1), 16),
+                      row.getString(2),
+                      row.getLong(3),
+                      row.getString(4)))
           .getFirst();
     }
 
     /** Returns whether it can have commits that supersede those of {@code primary}. */
     boolean mayReplace(Server primary) {
-      return timeline >= primary.timeline && !equals(primary);
+      return recoveryTimeline > primary.timeline
+          || (timeline >= primary.timeline && !isSameAs(primary));
+    }
+
+    private boolean isSameAs(Server other) {
+      return timeline == other.timeline && startTime.equals(other.startTime);
     }
   }
 
   /** The result of a query that was sent after {@code sentNanos}. */
   private record Answer(
-      Server server, long sentNanos, List<ConnectedStandbys.Sender> cascadedSenders) {}
+      Server server,
+      long sentNanos,
+      @Nullable WalReceiver receiver,
+      List<ConnectedStandbys.Sender> cascadedSenders) {}
 
   private record FollowedSlot(String name, long timeline) {}
 
@@ -140,12 +156,44 @@ final class PrimaryWatcher implements AutoCloseable {
         .toList();
   }
 
-  /** Returns the {@link Server#standbyName} of each host that has one. */
-  Map<String, String> getStandbyNamesByHost() {
-    Map<String, String> names = new HashMap<>();
+  /** Returns the WAL receivers of the hosts that have answered within a lease. */
+  Map<String, WalReceiver> getReceiversByHost() {
+    long minSentNanos = clock.getAsLong() - FenceAuthority.LEASE_EXPIRY_WAIT.toNanos();
+    Map<String, WalReceiver> receivers = new HashMap<>();
     lastAnswersByHost.forEach(
-        (host, answer) -> names.compute(host, (_, _) -> answer.server.standbyName));
-    return names;
+        (host, answer) -> {
+          if (answer.receiver != null && answer.sentNanos >= minSentNanos) {
+            receivers.put(host, answer.receiver);
+          }
+        });
+    return receivers;
+  }
+
+  /** Returns each known {@code HOST:PORT} of {@code primary} and of the listed standbys. */
+  Set<String> listEndpoints(Server primary) {
+    Set<String> endpoints = new HashSet<>();
+    lastAnswersByHost.forEach(
+        (host, answer) -> {
+          if (answer.server.timeline == STANDBY || answer.server.isSameAs(primary)) {
+            endpoints.add(
+                (host.matches(".*:[0-9]+") ? host : host + ":" + DEFAULT_PORT)
+                    .replaceAll("[\\[\\]]", ""));
+            endpoints.add(answer.server.endpoint);
+          }
+        });
+    return endpoints;
+  }
+
+  /** Returns one host of each server that was in recovery at or after {@code nanos}. */
+  Collection<String> listRecoveringHosts(long nanos) {
+    Map<String, String> hostsByStartTime = new HashMap<>();
+    lastAnswersByHost.forEach(
+        (host, answer) -> {
+          if (answer.server.timeline == STANDBY && answer.sentNanos >= nanos) {
+            hostsByStartTime.put(answer.server.startTime, host);
+          }
+        });
+    return hostsByStartTime.values();
   }
 
   /** Returns the connections of the standbys that replicate from a listed standby. */
@@ -222,12 +270,13 @@ final class PrimaryWatcher implements AutoCloseable {
             Server server = Server.query(connection);
             lastAnswersByHost.put(
                 host,
-                new Answer(
-                    server,
-                    sentNanos,
-                    server.timeline == STANDBY
-                        ? StandbyMonitor.querySenders(connection)
-                        : List.of()));
+                server.timeline == STANDBY
+                    ? new Answer(
+                        server,
+                        sentNanos,
+                        WalReceiver.queryReceiver(connection),
+                        StandbyMonitor.querySenders(connection))
+                    : new Answer(server, sentNanos, null, List.of()));
             reachabilityByHost.put(host, true);
             highestTimeline.accumulateAndGet(server.timeline, Math::max);
             if (sentNanos >= nextDropNanos) {

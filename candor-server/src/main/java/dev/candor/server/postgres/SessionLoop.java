@@ -99,6 +99,7 @@ final class SessionLoop {
       try (StoreSnapshot view = writer.openSnapshot()) {
         stored = Checkpoint.load(view);
       }
+      stored = stored == null ? null : MisplacedRows.deleteUnmappedMarkers(context, writer, stored);
       mayDeleteUnmappedKeys =
           stored != null && !context.listKeyPatterns().containsAll(stored.keyPatterns());
       SourceSession started =

@@ -38,6 +38,10 @@ record SourceContext(
     return new TableMapping(config, node.routes()).listKeyPatterns(node.origin().shard());
   }
 
+  List<String> listMarkerPatterns() {
+    return new TableMapping(config, node.routes()).listMarkerPatterns(node.origin().shard());
+  }
+
   long computeMappingFingerprint() {
     return new TableMapping(config, node.routes()).computeFingerprint(node.origin().shard());
   }

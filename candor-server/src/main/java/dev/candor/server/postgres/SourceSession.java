@@ -221,9 +221,23 @@ final class SourceSession {
                   connection,
                   snapshotName,
                   tables,
-                  new Checkpoint(source, allPatterns, fingerprint, Map.of(), members, null));
+                  new Checkpoint(
+                      source,
+                      allPatterns,
+                      context.listMarkerPatterns(),
+                      fingerprint,
+                      Map.of(),
+                      members,
+                      null));
       Checkpoint checkpoint =
-          new Checkpoint(source, patterns, fingerprint, signatures, members, null);
+          new Checkpoint(
+              source,
+              patterns,
+              context.listMarkerPatterns(),
+              fingerprint,
+              signatures,
+              members,
+              null);
       writer.writeChanges(List.of(), List.of(), checkpoint);
       writer.awaitSealed();
       snapshotListener.run();
@@ -242,7 +256,10 @@ final class SourceSession {
                 stream, control, control.getRowEncoding(), context.node().origin().dataDir());
         var follower = new WalFollower(context, writer, reader, control, fences)) {
       follower.followStream(
-          start.withMapping(context.listKeyPatterns(), context.computeMappingFingerprint()));
+          start.withMapping(
+              context.listKeyPatterns(),
+              context.listMarkerPatterns(),
+              context.computeMappingFingerprint()));
     } finally {
       fenceThread.interrupt();
       fences.connection().abort();

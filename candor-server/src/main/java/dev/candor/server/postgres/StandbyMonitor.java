@@ -5,15 +5,14 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Proves that no standby had been promoted when a fence started; nothing on the old primary shows a
  * promotion. Every host of the URL must have answered since then, and each of the {@link
- * ConnectedStandbys} must have acknowledged the fence. The two sets are not matched with each
- * other, since proxies and cascades hide which connection belongs to which host.
+ * ConnectedStandbys} must have acknowledged the fence or be one of those hosts.
  *
  * <p>One thread polls; the other methods are thread-safe.
  */
@@ -21,29 +20,36 @@ final class StandbyMonitor {
   /** Backups replay nothing. Without {@code pg_read_all_stats}, a role sees only the names. */
   private static final String QUERY =
       """
-      SELECT pid, r.application_name, write_lsn - '0/0',
+      SELECT concat(pid, ' ', extract(epoch FROM r.backend_start)), r.application_name,
+        coalesce(host(r.client_addr), CASE WHEN r.client_port = -1 THEN 'a Unix socket' END, ''),
+        coalesce((SELECT min(slot_name::text) FROM pg_replication_slots WHERE active_pid = pid AND NOT temporary), ''),
+        write_lsn - '0/0',
         CASE WHEN pg_is_in_recovery() THEN greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn())
           ELSE pg_current_wal_insert_lsn() END - '0/0'
       FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid)
-      WHERE datid IS NULL AND (r.state IS NULL OR replay_lsn IS NOT NULL)
-        AND r.application_name !~ '^(pg_basebackup|pg_receivewal|barman_.*)$'
+      WHERE datid IS NULL AND (replay_lsn IS NOT NULL
+        OR r.state IS NULL AND r.application_name !~ '^(pg_basebackup|pg_receivewal|barman_.*)$')
       ORDER BY r.backend_start
       """;
 
   /**
    * What outlasts a session.
    *
-   * @param standbyNames see {@link ConnectedStandbys#getExpectedNames}
+   * @param standbys see {@link ConnectedStandbys#getExpected}
    * @param primaryHosts the hosts that last answered as the followed primary or as an earlier one.
    *     They cannot be promoted, so they need not answer
-   * @param namesByHost each host's last name as a standby, to notice when that changes
+   * @param identitiesByHost see {@link ConnectedStandbys#recordHost}
    */
   record Members(
-      List<String> standbyNames, List<String> primaryHosts, Map<String, String> namesByHost) {
+      List<StandbyIdentity> standbys,
+      List<String> primaryHosts,
+      Map<String, StandbyIdentity> identitiesByHost) {
     static final Members NONE = new Members(List.of(), List.of(), Map.of());
 
+    /** Returns the members of a new timeline, or of a checkpoint that has only {@code names}. */
     Members withStandbyNames(List<String> names) {
-      return new Members(names, primaryHosts, namesByHost);
+      return new Members(
+          names.stream().map(StandbyIdentity::fromName).toList(), primaryHosts, Map.of());
     }
   }
 
@@ -51,20 +57,19 @@ final class StandbyMonitor {
   private final PrimaryWatcher.Server primary;
   private final ConnectedStandbys connected;
   private volatile List<String> primaryHosts;
-  private final Map<String, String> namesByHost;
   private volatile @Nullable Finding privilegeError;
 
-  /** {@code stored} has the standby names of the timeline of {@code primary}. */
+  /** {@code stored} has the standbys of the timeline of {@code primary}. */
   StandbyMonitor(SourceContext context, PrimaryWatcher.Server primary, Members stored) {
     this.context = context;
     this.primary = primary;
     primaryHosts = stored.primaryHosts;
-    namesByHost = new ConcurrentHashMap<>(stored.namesByHost);
     connected =
         new ConnectedStandbys(
-            stored.standbyNames.stream()
-                .filter(name -> !isIgnored(context.config(), name))
-                .toList());
+            stored.standbys.stream()
+                .filter(standby -> !isIgnored(context.config(), standby.name()))
+                .toList(),
+            stored.identitiesByHost);
   }
 
   /** Returns why a promotion cannot be ruled out or followed. */
@@ -78,7 +83,7 @@ final class StandbyMonitor {
             Finding.createWarning(
                 "unlisted_standby",
                 "the URL lacks some of the standbys "
-                    + senders.stream().map(ConnectedStandbys.Sender::name).toList()
+                    + senders.stream().map(sender -> sender.identity().name()).toList()
                     + ", so the origin cannot follow their promotion",
                 "-- add their hosts to the URL, or their names to postgres.ignored_standbys if they never replace a running primary"));
   }
@@ -91,9 +96,15 @@ final class StandbyMonitor {
                     querySenders(connection).stream(), context.primaries().streamCascadedSenders())
                 .toList(),
             context.config());
-    connected.recordSenders(senders);
-    context.primaries().getStandbyNamesByHost().forEach(this::recordName);
     privilegeError = findPrivilegeError(connection, senders);
+    connected.recordSenders(senders);
+    Set<String> endpoints = context.primaries().listEndpoints(primary);
+    context
+        .primaries()
+        .getReceiversByHost()
+        .forEach(
+            (host, receiver) ->
+                connected.recordHost(host, client -> receiver.isSeenAs(client, endpoints)));
     primaryHosts = context.primaries().listPrimaryHosts(primary, primaryHosts);
   }
 
@@ -103,33 +114,30 @@ final class StandbyMonitor {
     if (host != null) {
       return "host "
           + host
-          + " does not answer as a standby, so it may have been promoted; if it is gone, remove it from the URL";
+          + " does not answer as a standby of this timeline, so it or its upstream server may have been promoted; if it is gone, remove it from the URL";
     }
-    String name = connected.findMissingName(fence.commitLsn());
+    StandbyIdentity missing =
+        connected.findMissing(
+            fence.commitLsn(), context.primaries().listRecoveringHosts(fence.startNanos()));
     Finding error = privilegeError;
-    if (name == null) {
-      return null;
+    if (error != null) {
+      return error.formatMessage();
     }
-    return error != null
-        ? error.formatMessage()
-        : "a standby named '"
-            + name
-            + "' has stopped replicating, so it may have been promoted; if it is gone, add its name to postgres.ignored_standbys";
+    return missing == null
+        ? null
+        : "the standby "
+            + missing
+            + " has stopped replicating, so it may have been promoted; if it is gone or has moved, add its name to postgres.ignored_standbys";
   }
 
   /** Returns whether the proof of a fence needs a later poll. */
   boolean hasStandbys() {
-    return context.primaries().hasHosts() || !connected.getExpectedNames().isEmpty();
+    return context.primaries().hasHosts() || !connected.getExpected().isEmpty();
   }
 
-  synchronized Members getMembers() {
-    return new Members(connected.getExpectedNames(), primaryHosts, Map.copyOf(namesByHost));
-  }
-
-  private synchronized void recordName(String host, String name) {
-    String oldName = namesByHost.getOrDefault(host, name);
-    if (oldName.equals(name) || connected.renameStandby(oldName, name)) {
-      namesByHost.put(host, name);
+  Members getMembers() {
+    synchronized (connected) {
+      return new Members(connected.getExpected(), primaryHosts, connected.getIdentitiesByHost());
     }
   }
 
@@ -153,12 +161,15 @@ final class StandbyMonitor {
         QUERY,
         row ->
             new ConnectedStandbys.Sender(
-                row.getInt(1), row.getString(2), row.getLong(3), row.getLong(4)));
+                row.getString(1),
+                new StandbyIdentity(row.getString(2), row.getString(3), row.getString(4)),
+                row.getLong(5),
+                row.getLong(6)));
   }
 
   private static List<ConnectedStandbys.Sender> removeIgnored(
       List<ConnectedStandbys.Sender> senders, PostgresConfig config) {
-    return senders.stream().filter(sender -> !isIgnored(config, sender.name())).toList();
+    return senders.stream().filter(sender -> !isIgnored(config, sender.identity().name())).toList();
   }
 
   private static boolean isIgnored(PostgresConfig config, String name) {

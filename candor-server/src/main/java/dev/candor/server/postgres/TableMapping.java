@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.TreeSet;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Relates the mapped tables to the shards, by their settings and the placement rules. */
 public record TableMapping(PostgresConfig postgres, List<RouteConfig> routes) {
@@ -26,14 +27,31 @@ public record TableMapping(PostgresConfig postgres, List<RouteConfig> routes) {
     return listTables(shard).stream().map(table -> table.key().toString()).toList();
   }
 
-  /** Hashes the names, keys and columns of the tables of {@code shard}, in any order. */
+  /** Returns the templates of the tables that {@code shard} does not follow. */
+  List<String> listMarkerPatterns(int shard) {
+    List<String> followed = listKeyPatterns(shard);
+    return postgres.tables().stream()
+        .map(table -> table.key().toString())
+        .filter(pattern -> !followed.contains(pattern))
+        .toList();
+  }
+
+  /**
+   * Hashes all templates, and the names and columns of the tables of {@code shard}, in any order.
+   */
   long computeFingerprint(int shard) {
     return Hashing.komihash5_0()
         .hashCharsToLong(
-            listTables(shard).stream()
-                .map(
-                    table ->
-                        table.key() + "\0" + table.table() + "\0" + new TreeSet<>(table.columns()))
+            Stream.concat(
+                    listTables(shard).stream()
+                        .map(
+                            table ->
+                                table.key()
+                                    + "\0"
+                                    + table.table()
+                                    + "\0"
+                                    + new TreeSet<>(table.columns())),
+                    listMarkerPatterns(shard).stream())
                 .sorted()
                 .collect(Collectors.joining("\0")));
   }

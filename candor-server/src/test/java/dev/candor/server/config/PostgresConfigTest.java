@@ -1,11 +1,22 @@
 package dev.candor.server.config;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class PostgresConfigTest {
+  @Test
+  void tablesMayBeEmptyButNotOmitted() {
+    String settings = "postgres: {shards: ['jdbc:postgresql://127.0.0.1/a']%s}";
+    assertThat(ConfigLoader.parse(settings.formatted(", tables: []")).postgres().tables())
+        .isEmpty();
+    assertThatThrownBy(() -> ConfigLoader.parse(settings.formatted("")))
+        .hasMessageContaining("postgres.tables");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

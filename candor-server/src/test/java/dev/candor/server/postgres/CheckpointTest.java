@@ -12,6 +12,59 @@ import org.junit.jupiter.api.Test;
 
 class CheckpointTest {
   @Test
+  void format3KeepsItsPositionAndStandbys() {
+    WireWriter writer = new WireWriter();
+    writer.writeByte(3);
+    writer.writeString("system");
+    writer.writeVarLong(3);
+    writer.writeVarLong(16_400);
+    writer.writeList(List.of("/items/{id}"), (pattern, output) -> output.writeString(pattern));
+    writer.writeLong(77);
+    writer.writeList(List.<String>of(), (pattern, output) -> output.writeString(pattern));
+    writer.writeList(List.of("standby"), (name, output) -> output.writeString(name));
+    writer.writeList(List.of("first:5432"), (host, output) -> output.writeString(host));
+    writer.writeList(
+        List.of("second:5432"),
+        (host, output) -> {
+          output.writeString(host);
+          output.writeString("standby");
+        });
+    writer.writeBoolean(true);
+    writer.writeLong(1);
+    writer.writeLong(2);
+    writer.writeInt(3);
+
+    assertThat(loadCheckpoint(writer.toByteArray()))
+        .isEqualTo(
+            new Checkpoint(
+                new Checkpoint.Source("system", 3, 16_400),
+                List.of("/items/{id}"),
+                null,
+                77,
+                Map.of(),
+                new StandbyMonitor.Members(
+                    List.of(StandbyIdentity.fromName("standby")), List.of("first:5432"), Map.of()),
+                new WalMessage.Begin(1, 2, 3)));
+  }
+
+  @Test
+  void currentFormatKeepsEveryField() {
+    var standby = new StandbyIdentity("standby", "10.0.0.2", "slot");
+    var checkpoint =
+        new Checkpoint(
+            new Checkpoint.Source("system", 3, 16_400),
+            List.of("/items/{id}"),
+            List.of("/others/{id}"),
+            77,
+            Map.of(),
+            new StandbyMonitor.Members(
+                List.of(standby), List.of("first"), Map.of("second", standby)),
+            new WalMessage.Begin(1, 2, 3));
+
+    assertThat(loadCheckpoint(checkpoint.encode())).isEqualTo(checkpoint);
+  }
+
+  @Test
   void format2KeepsItsTemplatesAndStandbysAndNeedsASnapshot() {
     WireWriter writer = new WireWriter();
     writer.writeByte(2);
@@ -32,19 +85,24 @@ class CheckpointTest {
     writer.writeLong(1);
     writer.writeLong(2);
     writer.writeInt(3);
-    Mutations mutations = new Mutations();
-    mutations.put(StoreKeys.forSourcePosition(), writer);
-    MemoryStore store = new MemoryStore();
-    store.apply(mutations);
 
-    assertThat(Checkpoint.load(store.openSnapshot()))
+    assertThat(loadCheckpoint(writer.toByteArray()))
         .isEqualTo(
             new Checkpoint(
                 new Checkpoint.Source("system", 3, 16_400),
                 List.of("/items/{id}"),
+                null,
                 0,
                 Map.of(),
-                new StandbyMonitor.Members(List.of("standby"), List.of(), Map.of()),
+                StandbyMonitor.Members.NONE.withStandbyNames(List.of("standby")),
                 null));
+  }
+
+  private static Checkpoint loadCheckpoint(byte[] encoded) {
+    Mutations mutations = new Mutations();
+    mutations.put(StoreKeys.forSourcePosition(), encoded);
+    MemoryStore store = new MemoryStore();
+    store.apply(mutations);
+    return Checkpoint.load(store.openSnapshot());
   }
 }

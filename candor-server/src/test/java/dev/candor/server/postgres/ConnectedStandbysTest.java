@@ -4,44 +4,119 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.server.postgres.ConnectedStandbys.Sender;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ConnectedStandbysTest {
-  private final ConnectedStandbys standbys = new ConnectedStandbys(List.of());
+  private static final StandbyIdentity FIRST = new StandbyIdentity("a", "10.0.0.1", "");
+  private static final StandbyIdentity SECOND = new StandbyIdentity("b", "10.0.0.1", "");
+  private static final List<String> HOSTS = List.of("host");
+
+  private final ConnectedStandbys standbys = new ConnectedStandbys(List.of(), Map.of());
 
   @Test
   void reconnectBesideItsDeadConnectionIsOneStandby() {
-    standbys.recordSenders(List.of(new Sender(1, "a", 90, 100), new Sender(2, "a", 100, 100)));
-    standbys.recordSenders(List.of(new Sender(1, "a", 90, 200), new Sender(2, "a", 200, 200)));
+    recordSenders(new Sender("1", FIRST, 90, 100), new Sender("2", FIRST, 100, 100));
+    recordSenders(new Sender("1", FIRST, 90, 200), new Sender("2", FIRST, 200, 200));
 
-    assertThat(standbys.getExpectedNames()).containsExactly("a");
-    assertThat(standbys.findMissingName(150)).isNull();
+    assertThat(standbys.getExpected()).containsExactly(FIRST);
+    assertThat(standbys.findMissing(150, List.of())).isNull();
   }
 
   @Test
   void twoLiveStandbysWithOneNameMustBothAcknowledge() {
-    standbys.recordSenders(List.of(new Sender(1, "a", 100, 100), new Sender(2, "a", 100, 100)));
-    standbys.recordSenders(List.of(new Sender(1, "a", 200, 200), new Sender(2, "a", 100, 200)));
+    recordSenders(new Sender("1", FIRST, 100, 100), new Sender("2", FIRST, 100, 100));
+    recordSenders(new Sender("1", FIRST, 200, 200), new Sender("2", FIRST, 100, 200));
+    standbys.recordHost("host", FIRST::equals);
 
-    assertThat(standbys.findMissingName(50)).isNull();
-    assertThat(standbys.findMissingName(150)).isEqualTo("a");
+    assertThat(standbys.findMissing(50, List.of())).isNull();
+    assertThat(standbys.findMissing(150, List.of())).isEqualTo(FIRST);
+    assertThat(standbys.findMissing(150, HOSTS)).isEqualTo(FIRST);
   }
 
   @Test
-  void renamedStandbyIsForgottenOnceItsOldConnectionHasEnded() {
-    standbys.recordSenders(List.of(new Sender(1, "a", 90, 100), new Sender(2, "b", 100, 100)));
-    assertThat(standbys.renameStandby("a", "b")).isFalse();
-    standbys.recordSenders(List.of(new Sender(2, "b", 200, 200)));
+  void renamedHostIsOneStandbyBesideItsDeadConnection() {
+    recordSenders(new Sender("1", FIRST, 90, 90));
+    standbys.recordHost("host", FIRST::equals);
+    recordSenders(new Sender("1", FIRST, 90, 100), new Sender("2", SECOND, 100, 100));
+    standbys.recordHost("host", SECOND::equals);
+    recordSenders(new Sender("1", FIRST, 90, 200), new Sender("2", SECOND, 200, 200));
 
-    assertThat(standbys.renameStandby("a", "b")).isTrue();
-    assertThat(standbys.getExpectedNames()).containsExactly("b");
+    assertThat(standbys.getExpected()).containsExactly(SECOND);
   }
 
   @Test
-  void newStandbyDoesNotReplaceADepartedOne() {
-    standbys.recordSenders(List.of(new Sender(1, "a", 100, 100)));
-    standbys.recordSenders(List.of(new Sender(2, "b", 200, 200)));
+  void hostThatLeadsToAnotherStandbyDoesNotRetireTheFirst() {
+    recordSenders(new Sender("1", FIRST, 100, 100), new Sender("2", SECOND, 100, 100));
+    standbys.recordHost("host", FIRST::equals);
+    recordSenders(new Sender("1", FIRST, 200, 200), new Sender("2", SECOND, 200, 200));
+    recordSenders(new Sender("2", SECOND, 300, 300));
+    standbys.recordHost("host", SECOND::equals);
 
-    assertThat(standbys.findMissingName(150)).isEqualTo("a");
+    assertThat(standbys.findMissing(250, HOSTS)).isEqualTo(FIRST);
+  }
+
+  @Test
+  void departedStandbyIsMissingUnlessItsHostAnswers() {
+    recordSenders(new Sender("1", FIRST, 100, 100));
+    standbys.recordHost("host", FIRST::equals);
+    recordSenders();
+
+    assertThat(standbys.findMissing(150, HOSTS)).isNull();
+    assertThat(standbys.findMissing(150, List.of("other"))).isEqualTo(FIRST);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "10.0.0.1, '', b, 10.0.0.1, '', false",
+    "10.0.0.1, '', a, 10.0.0.2, '', false",
+    "10.0.0.1, x, a, 10.0.0.1, y, false",
+    "10.0.0.1, x, a, 10.0.0.2, '', false",
+    "10.0.0.1, x, a, 10.0.0.2, x, true",
+    "10.0.0.1, '', a, 10.0.0.1, x, true",
+    "'', '', a, 10.0.0.1, x, true"
+  })
+  void newConnectionReplacesADepartedOneOnlyWithItsSlotOrAddress(
+      String oldAddress, String oldSlot, String name, String address, String slot, boolean isSame) {
+    var departed = new StandbyIdentity("a", oldAddress, oldSlot);
+    recordSenders(new Sender("1", departed, 100, 100));
+    recordSenders(new Sender("2", new StandbyIdentity(name, address, slot), 200, 200));
+
+    assertThat(standbys.findMissing(150, List.of())).isEqualTo(isSame ? null : departed);
+  }
+
+  @Test
+  void temporaryLossOfThePrivilegeAddsNoStandby() {
+    recordSenders(new Sender("1", FIRST, 100, 100));
+    recordSenders(new Sender("2", StandbyIdentity.fromName("a"), 0, 200));
+
+    assertThat(standbys.getExpected()).containsExactly(FIRST);
+  }
+
+  /** The receiver is at 10.0.0.1:5433, and the primary at db:5432. */
+  @ParameterizedTest
+  @CsvSource({
+    "db, 5432, 10.0.0.1, true",
+    "db, 5432, 10.0.0.2, false",
+    "alias, 5433, 10.0.0.1, true",
+    "unlisted, 5433, 10.0.0.2, false",
+    "10.0.0.1, 5432, 10.0.0.1, false",
+    "127.0.0.1, 5432, 10.0.0.1, false"
+  })
+  void receiverIsMatchedOnlyIfItCannotCascadeFromTheClient(
+      String senderHost, int senderPort, String clientAddress, boolean isMatched) {
+    assertThat(
+            new WalReceiver(FIRST, 5433, senderHost, senderPort)
+                .isSeenAs(
+                    new StandbyIdentity("a", clientAddress, ""),
+                    Set.of("db:5432", "127.0.0.1:5432")))
+        .isEqualTo(isMatched);
+  }
+
+  private void recordSenders(Sender... senders) {
+    standbys.recordSenders(List.of(senders));
   }
 }

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MappingAgreementTest {
   private static final String PRICES = "{table: prices, key: '/prices/{id}'}";
@@ -33,6 +32,7 @@ class MappingAgreementTest {
         new Checkpoint(
                 new Checkpoint.Source("system", 1, 1),
                 List.of("/prices/{id}", "/users/{id}"),
+                List.of(),
                 createReport(PRICES + ", " + USERS).fingerprint(),
                 Map.of(),
                 new StandbyMonitor.Members(List.of(), List.of(), Map.of()),
@@ -86,26 +86,63 @@ class MappingAgreementTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the tables that a shard follows are compared with its keys",
-      withExceptions = AssertionError.class)
   void tableOfAnotherShardConflictsWithAnHttpKey() {
+    MemoryStore httpStore = createHttpStore();
+
+    assertThat(
+            new MappingAgreement(parseOtherShardConfig(1)).findConflict(httpStore.openSnapshot()))
+        .contains("from an HTTP write");
+  }
+
+  @Test
+  void earlierReleasesStoreWithSuchAKeyOpensUntilItsShardFollowsTheTable() {
+    MemoryStore httpStore = createHttpStore();
+    Mutations mutations = new Mutations();
+    mutations.put(
+        StoreKeys.forSourcePosition(),
+        new Checkpoint(
+                new Checkpoint.Source("system", 1, 1),
+                List.of(),
+                null,
+                1,
+                Map.of(),
+                StandbyMonitor.Members.NONE,
+                null)
+            .encode());
+    httpStore.apply(mutations);
+
+    assertThat(
+            new MappingAgreement(parseOtherShardConfig(1)).findConflict(httpStore.openSnapshot()))
+        .isNull();
+    assertThat(
+            new MappingAgreement(parseOtherShardConfig(0)).findConflict(httpStore.openSnapshot()))
+        .contains("from an HTTP write");
+  }
+
+  @Test
+  void tableOfAnotherShardChangesTheFingerprint() {
+    assertThat(
+            new TableMapping(parseOtherShardConfig(1).postgres(), List.of()).computeFingerprint(0))
+        .isNotEqualTo(createReport("").fingerprint());
+  }
+
+  private static MemoryStore createHttpStore() {
     MemoryStore httpStore = new MemoryStore();
     Mutations mutations = new Mutations();
     mutations.put("v/prices/1".getBytes(StandardCharsets.UTF_8), new byte[] {1, 1, 0, 0});
     httpStore.apply(mutations);
-    String settings =
+    return httpStore;
+  }
+
+  private static NodeConfig parseOtherShardConfig(int tableShard) {
+    return ConfigLoader.parse(
         """
         shards: [['127.0.0.1:7100'], ['127.0.0.1:7110']]
         postgres:
           shards: ['jdbc:postgresql://127.0.0.1/a', 'jdbc:postgresql://127.0.0.1/b']
-          tables: [{table: prices, key: '/prices/{id}', shards: [1]}]
-        """;
-
-    assertThat(
-            new MappingAgreement(ConfigLoader.parse(settings))
-                .findConflict(httpStore.openSnapshot()))
-        .contains("from an HTTP write");
+          tables: [{table: prices, key: '/prices/{id}', shards: [%d]}]
+        """
+            .formatted(tableShard));
   }
 
   private static OriginMessage.MappingReport createReport(String tables) {

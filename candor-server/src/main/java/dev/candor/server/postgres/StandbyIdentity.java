@@ -1,0 +1,44 @@
+package dev.candor.server.postgres;
+
+import dev.candor.core.wire.WireReader;
+import dev.candor.core.wire.WireWriter;
+
+/**
+ * All that a server knows of a standby across its connections.
+ *
+ * @param name its {@code application_name}
+ * @param address its client address; empty if the role may not see it, or in an earlier checkpoint
+ * @param slotName its permanent replication slot, or empty
+ */
+record StandbyIdentity(String name, String address, String slotName) {
+  static StandbyIdentity fromName(String name) {
+    return new StandbyIdentity(name, "", "");
+  }
+
+  static StandbyIdentity decode(WireReader reader) {
+    return new StandbyIdentity(reader.readString(), reader.readString(), reader.readString());
+  }
+
+  void encode(WireWriter writer) {
+    writer.writeString(name);
+    writer.writeString(address);
+    writer.writeString(slotName);
+  }
+
+  /** Returns whether a connection as {@code later} is a reconnect: by slot, or else by address. */
+  boolean isContinuedBy(StandbyIdentity later) {
+    return name.equals(later.name)
+        && (slotName.isEmpty() || later.slotName.isEmpty()
+            ? address.isEmpty() || address.equals(later.address)
+            : slotName.equals(later.slotName));
+  }
+
+  @Override
+  public String toString() {
+    return "'"
+        + name
+        + "'"
+        + (address.isEmpty() ? "" : " at " + address)
+        + (slotName.isEmpty() ? "" : " with the slot " + slotName);
+  }
+}
