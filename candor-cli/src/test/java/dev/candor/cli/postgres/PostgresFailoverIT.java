@@ -307,6 +307,57 @@ class PostgresFailoverIT {
     }
   }
 
+  @Test
+  void formerPrimaryIsNotFollowedWhileItsSuccessorIsInRecovery() throws Exception {
+    try (var primary = new PostgresServer();
+        var standby = primary.createStandby()) {
+      Path config = prepareDatabase(primary);
+      listStandby(config, standby);
+      try (var cluster = PostgresCluster.start(config, 1, 1)) {
+        promoteAndUpdate(standby);
+        cluster.assertFresh(KEY, PostgresCluster.formatItem(1, "new"));
+        disconnectStandby(standby);
+        Files.createFile(standby.getDataDirectory().resolve("standby.signal"));
+        standby.killServer();
+        standby.startServer();
+        for (int count = 0; count < 8; count++) {
+          cluster.assertRefusedAfterLease(KEY);
+        }
+        awaitProblem(cluster, "primary on timeline 2, which the standby");
+        new TestDatabase(standby, "shard0").execute("SELECT pg_promote()");
+        cluster.assertFresh(KEY, PostgresCluster.formatItem(1, "new"));
+      }
+    }
+  }
+
+  @Test
+  void promotedStandbyIsNotExpectedBecauseOfItsDeadUpstream() throws Exception {
+    try (var primary = new PostgresServer()) {
+      Path config = prepareDatabase(primary);
+      try (var upstream = primary.createStandby();
+          var cascaded = upstream.createStandby()) {
+        listStandby(config, upstream);
+        listStandby(config, cascaded);
+        try (var cluster = PostgresCluster.start(config, 1, 1)) {
+          cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "old"));
+          upstream.killServer();
+          primary.killServer();
+          promoteAndUpdate(cascaded);
+          await()
+              .atMost(PostgresCluster.TIMEOUT)
+              .until(
+                  () ->
+                      new TestDatabase(cascaded, "shard0")
+                              .queryText(
+                                  "SELECT pid FROM pg_stat_activity WHERE query ^@ '/* fence'")
+                          != null);
+          upstream.startServer();
+          cluster.assertFresh(KEY, PostgresCluster.formatItem(1, "new"));
+        }
+      }
+    }
+  }
+
   /** An origin that cannot log in sees the same as one that is cut off from the standby. */
   @Test
   void listedStandbyThatDoesNotAnswerStopsTheFences() throws Exception {

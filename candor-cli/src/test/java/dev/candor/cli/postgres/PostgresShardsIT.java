@@ -19,7 +19,6 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How one shard's DDL, misplaced rows and faults affect another shard. */
 class PostgresShardsIT {
@@ -132,15 +131,56 @@ class PostgresShardsIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An invalid dependency waits out the lease of a silent shard",
-      withExceptions = AssertionError.class)
   void malformedDependencyBesideASilentShardRefusesNoRead() throws Exception {
     try (var _ = pauseFirstShard()) {
       databases.getLast().execute("SELECT pg_logical_emit_message(true, 'candor.after', 'None')");
-      // The second commit falls into the wait for the first, so the two waits add up.
+      // The second commit falls into the wait for the first, and the two waits must not add up.
       Thread.sleep(Duration.ofMillis(500));
       assertThat(commitWithDependency("None")).containsOnly(200);
+    }
+  }
+
+  /** The stream dates such a commit like the previous fence, which a long interval makes early. */
+  @Test
+  void commitWithAReplicationOriginFollowsAnEarlierCommitOfAnotherShard(@TempDir Path directory)
+      throws Exception {
+    List<TestDatabase> sources =
+        List.of(server.createDatabase("imported"), server.createDatabase("plain"));
+    for (int shard = 0; shard < sources.size(); shard++) {
+      sources
+          .get(shard)
+          .execute(PostgresCluster.ITEM_SCHEMA + "INSERT INTO items VALUES (" + shard + ", 'old')");
+    }
+    Path config =
+        PostgresCluster.writeConfig(
+            directory,
+            sources,
+            "postgres",
+            "  fence_interval: 500ms\n" + PostgresCluster.ITEM_SETTINGS);
+    try (PostgresCluster other = PostgresCluster.start(config, 2, 1);
+        Connection imported = sources.getFirst().openConnection();
+        Connection plain = sources.getLast().openConnection()) {
+      TestDatabase.execute(imported, "SELECT pg_replication_origin_create('importer')");
+      TestDatabase.execute(imported, "SELECT pg_replication_origin_session_setup('importer')");
+      TestDatabase.execute(imported, "UPDATE items SET value = 'imported'");
+      other.awaitBody("/items/0", PostgresCluster.formatItem(0, "imported"));
+      // Fences start at multiples of their interval. This commit closes the last one's instant.
+      Thread.sleep(560 - System.currentTimeMillis() % 500);
+      TestDatabase.execute(plain, "UPDATE items SET value = 'closing'");
+      other.awaitBody("/items/1", PostgresCluster.formatItem(1, "closing"));
+      other.nodes().getControl().pauseNode("origin-1");
+      TestDatabase.execute(plain, "UPDATE items SET value = 'cause'");
+      TestDatabase.execute(imported, "UPDATE items SET value = 'effect'");
+      other.awaitBody("/items/0", PostgresCluster.formatItem(0, "effect"));
+      var snapshot =
+          CompletableFuture.supplyAsync(
+              () -> other.readKey("/_candor/snapshot?key=/items/0&key=/items/1"));
+      Thread.sleep(Duration.ofMillis(100));
+      other.nodes().getControl().resumeNode("origin-1");
+      assertThat(snapshot.join())
+          .satisfiesAnyOf(
+              response -> assertThat(response.statusCode()).isEqualTo(503),
+              response -> assertThat(response.body()).contains("cause"));
     }
   }
 

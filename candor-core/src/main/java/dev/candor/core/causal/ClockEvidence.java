@@ -3,7 +3,9 @@ package dev.candor.core.causal;
 import dev.candor.core.delta.ClockOffset;
 import dev.candor.core.delta.CommitTimes;
 import dev.candor.core.lease.Stamps;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 
 /**
  * What an edge knows of one database's clock (journal/bugs/clock-offset-inverts-commit-order.md).
@@ -11,6 +13,12 @@ import java.util.concurrent.TimeUnit;
 final class ClockEvidence {
   /** Synchronized origins differ by this much, so a smaller offset proves nothing of a database. */
   private static final long WALL_CLOCK_ERROR_MICROS = 2_000;
+
+  /** The result of {@link #findSkewInstants} if instants prove nothing. */
+  static final long UNBOUNDED_SKEW = Long.MAX_VALUE;
+
+  /** A snapshot waits for the slower clock, and with a larger margin stamps are as fast. */
+  private static final long MAX_SKEW_INSTANTS = 2;
 
   /** Outlasts the read that found the contradiction. */
   private static final long CONTRADICTION_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -39,19 +47,44 @@ final class ClockEvidence {
   }
 
   /**
-   * Returns whether there is evidence that this clock is ahead of {@code other}, or recently was. A
-   * clock that has stepped is ahead of itself.
+   * Returns by how many instants this clock and {@code other} may differ or recently did: 0 without
+   * evidence of a difference. The measured offset counts in both directions, since it may be the
+   * error of an origin's clock.
    */
-  boolean isAheadOf(ClockEvidence other, long nowNanos) {
+  long findSkewInstants(ClockEvidence other, long nowNanos) {
     if (instant == 0 || other.instant == 0) {
-      return false;
+      return 0;
+    } else if (isUnreliableBeside(other, nowNanos) || other.isUnreliableBeside(this, nowNanos)) {
+      return UNBOUNDED_SKEW;
+    } else if (!isMeasuredAheadOf(other, nowNanos) && !other.isMeasuredAheadOf(this, nowNanos)) {
+      return 0;
     }
+    LongSummaryStatistics bounds =
+        LongStream.of(
+                offset.minMicros(),
+                offset.maxMicros(),
+                other.offset.minMicros(),
+                other.offset.maxMicros())
+            .summaryStatistics();
+    long skewInstants =
+        Math.ceilDiv(
+            bounds.getMax() - bounds.getMin() + WALL_CLOCK_ERROR_MICROS,
+            CommitTimes.INSTANT_MICROS);
+    return skewInstants <= MAX_SKEW_INSTANTS ? skewInstants : UNBOUNDED_SKEW;
+  }
+
+  /** Returns whether this clock has stepped, or stamps or dependencies contradict its instants. */
+  private boolean isUnreliableBeside(ClockEvidence other, long nowNanos) {
+    return offset.getExcessMicros(offset) > WALL_CLOCK_ERROR_MICROS
+        || other.getMaxLeadMicros(this, nowNanos) < 0
+        || nowNanos - Math.min(contradictedNanos, other.contradictedNanos) < CONTRADICTION_NANOS;
+  }
+
+  private boolean isMeasuredAheadOf(ClockEvidence other, long nowNanos) {
     long reportedLeadMicros = offset.getExcessMicros(other.offset);
     // A reported lead that the stamps exclude is an error of an origin's wall clock.
-    return other.getMaxLeadMicros(this, nowNanos) < 0
-        || (reportedLeadMicros > WALL_CLOCK_ERROR_MICROS
-            && (equals(other) || reportedLeadMicros <= getMaxLeadMicros(other, nowNanos)))
-        || nowNanos - Math.min(contradictedNanos, other.contradictedNanos) < CONTRADICTION_NANOS;
+    return reportedLeadMicros > WALL_CLOCK_ERROR_MICROS
+        && reportedLeadMicros <= getMaxLeadMicros(other, nowNanos);
   }
 
   /** Returns an upper bound of this clock minus {@code other} that depends on no wall clock. */

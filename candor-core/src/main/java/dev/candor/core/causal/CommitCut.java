@@ -30,6 +30,8 @@ public final class CommitCut {
   public enum Status {
     WAITING,
     FOUND,
+    /** Found, but the clocks differ a little, so the versions need {@link #findProofTick}. */
+    SKEWED,
     /** The clocks disagree, so instants cannot order the snapshot. */
     UNORDERED
   }
@@ -72,12 +74,45 @@ public final class CommitCut {
         return false;
       }
     }
-    return !hasClockSkew(state, shards, nowNanos);
+    return findSkewInstants(state, shards, nowNanos) == 0;
+  }
+
+  /**
+   * Returns a tick of {@code shard} that has every commit that returned before one of the other
+   * shards' {@code versions} was sent, by stamps or by instants plus the clocks' difference.
+   *
+   * @return {@link Long#MAX_VALUE} until either proves one
+   */
+  public static long findProofTick(
+      CausalState state, int shard, List<Version> versions, long nowNanos) {
+    long stampedTick = state.findCommitOrderTick(shard, versions);
+    CommitTimeline timeline = state.getStream(shard).timeline;
+    if (timeline == null) {
+      return stampedTick;
+    }
+    long instant = 0;
+    for (Version version : versions) {
+      CommitTimeline other = state.getStream(version.shard()).timeline;
+      if (other != null && version.shard() != shard) {
+        long skewInstants = timeline.clock.findSkewInstants(other.clock, nowNanos);
+        long versionInstant = other.findInstant(version.tick());
+        if (skewInstants == ClockEvidence.UNBOUNDED_SKEW
+            || !other.isClosed(versionInstant)
+            || state.getStream(version.shard()).getReceivedTick() < version.tick()) {
+          return stampedTick;
+        }
+        instant = Math.max(instant, versionInstant + skewInstants);
+      }
+    }
+    return timeline.isClosed(instant)
+        ? Math.min(stampedTick, timeline.findTick(instant, 0))
+        : stampedTick;
   }
 
   /** Continues the search with what the streams have received. */
   public Status advanceSearch(long nowNanos) {
-    if (hasClockSkew(state, shards, nowNanos)) {
+    long skewInstants = findSkewInstants(state, shards, nowNanos);
+    if (skewInstants == ClockEvidence.UNBOUNDED_SKEW) {
       return Status.UNORDERED;
     }
     while (true) {
@@ -99,7 +134,7 @@ public final class CommitCut {
       }
       status = closeDependencies(nowNanos);
       if (status != Status.FOUND || !raiseInstant()) {
-        return status;
+        return status == Status.FOUND && skewInstants > 0 ? Status.SKEWED : status;
       }
     }
   }
@@ -109,16 +144,16 @@ public final class CommitCut {
     return ticks[shard];
   }
 
-  private static boolean hasClockSkew(CausalState state, int[] shards, long nowNanos) {
-    for (int shard : shards) {
-      ClockEvidence clock = getTimeline(state, shard).clock;
-      for (int other : shards) {
-        if (clock.isAheadOf(getTimeline(state, other).clock, nowNanos)) {
-          return true;
-        }
+  private static long findSkewInstants(CausalState state, int[] shards, long nowNanos) {
+    long skewInstants = 0;
+    for (int index = 0; index < shards.length; index++) {
+      ClockEvidence clock = getTimeline(state, shards[index]).clock;
+      for (int otherIndex = 0; otherIndex <= index; otherIndex++) {
+        ClockEvidence other = getTimeline(state, shards[otherIndex]).clock;
+        skewInstants = Math.max(skewInstants, clock.findSkewInstants(other, nowNanos));
       }
     }
-    return false;
+    return skewInstants;
   }
 
   private Status alignInstants() {

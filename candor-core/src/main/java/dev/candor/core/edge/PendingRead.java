@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>Once the streams cover {@code Candor-After}, each key gets its required tick. A snapshot
  *       raises those ticks to the applied vector, which is causally closed, and if its shards
  *       follow databases, further to a {@link CommitCut}. If their clocks disagree, each version
- *       must instead stay current until a stamp after the receipt of the others.
+ *       must also stay current through {@link CommitCut#findProofTick}.
  *   <li>Each key needs a version that was current at its tick, or, in a plain read, after it.
  *   <li>The answer leaves when each version is applied, and the stamp of the last tick at which it
  *       was current is fresh. If that stamp is too old, the read starts again.
@@ -192,13 +192,15 @@ final class PendingRead {
     return advance(nowNanos);
   }
 
-  /** Answers once stamps prove the order, and starts again if a key changes before that. */
+  /**
+   * Answers once stamps or instants prove the order, and starts again if a key changes before that.
+   */
   private @Nullable ReadResult proveCommitOrder(long nowNanos) {
     List<Version> versions = new VersionVector(listVersions()).versions();
     boolean isProven = true;
     for (Input input : inputs) {
       long throughTick = context.store.getCurrentThrough(getEntry(input));
-      if (throughTick < state.findCommitOrderTick(input.shard, versions)) {
+      if (throughTick < CommitCut.findProofTick(state, input.shard, versions, nowNanos)) {
         if (throughTick < input.stream.getReceivedTick()) {
           return restartRead(nowNanos);
         }
@@ -273,11 +275,12 @@ final class PendingRead {
       if (status == CommitCut.Status.WAITING) {
         return false;
       }
-      isUnordered = status == CommitCut.Status.UNORDERED;
+      isUnordered = status != CommitCut.Status.FOUND;
+      cut = status == CommitCut.Status.UNORDERED ? null : cut;
     }
     for (Input input : inputs) {
       input.requiredTick =
-          cut == null || isUnordered ? state.getAppliedTick(input.shard) : cut.getTick(input.shard);
+          cut == null ? state.getAppliedTick(input.shard) : cut.getTick(input.shard);
       input.entry = null;
     }
     phase = Phase.COLLECT;

@@ -3,6 +3,7 @@ package dev.candor.server.postgres;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,8 +19,12 @@ import org.jspecify.annotations.Nullable;
  * the older one awaits {@code wal_sender_timeout}.
  */
 final class ConnectedStandbys {
+  /** {@code startMicros} is on the clock of its server, or 0 if the role may not see it. */
+  record ConnectionId(int pid, long startMicros) {}
+
   /** A row of {@code pg_stat_replication}. {@code writeLsn} is 0 if the role may not see it. */
-  record Sender(String connectionId, StandbyIdentity identity, long writeLsn, long primaryLsn) {}
+  record Sender(
+      ConnectionId connectionId, StandbyIdentity identity, long writeLsn, long primaryLsn) {}
 
   private final List<StandbyIdentity> expected;
   private final Map<String, StandbyIdentity> identitiesByHost;
@@ -38,19 +43,25 @@ final class ConnectedStandbys {
     identitiesByHost = new HashMap<>(storedByHost);
   }
 
-  /** {@code current} has the oldest first. */
   synchronized void recordSenders(List<Sender> current) {
-    Map<String, Sender> previousById = new HashMap<>();
+    Map<ConnectionId, Sender> previousById = new HashMap<>();
     senders.forEach(sender -> previousById.put(sender.connectionId, sender));
+    long primaryLsn = current.stream().mapToLong(Sender::primaryLsn).max().orElse(0);
     senders =
         current.stream()
             .map(
                 sender -> {
                   // A sender releases its slot before its row disappears.
-                  Sender first = previousById.getOrDefault(sender.connectionId, sender);
-                  return new Sender(
-                      first.connectionId, first.identity, sender.writeLsn, first.primaryLsn);
+                  Sender first = previousById.get(sender.connectionId);
+                  return first == null
+                      ? new Sender(
+                          sender.connectionId, sender.identity, sender.writeLsn, primaryLsn)
+                      : new Sender(
+                          first.connectionId, first.identity, sender.writeLsn, first.primaryLsn);
                 })
+            .sorted(
+                Comparator.comparingLong(Sender::primaryLsn)
+                    .thenComparingLong(sender -> sender.connectionId.startMicros))
             .toList();
     for (int index = 0; index < senders.size(); index++) {
       Sender sender = senders.get(index);

@@ -56,6 +56,16 @@ final class DatabaseClock {
     return latestCommitMicros / CommitTimes.INSTANT_MICROS;
   }
 
+  /** Reports a commit with an arbitrary timestamp like a clock step, so edges ignore instants. */
+  synchronized void recordUndatedCommit() {
+    if (lastSample != null) {
+      addBounds(
+          new ClockOffset(
+              lastSample.maxMicros() + CommitTimes.INSTANT_MICROS,
+              lastSample.minMicros() - CommitTimes.INSTANT_MICROS));
+    }
+  }
+
   /** Records a reading of the database's clock from after the local {@code sentMicros}. */
   synchronized void recordSample(long sentMicros, long databaseMicros) {
     var sample = new ClockOffset(databaseMicros - readLocalMicros(), databaseMicros - sentMicros);

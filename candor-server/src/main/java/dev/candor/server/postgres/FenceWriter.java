@@ -94,7 +94,7 @@ record FenceWriter(
         throw warning;
       }
     }
-    commits.finishFence((int) row.getLong(3), row.getBoolean(4) ? row.getLong(2) : Long.MAX_VALUE);
+    commits.finishFence((int) row.getLong(3), row.getLong(2), row.getBoolean(4));
     return row.getLong(1);
   }
 

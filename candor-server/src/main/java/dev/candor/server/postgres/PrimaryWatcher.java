@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -128,7 +129,16 @@ final class PrimaryWatcher implements AutoCloseable {
     timelines.keySet().removeIf(host -> !reachabilityByHost.getOrDefault(host, false));
     long bestTimeline = timelines.values().stream().reduce(STANDBY, Math::max);
     long requiredTimeline = Math.max(storedTimeline, highestTimeline.get());
-    // If every host answers, a lower timeline means that the database was restored.
+    for (String host : timelines.keySet()) {
+      long recoveryTimeline =
+          Objects.requireNonNull(lastAnswersByHost.get(host)).server.recoveryTimeline;
+      if (recoveryTimeline > bestTimeline) {
+        throw new SourceException(
+            "no reachable host is a primary on timeline %d, which the standby %s follows; after a restore of the primary, rebuild that standby or remove it from the URL"
+                .formatted(recoveryTimeline, host));
+      }
+    }
+    // If every host answers, and none from that timeline, the database was restored.
     if (bestTimeline < requiredTimeline && timelines.size() < hosts.size()) {
       throw new SourceException(
           "no reachable host is a primary on timeline " + requiredTimeline + " or later");
@@ -196,8 +206,11 @@ final class PrimaryWatcher implements AutoCloseable {
     return hostsByStartTime.values();
   }
 
-  /** Returns the connections of the standbys that replicate from a listed standby. */
-  Stream<ConnectedStandbys.Sender> streamCascadedSenders() {
+  /**
+   * Returns the connections of the standbys that replicate from a listed standby of {@code
+   * primary}, by the answers since {@code nanos}.
+   */
+  Stream<ConnectedStandbys.Sender> streamCascadedSenders(Server primary, long nanos) {
     // Two hosts can lead to one server.
     Map<String, Answer> answersByStartTime = new TreeMap<>();
     lastAnswersByHost
@@ -208,7 +221,11 @@ final class PrimaryWatcher implements AutoCloseable {
                     answer.server.startTime,
                     answer,
                     BinaryOperator.maxBy(Comparator.comparingLong(Answer::sentNanos))));
-    return answersByStartTime.values().stream().flatMap(answer -> answer.cascadedSenders.stream());
+    return answersByStartTime.values().stream()
+        .filter(
+            answer ->
+                answer.sentNanos >= nanos && answer.server.recoveryTimeline == primary.timeline)
+        .flatMap(answer -> answer.cascadedSenders.stream());
   }
 
   /** Returns a host that may have replaced {@code primary} before {@code nanos}, or null. */

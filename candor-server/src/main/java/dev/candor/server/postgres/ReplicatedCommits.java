@@ -1,11 +1,18 @@
 package dev.candor.server.postgres;
 
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
 /**
  * Tracks which commits the synchronous standbys have: those up to the last fence whose COMMIT has
  * returned. Visibility proves nothing, since a client can cancel or skip its wait. Thread-safe.
  */
 final class ReplicatedCommits implements AutoCloseable {
+  private static final int MAX_FENCE_COUNT = 1_024;
+
   private final Runnable fenceRequest;
+  private final NavigableMap<Long, Long> finishNanosByFenceLsn = new TreeMap<>();
   private long replicatedLsn;
   private int fenceXid;
   private boolean isFenceRunning = true;
@@ -21,11 +28,21 @@ final class ReplicatedCommits implements AutoCloseable {
   }
 
   /** Records that the fence {@code xid} and every commit before {@code lsn} are replicated. */
-  synchronized void finishFence(int xid, long lsn) {
+  synchronized void finishFence(int xid, long lsn, boolean hasSynchronousStandbys) {
+    finishNanosByFenceLsn.put(lsn, System.nanoTime());
+    if (finishNanosByFenceLsn.size() > MAX_FENCE_COUNT) {
+      finishNanosByFenceLsn.pollFirstEntry();
+    }
     fenceXid = xid;
-    replicatedLsn = lsn;
+    replicatedLsn = hasSynchronousStandbys ? lsn : Long.MAX_VALUE;
     isFenceRunning = false;
     notifyAll();
+  }
+
+  /** Returns a {@link System#nanoTime} by which the streamed {@code commitLsn} had been written. */
+  synchronized long findCommittedNanos(long commitLsn) {
+    Map.Entry<Long, Long> laterFence = finishNanosByFenceLsn.higherEntry(commitLsn);
+    return laterFence == null ? System.nanoTime() : laterFence.getValue();
   }
 
   synchronized void awaitReplication(WalMessage.Begin transaction) throws InterruptedException {

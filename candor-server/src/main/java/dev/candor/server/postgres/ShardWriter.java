@@ -199,11 +199,16 @@ final class ShardWriter {
   }
 
   /**
-   * Returns a tick at or above every version that {@code shards} have issued. A shard that does not
-   * answer is left out after {@link FenceAuthority#LEASE_EXPIRY_WAIT}, when freshness alone hides
-   * what its versions replaced.
+   * Advances this shard's clock to every version that {@code shards} have issued.
+   *
+   * @param deadlineNanos a {@link System#nanoTime} from which freshness alone hides what those
+   *     versions replaced
+   * @return false if a shard has not answered by then
    */
-  long synchronizeClock(List<Integer> shards) throws InterruptedException {
+  boolean synchronizeClock(List<Integer> shards, long deadlineNanos) throws InterruptedException {
+    if (deadlineNanos - System.nanoTime() <= 0) {
+      return false;
+    }
     CountDownLatch reports = new CountDownLatch(shards.size());
     for (int shard : shards) {
       // The refusal of an unreachable tick proves that the clock has followed a new report.
@@ -223,7 +228,10 @@ final class ShardWriter {
                           },
                           nowNanos));
     }
-    var _ = reports.await(FenceAuthority.LEASE_EXPIRY_WAIT.toNanos(), TimeUnit.NANOSECONDS);
+    return reports.await(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+  }
+
+  long readNextTick() throws InterruptedException {
     CompletableFuture<Long> tick = new CompletableFuture<>();
     leader.meshQueue().accept(nowNanos -> tick.complete(leader.node().getNextTick(nowNanos)));
     return awaitResult(tick);

@@ -28,8 +28,8 @@ record StandbyIdentity(String name, String address, String slotName) {
   /** Returns whether a connection as {@code later} is a reconnect: by slot, or else by address. */
   boolean isContinuedBy(StandbyIdentity later) {
     return name.equals(later.name)
-        && (slotName.isEmpty() || later.slotName.isEmpty()
-            ? address.isEmpty() || address.equals(later.address)
+        && ((slotName.isEmpty() || later.slotName.isEmpty())
+            ? (address.isEmpty() || address.equals(later.address))
             : slotName.equals(later.slotName));
   }
 

@@ -20,7 +20,7 @@ final class StandbyMonitor {
   /** Backups replay nothing. Without {@code pg_read_all_stats}, a role sees only the names. */
   private static final String QUERY =
       """
-      SELECT concat(pid, ' ', extract(epoch FROM r.backend_start)), r.application_name,
+      SELECT pid, (extract(epoch FROM r.backend_start) * 1000000)::int8, r.application_name,
         coalesce(host(r.client_addr), CASE WHEN r.client_port = -1 THEN 'a Unix socket' END, ''),
         coalesce((SELECT min(slot_name::text) FROM pg_replication_slots WHERE active_pid = pid AND NOT temporary), ''),
         write_lsn - '0/0',
@@ -29,7 +29,6 @@ final class StandbyMonitor {
       FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid)
       WHERE datid IS NULL AND (replay_lsn IS NOT NULL
         OR r.state IS NULL AND r.application_name !~ '^(pg_basebackup|pg_receivewal|barman_.*)$')
-      ORDER BY r.backend_start
       """;
 
   /**
@@ -56,6 +55,7 @@ final class StandbyMonitor {
   private final SourceContext context;
   private final PrimaryWatcher.Server primary;
   private final ConnectedStandbys connected;
+  private final long startNanos;
   private volatile List<String> primaryHosts;
   private volatile @Nullable Finding privilegeError;
 
@@ -63,6 +63,7 @@ final class StandbyMonitor {
   StandbyMonitor(SourceContext context, PrimaryWatcher.Server primary, Members stored) {
     this.context = context;
     this.primary = primary;
+    startNanos = context.clock().getAsLong();
     primaryHosts = stored.primaryHosts;
     connected =
         new ConnectedStandbys(
@@ -93,7 +94,8 @@ final class StandbyMonitor {
     List<ConnectedStandbys.Sender> senders =
         removeIgnored(
             Stream.concat(
-                    querySenders(connection).stream(), context.primaries().streamCascadedSenders())
+                    querySenders(connection).stream(),
+                    context.primaries().streamCascadedSenders(primary, startNanos))
                 .toList(),
             context.config());
     privilegeError = findPrivilegeError(connection, senders);
@@ -161,10 +163,10 @@ final class StandbyMonitor {
         QUERY,
         row ->
             new ConnectedStandbys.Sender(
-                row.getString(1),
-                new StandbyIdentity(row.getString(2), row.getString(3), row.getString(4)),
-                row.getLong(5),
-                row.getLong(6)));
+                new ConnectedStandbys.ConnectionId(row.getInt(1), row.getLong(2)),
+                new StandbyIdentity(row.getString(3), row.getString(4), row.getString(5)),
+                row.getLong(6),
+                row.getLong(7)));
   }
 
   private static List<ConnectedStandbys.Sender> removeIgnored(

@@ -204,16 +204,20 @@ final class TransactionBuffer implements ChangeSink {
   /**
    * Depends on every version issued so far. The transaction has committed and cannot be rejected,
    * and whichever version its invalid dependency meant is among those.
+   *
+   * @return see {@link ShardWriter#synchronizeClock}
    */
-  void addAllShardDependencies() throws InterruptedException {
+  boolean addAllShardDependencies(long deadlineNanos) throws InterruptedException {
     List<Integer> shards =
         IntStream.range(0, context.node().shards().size())
             .filter(shard -> shard != context.node().origin().shard())
             .boxed()
             .toList();
-    long tick = writer.synchronizeClock(shards);
+    boolean isSynchronized = writer.synchronizeClock(shards, deadlineNanos);
+    long tick = writer.readNextTick();
     shards.forEach(
         shard -> dependencies = dependencies.merge(VersionVector.of(new Version(shard, tick, 0))));
+    return isSynchronized;
   }
 
   @Override

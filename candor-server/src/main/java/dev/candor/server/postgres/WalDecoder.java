@@ -62,7 +62,8 @@ final class WalDecoder {
       case 'I', 'U', 'D' -> readRowChange();
       case 'T' -> readTruncate();
       case 'M' -> readLogical();
-      case 'O', 'Y' -> new WalMessage.Ignored();
+      case 'O' -> new WalMessage.Origin();
+      case 'Y' -> new WalMessage.Ignored();
       default -> throw new SourceException("pgoutput sent the unknown message type " + type);
     };
   }

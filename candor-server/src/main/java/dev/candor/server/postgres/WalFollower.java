@@ -46,6 +46,7 @@ final class WalFollower implements AutoCloseable {
   private long probeNanos;
   private long nextProbeNanos = System.nanoTime();
   private boolean hasUnknownDependency;
+  private boolean hasSilentShard;
 
   /** The transactions that this snapshot shows already follow every other shard. */
   private @Nullable XidSnapshot orderedXids;
@@ -91,8 +92,8 @@ final class WalFollower implements AutoCloseable {
       transaction.storeWithholdings();
       PendingFences.Fence fence = readTransaction(transaction);
       if (hasUnknownDependency && !Objects.equals(orderedXids, visibleXids)) {
-        transaction.addAllShardDependencies();
-        orderedXids = visibleXids;
+        hasSilentShard = !transaction.addAllShardDependencies(findExpiryNanos(transaction));
+        orderedXids = hasSilentShard ? null : visibleXids;
       }
       hasUnknownDependency = false;
       long nowNanos = context.clock().getAsLong();
@@ -154,6 +155,7 @@ final class WalFollower implements AutoCloseable {
       throws SQLException, InterruptedException {
     PendingFences.Fence completed = null;
     boolean isFromApplication = false;
+    boolean hasOrigin = false;
     long commitLsn = transaction.getBegin().commitLsn();
     transaction.setExpectedCount(reader.getUnreadCount());
     for (WalMessage message = reader.readMessage();
@@ -182,7 +184,9 @@ final class WalFollower implements AutoCloseable {
           hasUnknownDependency |=
               !transaction.addDependencies(
                   logical.content(),
-                  hasUnknownDependency || Objects.equals(orderedXids, visibleXids));
+                  hasUnknownDependency
+                      || Objects.equals(orderedXids, visibleXids)
+                      || (hasSilentShard && findExpiryNanos(transaction) - System.nanoTime() <= 0));
         }
         case WalMessage.Logical logical when logical.prefix().equals(misplacedRows.getPrefix()) ->
             misplacedRows.applyMessage(logical.content(), tables, transaction);
@@ -196,13 +200,25 @@ final class WalFollower implements AutoCloseable {
             table.applyFence(pendingFences.getCompletedNanos(), transaction);
           }
         }
+        case WalMessage.Origin _ -> hasOrigin = true;
         default -> {}
       }
     }
     if (!isFromApplication) {
       transaction.setInstant(pendingFences.getProvenInstant());
+    } else if (hasOrigin) {
+      context.authority().getDatabaseClock().recordUndatedCommit();
     }
     return completed;
+  }
+
+  /**
+   * Returns the {@link System#nanoTime} from which freshness alone orders {@code transaction} after
+   * its dependencies. It counts from the commit, so that the waits of a backlog do not add up.
+   */
+  private long findExpiryNanos(TransactionBuffer transaction) {
+    return fences.commits().findCommittedNanos(transaction.getBegin().commitLsn())
+        + FenceAuthority.LEASE_EXPIRY_WAIT.toNanos();
   }
 
   private static boolean isApplicationMessage(WalMessage message) {

@@ -11,6 +11,9 @@ sealed interface WalMessage {
 
   record Commit() implements WalMessage {}
 
+  /** The transaction has a replication origin, whose timestamp replaces its commit time. */
+  record Origin() implements WalMessage {}
+
   /** Starts a block of messages of a transaction that has not committed. */
   record StreamStart(int xid) implements WalMessage {}
 
@@ -45,6 +48,6 @@ sealed interface WalMessage {
   /** The result of {@code pg_logical_emit_message}. */
   record Logical(String prefix, String content) implements WalMessage {}
 
-  /** The name of a type or of a replication origin. */
+  /** The name of a type. */
   record Ignored() implements WalMessage {}
 }

@@ -19,17 +19,27 @@ class ConnectedStandbysTest {
 
   @Test
   void reconnectBesideItsDeadConnectionIsOneStandby() {
-    recordSenders(new Sender("1", FIRST, 90, 100), new Sender("2", FIRST, 100, 100));
-    recordSenders(new Sender("1", FIRST, 90, 200), new Sender("2", FIRST, 200, 200));
+    recordSenders(createSender(1, FIRST, 90, 100), createSender(2, FIRST, 100, 100));
+    recordSenders(createSender(1, FIRST, 90, 200), createSender(2, FIRST, 200, 200));
 
     assertThat(standbys.getExpected()).containsExactly(FIRST);
     assertThat(standbys.findMissing(150, List.of())).isNull();
   }
 
+  /** The primary's connections precede those of a silent standby's last answer. */
+  @Test
+  void standbyThatMovesFromItsDeadUpstreamToThePrimaryIsOneStandby() {
+    recordSenders(createSender(2, FIRST, 90, 90));
+    recordSenders(createSender(1, FIRST, 100, 100), createSender(2, FIRST, 90, 90));
+    recordSenders(createSender(1, FIRST, 200, 200), createSender(2, FIRST, 90, 90));
+
+    assertThat(standbys.getExpected()).containsExactly(FIRST);
+  }
+
   @Test
   void twoLiveStandbysWithOneNameMustBothAcknowledge() {
-    recordSenders(new Sender("1", FIRST, 100, 100), new Sender("2", FIRST, 100, 100));
-    recordSenders(new Sender("1", FIRST, 200, 200), new Sender("2", FIRST, 100, 200));
+    recordSenders(createSender(1, FIRST, 100, 100), createSender(2, FIRST, 100, 100));
+    recordSenders(createSender(1, FIRST, 200, 200), createSender(2, FIRST, 100, 200));
     standbys.recordHost("host", FIRST::equals);
 
     assertThat(standbys.findMissing(50, List.of())).isNull();
@@ -39,21 +49,21 @@ class ConnectedStandbysTest {
 
   @Test
   void renamedHostIsOneStandbyBesideItsDeadConnection() {
-    recordSenders(new Sender("1", FIRST, 90, 90));
+    recordSenders(createSender(1, FIRST, 90, 90));
     standbys.recordHost("host", FIRST::equals);
-    recordSenders(new Sender("1", FIRST, 90, 100), new Sender("2", SECOND, 100, 100));
+    recordSenders(createSender(1, FIRST, 90, 100), createSender(2, SECOND, 100, 100));
     standbys.recordHost("host", SECOND::equals);
-    recordSenders(new Sender("1", FIRST, 90, 200), new Sender("2", SECOND, 200, 200));
+    recordSenders(createSender(1, FIRST, 90, 200), createSender(2, SECOND, 200, 200));
 
     assertThat(standbys.getExpected()).containsExactly(SECOND);
   }
 
   @Test
   void hostThatLeadsToAnotherStandbyDoesNotRetireTheFirst() {
-    recordSenders(new Sender("1", FIRST, 100, 100), new Sender("2", SECOND, 100, 100));
+    recordSenders(createSender(1, FIRST, 100, 100), createSender(2, SECOND, 100, 100));
     standbys.recordHost("host", FIRST::equals);
-    recordSenders(new Sender("1", FIRST, 200, 200), new Sender("2", SECOND, 200, 200));
-    recordSenders(new Sender("2", SECOND, 300, 300));
+    recordSenders(createSender(1, FIRST, 200, 200), createSender(2, SECOND, 200, 200));
+    recordSenders(createSender(2, SECOND, 300, 300));
     standbys.recordHost("host", SECOND::equals);
 
     assertThat(standbys.findMissing(250, HOSTS)).isEqualTo(FIRST);
@@ -61,7 +71,7 @@ class ConnectedStandbysTest {
 
   @Test
   void departedStandbyIsMissingUnlessItsHostAnswers() {
-    recordSenders(new Sender("1", FIRST, 100, 100));
+    recordSenders(createSender(1, FIRST, 100, 100));
     standbys.recordHost("host", FIRST::equals);
     recordSenders();
 
@@ -82,16 +92,16 @@ class ConnectedStandbysTest {
   void newConnectionReplacesADepartedOneOnlyWithItsSlotOrAddress(
       String oldAddress, String oldSlot, String name, String address, String slot, boolean isSame) {
     var departed = new StandbyIdentity("a", oldAddress, oldSlot);
-    recordSenders(new Sender("1", departed, 100, 100));
-    recordSenders(new Sender("2", new StandbyIdentity(name, address, slot), 200, 200));
+    recordSenders(createSender(1, departed, 100, 100));
+    recordSenders(createSender(2, new StandbyIdentity(name, address, slot), 200, 200));
 
     assertThat(standbys.findMissing(150, List.of())).isEqualTo(isSame ? null : departed);
   }
 
   @Test
   void temporaryLossOfThePrivilegeAddsNoStandby() {
-    recordSenders(new Sender("1", FIRST, 100, 100));
-    recordSenders(new Sender("2", StandbyIdentity.fromName("a"), 0, 200));
+    recordSenders(createSender(1, FIRST, 100, 100));
+    recordSenders(createSender(2, StandbyIdentity.fromName("a"), 0, 200));
 
     assertThat(standbys.getExpected()).containsExactly(FIRST);
   }
@@ -114,6 +124,11 @@ class ConnectedStandbysTest {
                     new StandbyIdentity("a", clientAddress, ""),
                     Set.of("db:5432", "127.0.0.1:5432")))
         .isEqualTo(isMatched);
+  }
+
+  private static Sender createSender(
+      int pid, StandbyIdentity identity, long writeLsn, long primaryLsn) {
+    return new Sender(new ConnectedStandbys.ConnectionId(pid, pid), identity, writeLsn, primaryLsn);
   }
 
   private void recordSenders(Sender... senders) {

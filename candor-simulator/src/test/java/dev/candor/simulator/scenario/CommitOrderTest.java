@@ -28,14 +28,20 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Snapshots of shards whose writers commit to databases, each with its own decoding delay. */
 class CommitOrderTest {
   private static final int SNAPSHOT_COUNT = 500;
 
+  /** Of the 333 snapshots after the step, about twice as many lack the first shard. */
+  private static final int MIN_SERVED_COUNT = 33;
+
   private final HistoryChecker checker = new HistoryChecker();
   private int refusedCount;
   private int unansweredCount;
+  private int servedAfterStepCount;
+  private int writeIntervalMillis = 1;
 
   @ParameterizedTest
   @CsvSource({"1, NONE, false", "2, MIXED, true", "3, LAG, false", "4, FAILOVER, false"})
@@ -69,6 +75,19 @@ class CommitOrderTest {
     CheckReport report = runWorkload(seed, 1, 30, stepMillis, offsetMillis);
     assertThat(report.violations()).isEmpty();
     assertThat(refusedCount).isPositive();
+    assertThat(servedAfterStepCount).isGreaterThan(MIN_SERVED_COUNT);
+  }
+
+  /**
+   * Each key changes about every 240 ms, or once per round trip. The step is 0 if only the origin
+   * is wrong.
+   */
+  @ParameterizedTest
+  @CsvSource({"12, 5, 5", "13, -20, -20", "14, 0, 10", "15, 40, 40"})
+  void smallOffsetIsOrderedByInstants(long seed, long stepMillis, long offsetMillis) {
+    writeIntervalMillis = 20;
+    assertThat(runWorkload(seed, 1, 30, stepMillis, offsetMillis).violations()).isEmpty();
+    assertThat(refusedCount).isZero();
   }
 
   @Test
@@ -78,16 +97,36 @@ class CommitOrderTest {
   }
 
   /** The inversions also show that the checker detects them. */
+  @ParameterizedTest
+  @CsvSource({"9, 5", "9, 30"})
+  void unmeasuredSkewKeepsDeclaredDependencies(long seed, long stepMillis) {
+    assertThat(runWorkload(seed, 1, 30, stepMillis, 0).violations())
+        .isNotEmpty()
+        .allMatch(violation -> violation.promise() == Promise.COMMIT_ORDER);
+    assertThat(refusedCount).isZero();
+  }
+
+  /** No origin measures this skew, but some edges prove it from stamps or dependencies. */
   @Test
-  void unmeasuredSkewKeepsDeclaredDependencies() {
+  void partlyDetectedSkewKeepsDeclaredDependencies() {
     assertThat(runWorkload(9, 1, 30, 60, 0).violations())
         .isNotEmpty()
         .allMatch(violation -> violation.promise() == Promise.COMMIT_ORDER);
+    assertThat(servedAfterStepCount).isGreaterThan(MIN_SERVED_COUNT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An edge cannot tell a small error of an origin's clock from one of its database's",
+      withExceptions = AssertionError.class)
+  void smallErrorOfAnOriginsClockRefusesNoRowsThatChangeInEveryInstant() {
+    runWorkload(16, 1, 30, 0, 10);
+    assertThat(refusedCount).isZero();
   }
 
   /**
-   * Commits each millisecond to one of 12 keys. The first database's clock steps by {@code
-   * stepMillis}, and its origin then measures {@code offsetMillis}.
+   * Commits every {@link #writeIntervalMillis} to one of 12 keys. The first database's clock steps
+   * by {@code stepMillis}, and its origin then measures {@code offsetMillis}.
    */
   private CheckReport runWorkload(
       long seed, long commitMillis, int dependentPercent, long stepMillis, long offsetMillis) {
@@ -124,13 +163,16 @@ class CommitOrderTest {
           !sealedVersions.isEmpty() && random.nextInt(100) < dependentPercent
               ? List.of(sealedVersions.getLast())
               : List.of();
-      client.writeKeys(
-          List.of(new Change(keys.get(random.nextInt(keys.size())), "", body)),
-          after,
-          sealedVersions::add);
+      if (millis % writeIntervalMillis == 0) {
+        client.writeKeys(
+            List.of(new Change(keys.get(random.nextInt(keys.size())), "", body)),
+            after,
+            sealedVersions::add);
+      }
       if (millis >= 500 && millis < 2_000 + 3 * SNAPSHOT_COUNT && millis % 3 == 0) {
         long startNanos = scheduler.getNowNanos();
         boolean isWarm = millis >= 2_000;
+        boolean isAfterStep = millis >= 2_500;
         SimulatedEdge edge = cluster.getEdges().get(random.nextInt(cluster.getEdges().size()));
         List<String> inputs =
             random
@@ -145,6 +187,7 @@ class CommitOrderTest {
             edge,
             new ReadRequest(inputs, List.of()),
             _ -> {
+              servedAfterStepCount += isAfterStep ? 1 : 0;
               if (isWarm) {
                 latencies.add((scheduler.getNowNanos() - startNanos) / MILLISECOND);
               }
