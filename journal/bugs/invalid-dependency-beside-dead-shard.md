@@ -8,8 +8,13 @@
 
 **Fix.** It now counts as invalid, and its transaction follows every shard.
 
-**Open.** That takes 1.1 s if a shard is silent, which lapses the lease. The silent shard may be alive and serving edges, with ticks ahead of this
-one's, so only the lease's expiry hides the version that the transaction meant. Skipping the wait would risk a wrong order.
+A silent shard may be alive and serving edges, with ticks ahead of this one's, so only its lease's expiry hides the version that the transaction meant.
+The 1.1 s now count from the commit, which the next fence dates. The waits no longer add up, and reads wait out the lapse.
 
-**Tests.** `PostgresShardsIT.unissuedVersionOfASilentShardDoesNotStopTheStream`; expected to fail:
-`PostgresShardsIT.malformedDependencyBesideASilentShardRefusesNoRead`.
+**Open.** If such commits follow each other within about 0.2 s, or a version needs the silent shard's confirmation, the lease stays lapsed for longer than
+reads wait. The old row may be served for 0.9 s after the commit, and the new one only from 1.1 s, so no shorter wait is safe.
+
+**Tests.** `PostgresShardsIT.unissuedVersionOfASilentShardDoesNotStopTheStream` and `malformedDependencyBesideASilentShardRefusesNoRead`; expected to fail:
+`frequentMalformedDependenciesBesideASilentShardRefuseNoRead`.
+
+**Cost.** A read can wait for about 0.3 s.

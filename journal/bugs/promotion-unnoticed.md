@@ -7,16 +7,24 @@ Conversely, a standby whose old and new connections overlapped left an idle shar
 
 **Cause.** Standbys were counted, the highest count was kept, and a fence needed no fresh answer from any host.
 
-**Fix.** A fence counts once every listed host has answered since its start, and every standby that was connected, by name, has acknowledged it. Hosts
-are not matched with connections, which proxies and cascades prevent. Two connections of one name are two standbys only if the older one still
+**Fix.** A fence counts once every listed host has answered since its start, and every standby that was connected, by name, has acknowledged it.
+Two connections of one name are two standbys only if the older one still
 acknowledges. A model that tested this fix found three more cases. Standbys of listed standbys now count too, and a write to the old
 primary no longer proves a fence.
 
-**Open.** A standby that connects to no listed host leaves no trace on one, and a new connection with an old name looks like a reconnect: PostgreSQL
-gives a standby no other identity. Listing the standby in the URL covers both. Expected to fail:
-`PostgresFailoverIT.newStandbyWithTheNameOfAPromotedOneDoesNotResumeTheFences`.
+A standby that took a promoted one's name resumed the fences. The identity is now the name and the slot, or without a slot the name and the address. A
+reader address that moved to another standby counted as a rename; a host now retires its earlier identity only if the name or the server's own address is
+unchanged, and the two were never live at once.
 
-**Tests.** `ConnectedStandbysTest`, `PostgresFailoverIT.listedStandbyThatDoesNotAnswerStopsTheFences`.
+**Open, with no fix.** A standby that connects to no listed host changes nothing that an origin can query, so runs with and without its promotion look
+the same. Only a listed standby that follows it gives it away, by its timeline. Likewise, a new standby with the same name, slot and address has the same row
+in `pg_stat_replication` as a reconnect. Counting the connection's start would refuse for good after every restart of the primary. Listing the standby
+covers both. Expected to fail: `PostgresFailoverIT.promotionOfAStandbyOfAnUnlistedStandbyStopsTheFences` and
+`newStandbyWithTheNameOfAPromotedOneDoesNotResumeTheFences`.
 
-**Cost.** The role needs `pg_read_all_stats`. A shard is refused while any standby is away or 0.9 s behind, listed or not. With standbys, fences and
+**Tests.** `ConnectedStandbysTest`, `PostgresFailoverIT.listedStandbyThatDoesNotAnswerStopsTheFences` and
+`newStandbyWithTheNameOfAPromotedOneAndAnotherSlotDoesNotResumeTheFences`.
+
+**Cost.** The role needs `pg_read_all_stats`. A shard is refused while a standby [gives no proof](lagging-standby-refuses-shard.md), and after an unlisted one
+without a slot changes its address. With standbys, fences and
 commits take effect one or two fence intervals later.

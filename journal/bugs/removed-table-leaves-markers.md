@@ -4,8 +4,11 @@
 
 **How it showed.** With `shards: [0]`, a misplaced key of shard 1 stayed at 503 after the table left `tables`.
 
-**Cause.** A checkpoint lists only the templates that its shard follows.
+**Cause.** A checkpoint listed only the templates that its shard follows.
 
-**Open.** Not attempted. The checkpoint would have to list the templates of its markers too.
+**Fix.** It lists the others too, and a leader deletes the markers of a removed one before it accepts HTTP writes. `tables` may now be `[]`, so the last
+table can be removed. A marker that an earlier release left behind goes with an HTTP DELETE.
 
-**Tests.** Expected to fail: `PostgresStoreIT.removedTableLeavesNoMarkerOnAnotherShard`.
+**Tests.** `PostgresStoreIT.removedTableLeavesNoMarkerOnAnotherShard` and `lastTableCanBeRemoved`.
+
+**Cost.** One scan of the template's prefix.

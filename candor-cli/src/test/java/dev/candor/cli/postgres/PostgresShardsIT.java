@@ -1,4 +1,7 @@
 package dev.candor.cli.postgres;
+import java.util.stream.Stream;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.util.concurrent.TimeUnit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -137,6 +140,24 @@ class PostgresShardsIT {
       // The second commit falls into the wait for the first, and the two waits must not add up.
       Thread.sleep(Duration.ofMillis(500));
       assertThat(commitWithDependency("None")).containsOnly(200);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Beside a silent shard, each invalid dependency delays the stream for over a lease",
+      withExceptions = AssertionError.class)
+  void frequentMalformedDependenciesBesideASilentShardRefuseNoRead() throws Exception {
+    try (var _ = pauseFirstShard();
+        Connection writer = databases.getLast().openConnection()) {
+      var statuses =
+          CompletableFuture.supplyAsync(
+              () -> Stream.generate(() -> cluster.readKey("/prices/1").statusCode()).limit(3).toList(), CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS));
+      while (!statuses.isDone()) {
+        TestDatabase.execute(writer, "SELECT pg_sleep(0.01), pg_logical_emit_message(true, 'candor.after', 'None')");
+      }
+      commitWithDependency("last");
+      assertThat(statuses.join()).containsOnly(200);
     }
   }
 

@@ -28,6 +28,7 @@ final class ConnectedStandbys {
 
   private final List<StandbyIdentity> expected;
   private final Map<String, StandbyIdentity> identitiesByHost;
+  private final Map<String, String> endpointsByHost = new HashMap<>();
 
   /** The primary's LSN when an identity became expected, if that was in this session. */
   private final Map<StandbyIdentity, Long> additionLsns = new HashMap<>();
@@ -81,10 +82,11 @@ final class ConnectedStandbys {
   }
 
   /**
-   * Records that {@code host} of the URL has the connection that satisfies {@code isOwn}. Its
-   * earlier identity is forgotten unless both were live at once, as behind a load balancer.
+   * Records that {@code host} of the URL has the connection that satisfies {@code isOwn}. A load
+   * balancer can lead to another standby, so the host's earlier identity is forgotten only if the
+   * name or the {@code endpoint} is unchanged, and the two were never live at once.
    */
-  synchronized void recordHost(String host, Predicate<StandbyIdentity> isOwn) {
+  synchronized void recordHost(String host, String endpoint, Predicate<StandbyIdentity> isOwn) {
     List<StandbyIdentity> matches =
         senders.stream().map(Sender::identity).filter(isOwn).distinct().toList();
     if (matches.size() != 1) {
@@ -92,8 +94,10 @@ final class ConnectedStandbys {
     }
     StandbyIdentity current = matches.getFirst();
     StandbyIdentity earlier = identitiesByHost.put(host, current);
+    boolean isSameServer = endpoint.equals(endpointsByHost.put(host, endpoint));
     if (earlier != null
         && !earlier.equals(current)
+        && (isSameServer || earlier.name().equals(current.name()))
         && acknowledgedLsns.getOrDefault(earlier, 0L) <= additionLsns.getOrDefault(current, -1L)) {
       expected.remove(earlier);
     }

@@ -54,6 +54,10 @@ record WalReceiver(StandbyIdentity identity, int port, String senderHost, int se
     return isRemote && senderPort == port && identity.equals(client);
   }
 
+  String formatEndpoint() {
+    return identity.address() + ":" + port;
+  }
+
   private static boolean isLoopback(String host) {
     return host.matches("localhost|127(\\.[0-9]+){3}|::1");
   }

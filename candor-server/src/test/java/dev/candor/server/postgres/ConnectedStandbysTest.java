@@ -40,7 +40,7 @@ class ConnectedStandbysTest {
   void twoLiveStandbysWithOneNameMustBothAcknowledge() {
     recordSenders(createSender(1, FIRST, 100, 100), createSender(2, FIRST, 100, 100));
     recordSenders(createSender(1, FIRST, 200, 200), createSender(2, FIRST, 100, 200));
-    standbys.recordHost("host", FIRST::equals);
+    standbys.recordHost("host", "10.0.0.1:5432", FIRST::equals);
 
     assertThat(standbys.findMissing(50, List.of())).isNull();
     assertThat(standbys.findMissing(150, List.of())).isEqualTo(FIRST);
@@ -50,9 +50,9 @@ class ConnectedStandbysTest {
   @Test
   void renamedHostIsOneStandbyBesideItsDeadConnection() {
     recordSenders(createSender(1, FIRST, 90, 90));
-    standbys.recordHost("host", FIRST::equals);
+    standbys.recordHost("host", "10.0.0.1:5432", FIRST::equals);
     recordSenders(createSender(1, FIRST, 90, 100), createSender(2, SECOND, 100, 100));
-    standbys.recordHost("host", SECOND::equals);
+    standbys.recordHost("host", "10.0.0.1:5432", SECOND::equals);
     recordSenders(createSender(1, FIRST, 90, 200), createSender(2, SECOND, 200, 200));
 
     assertThat(standbys.getExpected()).containsExactly(SECOND);
@@ -61,10 +61,20 @@ class ConnectedStandbysTest {
   @Test
   void hostThatLeadsToAnotherStandbyDoesNotRetireTheFirst() {
     recordSenders(createSender(1, FIRST, 100, 100), createSender(2, SECOND, 100, 100));
-    standbys.recordHost("host", FIRST::equals);
+    standbys.recordHost("host", "10.0.0.1:5432", FIRST::equals);
     recordSenders(createSender(1, FIRST, 200, 200), createSender(2, SECOND, 200, 200));
     recordSenders(createSender(2, SECOND, 300, 300));
-    standbys.recordHost("host", SECOND::equals);
+    standbys.recordHost("host", "10.0.0.1:5432", SECOND::equals);
+
+    assertThat(standbys.findMissing(250, HOSTS)).isEqualTo(FIRST);
+  }
+
+  @Test
+  void hostThatLeadsToALaterStandbyDoesNotRetireTheFirst() {
+    recordSenders(createSender(1, FIRST, 100, 100));
+    standbys.recordHost("host", "10.0.0.1:5432", FIRST::equals);
+    recordSenders(createSender(2, SECOND, 300, 300));
+    standbys.recordHost("host", "10.0.0.1:5433", SECOND::equals);
 
     assertThat(standbys.findMissing(250, HOSTS)).isEqualTo(FIRST);
   }
@@ -72,7 +82,7 @@ class ConnectedStandbysTest {
   @Test
   void departedStandbyIsMissingUnlessItsHostAnswers() {
     recordSenders(createSender(1, FIRST, 100, 100));
-    standbys.recordHost("host", FIRST::equals);
+    standbys.recordHost("host", "10.0.0.1:5432", FIRST::equals);
     recordSenders();
 
     assertThat(standbys.findMissing(150, HOSTS)).isNull();

@@ -1,0 +1,14 @@
+# A session with a replication origin inverted commit order
+
+**Found by** a model that tested the PostgreSQL connector and wrote none of it.
+
+**How it showed.** With one clock and no fault, 105 of 1,305 snapshots showed a commit without an earlier one of another shard.
+
+**Cause.** For such a transaction, the stream carries the origin's timestamp in place of the commit time. It got the previous fence's instant.
+
+**Fix.** The local time is not in the stream, so the origin reports such a commit like a clock step, and edges
+[prove the order by stamps](clock-offset-inverts-commit-order.md).
+
+**Test.** `PostgresShardsIT.commitWithAReplicationOriginFollowsAnEarlierCommitOfAnotherShard`.
+
+**Cost.** For 2 to 4 s after such a commit, a snapshot is refused if rows of two of its shards each change about once per round trip.
