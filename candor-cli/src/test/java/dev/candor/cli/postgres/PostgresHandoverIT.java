@@ -14,9 +14,42 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A planned restart of the replica that streams from the database. */
+/** How the stream resumes after a restart or a reconnect. */
 class PostgresHandoverIT {
   private static final String KEY = "/items/1";
+
+  /** With few fences, nearly every checkpoint falls on one of the large transactions. */
+  @Test
+  void reconnectAfterLargeTransactionsOfAnUnmappedTableNeedsNoSnapshot(@TempDir Path directory)
+      throws Exception {
+    try (PostgresServer server = new PostgresServer()) {
+      TestDatabase source = server.createDatabase("events");
+      source.execute(
+          PostgresCluster.ITEM_SCHEMA
+              + "INSERT INTO items VALUES (1, 'old'); CREATE TABLE events (body text)");
+      Path config =
+          PostgresCluster.writeConfig(
+              directory,
+              List.of(source),
+              "postgres",
+              "  fence_interval: 500ms\n" + PostgresCluster.ITEM_SETTINGS);
+      try (PostgresCluster cluster = PostgresCluster.start(config, 1, 1);
+          Connection writer = source.openConnection()) {
+        for (int round = 0; round < 3; round++) {
+          for (int count = 0; count < 30; count++) {
+            TestDatabase.execute(
+                writer,
+                "SELECT pg_sleep(0.05); INSERT INTO events SELECT repeat('x', 1000) FROM generate_series(1, 1200)");
+          }
+          source.execute(
+              "SELECT pg_terminate_backend(active_pid, 10000) FROM pg_replication_slots");
+          source.execute("UPDATE items SET value = '" + round + "'");
+          cluster.assertFresh(KEY, PostgresCluster.formatItem(1, Integer.toString(round)));
+        }
+        assertThat(cluster.getCounter("snapshots")).isOne();
+      }
+    }
+  }
 
   /** The delay stands for a server that decodes again from a large open transaction. */
   @Test

@@ -1,7 +1,4 @@
 package dev.candor.cli.postgres;
-import java.util.stream.Stream;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.util.concurrent.TimeUnit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -15,6 +12,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -22,6 +21,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How one shard's DDL, misplaced rows and faults affect another shard. */
 class PostgresShardsIT {
@@ -152,9 +152,14 @@ class PostgresShardsIT {
         Connection writer = databases.getLast().openConnection()) {
       var statuses =
           CompletableFuture.supplyAsync(
-              () -> Stream.generate(() -> cluster.readKey("/prices/1").statusCode()).limit(3).toList(), CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS));
+              () ->
+                  Stream.generate(() -> cluster.readKey("/prices/1").statusCode())
+                      .limit(3)
+                      .toList(),
+              CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS));
       while (!statuses.isDone()) {
-        TestDatabase.execute(writer, "SELECT pg_sleep(0.01), pg_logical_emit_message(true, 'candor.after', 'None')");
+        TestDatabase.execute(
+            writer, "SELECT pg_sleep(0.01), pg_logical_emit_message(true, 'candor.after', 'None')");
       }
       commitWithDependency("last");
       assertThat(statuses.join()).containsOnly(200);

@@ -106,7 +106,10 @@ final class StandbyMonitor {
         .getReceiversByHost()
         .forEach(
             (host, receiver) ->
-                connected.recordHost(host, receiver.formatEndpoint(), client -> receiver.isSeenAs(client, endpoints)));
+                connected.recordHost(
+                    host,
+                    receiver.formatEndpoint(),
+                    client -> receiver.isSeenAs(client, endpoints)));
     primaryHosts = context.primaries().listPrimaryHosts(primary, primaryHosts);
   }
 

@@ -44,6 +44,7 @@ final class TransactionBuffer implements ChangeSink {
   private long byteCount;
   private long maxByteCount;
   private boolean isSplit;
+  private boolean hasContent;
   private long expectedCount;
   private long addedCount;
 
@@ -74,6 +75,14 @@ final class TransactionBuffer implements ChangeSink {
   /** Lets a transaction that will outgrow the buffer be stored while it is still being read. */
   void setExpectedCount(long changeCount) {
     expectedCount = changeCount;
+  }
+
+  /**
+   * Records a change or a logical message. A transaction without one is no position to resume from:
+   * the server sends it only if it streams it in blocks, which it may not do again.
+   */
+  void recordContent() {
+    hasContent = true;
   }
 
   WalMessage.Begin getBegin() {
@@ -241,7 +250,10 @@ final class TransactionBuffer implements ChangeSink {
       tablesByKeyPattern.values().forEach(table -> setWithheld(table, null));
       context.status().setStreaming();
     }
-    Checkpoint checkpoint = previous.withState(servedTables, begin).withMembers(members);
+    Checkpoint checkpoint =
+        previous
+            .withState(servedTables, hasContent ? begin : previous.transaction())
+            .withMembers(members);
     flushChanges(finalChanges, checkpoint);
     sealActions.forEach(action -> writer.runWhenSealed(_ -> action.run()));
     return checkpoint;

@@ -167,6 +167,9 @@ final class WalFollower implements AutoCloseable {
             new PendingFences.Fence(probeNanos, commitLsn, transaction.getInstant()),
             context.clock());
       }
+      if (isApplicationMessage(message) || message instanceof WalMessage.Logical) {
+        transaction.recordContent();
+      }
       switch (message) {
         case WalMessage.RowChange change -> {
           WalMessage.Relation relation = reader.getRelation(change.relationOid());
