@@ -53,6 +53,7 @@ final class Stripe {
   private List<Integer> inheritedImpairedShards = List.of();
   private long peerProbeNanos = Stamps.NONE;
   private long originProbeNanos;
+  private long startupEndNanos;
   private int roundCount;
   private int originProbeCount;
   private List<Peer> members = List.of();
@@ -74,7 +75,10 @@ final class Stripe {
   }
 
   void setMembers(Address self, List<Peer> members, long nowNanos) {
-    originProbeNanos = reserve == null ? nowNanos : originProbeNanos;
+    if (reserve == null) {
+      originProbeNanos = nowNanos;
+      startupEndNanos = nowNanos + EdgeContext.LONG_GAP_NANOS;
+    }
     this.members = members.stream().filter(member -> !member.address().equals(self)).toList();
     position =
         TreePosition.compute(self, members, index, context.getStripeCount(), context.settings());
@@ -315,13 +319,22 @@ final class Stripe {
   private void probeOrigins(int rank, List<Integer> laggingShards, long nowNanos) {
     long intervalNanos =
         2 * context.settings().silenceNanos() * Math.max(1, (long) rank * rank / 8);
-    if (laggingShards.isEmpty() && rank >= Relay.MAX_RESERVES) {
+    if (rank >= Relay.MAX_RESERVES && (laggingShards.isEmpty() || awaitsFirstDelta(nowNanos))) {
       originProbeNanos = nowNanos;
     } else if (nowNanos - originProbeNanos >= intervalNanos) {
       originProbeNanos = nowNanos;
       List<Integer> candidates = laggingShards.isEmpty() ? shards : laggingShards;
       probeShard(candidates.get(Math.floorMod(originProbeCount++, candidates.size())), nowNanos);
     }
+  }
+
+  /**
+   * Returns whether this edge has just started, and has no lease to save. In a mass start, most
+   * edges would otherwise reach their turn at the origins while the tree still forms.
+   */
+  private boolean awaitsFirstDelta(long nowNanos) {
+    return nowNanos < startupEndNanos
+        && shards.stream().allMatch(shard -> context.sink().getReceivedTick(shard) == 0);
   }
 
   private void probePeers(List<Address> peers, long nowNanos) {

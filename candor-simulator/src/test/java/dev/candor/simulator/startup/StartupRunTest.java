@@ -11,23 +11,27 @@ import org.junit.jupiter.api.Test;
 class StartupRunTest {
   @Test
   void regionFormsOnBusyMachinesAndSurvivesACrash() {
-    StartupOptions options = new StartupOptions();
-    options.edgeCount = 60;
-    options.otherRegionCount = 8;
-    options.shardCount = 1;
-    options.handshakeMillis = 10;
-    options.idleDelay = Duration.ofSeconds(1);
-    options.killPercent = 20;
+    StartupOptions options = createOptions();
+    StartupReport report = new StartupRun(options, new SplittableRandom(1)).measureStartup();
+    // Each other region has two gateways.
+    assertThat(report.originConnections() - 2 * options.otherRegionCount)
+        .isLessThan(options.edgeCount / 2);
+    assertThat(report.removalMillis()).isLessThan(10_000);
+    assertThat(report.falseRemovalCount()).isZero();
+  }
+
+  /** One run's count varies by about 4 with the seed, and with any message's size. */
+  @Test
+  void fewEdgesConnectToTheOriginWithAnySeed() {
+    StartupOptions options = createOptions();
     List<StartupReport> reports =
         IntStream.rangeClosed(1, 16)
             .parallel()
             .mapToObj(seed -> new StartupRun(options, new SplittableRandom(seed)).measureStartup())
             .toList();
-    // Each other region has two gateways. One run's count varies from 22 to 40 with the seed, and
-    // with any message's size.
     double connectionCount =
         reports.stream().mapToInt(StartupReport::originConnections).average().orElseThrow();
-    assertThat(connectionCount - 2 * options.otherRegionCount).isLessThan(options.edgeCount / 2.0);
+    assertThat(connectionCount - 2 * options.otherRegionCount).isLessThan(0.4 * options.edgeCount);
     assertThat(reports)
         .allSatisfy(
             report -> {
@@ -36,5 +40,16 @@ class StartupRunTest {
               assertThat(report.originConnections() - 2 * options.otherRegionCount)
                   .isLessThanOrEqualTo(40);
             });
+  }
+
+  private static StartupOptions createOptions() {
+    StartupOptions options = new StartupOptions();
+    options.edgeCount = 60;
+    options.otherRegionCount = 8;
+    options.shardCount = 1;
+    options.handshakeMillis = 10;
+    options.idleDelay = Duration.ofSeconds(1);
+    options.killPercent = 20;
+    return options;
   }
 }
