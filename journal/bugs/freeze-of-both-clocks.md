@@ -1,9 +1,21 @@
-# A freeze of both clocks extends a lease
+# A freeze of both clocks extends a lease (open)
 
-The project's own documents recorded this limit. The arguments are a model's, and no fix was built.
+The project's own documents recorded this limit. A model that wrote none of the lease code checked the argument, and found the bound wrong.
 
-**Symptom.** A hypervisor stops an edge with its monotonic and its wall clock. After it resumes, the edge can serve replaced values for the rest of its lease, under 900 ms.
+**Symptom.** A hypervisor stops an edge with its monotonic and its wall clock. After it resumes, the edge can serve replaced values for one lease, 900 ms.
 
-**Why a lease cannot detect it.** `LeaseClock` notices a suspension by either clock. If neither has moved, and a read is the first message to arrive, the edge's state and input equal those of a run without the freeze, in which it serves the hit.
+**Fixed: it lasted longer than a lease.** Deltas that queued in the edge's socket during the freeze were translated with clock samples from before it. Their stamps
+lay up to 2.5 s in the edge's future. A stamp is now never later than its receipt. `ClockFreezeTest.deltasThatQueuedDuringAFreezeYieldAtMostOneLease` failed before. It costs nothing.
 
-**What would.** Each read could wait for an answer of the origin to a question sent after the read arrived. That needs no clock, but makes every hit cost a round trip to the origin, and so removes the cache's purpose. A client that needs a certain write can send it in `Candor-After`, which no clock affects.
+**Why the rest has no fix.** `LeaseClock` notices a suspension by either clock. If neither has moved, and a read is the first message to arrive, the edge's state and
+input equal those of a run without the freeze, in which it serves the hit. Whatever refuses in one run refuses in the other.
+
+| Alternative | Why not |
+| --- | --- |
+| Each read waits for the origin's answer to a later question | It needs no clock, but every hit costs a round trip to the origin |
+| A peer's message that shows a lead of its clock expires every stamp | It shortens the time at a connected edge, whose stream ends it anyway. A read can arrive first, and a cut-off edge gets no message |
+| A clock outside the guest, such as a PTP device | Only some hypervisors have one, and each hit would need a call into it |
+
+A client that needs a certain write can send it in `Candor-After`, which no clock affects.
+
+**Test.** `ClockFreezeTest.edgeRefusesAtOnceIfBothClocksStopped`, expected to fail.

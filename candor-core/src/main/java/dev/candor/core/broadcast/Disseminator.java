@@ -131,7 +131,10 @@ public final class Disseminator implements StateMachine {
       if (Math.max(shard, remote.dependencies().getHighestShard()) >= receivers.size()) {
         continue;
       }
-      Delta delta = remote.withStamp(context.clocks().translate(sender, remote.stampNanos()));
+      // After a freeze of both local clocks, earlier samples translate a stamp into the future.
+      Delta delta =
+          remote.withStamp(
+              Math.min(nowNanos, context.clocks().translate(sender, remote.stampNanos())));
       Stripe stripe = getStripe(shard);
       upstream.deliveredTicks[shard] = Math.max(upstream.deliveredTicks[shard], delta.toTick());
       upstream.stampsNanos[shard] = Math.max(upstream.stampsNanos[shard], delta.stampNanos());
