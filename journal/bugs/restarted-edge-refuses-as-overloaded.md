@@ -13,5 +13,16 @@ of 20 s only halved the refusals.
 
 **Cost.** A mild overload is limited later, so misses can take 600 ms first.
 
-**Open.** A limit that has begun still lasts as long as that delay. An edge without a warm-up reaches it, and refused for 19 to 26 s in the same runs.
-`limitEndsAfterAnOverloadAlthoughASteadyDelayRemains` is expected to fail.
+## A limit that had begun did not end
+
+**Symptom.** An edge without a warm-up reached the limit, and refused for 19 to 26 s. In a trace, one stall of 150 ms at 30,000 keys a second began it 28 s after the start.
+
+**Cause.** A backlog of 4,096 keys counted as a flood whatever the edge's rate. The limit then shrank while most reads waited over 10 ms, although the queue emptied in most
+windows, and no refusal shortens a wait for a processor.
+
+**Fix.** A flood needs a backlog of 600 ms of work. A window is late only if no read was timely, most waited 100 ms locally, or nearly all waited for other nodes.
+A latency that remains at the lowest limit counts as no lateness.
+
+**Tests.** In `ReadQueueTest`: `limitEndsAfterAnOverloadAlthoughASteadyDelayRemains`, `limitEndsAfterAnOverloadAlthoughThePathIsSlowerThanItsEstimate` and `shortStallUnderASteadyDelayIsNoFlood`.
+
+**Cost.** A flood is limited slightly later, and the limit settles at a longer queue.

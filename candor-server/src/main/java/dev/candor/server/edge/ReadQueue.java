@@ -127,10 +127,10 @@ final class ReadQueue {
           && refused.cause() == ReadResult.Cause.TIMEOUT) {
         return ReadLimiter.Delay.TIMEOUT;
       }
-      if (localNanos > MAX_LOCAL_DELAY_NANOS) {
-        return ReadLimiter.Delay.LOCAL;
+      if (isFillLate(result, remoteNanos)) {
+        return ReadLimiter.Delay.REMOTE;
       }
-      return isFillLate(result, remoteNanos) ? ReadLimiter.Delay.REMOTE : ReadLimiter.Delay.NONE;
+      return localNanos > MAX_LOCAL_DELAY_NANOS ? ReadLimiter.Delay.LOCAL : ReadLimiter.Delay.NONE;
     }
 
     /** A wait for an unreachable shard or a client's unknown version is no sign of overload. */

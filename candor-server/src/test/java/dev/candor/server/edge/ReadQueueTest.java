@@ -11,7 +11,6 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Simulates a read thread and an owner, each of which takes a fixed time for a read. */
 class ReadQueueTest implements ReadQueue.Backend {
@@ -134,9 +133,6 @@ class ReadQueueTest implements ReadQueue.Backend {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A limit that has begun lasts while reads wait over 10 ms, whatever the cause",
-      withExceptions = AssertionError.class)
   void limitEndsAfterAnOverloadAlthoughASteadyDelayRemains() {
     threadCostNanos = MILLISECOND / 2;
     countAdmitted(6, 8_000);
@@ -145,6 +141,41 @@ class ReadQueueTest implements ReadQueue.Backend {
       countAdmittedAroundPause();
     }
     assertAdmittedBetweenPauses();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {150, 450})
+  void limitEndsAfterAnOverloadAlthoughThePathIsSlowerThanItsEstimate(long pathMillis) {
+    pathNanos = pathMillis * MILLISECOND;
+    ownerCostNanos = MILLISECOND / 2;
+    assertThat(countAdmitted(6, 8_000)).isLessThan(48_000);
+    ownerCostNanos = MILLISECOND / 100;
+    countAdmitted(6, 10_000);
+
+    assertThat(countAdmitted(6, 5_000)).isEqualTo(30_000);
+  }
+
+  @Test
+  void shortStallUnderASteadyDelayIsNoFlood() {
+    for (int pause = 0; pause < 50; pause++) {
+      threadFreeNanos = nowNanos + (pause == 40 ? 190 : 90) * MILLISECOND;
+      assertThat(countAdmitted(30, pause == 40 ? 200 : 100)).isEqualTo(pause == 40 ? 6_000 : 3_000);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {700, 2_000, 10_000})
+  void limitEndsWithTimeAlthoughOnlyBurstsFollowTheOverload(int periodMillis) {
+    threadCostNanos = 4 * MILLISECOND;
+    countAdmitted(1, 30_000);
+    threadCostNanos = MILLISECOND / 100;
+    pathNanos = 80 * MILLISECOND;
+    for (int elapsedMillis = 0; elapsedMillis < 10_000; elapsedMillis += periodMillis) {
+      countAdmitted(400, 1);
+      countAdmitted(0, periodMillis);
+    }
+
+    assertThat(countAdmitted(400, 1)).isEqualTo(400);
   }
 
   private int countAdmittedAroundPause() {
