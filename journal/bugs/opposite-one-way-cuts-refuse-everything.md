@@ -14,5 +14,10 @@ handshake takes both directions.
 
 **Cost.** While a shard is unreachable, its gateways' control messages are doubled.
 
-**Open.** No TCP connection crosses such cuts. A full segment in a detour exceeds a datagram, so one value over 1 KiB blocks the misses of the region that cannot hear the origin.
-Purges use TCP, so POSTs to pages are refused, and a restarted gateway gets no session. `largeValuesCrossOppositeOneWayCutsWithoutTcp` is expected to fail.
+**Large values.** No TCP connection crosses such cuts. With a detour's header, a full segment or request exceeded a datagram and took TCP, so one value over 1 KiB
+blocked a region's misses. Both now leave room for headers of 128 bytes (`largeValuesCrossOppositeOneWayCutsWithoutTcp`, `fullRequestsCrossOppositeOneWayCutsWithoutTcp`).
+Every log pays for that: a segment carries 1,040 bytes instead of 1,168, which is 16% more datagrams for values of 150 bytes. Shrinking only a detour's segments
+would leave those that were cut before the fault stuck.
+
+**Open.** Purges use TCP, so POSTs to pages are refused unforwarded, and a restarted gateway gets no session. Either needs a TCP stream relayed in datagrams, which was not built.
+Host names of over about 50 characters can exceed the header's room. `purgesCrossOppositeOneWayCutsWithoutTcp` is expected to fail.

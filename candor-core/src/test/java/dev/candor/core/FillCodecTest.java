@@ -109,6 +109,7 @@ class FillCodecTest {
               List.of(peer),
               4,
               random.nextBoolean(),
+              random.nextBoolean(),
               random.nextBoolean());
       case REQUEST -> request;
       case SEGMENT -> new LogMessage.Segment(shard, 1, 2, 3, body);

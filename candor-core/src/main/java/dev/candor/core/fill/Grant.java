@@ -1,5 +1,6 @@
 package dev.candor.core.fill;
 
+import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Peer;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
@@ -17,6 +18,8 @@ import java.util.List;
  *     if it gets none
  * @param isContested whether the leader considers a takeover, and needs frequent reports
  * @param isOverloaded whether a new request would be answered too late for its read
+ * @param isOwnerTimely whether the owner reports on time, with a round trip below {@link
+ *     #TIMELY_ROUND_TRIP_NANOS}
  */
 public record Grant(
     int shard,
@@ -29,8 +32,12 @@ public record Grant(
     List<Peer> formerOwners,
     long suffixEnd,
     boolean isContested,
-    boolean isOverloaded)
+    boolean isOverloaded,
+    boolean isOwnerTimely)
     implements LogMessage {
+  /** The backlogs of two edges with shorter round trips to the leader add up to under a lease. */
+  public static final long TIMELY_ROUND_TRIP_NANOS = Stamps.LEASE_NANOS / 2;
+
   /**
    * The receiver's log.
    *
@@ -51,6 +58,7 @@ public record Grant(
         Ownership.decode(reader),
         reader.readList(Peer::decode),
         reader.readSignedVarLong(),
+        reader.readBoolean(),
         reader.readBoolean(),
         reader.readBoolean());
   }
@@ -74,5 +82,6 @@ public record Grant(
     writer.writeSignedVarLong(suffixEnd);
     writer.writeBoolean(isContested);
     writer.writeBoolean(isOverloaded);
+    writer.writeBoolean(isOwnerTimely);
   }
 }

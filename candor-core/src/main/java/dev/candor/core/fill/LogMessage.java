@@ -61,7 +61,7 @@ public sealed interface LogMessage extends FillMessage
   @SuppressWarnings("ArrayRecordComponent") // Never modified.
   record Segment(int shard, long logId, long index, int parityCount, byte[] payload)
       implements LogMessage {
-    public static final int MAX_PAYLOAD_BYTES = Lane.MAX_DATAGRAM_BYTES - 32;
+    public static final int MAX_PAYLOAD_BYTES = Lane.MAX_DATAGRAM_BYTES - 32 - Detour.HEADER_BYTES;
     public static final int MAX_PARITY_COUNT = 8;
 
     static Segment decode(int shard, WireReader reader) {
@@ -96,6 +96,12 @@ public sealed interface LogMessage extends FillMessage
   record Detour(Peer edge, List<Address> relays, FillMessage message) implements LogMessage {
     /** Allows for the levels of a tree and a chain of regions. */
     public static final int MAX_RELAY_COUNT = 16;
+
+    /**
+     * The room that a datagram leaves for an edge and one further address. A longer header makes a
+     * full message take TCP, which does not cross a one-way cut.
+     */
+    public static final int HEADER_BYTES = 128;
 
     @Override
     public int shard() {

@@ -51,7 +51,7 @@ final class FlightRouter {
    * leader.
    */
   Step route(Flight flight, boolean hasOtherRequest, long nowNanos) {
-    Peer target = slot.isOwner() ? context.self() : selectTarget(flight);
+    Peer target = slot.isOwner() ? context.self() : selectTarget(flight, nowNanos);
     if (context.self().equals(target)) {
       link.markActive(nowNanos);
       return hasOtherRequest || !requestCopies(flight, nowNanos)
@@ -90,14 +90,26 @@ final class FlightRouter {
   void onTimeout(Flight flight) {
     if (flight.target != null) {
       PeerMonitor peers = context.peers();
-      peers.checkFillLane(flight.target);
-      slot.getCandidates().forEach(peers::checkFillLane);
-      context.assignment().getRelays(slot.shard).forEach(peers::checkFillLane);
+      peers.checkPath(flight.target);
+      slot.getCandidates().forEach(peers::checkPath);
+      context.assignment().getRelays(slot.shard).forEach(peers::checkPath);
     }
   }
 
+  /**
+   * Returns whether {@code peer} is no longer asked. Bypassing an owner can repeat fills, so one
+   * that answers is awaited, unless the leader shows that only the path to it is slow.
+   */
+  boolean isBypassed(Peer peer, long nowNanos) {
+    PeerMonitor peers = context.peers();
+    return peers.isGone(peer)
+        || (peer.equals(slot.getOwnership().owner())
+            ? peers.isSlow(peer) && link.isOwnerTimely(nowNanos)
+            : peers.isLate(peer));
+  }
+
   /** Returns the edge to ask: this one to fetch without a grant, and null to wait for a grant. */
-  private @Nullable Peer selectTarget(Flight flight) {
+  private @Nullable Peer selectTarget(Flight flight, long nowNanos) {
     PeerMonitor peers = context.peers();
     Peer owner = slot.getOwnership().owner();
     if (context.self().equals(owner)) {
@@ -107,23 +119,30 @@ final class FlightRouter {
     if (relay != null) {
       return relay;
     }
-    if (owner != null && !isDoubtful(owner)) {
+    boolean isPathLate = false;
+    if (owner != null && peers.isLate(owner)) {
+      // The answers to reports tell whether the owner itself is busy, so that no other path helps.
+      link.markActive(nowNanos);
+      isPathLate = link.isOwnerTimely(nowNanos);
+    }
+    if (owner != null && !isDoubtful(owner) && !isPathLate) {
       return owner;
     }
     if (owner != null || slot.getCandidates().stream().anyMatch(this::isDoubtful)) {
       slot.getCandidates().forEach(peers::watch);
     }
-    if (owner != null && peers.isGone(owner)) {
+    if (owner != null && isBypassed(owner, nowNanos)) {
       // Unlike an owner, a silent candidate has no values that justify a wait until it is gone.
       return slot.getCandidates().stream()
-          .filter(peer -> !peers.isSilent(peer, Report.SILENCE_NANOS))
+          .filter(peer -> !peers.isSilent(peer, Report.SILENCE_NANOS) && !peers.isLate(peer))
           .findFirst()
           .orElse(context.self());
     }
     // The candidates are the first to learn of a takeover, and may have a path to the owner.
     Peer candidate =
         slot.getCandidates().stream()
-            .filter(peer -> !peer.equals(context.self()) && !isDoubtful(peer))
+            .filter(
+                peer -> !peer.equals(context.self()) && !isDoubtful(peer) && !peers.isLate(peer))
             .findFirst()
             .orElse(owner);
     return flight.hopCount == 0
@@ -146,7 +165,7 @@ final class FlightRouter {
       if (relay.equals(context.self())) {
         return null;
       }
-      if (!isDoubtful(relay)) {
+      if (!isDoubtful(relay) && !context.peers().isLate(relay)) {
         return relay;
       }
       context.assignment().getRelays(slot.shard).forEach(context.peers()::watch);

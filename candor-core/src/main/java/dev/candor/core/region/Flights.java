@@ -153,7 +153,7 @@ final class Flights {
     for (Flight flight : checkedFlights.toArray(Flight[]::new)) {
       if (!Objects.equals(flight.target, target)) {
         target = flight.target;
-        isTargetGone = target != null && context.peers().isGone(target);
+        isTargetGone = target != null && router.isBypassed(target, nowNanos);
       }
       checkFlight(flight, isRerouted, isTargetGone, nowNanos);
     }

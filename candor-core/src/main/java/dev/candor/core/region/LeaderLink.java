@@ -44,6 +44,9 @@ final class LeaderLink {
   private long roundTripNanos;
   private boolean hasReportedIdle;
 
+  /** When the last answered report was sent, if its grant showed a timely owner. */
+  private long timelyOwnerNanos = Stamps.NONE;
+
   /** The running time at which the first report since the last grant was sent. */
   private long unansweredSinceNanos = ANSWERED;
 
@@ -68,6 +71,12 @@ final class LeaderLink {
 
   boolean isOverloaded() {
     return grant != null && grant.isOverloaded();
+  }
+
+  /** Returns whether this edge and the owner both have a short round trip to the leader. */
+  boolean isOwnerTimely(long nowNanos) {
+    return Stamps.isFresh(timelyOwnerNanos, nowNanos)
+        && roundTripNanos < Grant.TIMELY_ROUND_TRIP_NANOS;
   }
 
   /** Records a use of the log, during which reports are frequent. */
@@ -127,6 +136,7 @@ final class LeaderLink {
     if (received.echoNanos() != Stamps.NONE) {
       unansweredSinceNanos = ANSWERED;
       roundTripNanos = Math.clamp(nowNanos - received.echoNanos(), 0, Stamps.LEASE_NANOS);
+      timelyOwnerNanos = received.isOwnerTimely() ? received.echoNanos() : Stamps.NONE;
       rate.recordRoundTrip(
           nowNanos - received.echoNanos(),
           context.peers().getRoundTripNanos(),

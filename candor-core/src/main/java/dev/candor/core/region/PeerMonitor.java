@@ -67,6 +67,7 @@ final class PeerMonitor {
   private final Network network;
   private final MemberView members;
   private final FillLaneMonitor fillLanes;
+  private final SlowPathMonitor slowPaths;
   private final Map<Peer, Probe> probes = new LinkedHashMap<>();
   private long pollNanos = Stamps.NONE;
   private long runningNanos;
@@ -77,6 +78,7 @@ final class PeerMonitor {
     this.network = network;
     this.members = members;
     fillLanes = new FillLaneMonitor(network);
+    slowPaths = new SlowPathMonitor(network);
     // The random start keeps a replayed reply to an earlier run from matching a ping of this one.
     runningNanos = self.bootId() >>> 4;
   }
@@ -105,6 +107,24 @@ final class PeerMonitor {
     if (!peer.address().equals(self.address())) {
       fillLanes.startCheck(peer, runningNanos);
     }
+  }
+
+  /** Finds out whether TCP reaches {@code peer}, and whether it keeps answering too late. */
+  void checkPath(Peer peer) {
+    checkFillLane(peer);
+    if (!peer.address().equals(self.address())) {
+      slowPaths.startCheck(peer, runningNanos);
+    }
+  }
+
+  /** Returns whether {@code peer}, or the path to it, now takes longer than a lease. */
+  boolean isLate(Peer peer) {
+    return slowPaths.isLate(peer, runningNanos);
+  }
+
+  /** Returns whether {@code peer} has been late for as long as a paused edge is awaited. */
+  boolean isSlow(Peer peer) {
+    return slowPaths.isSlow(peer, runningNanos);
   }
 
   /** Returns how long a ping to {@code peer} has been unanswered. */
@@ -143,6 +163,7 @@ final class PeerMonitor {
 
   void recordMessage(Peer sender, Lane lane) {
     fillLanes.recordMessage(sender, lane, runningNanos);
+    slowPaths.recordMessage(sender, runningNanos);
     Probe probe = probes.get(sender);
     if (probe != null) {
       probe.receiptNanos = runningNanos;
@@ -239,6 +260,7 @@ final class PeerMonitor {
       return;
     }
     recordAnswer(sender);
+    slowPaths.recordReply(sender, ping, runningNanos);
     probes.forEach(
         (peer, probe) -> {
           if (peer.address().equals(sender.address())
@@ -263,6 +285,7 @@ final class PeerMonitor {
 
   void repeatPings() {
     fillLanes.sendPings(runningNanos);
+    slowPaths.sendPings(runningNanos);
     probes
         .values()
         .removeIf(

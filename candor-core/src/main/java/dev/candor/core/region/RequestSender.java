@@ -15,7 +15,10 @@ import java.util.List;
  * round trip.
  */
 final class RequestSender {
-  private static final int MAX_BATCH_BYTES = Lane.MAX_DATAGRAM_BYTES - 48;
+  /** A request may take a detour, whose last relay then forwards it. */
+  private static final int MAX_BATCH_BYTES =
+      Lane.MAX_DATAGRAM_BYTES - 48 - 2 * LogMessage.Detour.HEADER_BYTES;
+
   private static final long REPEAT_DELAY_NANOS = Report.INTERVAL_NANOS / 2;
 
   /** A request after an idle interval leaves at once. */

@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.client.Version;
 import dev.candor.core.edge.EdgeSettings;
+import dev.candor.core.fill.LogMessage;
+import dev.candor.core.fill.RegionMessage;
 import dev.candor.core.origin.Change;
 import dev.candor.core.origin.WriteRequest;
 import dev.candor.core.page.PurgeKeys;
 import dev.candor.core.read.ReadRequest;
 import dev.candor.core.read.ReadResult;
+import dev.candor.core.wire.Message;
 import dev.candor.simulator.engine.CpuCosts;
 import dev.candor.simulator.engine.Geography;
 import dev.candor.simulator.engine.Host;
@@ -20,8 +23,12 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -70,28 +77,126 @@ class PartialPathTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A full segment in a detour exceeds a datagram, and TCP needs both directions",
-      withExceptions = AssertionError.class)
   void largeValuesCrossOppositeOneWayCutsWithoutTcp() {
     startCluster(0.2, 1, 3, 3);
-    cutOppositeDirections();
-    injectBothWays(
-        new LinkFault.TcpBlackHole(),
-        (from, to) -> from.getRegionIndex() == 0 && to.getRegionIndex() != 0);
+    cutOppositeDirectionsAndTcp();
     assertServed(_ -> true);
   }
 
   @Test
+  void fullRequestsCrossOppositeOneWayCutsWithoutTcp() {
+    startCluster(0.2, 1, 3, 3);
+    cutOppositeDirectionsAndTcp();
+    readNewKeys(_ -> true, 8);
+    List<String> keys = IntStream.range(0, 60).mapToObj("/absent/%040d"::formatted).toList();
+    List<ReadResult> results = new ArrayList<>();
+    cluster
+        .getEdges()
+        .forEach(edge -> edge.readKeys(new ReadRequest(keys, List.of()), results::add));
+    cluster.getScheduler().runFor(2 * SECOND);
+    assertThat(results).hasSize(7).hasOnlyElementsOfType(ReadResult.Served.class);
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "An edge fetches for itself only if the owner is gone, and not if it is slow",
+      value = "A purge takes TCP, which needs both directions of one link",
       withExceptions = AssertionError.class)
+  void purgesCrossOppositeOneWayCutsWithoutTcp() {
+    startCluster(0.2, 1, 3, 3);
+    cutOppositeDirectionsAndTcp();
+    readNewKeys(_ -> true, 8);
+    assertPurged();
+  }
+
+  @Test
   void edgeWithASlowPathToTheOwnerFetchesForItself() {
     startCluster(0.5, 1, 2);
     injectFault(
         new LinkFault.Delay(1_200 * MILLISECOND, 0),
         (from, to) -> from.getRegionIndex() == 1 && to.getRegionIndex() == 1);
     assertServed(_ -> true);
+  }
+
+  @Test
+  void edgeWithOneSlowLinkAsksThroughACandidate() {
+    startCluster(0.5, 1, 6);
+    Host owner = findOwner();
+    Host reader = listRemoteHosts(edge -> !edge.getHost().equals(owner)).getLast();
+    injectBothWays(
+        new LinkFault.Delay(1_200 * MILLISECOND, 0),
+        (from, to) -> from.equals(owner) && to.equals(reader));
+    assertServed(_ -> true);
+  }
+
+  /** The link drains while the edge avoids it, and fills again whenever the edge returns. */
+  @ParameterizedTest
+  @ValueSource(longs = {20_000, 50_000})
+  void edgeWithANarrowPathFromTheOwnerFetchesForItself(long bitsPerSecond) {
+    startCluster(0.5, 1, 6);
+    Host owner = findOwner();
+    Host reader = listRemoteHosts(edge -> !edge.getHost().equals(owner)).getLast();
+    injectFault(
+        new LinkFault.Bandwidth(bitsPerSecond),
+        (from, to) -> from.equals(owner) && to.equals(reader));
+    readNewKeys(reader::equals, 8);
+    assertThat(readNewKeys(reader::equals, 90)).isEmpty();
+  }
+
+  @Test
+  void ownerThatIsAlsoLateTowardTheLeaderIsNotBypassed() {
+    startCluster(0.5, 1, 8);
+    List<Host> readers = listRemoteHosts(_ -> true);
+    List<Host> candidates = new ArrayList<>();
+    for (int count = 0; count < 3; count++) {
+      Host owner = findOwner();
+      candidates.add(owner);
+      owner.pauseFor(2 * SECOND * (3 - count));
+      cluster.getScheduler().runFor(1_900 * MILLISECOND);
+    }
+    injectFault(new LinkFault.Delay(1_200 * MILLISECOND, 0), (_, to) -> candidates.contains(to));
+    List<Message> requests = new ArrayList<>();
+    for (Host reader : readers) {
+      reader.setSendListener(
+          (message, _) -> {
+            if (message instanceof LogMessage.Request request && request.isSplit()) {
+              requests.add(message);
+            }
+          });
+    }
+    readNewKeys(host -> !candidates.contains(host), 20);
+    assertThat(requests).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only a read that times out starts the check of a path",
+      withExceptions = AssertionError.class)
+  void firstLargeReadLongAfterTcpToTheOwnerFailedIsServed() {
+    startCluster(0.5, 1, 6);
+    Host owner = findOwner();
+    injectBothWays(
+        new LinkFault.TcpBlackHole(), (from, to) -> from.equals(owner) && !to.equals(origin));
+    cluster.getScheduler().runFor(20 * SECOND);
+    assertThat(readNewKeys(_ -> true, 1)).isEmpty();
+  }
+
+  /** In a region of this size, each edge asks through a relay of its block. */
+  @ParameterizedTest
+  @MethodSource("listRelayFaults")
+  void faultyRelayIsBypassed(LinkFault.Effect effect, boolean isTowardOwner) {
+    startCluster(0.5, 1, 66);
+    Host owner = findOwner();
+    Host relay = findRelay(owner);
+    injectBothWays(
+        effect,
+        (from, to) ->
+            from.equals(relay) && to.getRegionIndex() == 1 && to.equals(owner) == isTowardOwner);
+    assertServed(host -> isTowardOwner || !host.equals(relay));
+  }
+
+  static Stream<Arguments> listRelayFaults() {
+    return Stream.of(CUT, new LinkFault.TcpBlackHole(), new LinkFault.Delay(1_200 * MILLISECOND, 0))
+        .flatMap(effect -> Stream.of(Arguments.of(effect, true), Arguments.of(effect, false)));
   }
 
   @Test
@@ -193,6 +298,21 @@ class PartialPathTest {
     return listRemoteHosts(edge -> !edge.getNode().listOwnedShards().isEmpty()).getLast();
   }
 
+  /** Returns an edge that passes on the queries of others. */
+  private Host findRelay(Host owner) {
+    List<Host> relays = new ArrayList<>();
+    for (Host host : listRemoteHosts(edge -> !edge.getHost().equals(owner))) {
+      host.setSendListener(
+          (message, _) -> {
+            if (message instanceof RegionMessage.Answer) {
+              relays.add(host);
+            }
+          });
+    }
+    assertThat(readNewKeys(_ -> true, 1)).isEmpty();
+    return relays.getLast();
+  }
+
   private List<Host> listGateways() {
     return listRemoteHosts(
         edge -> edge.getNode().getDisseminator().getStatus().stripes().getFirst().depth() == 0);
@@ -209,6 +329,13 @@ class PartialPathTest {
   private void cutOppositeDirections() {
     injectFault(CUT, (from, to) -> from.getRegionIndex() == 2 && to.getRegionIndex() == 0);
     injectFault(CUT, (from, to) -> from.getRegionIndex() == 0 && to.getRegionIndex() == 1);
+  }
+
+  private void cutOppositeDirectionsAndTcp() {
+    cutOppositeDirections();
+    injectBothWays(
+        new LinkFault.TcpBlackHole(),
+        (from, to) -> from.getRegionIndex() == 0 && to.getRegionIndex() != 0);
   }
 
   private void injectBothWays(LinkFault.Effect effect, BiPredicate<Host, Host> selector) {

@@ -259,6 +259,11 @@ final class RegionSlot {
     boolean isOverloaded =
         reporter.sender.getSpareBytes(MAX_QUEUEING_NANOS) < 0
             || requests.getQueueingNanos() > MAX_QUEUEING_NANOS;
+    Reporter owner = getOwner();
+    boolean isOwnerTimely =
+        owner != null
+            && owner.getOverdueNanos(nowNanos) < Report.SILENCE_NANOS
+            && owner.report.candidacy().roundTripNanos() < Grant.TIMELY_ROUND_TRIP_NANOS;
     reporter.send(
         new Grant(
             context.shard(),
@@ -271,7 +276,8 @@ final class RegionSlot {
             isOwner(reporter) ? grant.formerOwners() : List.of(),
             suffixEnd,
             election.isContested(),
-            isOverloaded),
+            isOverloaded,
+            isOwnerTimely),
         relays);
   }
 

@@ -91,9 +91,9 @@ class LogTransportTest {
       nowNanos = steadySender.poll(tick * 10L * MILLISECOND);
     }
     steadySender.poll(nowNanos);
-    // Seven entries fit a segment, and two ticks share a parity segment.
-    assertThat(segments).filteredOn(segment -> segment.parityCount() == 0).hasSize(215);
-    assertThat(segments).hasSize(215 + 50);
+    // Six entries fit a segment, and two ticks share a parity segment.
+    assertThat(segments).filteredOn(segment -> segment.parityCount() == 0).hasSize(250);
+    assertThat(segments).hasSize(250 + 50);
     assertThat(segments).flatMap(receiver::addSegment).flatMap(LogRecord::fills).hasSize(1_500);
   }
 
