@@ -14,9 +14,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** DDL that the catalog no longer shows, because it was reverted or the server replayed it. */
+/** DDL that leaves little trace in the catalog, for example because it was reverted or replayed. */
 class PostgresHiddenDdlIT {
   private static PostgresServer server;
   private static TestDatabase database;
@@ -33,6 +34,14 @@ class PostgresHiddenDdlIT {
         CREATE TABLE drafts (LIKE notes);
         CREATE TABLE trades (id int PRIMARY KEY, value text) PARTITION BY LIST (id);
         CREATE TABLE trades_1 PARTITION OF trades FOR VALUES IN (1);
+        CREATE TABLE ranks (id int, value text);
+        CREATE UNIQUE INDEX ranks_key ON ranks (id);
+        CREATE TABLE scores (id int, value text) PARTITION BY RANGE (id);
+        CREATE TABLE scores_1 PARTITION OF scores DEFAULT;
+        CREATE UNIQUE INDEX scores_1_key ON scores_1 (id);
+        CREATE UNIQUE INDEX ON scores (id);
+        ALTER TABLE ranks REPLICA IDENTITY FULL;
+        ALTER TABLE scores_1 REPLICA IDENTITY FULL;
         INSERT INTO notes VALUES (1, 'public', 'secret');
         INSERT INTO drafts VALUES (1, 'secret');
         INSERT INTO trades VALUES (1, 'first')
@@ -42,6 +51,8 @@ class PostgresHiddenDdlIT {
           tables:
             - {table: public.notes, key: '/notes/{id}', columns: [id, value]}
             - {table: public.trades, key: '/trades/{id}'}
+            - {table: public.ranks, key: '/ranks/{id}'}
+            - {table: public.scores, key: '/scores/{id}'}
         """;
     cluster =
         PostgresCluster.start(
@@ -105,6 +116,23 @@ class PostgresHiddenDdlIT {
       server.startServer();
     }
     cluster.assertFresh("/trades/2", PostgresCluster.formatItem(2, "loaded"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ranks, ranks", "scores, scores_1"})
+  void uniqueIndexThatBecomesDeferrableStopsItsTable(String table, String leaf) throws Exception {
+    database.execute("INSERT INTO " + table + " VALUES (1, 'first'), (2, 'second')");
+    cluster.awaitBody("/" + table + "/2", PostgresCluster.formatItem(2, "second"));
+    database.execute(
+        "ALTER TABLE %1$s ADD UNIQUE USING INDEX %1$s_key DEFERRABLE; UPDATE %1$s SET id = id + 1"
+            .formatted(leaf));
+    assertThat(
+            await()
+                .atMost(PostgresCluster.TIMEOUT)
+                .until(
+                    () -> cluster.readKey("/" + table + "/2").body(),
+                    body -> body.contains("key_absent") || body.contains("cannot be served")))
+        .contains("no immediate unique constraint");
   }
 
   private static AutoCloseable pauseOrigin() {

@@ -108,14 +108,16 @@ final class Catalog {
       """;
 
   /**
-   * A deferrable constraint does not count: it lets two rows share a key inside a transaction.
-   * Unlike its index, a constraint keeps its OID in REINDEX CONCURRENTLY.
+   * A deferrable constraint does not count, even of one partition: it lets two rows share a key
+   * inside a transaction. Unlike its index, a constraint keeps its OID in REINDEX CONCURRENTLY.
    */
   private static final String UNIQUE_QUERY =
       """
       SELECT min(coalesce(c.oid, indexrelid)::int8)
       FROM pg_index LEFT JOIN pg_constraint c ON conindid = indexrelid AND contype IN ('p', 'u')
       WHERE indrelid = ?::oid AND indisunique AND indisvalid AND indimmediate AND indpred IS NULL
+        AND indexrelid NOT IN (
+          SELECT pg_partition_ancestors(part.indexrelid) FROM pg_index part WHERE NOT part.indimmediate)
         AND indkey[0:indnkeyatts - 1] <@ ARRAY(
           SELECT attnum FROM pg_attribute WHERE attrelid = indrelid AND attname = ANY (?::name[]))
       """;

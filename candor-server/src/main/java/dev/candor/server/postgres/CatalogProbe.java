@@ -20,7 +20,7 @@ final class CatalogProbe {
           WHERE oid = ANY (relations) ORDER BY oid),
         ARRAY(SELECT (inhrelid, xmin)::text FROM pg_inherits
           WHERE inhparent = ANY (relations) ORDER BY inhrelid),
-        ARRAY(SELECT (indrelid, indkey, indisreplident, indexrelid = unique_oid)::text FROM pg_index
+        ARRAY(SELECT (indexrelid, xmin)::text FROM pg_index
           WHERE indrelid = ANY (relations) AND indisvalid AND indisunique ORDER BY indexrelid),
         EXISTS (SELECT FROM pg_constraint WHERE oid = unique_oid),
         ARRAY(SELECT xmin FROM pg_enum WHERE enumtypid = ANY (types) ORDER BY oid),
