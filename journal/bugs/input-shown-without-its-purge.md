@@ -12,4 +12,4 @@ Found by a model that tested the whole stack and wrote none of it.
 
 **Test.** `PageOrderIT.pageShowsNoInputWithoutThePurgeInItsPast`.
 
-**Cost.** A page whose tag and input both change during 8 renders in a row gets 503. An unstored page needs its tags' shards if an input changed during its render.
+**Cost.** A page gets 503 if, in 8 renders in a row, its tag is purged and an input then written before the snapshot; a tester saw 9 of 10 reads refused with 100 ms before the snapshot and 20 of each a second. On one shard that purge is in the write's past by definition. Across shards the edge knows only an upper bound, which `pageIsServedAlthoughAnUnrelatedPurgePrecedesAWriteInEveryRender` shows, expected to fail. Taking the snapshot first avoids it. An unstored page needs its tags' shards if an input changed during its render.

@@ -6,13 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.candor.cli.LocalCluster;
+import dev.candor.client.Keys;
 import dev.candor.client.Version;
+import dev.candor.core.page.PurgeKeys;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The order of a page against purges and against the client's entity tags, on real processes. */
 @ExtendWith(PageCluster.Resolver.class)
@@ -65,6 +69,30 @@ class PageOrderIT {
               cacheControl);
         });
     assertThat(pages.get("/pages/" + tag).body()).isEqualTo("price 2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An edge knows only an upper bound of a write's past",
+      withExceptions = AssertionError.class)
+  void pageIsServedAlthoughAnUnrelatedPurgePrecedesAWriteInEveryRender() {
+    String key = cluster.findKey("/busy/", 1 - Keys.getShard(PurgeKeys.forTag("busy"), 2));
+    pages.application.addPath(
+        "/pages/busy",
+        (exchange, _) -> {
+          String purged = pages.purgeTags("busy");
+          await()
+              .pollInSameThread()
+              .pollDelay(Duration.ZERO)
+              .until(() -> pages.get(key, "Candor-After", purged).statusCode() != 503);
+          String after = purged + ", " + getField(cluster.put(key, "1"), "Candor-Version");
+          String inputs =
+              getField(
+                  pages.get("/_candor/snapshot?key=" + key, "Candor-After", after),
+                  "Candor-Inputs");
+          send(exchange, 200, "page", "Candor-Inputs", inputs, "Surrogate-Key", "busy");
+        });
+    assertThat(pages.get("/pages/busy").statusCode()).isEqualTo(200);
   }
 
   @Test

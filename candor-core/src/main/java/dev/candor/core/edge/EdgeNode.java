@@ -28,7 +28,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** One edge's whole protocol state: membership, dissemination, the read rule and fills. */
 public final class EdgeNode implements StateMachine {
@@ -49,7 +48,7 @@ public final class EdgeNode implements StateMachine {
   private final HitPath hitPath;
   private final ReadScheduler reads;
   private final EdgeFills.Environment environment;
-  private @Nullable EdgePages pages;
+  private EdgePages pages;
   private boolean hasBeenReady;
   private boolean isLeaving;
   private boolean isStreamDetached;
@@ -90,7 +89,16 @@ public final class EdgeNode implements StateMachine {
     deltas = new DeltaQueue(receiver, topology, network, startNanos);
     stream = new EdgeStream(self, topology, forwarding, deltas, settings.broadcast());
     hitPath = new HitPath(state, cache);
-    reads = new ReadScheduler(topology, state, fills.getStore(), hitPath, fills.getFetcher());
+    reads =
+        new ReadScheduler(
+            topology,
+            state,
+            fills.getStore(),
+            hitPath,
+            fills.getFetcher(),
+            settings.maxSnapshotBytes());
+    // An edge without pages of its own still relays the purges of others.
+    pages = createPages(PageCache.NONE);
   }
 
   /** Returns the part of the read rule that any thread may call. Try it before {@link #read}. */
@@ -100,7 +108,7 @@ public final class EdgeNode implements StateMachine {
 
   /** Makes this edge serve rendered pages. Call it once. */
   public EdgePages enablePages(PageCache cache) {
-    pages = new EdgePages(environment, state, fills, hitPath, cache, StoreKeys::computeAbsentId);
+    pages = createPages(cache);
     return pages;
   }
 
@@ -168,7 +176,7 @@ public final class EdgeNode implements StateMachine {
   }
 
   public boolean isHandoverComplete() {
-    return fills.isHandoverComplete() && (pages == null || pages.isIdle());
+    return fills.isHandoverComplete() && pages.isIdle();
   }
 
   /** Returns a number that rises while a handover progresses. */
@@ -194,11 +202,7 @@ public final class EdgeNode implements StateMachine {
           network.send(forwarded.origin(), forwarded);
         }
       }
-      case PAGE -> {
-        if (pages != null) {
-          pages.onMessage(sender, message, nowNanos);
-        }
-      }
+      case PAGE -> pages.onMessage(sender, message, nowNanos);
       default -> {}
     }
   }
@@ -218,9 +222,7 @@ public final class EdgeNode implements StateMachine {
     applyDeltas(nowNanos);
     state.raiseFloorToLiveShards(nowNanos);
     reads.advanceReads(nowNanos);
-    if (pages != null) {
-      deadlineNanos = Math.min(deadlineNanos, pages.poll(nowNanos));
-    }
+    deadlineNanos = Math.min(deadlineNanos, pages.poll(nowNanos));
     deadlineNanos = Math.min(deadlineNanos, fills.poll(nowNanos));
     return Math.min(deadlineNanos, reads.getDeadlineNanos(nowNanos));
   }
@@ -234,6 +236,10 @@ public final class EdgeNode implements StateMachine {
     }
     lastStepNanos = nowNanos;
     deltas.applyUpdates(nowNanos);
+  }
+
+  private EdgePages createPages(PageCache cache) {
+    return new EdgePages(environment, state, fills, hitPath, cache, StoreKeys::computeAbsentId);
   }
 
   private long countLiveLeases(long nowNanos) {

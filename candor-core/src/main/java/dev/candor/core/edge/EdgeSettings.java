@@ -1,8 +1,22 @@
 package dev.candor.core.edge;
 
 import dev.candor.core.broadcast.BroadcastSettings;
+import dev.candor.core.fill.Value;
+import dev.candor.core.read.ReadRequest;
 
-/** The tunables of an edge's protocol. */
-public record EdgeSettings(BroadcastSettings broadcast) {
+/**
+ * The tunables of an edge's protocol.
+ *
+ * @param maxSnapshotBytes the weight of the fetched entries that all waiting snapshots may hold
+ */
+public record EdgeSettings(BroadcastSettings broadcast, long maxSnapshotBytes) {
+  /** What the largest snapshot needs, with its keys and overhead. */
+  public static final long LARGEST_SNAPSHOT_BYTES =
+      ReadRequest.MAX_KEY_COUNT * (Value.MAX_BODY_BYTES + 2_048L);
+
   public static final EdgeSettings DEFAULT = new EdgeSettings(BroadcastSettings.DEFAULT);
+
+  public EdgeSettings(BroadcastSettings broadcast) {
+    this(broadcast, LARGEST_SNAPSHOT_BYTES);
+  }
 }

@@ -42,10 +42,6 @@ final class PendingRead {
 
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  /** The fetched bodies that all waiting snapshots may hold: as much as the largest one needs. */
-  private static final long MAX_SNAPSHOT_BYTES =
-      (long) ReadRequest.MAX_KEY_COUNT * Value.MAX_BODY_BYTES;
-
   private static final int[] NO_SHARDS = {};
   private static final long NOT_WAITING = Long.MAX_VALUE;
 
@@ -57,7 +53,8 @@ final class PendingRead {
       HitPath hitPath,
       Fetcher fetcher,
       Consumer<PendingRead> fetchListener,
-      MutableLong snapshotBytes) {}
+      MutableLong snapshotBytes,
+      long maxSnapshotBytes) {}
 
   private enum Phase {
     CHOOSE_TICKS,
@@ -352,8 +349,8 @@ final class PendingRead {
   }
 
   private boolean reserveBytes(Entry entry) {
-    int byteCount = entry.getValue().getBodyLength();
-    if (isReleased || context.snapshotBytes.get() + byteCount > MAX_SNAPSHOT_BYTES) {
+    int byteCount = entry.getWeight();
+    if (isReleased || context.snapshotBytes.get() + byteCount > context.maxSnapshotBytes) {
       releaseEntries();
       return false;
     }

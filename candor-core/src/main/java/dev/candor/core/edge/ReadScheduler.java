@@ -58,10 +58,22 @@ final class ReadScheduler {
   private long scannedNanos = Stamps.NONE;
 
   ReadScheduler(
-      Topology topology, CausalState state, EntryStore store, HitPath hitPath, Fetcher fetcher) {
+      Topology topology,
+      CausalState state,
+      EntryStore store,
+      HitPath hitPath,
+      Fetcher fetcher,
+      long maxSnapshotBytes) {
     context =
         new PendingRead.Context(
-            topology, state, store, hitPath, fetcher, fetchedReads::add, new MutableLong());
+            topology,
+            state,
+            store,
+            hitPath,
+            fetcher,
+            fetchedReads::add,
+            new MutableLong(),
+            maxSnapshotBytes);
   }
 
   int getWaitingCount() {

@@ -51,7 +51,8 @@ final class EdgeFixture {
           state,
           store,
           hitPath,
-          (fetchRequest, callback, fetchNanos) -> fetches.add(new Fetch(fetchRequest, callback)));
+          (fetchRequest, callback, fetchNanos) -> fetches.add(new Fetch(fetchRequest, callback)),
+          EdgeSettings.LARGEST_SNAPSHOT_BYTES);
 
   EdgeFixture(int joinedShardCount) {
     for (int shard = 0; shard < 3; shard++) {

@@ -75,7 +75,10 @@ public final class EdgeServer implements ManagedNode {
             transport,
             cache,
             new SplittableRandom(context.self().bootId()),
-            new EdgeSettings(config.mesh().toBroadcastSettings()),
+            new EdgeSettings(
+                config.mesh().toBroadcastSettings(),
+                Math.min(
+                    EdgeSettings.LARGEST_SNAPSHOT_BYTES, Runtime.getRuntime().maxMemory() / 8)),
             context.clock().readNanos());
     edgeStream = node.detachStream();
     sharedLoop =

@@ -4,6 +4,7 @@ import dev.candor.core.node.Address;
 import dev.candor.core.wire.Lane;
 import dev.candor.server.security.Credentials;
 import io.netty.channel.Channel;
+import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -18,6 +19,7 @@ final class LinkTable {
   private final Dialer dialer;
   private final Map<Address, Link> links = new HashMap<>();
   private final Set<Connection> connections = new HashSet<>();
+  private final PendingHandshakes handshakes = new PendingHandshakes();
   private long credentialsGeneration;
 
   LinkTable(MeshContext mesh) {
@@ -65,6 +67,8 @@ final class LinkTable {
     if (connections.size() > MAX_CONNECTION_COUNT) {
       connection.abort(
           MeshError.LIMIT_EXCEEDED, "more than " + MAX_CONNECTION_COUNT + " connections are open");
+    } else if (channel.remoteAddress() instanceof InetSocketAddress source) {
+      handshakes.addConnection(connection, source.getAddress());
     }
   }
 
@@ -84,6 +88,7 @@ final class LinkTable {
     List.copyOf(connections).forEach(connection -> connection.onSweep(hasNewCredentials));
     links.values().forEach(link -> link.onSweep(hasNewCredentials));
     links.values().removeIf(Link::isUnused);
+    handshakes.removeFinished();
     mesh.errorLog().onSweep();
     mesh.metrics().setGauges(connections.size(), mesh.sessions().size());
   }
