@@ -6,6 +6,8 @@
 
 **Fix.** A host whose WAL receiver is matched with a connection need only answer. Equal names are no match, since it may cascade from an unlisted standby
 with its name; its upstream must be a listed server, or the connection must come from its address. A standby on a later timeline stops the fences.
+A model that tested this fix moved a reader address to another standby, which then answered for the promoted one. A match now holds only for the server's own
+address and port.
 
 **What still refuses.** A listed host that does not answer: a refused connection may be a firewall's, and even if it acknowledges, its own standbys are
 hidden. That includes a dead former primary that the store does not know as one, as after an upgrade from 0.2.0, whose checkpoint names no hosts. An

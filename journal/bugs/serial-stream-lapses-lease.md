@@ -6,8 +6,9 @@
 
 **Cause.** Fences follow all earlier transactions in one stream, and the slot has one reader.
 
-**Open.** Not attempted. Fences would have to overtake a transaction whose tables are withheld, and a follower would need its own slot. The reads are
-refused, never wrong.
+**Open.** Skipping a large transaction at the origin cannot be enough, because the server decodes serially too. On a busy machine, version 15 finished
+sending an INSERT of 2 million rows to `pg_recvlogical` 12 s after its commit, and no fence overtakes that. A planned restart of the leader of an idle
+database took 0.5 to 0.7 s and refused nothing in 4 runs. It refuses if the server must decode again from a large open transaction; a follower would need its
+own slot and stream, which multiplies the database's decoding load. The reads are refused, never wrong.
 
-**Tests.** Expected to fail: `PostgresCopyIT.largeTransactionRefusesNoOtherTable`. Whether a leader change outlasts the lease depends
-on the machine, so it has no test.
+**Tests.** Expected to fail: `PostgresCopyIT.largeTransactionRefusesNoOtherTable` and `PostgresHandoverIT.restartRefusesNoReadIfANewStreamStartsSlowly`.

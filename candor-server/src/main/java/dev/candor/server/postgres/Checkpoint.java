@@ -81,7 +81,7 @@ record Checkpoint(
             : new StandbyMonitor.Members(
                 reader.readList(StandbyIdentity::decode),
                 reader.readList(WireReader::readString),
-                readMap(reader, StandbyIdentity::decode)),
+                readMap(reader, ConnectedStandbys.ListedStandby::decode)),
         reader.readBoolean()
             ? new WalMessage.Begin(reader.readLong(), reader.readLong(), reader.readInt())
             : null);
@@ -131,7 +131,7 @@ record Checkpoint(
     writeMap(writer, tables, TableSignature::encode);
     writer.writeList(members.standbys(), StandbyIdentity::encode);
     writer.writeList(members.primaryHosts(), (host, output) -> output.writeString(host));
-    writeMap(writer, members.identitiesByHost(), StandbyIdentity::encode);
+    writeMap(writer, members.standbysByHost(), ConnectedStandbys.ListedStandby::encode);
     writer.writeBoolean(transaction != null);
     if (transaction != null) {
       writer.writeLong(transaction.commitLsn());

@@ -1,12 +1,15 @@
 package dev.candor.server.postgres;
 
+import dev.candor.core.wire.WireReader;
+import dev.candor.core.wire.WireWriter;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -22,13 +25,52 @@ final class ConnectedStandbys {
   /** {@code startMicros} is on the clock of its server, or 0 if the role may not see it. */
   record ConnectionId(int pid, long startMicros) {}
 
-  /** A row of {@code pg_stat_replication}. {@code writeLsn} is 0 if the role may not see it. */
+  /**
+   * A row of {@code pg_stat_replication}.
+   *
+   * @param writeLsn 0 if the role may not see it
+   * @param isBackup whether a role without that privilege can tell by now that it is no standby
+   */
   record Sender(
-      ConnectionId connectionId, StandbyIdentity identity, long writeLsn, long primaryLsn) {}
+      ConnectionId connectionId,
+      StandbyIdentity identity,
+      long writeLsn,
+      long primaryLsn,
+      boolean isBackup) {}
+
+  /**
+   * The standby to which a host of the URL has led.
+   *
+   * @param endpoint see {@link PrimaryWatcher.Server#endpoint}
+   * @param isProven false if {@code identity} may be that of the standby's upstream server
+   */
+  record ListedStandby(String endpoint, StandbyIdentity identity, boolean isProven) {
+    static ListedStandby decode(WireReader reader) {
+      return new ListedStandby(
+          reader.readString(), StandbyIdentity.decode(reader), reader.readBoolean());
+    }
+
+    void encode(WireWriter writer) {
+      writer.writeString(endpoint);
+      identity.encode(writer);
+      writer.writeBoolean(isProven);
+    }
+
+    /** Returns whether {@code later} is this server. A load balancer can lead to another. */
+    private boolean isContinuedBy(ListedStandby later) {
+      boolean isRenamed = !identity.name().equals(later.identity.name());
+      return endpoint.equals(later.endpoint)
+          ? (isProven || isRenamed)
+          : (isProven && !isRenamed && identity.slotName().equals(later.identity.slotName()));
+    }
+  }
 
   private final List<StandbyIdentity> expected;
-  private final Map<String, StandbyIdentity> identitiesByHost;
-  private final Map<String, String> endpointsByHost = new HashMap<>();
+  private final Map<String, ListedStandby> standbysByHost;
+  private final Set<ConnectionId> backupIds = new HashSet<>();
+
+  /** The connections of this session that the role could not tell from a backup. */
+  private final Map<String, Set<ConnectionId>> hiddenIdsByName = new HashMap<>();
 
   /** The primary's LSN when an identity became expected, if that was in this session. */
   private final Map<StandbyIdentity, Long> additionLsns = new HashMap<>();
@@ -39,26 +81,33 @@ final class ConnectedStandbys {
   /** Each has the identity and the {@code primaryLsn} of its first poll. The oldest is first. */
   private List<Sender> senders = List.of();
 
-  ConnectedStandbys(List<StandbyIdentity> stored, Map<String, StandbyIdentity> storedByHost) {
+  ConnectedStandbys(List<StandbyIdentity> stored, Map<String, ListedStandby> storedByHost) {
     expected = new ArrayList<>(stored);
-    identitiesByHost = new HashMap<>(storedByHost);
+    standbysByHost = new HashMap<>(storedByHost);
   }
 
-  synchronized void recordSenders(List<Sender> current) {
+  /** Returns the {@code current} senders that are no backups. */
+  synchronized List<Sender> recordSenders(List<Sender> current) {
+    recordBackups(current);
     Map<ConnectionId, Sender> previousById = new HashMap<>();
     senders.forEach(sender -> previousById.put(sender.connectionId, sender));
     long primaryLsn = current.stream().mapToLong(Sender::primaryLsn).max().orElse(0);
     senders =
         current.stream()
+            .filter(sender -> !backupIds.contains(sender.connectionId))
             .map(
                 sender -> {
                   // A sender releases its slot before its row disappears.
                   Sender first = previousById.get(sender.connectionId);
                   return first == null
                       ? new Sender(
-                          sender.connectionId, sender.identity, sender.writeLsn, primaryLsn)
+                          sender.connectionId, sender.identity, sender.writeLsn, primaryLsn, false)
                       : new Sender(
-                          first.connectionId, first.identity, sender.writeLsn, first.primaryLsn);
+                          first.connectionId,
+                          first.identity,
+                          sender.writeLsn,
+                          first.primaryLsn,
+                          false);
                 })
             .sorted(
                 Comparator.comparingLong(Sender::primaryLsn)
@@ -79,27 +128,35 @@ final class ConnectedStandbys {
         acknowledgedLsns.merge(sender.identity, sender.writeLsn, Math::max);
       }
     }
+    return senders;
   }
 
   /**
-   * Records that {@code host} of the URL has the connection that satisfies {@code isOwn}. A load
-   * balancer can lead to another standby, so the host's earlier identity is forgotten only if the
-   * name or the {@code endpoint} is unchanged, and the two were never live at once.
+   * Matches the {@code receiver} of {@code host} with a connection. If the host's server has
+   * changed its identity, the earlier one is forgotten, unless the two were live at once.
+   *
+   * @param endpoints see {@link WalReceiver#isSeenAs}
    */
-  synchronized void recordHost(String host, String endpoint, Predicate<StandbyIdentity> isOwn) {
-    List<StandbyIdentity> matches =
-        senders.stream().map(Sender::identity).filter(isOwn).distinct().toList();
-    if (matches.size() != 1) {
+  synchronized void recordHost(String host, WalReceiver receiver, Set<String> endpoints) {
+    StandbyIdentity proven = findOnlyIdentity(client -> receiver.isSeenAs(client, endpoints));
+    StandbyIdentity identity =
+        proven != null ? proven : findOnlyIdentity(receiver::hasNameAndSlotOf);
+    ListedStandby earlier = standbysByHost.get(host);
+    if (identity == null
+        || (proven == null
+            && earlier != null
+            && earlier.isProven
+            && earlier.identity.name().equals(identity.name()))) {
       return;
     }
-    StandbyIdentity current = matches.getFirst();
-    StandbyIdentity earlier = identitiesByHost.put(host, current);
-    boolean isSameServer = endpoint.equals(endpointsByHost.put(host, endpoint));
+    var current = new ListedStandby(receiver.formatEndpoint(), identity, proven != null);
+    standbysByHost.put(host, current);
     if (earlier != null
-        && !earlier.equals(current)
-        && (isSameServer || earlier.name().equals(current.name()))
-        && acknowledgedLsns.getOrDefault(earlier, 0L) <= additionLsns.getOrDefault(current, -1L)) {
-      expected.remove(earlier);
+        && !earlier.identity.equals(identity)
+        && earlier.isContinuedBy(current)
+        && acknowledgedLsns.getOrDefault(earlier.identity, 0L)
+            <= additionLsns.getOrDefault(identity, -1L)) {
+      expected.remove(earlier.identity);
     }
   }
 
@@ -108,21 +165,24 @@ final class ConnectedStandbys {
     return List.copyOf(expected);
   }
 
-  synchronized Map<String, StandbyIdentity> getIdentitiesByHost() {
-    return Map.copyOf(identitiesByHost);
+  synchronized Map<String, ListedStandby> getStandbysByHost() {
+    return Map.copyOf(standbysByHost);
   }
 
   /**
    * Returns a standby that has acknowledged no WAL after {@code lsn}, or null.
    *
-   * @param recoveringHosts distinct servers that have proven themselves that they were not promoted
+   * @param recoveringEndpointsByHost distinct servers that have answered in recovery since then
    */
-  synchronized @Nullable StandbyIdentity findMissing(long lsn, Collection<String> recoveringHosts) {
-    List<StandbyIdentity> recovering =
-        recoveringHosts.stream()
-            .filter(identitiesByHost::containsKey)
-            .map(identitiesByHost::get)
-            .toList();
+  synchronized @Nullable StandbyIdentity findMissing(
+      long lsn, Map<String, String> recoveringEndpointsByHost) {
+    List<StandbyIdentity> recovering = new ArrayList<>();
+    standbysByHost.forEach(
+        (host, standby) -> {
+          if (standby.isProven && standby.endpoint.equals(recoveringEndpointsByHost.get(host))) {
+            recovering.add(standby.identity);
+          }
+        });
     // If only some standbys of an identity are listed, an acknowledgement may come from those.
     return expected.stream()
         .filter(
@@ -132,6 +192,36 @@ final class ConnectedStandbys {
                         < Collections.frequency(expected, identity))
         .findFirst()
         .orElse(null);
+  }
+
+  /** Forgets a name once every connection that had it has turned out to be a backup. */
+  private void recordBackups(List<Sender> current) {
+    backupIds.retainAll(current.stream().map(Sender::connectionId).toList());
+    for (Sender sender : current) {
+      if (sender.writeLsn != 0 || backupIds.contains(sender.connectionId)) {
+        continue;
+      }
+      String name = sender.identity.name();
+      Set<ConnectionId> hiddenIds = hiddenIdsByName.computeIfAbsent(name, _ -> new HashSet<>());
+      if (!sender.isBackup) {
+        hiddenIds.add(sender.connectionId);
+        continue;
+      }
+      backupIds.add(sender.connectionId);
+      if (hiddenIds.remove(sender.connectionId) && hiddenIds.isEmpty()) {
+        expected.removeIf(
+            identity ->
+                identity.name().equals(name)
+                    && additionLsns.containsKey(identity)
+                    && acknowledgedLsns.getOrDefault(identity, 0L) == 0);
+      }
+    }
+  }
+
+  private @Nullable StandbyIdentity findOnlyIdentity(Predicate<StandbyIdentity> condition) {
+    List<StandbyIdentity> matches =
+        senders.stream().map(Sender::identity).filter(condition).distinct().toList();
+    return matches.size() == 1 ? matches.getFirst() : null;
   }
 
   private void addStandby(Sender sender) {
@@ -147,7 +237,7 @@ final class ConnectedStandbys {
         .ifPresent(
             replaced -> {
               expected.remove(replaced);
-              identitiesByHost.values().removeIf(replaced::equals);
+              standbysByHost.values().removeIf(standby -> standby.identity.equals(replaced));
             });
     expected.add(added);
     additionLsns.put(added, sender.primaryLsn);

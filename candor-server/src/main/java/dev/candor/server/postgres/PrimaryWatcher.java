@@ -3,7 +3,6 @@ package dev.candor.server.postgres;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -194,16 +193,21 @@ final class PrimaryWatcher implements AutoCloseable {
     return endpoints;
   }
 
-  /** Returns one host of each server that was in recovery at or after {@code nanos}. */
-  Collection<String> listRecoveringHosts(long nanos) {
-    Map<String, String> hostsByStartTime = new HashMap<>();
+  /**
+   * Returns, for one host of each server that was in recovery since {@code nanos}, its endpoint.
+   */
+  Map<String, String> getRecoveringEndpointsByHost(long nanos) {
+    Set<String> startTimes = new HashSet<>();
+    Map<String, String> endpoints = new HashMap<>();
     lastAnswersByHost.forEach(
         (host, answer) -> {
-          if (answer.server.timeline == STANDBY && answer.sentNanos >= nanos) {
-            hostsByStartTime.put(answer.server.startTime, host);
+          if (answer.server.timeline == STANDBY
+              && answer.sentNanos >= nanos
+              && startTimes.add(answer.server.startTime)) {
+            endpoints.put(host, answer.server.endpoint);
           }
         });
-    return hostsByStartTime.values();
+    return endpoints;
   }
 
   /**

@@ -25,7 +25,9 @@ final class StandbyMonitor {
         coalesce((SELECT min(slot_name::text) FROM pg_replication_slots WHERE active_pid = pid AND NOT temporary), ''),
         write_lsn - '0/0',
         CASE WHEN pg_is_in_recovery() THEN greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn())
-          ELSE pg_current_wal_insert_lsn() END - '0/0'
+          ELSE pg_current_wal_insert_lsn() END - '0/0',
+        r.state IS NULL AND pid IN (SELECT pid FROM pg_stat_progress_basebackup UNION ALL
+          SELECT active_pid FROM pg_replication_slots WHERE temporary AND slot_name ^@ 'pg_basebackup_')
       FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid)
       WHERE datid IS NULL AND (replay_lsn IS NOT NULL
         OR r.state IS NULL AND r.application_name !~ '^(pg_basebackup|pg_receivewal|barman_.*)$')
@@ -37,12 +39,12 @@ final class StandbyMonitor {
    * @param standbys see {@link ConnectedStandbys#getExpected}
    * @param primaryHosts the hosts that last answered as the followed primary or as an earlier one.
    *     They cannot be promoted, so they need not answer
-   * @param identitiesByHost see {@link ConnectedStandbys#recordHost}
+   * @param standbysByHost see {@link ConnectedStandbys#recordHost}
    */
   record Members(
       List<StandbyIdentity> standbys,
       List<String> primaryHosts,
-      Map<String, StandbyIdentity> identitiesByHost) {
+      Map<String, ConnectedStandbys.ListedStandby> standbysByHost) {
     static final Members NONE = new Members(List.of(), List.of(), Map.of());
 
     /** Returns the members of a new timeline, or of a checkpoint that has only {@code names}. */
@@ -70,13 +72,16 @@ final class StandbyMonitor {
             stored.standbys.stream()
                 .filter(standby -> !isIgnored(context.config(), standby.name()))
                 .toList(),
-            stored.identitiesByHost);
+            stored.standbysByHost);
   }
 
   /** Returns why a promotion cannot be ruled out or followed. */
   static Optional<Finding> checkStandbys(
       SqlConnection connection, Database database, PostgresConfig config) throws SQLException {
-    List<ConnectedStandbys.Sender> senders = removeIgnored(querySenders(connection), config);
+    List<ConnectedStandbys.Sender> senders =
+        removeIgnored(querySenders(connection), config).stream()
+            .filter(sender -> !sender.isBackup())
+            .toList();
     Finding error = findPrivilegeError(connection, senders);
     return error != null || senders.size() < database.listHosts().size()
         ? Optional.ofNullable(error)
@@ -98,18 +103,12 @@ final class StandbyMonitor {
                     context.primaries().streamCascadedSenders(primary, startNanos))
                 .toList(),
             context.config());
-    privilegeError = findPrivilegeError(connection, senders);
-    connected.recordSenders(senders);
+    privilegeError = findPrivilegeError(connection, connected.recordSenders(senders));
     Set<String> endpoints = context.primaries().listEndpoints(primary);
     context
         .primaries()
         .getReceiversByHost()
-        .forEach(
-            (host, receiver) ->
-                connected.recordHost(
-                    host,
-                    receiver.formatEndpoint(),
-                    client -> receiver.isSeenAs(client, endpoints)));
+        .forEach((host, receiver) -> connected.recordHost(host, receiver, endpoints));
     primaryHosts = context.primaries().listPrimaryHosts(primary, primaryHosts);
   }
 
@@ -123,7 +122,8 @@ final class StandbyMonitor {
     }
     StandbyIdentity missing =
         connected.findMissing(
-            fence.commitLsn(), context.primaries().listRecoveringHosts(fence.startNanos()));
+            fence.commitLsn(),
+            context.primaries().getRecoveringEndpointsByHost(fence.startNanos()));
     Finding error = privilegeError;
     if (error != null) {
       return error.formatMessage();
@@ -142,7 +142,7 @@ final class StandbyMonitor {
 
   Members getMembers() {
     synchronized (connected) {
-      return new Members(connected.getExpected(), primaryHosts, connected.getIdentitiesByHost());
+      return new Members(connected.getExpected(), primaryHosts, connected.getStandbysByHost());
     }
   }
 
@@ -169,7 +169,8 @@ final class StandbyMonitor {
                 new ConnectedStandbys.ConnectionId(row.getInt(1), row.getLong(2)),
                 new StandbyIdentity(row.getString(3), row.getString(4), row.getString(5)),
                 row.getLong(6),
-                row.getLong(7)));
+                row.getLong(7),
+                row.getBoolean(8)));
   }
 
   private static List<ConnectedStandbys.Sender> removeIgnored(

@@ -48,10 +48,14 @@ record WalReceiver(StandbyIdentity identity, int port, String senderHost, int se
     boolean isRemote = !isLoopback(identity.address());
     if (endpoints.contains(senderHost + ":" + senderPort)
         && !(isRemote && isLoopback(senderHost))) {
-      return identity.isContinuedBy(client) && identity.slotName().equals(client.slotName());
+      return identity.isContinuedBy(client) && hasNameAndSlotOf(client);
     }
     // A server with this one's port is on another machine, so it does not have this address.
     return isRemote && senderPort == port && identity.equals(client);
+  }
+
+  boolean hasNameAndSlotOf(StandbyIdentity client) {
+    return identity.name().equals(client.name()) && identity.slotName().equals(client.slotName());
   }
 
   String formatEndpoint() {

@@ -58,7 +58,10 @@ class CheckpointTest {
             77,
             Map.of(),
             new StandbyMonitor.Members(
-                List.of(standby), List.of("first"), Map.of("second", standby)),
+                List.of(standby),
+                List.of("first"),
+                Map.of(
+                    "second", new ConnectedStandbys.ListedStandby("10.0.0.2:5432", standby, true))),
             new WalMessage.Begin(1, 2, 3));
 
     assertThat(loadCheckpoint(checkpoint.encode())).isEqualTo(checkpoint);

@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ConnectedStandbysTest {
   private static final StandbyIdentity FIRST = new StandbyIdentity("a", "10.0.0.1", "");
   private static final StandbyIdentity SECOND = new StandbyIdentity("b", "10.0.0.1", "");
-  private static final List<String> HOSTS = List.of("host");
+  private static final Map<String, String> HOSTS = Map.of("host", "10.0.0.1:5432");
 
   private final ConnectedStandbys standbys = new ConnectedStandbys(List.of(), Map.of());
 
@@ -23,7 +23,7 @@ class ConnectedStandbysTest {
     recordSenders(createSender(1, FIRST, 90, 200), createSender(2, FIRST, 200, 200));
 
     assertThat(standbys.getExpected()).containsExactly(FIRST);
-    assertThat(standbys.findMissing(150, List.of())).isNull();
+    assertThat(standbys.findMissing(150, Map.of())).isNull();
   }
 
   /** The primary's connections precede those of a silent standby's last answer. */
@@ -40,19 +40,19 @@ class ConnectedStandbysTest {
   void twoLiveStandbysWithOneNameMustBothAcknowledge() {
     recordSenders(createSender(1, FIRST, 100, 100), createSender(2, FIRST, 100, 100));
     recordSenders(createSender(1, FIRST, 200, 200), createSender(2, FIRST, 100, 200));
-    standbys.recordHost("host", "10.0.0.1:5432", FIRST::equals);
+    recordHost(FIRST, 5432, "db");
 
-    assertThat(standbys.findMissing(50, List.of())).isNull();
-    assertThat(standbys.findMissing(150, List.of())).isEqualTo(FIRST);
+    assertThat(standbys.findMissing(50, Map.of())).isNull();
+    assertThat(standbys.findMissing(150, Map.of())).isEqualTo(FIRST);
     assertThat(standbys.findMissing(150, HOSTS)).isEqualTo(FIRST);
   }
 
   @Test
   void renamedHostIsOneStandbyBesideItsDeadConnection() {
     recordSenders(createSender(1, FIRST, 90, 90));
-    standbys.recordHost("host", "10.0.0.1:5432", FIRST::equals);
+    recordHost(FIRST, 5432, "db");
     recordSenders(createSender(1, FIRST, 90, 100), createSender(2, SECOND, 100, 100));
-    standbys.recordHost("host", "10.0.0.1:5432", SECOND::equals);
+    recordHost(SECOND, 5432, "db");
     recordSenders(createSender(1, FIRST, 90, 200), createSender(2, SECOND, 200, 200));
 
     assertThat(standbys.getExpected()).containsExactly(SECOND);
@@ -61,10 +61,10 @@ class ConnectedStandbysTest {
   @Test
   void hostThatLeadsToAnotherStandbyDoesNotRetireTheFirst() {
     recordSenders(createSender(1, FIRST, 100, 100), createSender(2, SECOND, 100, 100));
-    standbys.recordHost("host", "10.0.0.1:5432", FIRST::equals);
+    recordHost(FIRST, 5432, "db");
     recordSenders(createSender(1, FIRST, 200, 200), createSender(2, SECOND, 200, 200));
     recordSenders(createSender(2, SECOND, 300, 300));
-    standbys.recordHost("host", "10.0.0.1:5432", SECOND::equals);
+    recordHost(SECOND, 5432, "db");
 
     assertThat(standbys.findMissing(250, HOSTS)).isEqualTo(FIRST);
   }
@@ -72,9 +72,9 @@ class ConnectedStandbysTest {
   @Test
   void hostThatLeadsToALaterStandbyDoesNotRetireTheFirst() {
     recordSenders(createSender(1, FIRST, 100, 100));
-    standbys.recordHost("host", "10.0.0.1:5432", FIRST::equals);
+    recordHost(FIRST, 5432, "db");
     recordSenders(createSender(2, SECOND, 300, 300));
-    standbys.recordHost("host", "10.0.0.1:5433", SECOND::equals);
+    recordHost(SECOND, 5433, "db");
 
     assertThat(standbys.findMissing(250, HOSTS)).isEqualTo(FIRST);
   }
@@ -82,11 +82,12 @@ class ConnectedStandbysTest {
   @Test
   void departedStandbyIsMissingUnlessItsHostAnswers() {
     recordSenders(createSender(1, FIRST, 100, 100));
-    standbys.recordHost("host", "10.0.0.1:5432", FIRST::equals);
+    recordHost(FIRST, 5432, "db");
     recordSenders();
 
     assertThat(standbys.findMissing(150, HOSTS)).isNull();
-    assertThat(standbys.findMissing(150, List.of("other"))).isEqualTo(FIRST);
+    assertThat(standbys.findMissing(150, Map.of("other", "10.0.0.1:5432"))).isEqualTo(FIRST);
+    assertThat(standbys.findMissing(150, Map.of("host", "10.0.0.1:5433"))).isEqualTo(FIRST);
   }
 
   @ParameterizedTest
@@ -105,7 +106,41 @@ class ConnectedStandbysTest {
     recordSenders(createSender(1, departed, 100, 100));
     recordSenders(createSender(2, new StandbyIdentity(name, address, slot), 200, 200));
 
-    assertThat(standbys.findMissing(150, List.of())).isEqualTo(isSame ? null : departed);
+    assertThat(standbys.findMissing(150, Map.of())).isEqualTo(isSame ? null : departed);
+  }
+
+  @Test
+  void hostBehindAProxyMustAcknowledgeButMayBeRenamed() {
+    recordSenders(createSender(1, FIRST, 100, 100));
+    recordHost(FIRST, 5432, "proxy");
+    assertThat(standbys.findMissing(150, HOSTS)).isEqualTo(FIRST);
+    recordSenders(createSender(2, SECOND, 200, 200));
+    recordHost(SECOND, 5432, "db");
+
+    assertThat(standbys.getExpected()).containsExactly(SECOND);
+  }
+
+  @Test
+  void hostThatLeavesItsUnlistedUpstreamDoesNotRetireIt() {
+    var cascaded = new StandbyIdentity("a", "10.0.0.2", "");
+    recordSenders(createSender(1, FIRST, 100, 100));
+    recordHost(cascaded, 5432, "unlisted");
+    recordSenders(createSender(2, cascaded, 200, 200));
+    recordHost(cascaded, 5432, "db");
+
+    assertThat(standbys.getExpected()).containsExactly(FIRST, cascaded);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 1"})
+  void hiddenNameIsForgottenOnlyIfAllItsConnectionsWereBackups(
+      boolean isBackup, int expectedCount) {
+    recordSenders(createHiddenSender(1, false));
+    recordSenders(createHiddenSender(1, true), createHiddenSender(2, false));
+    recordSenders(createHiddenSender(1, false), createHiddenSender(2, isBackup));
+    recordSenders();
+
+    assertThat(standbys.getExpected()).hasSize(expectedCount);
   }
 
   @Test
@@ -138,7 +173,22 @@ class ConnectedStandbysTest {
 
   private static Sender createSender(
       int pid, StandbyIdentity identity, long writeLsn, long primaryLsn) {
-    return new Sender(new ConnectedStandbys.ConnectionId(pid, pid), identity, writeLsn, primaryLsn);
+    return new Sender(
+        new ConnectedStandbys.ConnectionId(pid, pid), identity, writeLsn, primaryLsn, false);
+  }
+
+  private static Sender createHiddenSender(int pid, boolean isBackup) {
+    return new Sender(
+        new ConnectedStandbys.ConnectionId(pid, 0),
+        StandbyIdentity.fromName("a"),
+        0,
+        100,
+        isBackup);
+  }
+
+  private void recordHost(StandbyIdentity identity, int port, String senderHost) {
+    standbys.recordHost(
+        "host", new WalReceiver(identity, port, senderHost, 6432), Set.of("db:6432"));
   }
 
   private void recordSenders(Sender... senders) {
