@@ -75,7 +75,7 @@ public final class CandorClient implements AutoCloseable {
 
   Watch startWatch(
       Supplier<Request> request, Consumer<VersionVector> versionListener, Watch.Listener listener) {
-    Iterator<URI> nodes = getEdges().iterateNodes(System.nanoTime());
+    Iterator<URI> nodes = getEdges().iterateFromPreferredNode();
     Watch watch =
         new Watch(
             () -> {

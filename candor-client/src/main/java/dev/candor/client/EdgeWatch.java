@@ -3,6 +3,8 @@ package dev.candor.client;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -19,7 +21,7 @@ final class EdgeWatch implements AutoCloseable {
   private final Supplier<WatchStream> streams;
   private final long renewalIntervalMillis;
   private WatchStream stream;
-  private @Nullable WatchStream successor;
+  private @Nullable CompletableFuture<WatchStream> successor;
   private long renewalNanos;
 
   /** The versions of the last snapshot that was returned. */
@@ -73,28 +75,27 @@ final class EdgeWatch implements AutoCloseable {
   private void openSuccessor() {
     closeSuccessor();
     scheduleRenewal();
-    try {
-      successor = streams.get();
-    } catch (RuntimeException _) {
-      // From the token supplier. The stream continues, and a reconnection reports the exception.
-    }
+    // The token supplier may block, and the snapshot must still expire on time.
+    successor = CompletableFuture.supplyAsync(streams, Thread::startVirtualThread);
   }
 
   /** Returns the successor's snapshot if it has replaced the stream, and otherwise null. */
   private @Nullable Snapshot switchToSuccessor() throws InterruptedException {
-    if (successor == null) {
+    if (successor == null || !successor.isDone()) {
       return null;
     }
     try {
-      Snapshot snapshot = parseSnapshot(successor.awaitChange(0));
+      WatchStream opened = successor.get();
+      Snapshot snapshot = parseSnapshot(opened.awaitChange(0));
       if (snapshot == null || hasOlderVersion(getVersions(snapshot))) {
         return null;
       }
       stream.close();
-      stream = successor;
+      stream = opened;
       successor = null;
       return snapshot;
-    } catch (IOException | CandorException _) {
+    } catch (IOException | CandorException | ExecutionException _) {
+      // The stream continues, and a reconnection reports a lasting failure.
       closeSuccessor();
       return null;
     }
@@ -102,7 +103,7 @@ final class EdgeWatch implements AutoCloseable {
 
   private void closeSuccessor() {
     if (successor != null) {
-      successor.close();
+      var _ = successor.thenAccept(WatchStream::close);
       successor = null;
     }
   }

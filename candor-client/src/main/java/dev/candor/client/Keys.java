@@ -77,17 +77,26 @@ public final class Keys {
   /**
    * Escapes arbitrary text as one normalized path segment.
    *
-   * @throws InvalidKeyException for {@code .} and {@code ..}, which no URL can hold as a segment
+   * @throws InvalidKeyException for {@code .} and {@code ..}, which no URL can hold as a segment,
+   *     and for an unpaired surrogate, which UTF-8 cannot hold
    */
   public static String encodeSegment(String text) {
     if (isDotSegment(text, 0, text.length())) {
       throw createSyntaxError(text, "is a dot segment");
+    }
+    if (hasUnpairedSurrogate(text)) {
+      throw createSyntaxError(text, "has an unpaired surrogate");
     }
     StringBuilder output = new StringBuilder();
     for (byte octet : text.getBytes(StandardCharsets.UTF_8)) {
       appendOctet(output, octet, octet != '/' && isPathCharacter(octet));
     }
     return output.toString();
+  }
+
+  /** {@link String#getBytes} would replace such a character with {@code ?}. */
+  static boolean hasUnpairedSurrogate(String text) {
+    return text.codePoints().anyMatch(code -> Character.getType(code) == Character.SURROGATE);
   }
 
   private static boolean isNormal(String path) {

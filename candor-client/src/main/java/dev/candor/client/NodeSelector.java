@@ -66,6 +66,11 @@ public final class NodeSelector {
       preferredNode = getNextNode(preferredNode);
       awaitingSinceNanos = nowNanos;
     }
+    return iterateFromPreferredNode();
+  }
+
+  /** As {@link #iterateNodes}, for a caller that reports no answer. */
+  synchronized Iterator<URI> iterateFromPreferredNode() {
     return Stream.iterate(preferredNode, this::getNextNode).iterator();
   }
 

@@ -80,8 +80,16 @@ public final class Session {
     return client.startWatch(() -> addCandorAfter(request), this::addVersions, listener);
   }
 
-  /** Writes UTF-8 text. */
+  /**
+   * Writes UTF-8 text.
+   *
+   * @throws IllegalArgumentException if {@code text} has an unpaired surrogate
+   */
   public Version put(String key, String text) {
+    if (Keys.hasUnpairedSurrogate(text)) {
+      throw new IllegalArgumentException(
+          "the text for key " + key + " has an unpaired surrogate, which UTF-8 cannot hold");
+    }
     return put(key, text.getBytes(StandardCharsets.UTF_8), "text/plain; charset=utf-8");
   }
 

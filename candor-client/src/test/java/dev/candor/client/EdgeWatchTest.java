@@ -29,6 +29,7 @@ class EdgeWatchTest extends ProxySelector {
   private final BlockingQueue<String> values = new LinkedBlockingQueue<>();
   private final AtomicInteger streamCount = new AtomicInteger();
   private volatile long connectDelayMillis;
+  private volatile CompletableFuture<Void> tokenRenewal = CompletableFuture.completedFuture(null);
 
   @AutoClose private final ScriptedNode edge = new ScriptedNode().addHandler(exchanges::add);
 
@@ -65,9 +66,9 @@ class EdgeWatchTest extends ProxySelector {
 
   @Test
   void timeBeforeTheRequestLeavesDoesNotCountAsAge() throws Exception {
-    connectDelayMillis = 1_000;
+    connectDelayMillis = 3_000;
     startWatch(60_000);
-    sendSnapshot(acceptStream(), 1, 0);
+    sendSnapshot(acceptStream(), 1, 1_900);
     assertThat(values.take()).isEqualTo("1");
   }
 
@@ -95,6 +96,16 @@ class EdgeWatchTest extends ProxySelector {
     assertThat(values.take()).isEqualTo("4");
   }
 
+  @Test
+  void snapshotExpiresWhileTheSuccessorWaitsForItsToken() throws Exception {
+    tokenRenewal = new CompletableFuture<>();
+    startWatch(100);
+    sendSnapshot(acceptStream(), 1, 10_000);
+    assertThat(values.poll(5, TimeUnit.SECONDS)).isEqualTo("1");
+    assertThat(values.poll(5, TimeUnit.SECONDS)).contains("no fresh snapshot");
+    assertThat(streamCount).hasValueGreaterThan(1);
+  }
+
   private void startWatch(long renewalIntervalMillis) {
     HttpRequest request =
         HttpRequest.newBuilder(edge.getUrl()).timeout(Duration.ofSeconds(10)).build();
@@ -103,7 +114,9 @@ class EdgeWatchTest extends ProxySelector {
           try (var watch =
               new EdgeWatch(
                   () -> {
-                    streamCount.incrementAndGet();
+                    if (streamCount.incrementAndGet() > 1) {
+                      tokenRenewal.join();
+                    }
                     return WatchStream.open(http, request);
                   },
                   renewalIntervalMillis)) {

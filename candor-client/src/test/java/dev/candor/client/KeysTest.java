@@ -75,6 +75,13 @@ class KeysTest {
     assertThat(Keys.normalize("/" + path) + "/").doesNotContain("/./", "/../");
   }
 
+  @Test
+  void unpairedSurrogateIsNotEncodedAsAnotherCharacter() {
+    assertThatThrownBy(() -> Keys.encodeSegment("bob\uD800"))
+        .isInstanceOf(InvalidKeyException.class)
+        .hasMessageContaining("unpaired surrogate");
+  }
+
   @Property(seed = "1")
   void encodesAnyTextAsOneNormalSegment(@ForAll @StringLength(max = 80) String text) {
     String key = "/" + Keys.encodeSegment("x" + text);

@@ -33,6 +33,43 @@ class SessionTest {
   }
 
   @Test
+  void textWithAnUnpairedSurrogateIsNotWritten() {
+    first.addVersion(204, "0:5:0");
+    assertThatThrownBy(() -> session.put("/a", "\uD83D"))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("unpaired surrogate");
+    assertThat(first.requests).isEmpty();
+  }
+
+  @Test
+  void watchDoesNotMoveReadsToAnotherEdge() throws InterruptedException {
+    first.addHandler(_ -> {}).addVersion(404, "0:1:0");
+    second.addVersion(404, "0:2:0");
+    session.watchKeys(
+        List.of("/a"),
+        new Watch.Listener() {
+          @Override
+          public void onSnapshot(Snapshot snapshot) {}
+
+          @Override
+          public void onStale() {}
+
+          @Override
+          public void onFailure(CandorException failure) {}
+        });
+    while (first.requests.isEmpty()) {
+      Thread.sleep(10);
+    }
+    Thread.sleep(600);
+
+    try {
+      assertThat(session.get("/a").version()).hasToString("0:1:0");
+    } finally {
+      first.close();
+    }
+  }
+
+  @Test
   void followsRedirectWithBodyAndTokenAndRemembersLeader() {
     first.addAnswer(307, "", "Location", second.getUrl() + "/a");
     second.addVersion(204, "0:5:0");

@@ -63,6 +63,7 @@ class WatchLoopTest implements EdgeReader {
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
   private final AtomicLong nowMillis = new AtomicLong();
   private final AtomicInteger futureReadCount = new AtomicInteger();
+  private final AtomicInteger answeredReadCount = new AtomicInteger();
   private final AtomicLong tick = new AtomicLong(5);
   private final AtomicLong wallStepMillis = new AtomicLong();
   private final CausalState state = new CausalState(1, 0);
@@ -102,7 +103,11 @@ class WatchLoopTest implements EdgeReader {
             ? new ReadResult.Refused(ReadResult.Cause.LOST_VERSION, 0)
             : new ReadResult.Served(
                 List.of(new Value(new Version(0, tick.get(), 0), "", body)), ReadResult.Source.HIT);
-    executor.execute(() -> callback.accept(result));
+    executor.execute(
+        () -> {
+          callback.accept(result);
+          answeredReadCount.incrementAndGet();
+        });
   }
 
   @Test
@@ -113,6 +118,8 @@ class WatchLoopTest implements EdgeReader {
     assertThat(readEvent(lines)).startsWith("event: snapshot").endsWith("}]}");
     assertThat(parseAgeMillis(readEvent(lines))).isEqualTo(400);
 
+    // The clock stands still, so a read that spanned its step would defer the next one forever.
+    await().until(() -> answeredReadCount.get() == 2);
     setTimes(10_200, 9_800);
     assertThat(parseAgeMillis(readEvent(lines))).isEqualTo(400);
 
