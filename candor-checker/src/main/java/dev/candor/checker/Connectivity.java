@@ -28,7 +28,7 @@ final class Connectivity {
     for (Fault fault : faults) {
       BitSet targets = selectVertices(fault::hasTarget);
       switch (fault.kind()) {
-        case KILL, PAUSE, DEGRADE, ACCEPT_LOSS -> running.andNot(targets);
+        case KILL, PAUSE, DEGRADE, OVERLOAD, ACCEPT_LOSS -> running.andNot(targets);
         case CUT -> removeLinks(targets, selectVertices(fault::hasPeer));
         case PARTITION -> {
           BitSet others = selectVertices(node -> !fault.hasTarget(node));

@@ -13,6 +13,10 @@ final class ConnectivityCheck {
   private final History history;
   private final Findings findings;
   private final FaultSchedule schedule;
+
+  /** The nodes may just have started at the first read, so it counts as the end of a fault. */
+  private final long firstReadNanos;
+
   private final BitSet declaredShards = new BitSet();
   private final LongAdder connectedReadCount = new LongAdder();
   private final LongAdder connectedServedCount = new LongAdder();
@@ -21,6 +25,7 @@ final class ConnectivityCheck {
     this.history = history;
     this.findings = findings;
     schedule = new FaultSchedule(history.nodes.values(), history.faults);
+    firstReadNanos = history.readInvocations.longStream().min().orElse(0);
     for (Node node : history.nodes.values()) {
       if (node.shard() != null) {
         declaredShards.set(node.shard());
@@ -61,7 +66,8 @@ final class ConnectivityCheck {
     connectedReadCount.increment();
     connectedServedCount.add(isServed ? 1 : 0);
     int startedCount = schedule.countStartedFaults(invokedNanos);
-    if (startedCount > 0 && schedule.isStable(stableSinceNanos, completedNanos)) {
+    if ((startedCount > 0 || stableSinceNanos >= firstReadNanos)
+        && schedule.isStable(stableSinceNanos, completedNanos)) {
       findings.addCase(
           startedCount == schedule.countHealedFaults(invokedNanos)
               ? Promise.CONVERGENCE

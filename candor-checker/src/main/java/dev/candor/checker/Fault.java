@@ -35,6 +35,8 @@ public record Fault(
     CUT,
     /** Neither certainly working nor certainly down: loss, a slow or full disk, a clock step. */
     DEGRADE,
+    /** Short of processor time, so they may refuse. It permits no repeated fill. */
+    OVERLOAD,
     /** An operator accepted the loss of the target origin's writes, so old bodies may return. */
     ACCEPT_LOSS
   }

@@ -62,6 +62,7 @@ final class FaultSchedule {
             applyFaults(
                 fault ->
                     fault.kind() != Fault.Kind.DEGRADE
+                        && fault.kind() != Fault.Kind.OVERLOAD
                         && fault.kind() != Fault.Kind.ACCEPT_LOSS
                         && fault.startNanos() < fromNanos
                         && fault.endNanos() > toNanos));

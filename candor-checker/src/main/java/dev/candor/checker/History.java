@@ -52,7 +52,8 @@ final class History {
   final LongArrayList inputHashes = new LongArrayList();
 
   private final IntArrayList keyShards = new IntArrayList();
-  private final Long2LongHashMap firstIndexesByKeyAndTick = new Long2LongHashMap(-1);
+  private final Long2LongHashMap firstIndexesByShardAndTick = new Long2LongHashMap(-1);
+  private final Set<Long> ticksWithTwoTags = new HashSet<>();
   private final Findings findings;
   private long writeCount;
   private int shardCount;
@@ -145,12 +146,16 @@ final class History {
     readCompletions.addLong(read.completedNanos());
     readOutcomes.add(read.outcome());
     readDependencies.add(copyDependencies(isServed ? read.after() : List.of()));
+    readDependencies.getLast().forEach(version -> checkTag(version, read.invokedNanos()));
   }
 
   private void addWrite(Write write) {
     writeCount++;
     List<Version> after =
         copyDependencies(write.outcome() == Write.Outcome.REJECTED ? List.of() : write.after());
+    if (write.outcome() == Write.Outcome.ACKNOWLEDGED) {
+      after.forEach(version -> checkTag(version, write.invokedNanos()));
+    }
     Set<String> writtenKeys = new HashSet<>();
     // The last line of a batch that names a key determines its body.
     for (Item item : write.items().reversed()) {
@@ -195,26 +200,32 @@ final class History {
           timeNanos,
           () -> "key %s of shard %d has version %s".formatted(item.key(), knownShard, version));
     }
-    if (version != null && version.index() < Version.WHOLE_TICK_INDEX) {
-      checkTag(keyId, version, timeNanos);
+    if (version != null) {
+      checkTag(version, timeNanos);
     }
     return keyId;
   }
 
-  /** Checks the part of the index that {@link PackedVersions} omits. */
-  private void checkTag(int keyId, Version version, long timeNanos) {
+  /**
+   * Checks the part of the index that {@link PackedVersions} omits, which a tick's writes share.
+   */
+  private void checkTag(Version version, long timeNanos) {
+    if (version.index() >= Version.WHOLE_TICK_INDEX) {
+      return;
+    }
     int firstIndex = version.index() - version.index() % Version.MAX_WRITES_PER_TICK;
-    long knownIndex =
-        firstIndexesByKeyAndTick.put(
-            Long.rotateLeft(version.tick(), Integer.SIZE) ^ keyId, firstIndex);
-    if (knownIndex >= 0 && knownIndex != firstIndex) {
+    long shardAndTick = version.tick() * (PackedVersions.MAX_SHARD + 1) + version.shard();
+    long knownIndex = firstIndexesByShardAndTick.get(shardAndTick);
+    if (knownIndex < 0) {
+      firstIndexesByShardAndTick.put(shardAndTick, firstIndex);
+    } else if (knownIndex != firstIndex && ticksWithTwoTags.add(shardAndTick)) {
       findings.addCase(
           Promise.INTEGRITY,
           false,
           timeNanos,
           () ->
-              "key %s has version %s, but the indexes of that tick begin at %d"
-                  .formatted(keys.getName(keyId), version, knownIndex));
+              "version %s was served or accepted, but the indexes of that tick also begin at %d"
+                  .formatted(version, knownIndex));
     }
   }
 }

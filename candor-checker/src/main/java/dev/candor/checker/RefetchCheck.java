@@ -139,6 +139,7 @@ final class RefetchCheck {
     List<Node> edges = nodes.stream().filter(node -> node.shard() == null).toList();
     Map<Boolean, List<Fault>> faults =
         history.faults.stream()
+            .filter(fault -> fault.kind() != Fault.Kind.OVERLOAD)
             .filter(
                 fault ->
                     nodes.stream().anyMatch(node -> fault.hasTarget(node) || fault.hasPeer(node)))
@@ -152,7 +153,7 @@ final class RefetchCheck {
         && switch (fault.kind()) {
           case PARTITION -> !edges.stream().allMatch(fault::hasTarget);
           case CUT -> edges.stream().anyMatch(fault::hasPeer);
-          case KILL, PAUSE, DEGRADE, ACCEPT_LOSS -> true;
+          case KILL, PAUSE, DEGRADE, OVERLOAD, ACCEPT_LOSS -> true;
         };
   }
 

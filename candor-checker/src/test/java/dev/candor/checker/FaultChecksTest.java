@@ -65,6 +65,31 @@ class FaultChecksTest {
   }
 
   @Test
+  void rejectsRefusalWithoutAFaultTenSecondsAfterTheFirstRead() {
+    history
+        .addRead(2_000, "north-0", A)
+        .addRefusal(11_999, "west-0", "/a")
+        .assertValid()
+        .addRefusal(12_001, "west-0", "/a")
+        .assertViolates(CONVERGENCE)
+        .addFault(20_000, 25_000, PARTITION, "west")
+        .assertViolates(CONVERGENCE);
+  }
+
+  @Test
+  void overloadPermitsRefusalsButNoRepeatedFill() {
+    history
+        .addFault(1_000, 60_000, Fault.Kind.OVERLOAD, "west")
+        .addRead(2_000, "west-0", A)
+        .addRefusal(30_000, "west-0", "/a")
+        .addRead(30_000, "west-1", A)
+        .addFill(20_000, "west", "value", "first")
+        .assertValid()
+        .addFill(30_000, "west", "value", "first")
+        .assertViolates(Promise.ONE_REFETCH);
+  }
+
+  @Test
   void rejectsRefusalOfLiveShardWhileAnotherIsDead() {
     history
         .addFault(1_000, 60_000, KILL, "origin-0")

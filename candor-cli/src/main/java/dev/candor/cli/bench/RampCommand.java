@@ -1,9 +1,11 @@
 package dev.candor.cli.bench;
 
+import dev.candor.bench.history.Verdict;
 import dev.candor.bench.report.RampReport;
 import dev.candor.bench.report.Report;
 import dev.candor.bench.report.TextReport;
 import dev.candor.bench.scenario.SteadyScenario;
+import dev.candor.checker.Promise;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -57,6 +59,14 @@ final class RampCommand implements Callable<Integer> {
       RampReport report = RampReport.create(steps);
       System.out.print(options.printsJson ? LoadOptions.formatJson(report) : report.formatTable());
     }
-    return steps.stream().allMatch(step -> step.verdict().violationCount() == 0) ? 0 : 1;
+    return steps.stream().allMatch(step -> hasOnlyRefusals(step.verdict())) ? 0 : 1;
+  }
+
+  /** A ramp overloads the edges on purpose, so refusals fail a step and not the command. */
+  private static boolean hasOnlyRefusals(Verdict verdict) {
+    return verdict.promises().entrySet().stream()
+        .allMatch(
+            entry ->
+                entry.getKey() == Promise.CONVERGENCE || entry.getValue().violationCount() == 0);
   }
 }

@@ -47,6 +47,16 @@ class FaultAuditIT {
         EnumSet.complementOf(EnumSet.of(Promise.COMMIT_ORDER)));
   }
 
+  @Test
+  void keepsPromisesWithoutAFault() throws Exception {
+    FaultAudit.runAudit(
+        directory,
+        "--regions 2 --edges-per-region 2 --shards 2 --origin-regions 2 --round-trip 40ms",
+        List.of(List.of()),
+        Set.of(Promise.CONVERGENCE),
+        Set.of(Guarantees.Guarantee.WATCH_ORDER));
+  }
+
   /** The long form: every scenario in each round, in an order that the seed determines. */
   @Test
   @EnabledIfSystemProperty(named = "audit.rounds", matches = "\\d+")

@@ -109,13 +109,13 @@ final class PartialFaults {
         });
   }
 
-  /** Floods one edge with misses. The nodes that share its processors count as degraded. */
+  /** Floods one edge with misses. On one machine, it must answer each that was sent within 10 s. */
   static void overloadEdge(FaultContext context, boolean expectsServedMisses) throws Exception {
     ClusterManifest.Node edge = context.drawEdge();
     Map<Integer, Histogram> millisByStatus = new ConcurrentSkipListMap<>();
     context.recordFault(
         Fault.Kind.DEGRADE,
-        context.victim() == null ? listOtherRegions(context, "") : List.of(edge.name()),
+        List.of(edge.name()),
         List.of(),
         () -> {},
         () -> sendMisses(context, edge, millisByStatus),
@@ -135,13 +135,13 @@ final class PartialFaults {
                             entry.getValue().getValueAtPercentile(50),
                             entry.getValue().getValueAtPercentile(99)))
             .collect(Collectors.joining(", "));
-    // Whether the answers arrive in time depends on the machine, so that is only reported.
     context
         .guarantees()
         .addCase(
             Guarantee.OVERLOAD_REFUSAL,
             (millisByStatus.containsKey(404) || !expectsServedMisses)
                 && Set.of(UNSENT_STATUS, 0, 404, 503).containsAll(millisByStatus.keySet())
+                && (!millisByStatus.containsKey(0) || context.victim() != null)
                 && context.cluster().getNode(edge.name()).state().equals("running"),
             edge.name() + " answered " + summary);
     System.out.println("Answers under overload: " + summary);

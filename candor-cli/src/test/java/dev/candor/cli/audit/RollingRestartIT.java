@@ -8,6 +8,7 @@ import dev.candor.bench.clock.RunClock;
 import dev.candor.checker.Fault;
 import dev.candor.checker.HistoryReader;
 import dev.candor.checker.HistoryWriter;
+import dev.candor.checker.Promise;
 import dev.candor.checker.Read;
 import dev.candor.cli.Candor;
 import dev.candor.cli.LocalCluster;
@@ -28,24 +29,38 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Restarts every node in turn under load, as an operator does for an upgrade. */
 class RollingRestartIT {
-  private static final String CLUSTER_FLAGS =
-      System.getProperty(
-          "audit.cluster", "--regions 1 --edges-per-region 2 --shards 1 --replicas 3");
-  private static final int RATE = Integer.getInteger("audit.rate", 200);
-
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   private Path directory;
 
   @Test
   void breaksNoPromiseAndFailsNoReadOnAReadyEdge() throws Exception {
+    restartNodes("--regions 1 --edges-per-region 2 --shards 1 --replicas 3", 200, Duration.ZERO);
+  }
+
+  /** At this load a cold cluster needs the 10 s of the convergence promise before the restarts. */
+  @Test
+  void failsNoReadOnAReadyEdgeUnderLoadWithTlsAndTwoRegions() throws Exception {
+    restartNodes(
+        System.getProperty(
+            "audit.cluster",
+            "--secure --regions 2 --edges-per-region 2 --shards 1 --replicas 3 --round-trip 100ms"),
+        Integer.getInteger("audit.rate", 1_500),
+        Duration.ofNanos(Promise.CONVERGENCE_NANOS));
+  }
+
+  /** Counts every read that is sent after the first {@code warmUp} of the load. */
+  private void restartNodes(String clusterFlags, int rate, Duration warmUp) throws Exception {
+    long countedFromNanos;
     Path history = directory.resolve("history");
     Map<String, Interval> unreadyIntervals = new HashMap<>();
     try (var cluster =
-            LocalCluster.start(directory, ("--fill-logs " + CLUSTER_FLAGS).split(" +", -1));
-        var load = new AuditLoad(directory, history, RATE, 1);
+            LocalCluster.start(directory, ("--fill-logs " + clusterFlags).split(" +", -1));
+        var load = new AuditLoad(directory, history, rate, 1);
         var schedule = new HistoryWriter(history.resolve("faults.jsonl"))) {
-      awaitLoad(cluster);
+      awaitLoad(cluster, rate);
       load.awaitRequestsSent();
+      Thread.sleep(warmUp);
+      countedFromNanos = warmUp.isZero() ? 0 : load.getClock().getNanos();
       for (ClusterManifest.Node node : cluster.getManifest().listNodes().reversed()) {
         unreadyIntervals.put(node.name(), restartNode(cluster, node, load.getClock(), schedule));
       }
@@ -60,12 +75,13 @@ class RollingRestartIT {
         event -> {
           if (event instanceof Read read
               && read.node().startsWith("edge")
+              && read.invokedNanos() >= countedFromNanos
               && !unreadyIntervals.get(read.node()).contains(read.invokedNanos())) {
             readsWhileReady.add(read);
           }
         });
     System.out.println(readsWhileReady.size() + " reads on ready edges");
-    assertThat(readsWhileReady).hasSizeGreaterThan(RATE);
+    assertThat(readsWhileReady).hasSizeGreaterThan(rate);
     assertThat(
             readsWhileReady.stream()
                 .filter(read -> read.outcome() != Read.Outcome.SERVED)
@@ -83,11 +99,11 @@ class RollingRestartIT {
   }
 
   /** Waits until every edge has answered reads, so that the first restart is also under load. */
-  private static void awaitLoad(LocalCluster cluster) {
+  private static void awaitLoad(LocalCluster cluster, int rate) {
     for (ClusterManifest.Node edge : cluster.getEdges()) {
       await()
           .atMost(Duration.ofMinutes(1))
-          .until(() -> cluster.getMetric(edge, "candor_edge_requests_total") >= RATE / 4.0);
+          .until(() -> cluster.getMetric(edge, "candor_edge_requests_total") >= rate / 4.0);
     }
   }
 

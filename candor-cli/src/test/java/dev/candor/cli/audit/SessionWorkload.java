@@ -51,19 +51,19 @@ final class SessionWorkload implements AutoCloseable {
     for (int shard = 0; shard < context.cluster().getShardCount(); shard++) {
       String key = context.cluster().findKey("/balances/", shard);
 
-      startLoop(() -> compareAndSet(key, false));
-      startLoop(() -> compareAndSet(key, true));
+      startWriteLoop(() -> compareAndSet(key, false));
+      startWriteLoop(() -> compareAndSet(key, true));
     }
     for (int index = 0; index < CLIENT_COUNT; index++) {
       boolean isBatch = index % 2 == 0;
       if (!AuditWorkload.HAS_DISTINCT_IDS) {
-        startLoop(() -> repeatOrder(isBatch));
+        startWriteLoop(() -> repeatOrder(isBatch));
       }
       startLoop(watches::watchKeys);
     }
   }
 
-  /** Runs {@code step} while no client has an operation in progress. */
+  /** Runs {@code step} while no write is in progress. Watches continue. */
   void runSuspended(FaultContext.Step step) throws Exception {
     runLocked(suspension.writeLock(), step);
   }
@@ -125,12 +125,16 @@ final class SessionWorkload implements AutoCloseable {
     load.readEverywhere(key);
   }
 
+  private void startWriteLoop(FaultContext.Step step) {
+    startLoop(() -> runLocked(suspension.readLock(), step));
+  }
+
   private void startLoop(FaultContext.Step step) {
     loops.add(
         threads.submit(
             () -> {
               while (isRunning) {
-                runLocked(suspension.readLock(), step);
+                step.run();
                 Thread.sleep(PAUSE);
               }
               return null;

@@ -1,11 +1,13 @@
 package dev.candor.cli.audit;
 
 import dev.candor.checker.Item;
+import dev.candor.checker.Promise;
 import dev.candor.checker.Read;
 import dev.candor.cli.audit.Guarantees.Guarantee;
 import dev.candor.cli.cluster.ClusterManifest;
 import dev.candor.client.Snapshot;
 import dev.candor.client.TrustStores;
+import dev.candor.server.admin.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.http.HttpClient;
@@ -70,7 +72,8 @@ final class WatchClient implements AutoCloseable {
     }
   }
 
-  private void recordEvents(String edgeName, long startNanos, Iterator<String> lines) {
+  private void recordEvents(String edgeName, long startNanos, Iterator<String> lines)
+      throws IOException {
     List<Item> items = List.of();
     String eventType = "";
     for (int commentCount = 0; commentCount < COMMENTS_PER_WATCH && lines.hasNext(); ) {
@@ -80,9 +83,11 @@ final class WatchClient implements AutoCloseable {
       } else if (line.startsWith("data:") && eventType.equals("snapshot")) {
         items = parseSnapshot(line.substring("data:".length()), items);
         recordRead(edgeName, startNanos, items);
+      } else if (line.startsWith("data:") && eventType.equals("heartbeat")) {
+        recordHeartbeat(edgeName, startNanos, line.substring("data:".length()), items);
       } else if (line.startsWith(":")
           && ++commentCount > IMMEDIATE_COMMENT_COUNT
-          && eventType.equals("snapshot")) {
+          && (eventType.equals("snapshot") || eventType.equals("heartbeat"))) {
         // A separate node name, because a watch is not ordered with the edge's other reads.
         recordRead(
             edgeName + " watch " + startNanos,
@@ -90,6 +95,24 @@ final class WatchClient implements AutoCloseable {
             items);
       }
     }
+  }
+
+  /** Records a read at the last instant at which a client may show {@code items}. */
+  private void recordHeartbeat(String edgeName, long startNanos, String json, List<Item> items)
+      throws IOException {
+    long currentAtMillis = Json.MAPPER.readTree(json).required("current_at_ms").asLong();
+    long expiryNanos =
+        startNanos + Duration.ofMillis(currentAtMillis).toNanos() + Promise.FRESHNESS_NANOS;
+    context
+        .schedule()
+        .accept(
+            new Read(
+                edgeName + " heartbeats " + startNanos,
+                expiryNanos,
+                Math.max(expiryNanos, context.clock().getNanos()),
+                Read.Outcome.SERVED,
+                items,
+                List.of()));
   }
 
   private List<Item> parseSnapshot(String json, List<Item> previous) {

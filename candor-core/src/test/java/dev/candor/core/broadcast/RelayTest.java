@@ -41,8 +41,9 @@ class RelayTest {
       publishDelta(1_500);
     }
     List<Push> pushes = takePushes();
-    assertThat(pushes.stream().mapToInt(Push::estimateBytes).sum())
-        .isBetween(Subscriber.WINDOW_BYTES, Subscriber.WINDOW_BYTES + 40_000);
+    int byteCount = pushes.stream().mapToInt(Push::estimateBytes).sum();
+    assertThat(byteCount).isBetween(Subscriber.WINDOW_BYTES, Subscriber.WINDOW_BYTES + 40_000);
+    assertThat(byteCount - pushes.getLast().estimateBytes()).isLessThan(Subscriber.WINDOW_BYTES);
 
     sendSubscribe(CHILD, pushes.getLast().sequence(), 0);
     assertThat(takePushes())

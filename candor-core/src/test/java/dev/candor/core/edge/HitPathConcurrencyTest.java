@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 /** Explores the interleavings of an HTTP thread's hits with the mesh thread, by model checking. */
 class HitPathConcurrencyTest {
-  private static final int INTERLEAVING_COUNT = 150;
+  private static final int INTERLEAVING_COUNT = 600;
 
   // Encoded outside the model, because Lincheck 3.7 fails on a store through a byte array view.
   private static final KeySet PRICE_IDS = KeySet.of(7);

@@ -50,11 +50,13 @@ final class FaultPlan {
       }
       case STALLS -> {
         scheduleStalls(durationNanos);
+        recordOverload(durationNanos + SECOND);
         scheduler.runFor(durationNanos + SECOND);
         workload.setIntensity(0.03);
         scheduler.runFor(Promise.CONVERGENCE_NANOS - SECOND);
       }
       case OVERLOAD -> {
+        recordOverload(2 * durationNanos + OverloadPlan.TAIL_NANOS);
         new OverloadPlan(cluster, choices).runOverload(2 * durationNanos);
         workload.setIntensity(0.03);
         scheduler.runFor(Promise.CONVERGENCE_NANOS - SECOND);
@@ -80,6 +82,10 @@ final class FaultPlan {
         scheduler.runFor(MAX_REPLAY_DELAY_NANOS);
       }
     }
+  }
+
+  private void recordOverload(long durationNanos) {
+    log.recordFault("OVERLOAD", Fault.Kind.OVERLOAD, cluster.listHosts(), List.of(), durationNanos);
   }
 
   /** Draws from a random subset of the kinds, so that a few of them often coincide. */

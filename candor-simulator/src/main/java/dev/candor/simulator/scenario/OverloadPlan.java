@@ -13,10 +13,13 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.stream.Gatherers;
 
-/** The schedule of {@link Profile#OVERLOAD}. It records no fault. */
+/** The schedule of {@link Profile#OVERLOAD}. */
 final class OverloadPlan {
   private static final int MAX_STALL_MILLIS = 6_000;
   private static final int MAX_QUEUEING_MILLIS = 3_000;
+
+  /** How long the last stall can outlast the period. */
+  static final long TAIL_NANOS = MAX_STALL_MILLIS * MILLISECOND + SECOND;
 
   private final Cluster cluster;
   private final Scheduler scheduler;
@@ -39,7 +42,7 @@ final class OverloadPlan {
     for (int count = choices.drawInt(0, 4); count > 0; count--) {
       scheduler.scheduleAfter(choices.random().nextLong(periodNanos), this::injectQueueing);
     }
-    scheduler.runFor(periodNanos + MAX_STALL_MILLIS * MILLISECOND + SECOND);
+    scheduler.runFor(periodNanos + TAIL_NANOS);
   }
 
   /** Stalls the edges of one process together, as a garbage collection does. */
