@@ -21,7 +21,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Unusual values in a WIN1252 database, and the origin's effects on the application's own SQL. */
 class PostgresCopyIT {
   private static final List<String> TABLES =
-      List.of("large", "encoded", "locked", "renamed", "rekeyed", "bulk", "arrays", "parted");
+      List.of(
+          "large", "encoded", "locked", "renamed", "rekeyed", "bulk", "arrays", "parted", "busy0",
+          "busy1", "busy2", "busy3", "idle");
 
   private static PostgresServer server;
   private static TestDatabase database;
@@ -166,14 +168,7 @@ class PostgresCopyIT {
       database.execute("ALTER TABLE parted ADD added int");
       TestDatabase.execute(writer, "BEGIN; UPDATE parted SET added = 1");
       cluster.nodes().getControl().resumeNode("origin-0");
-      await("a copy that has read the catalog")
-          .atMost(PostgresCluster.TIMEOUT)
-          .until(
-              () ->
-                  cluster
-                      .nodes()
-                      .readLog("origin-0")
-                      .matches("(?s).*table parted [^\n]*waiting for the open.*"));
+      awaitCopyThatWaitsForWriters("parted");
       database.execute(
           """
           CREATE TABLE parted_2 (LIKE parted INCLUDING ALL);
@@ -188,6 +183,34 @@ class PostgresCopyIT {
     }
     cluster.assertFresh("/parted/1", "{\"id\":1,\"value\":\"first\",\"added\":1}");
     cluster.assertFresh("/parted/2", null);
+  }
+
+  /** At most four copies run at once. */
+  @Test
+  void copiesThatWaitForAWriterDelayNoOtherTable() throws Exception {
+    List<String> busyTables = List.of("busy0", "busy1", "busy2", "busy3");
+    cluster.awaitBody("/idle/1", PostgresCluster.formatItem(1, "first"));
+    try (Connection writer = database.openConnection()) {
+      writer.setAutoCommit(false);
+      cluster.nodes().getControl().pauseNode("origin-0");
+      for (String table : busyTables) {
+        database.execute("ALTER TABLE " + table + " DROP value");
+        TestDatabase.execute(writer, "INSERT INTO " + table + " VALUES (2)");
+      }
+      cluster.nodes().getControl().resumeNode("origin-0");
+      busyTables.forEach(PostgresCopyIT::awaitCopyThatWaitsForWriters);
+      database.execute("ALTER TABLE idle DROP value");
+      cluster.assertFresh("/idle/1", "{\"id\":1}");
+      writer.commit();
+    }
+    busyTables.forEach(table -> cluster.assertFresh("/" + table + "/2", "{\"id\":2}"));
+  }
+
+  private static void awaitCopyThatWaitsForWriters(String table) {
+    String pattern = "(?s).*table " + table + " [^\n]*waiting for the open.*";
+    await()
+        .atMost(PostgresCluster.TIMEOUT)
+        .until(() -> cluster.nodes().readLog("origin-0").matches(pattern));
   }
 
   /** Starts a copy that waits for a lock, and returns its {@code application_name}. */

@@ -3,6 +3,7 @@ package dev.candor.server.postgres;
 import dev.candor.server.config.PostgresConfig;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
@@ -39,6 +40,11 @@ final class TableCopy {
   private volatile String reason;
   private volatile long completionNanos = Long.MAX_VALUE;
   private volatile boolean isCancelled;
+
+  /** The definition for which {@link #writers} was first read. */
+  private @Nullable TableSchema awaitedTable;
+
+  private final List<String> writers = new ArrayList<>();
 
   /** An attempt holds one of {@code permits}, which limits the connections. */
   TableCopy(SourceContext context, PostgresConfig.Table mapping, String cause, Semaphore permits) {
@@ -89,9 +95,10 @@ final class TableCopy {
         permits.acquire();
         long startNanos = System.nanoTime();
         try {
-          copyTable();
-          completionNanos = context.clock().getAsLong();
-          return;
+          if (copyTable(permits)) {
+            completionNanos = context.clock().getAsLong();
+            return;
+          }
         } catch (SQLException | RuntimeException e) {
           reportFailure(e);
         } finally {
@@ -106,7 +113,8 @@ final class TableCopy {
     }
   }
 
-  private void copyTable() throws SQLException, InterruptedException {
+  /** Returns false if it yields its permit to another copy. */
+  private boolean copyTable(Semaphore permits) throws SQLException, InterruptedException {
     try (SqlConnection opened = context.database().openConnection()) {
       connection = opened;
       var publication = new Publication(opened, context.database());
@@ -114,9 +122,10 @@ final class TableCopy {
       TableSchema table = TableCheck.publishTable(publication, mapping);
       if (!context.partitions().includesTable(opened, table)) {
         unstreamedTable = table;
-        return;
+        return true;
+      } else if (!awaitWriters(opened, table, permits)) {
+        return false;
       }
-      awaitWriters(opened, table);
       ChangeBacklog changes = new ChangeBacklog(context, table, opened.getRowEncoding());
       backlog = changes;
       opened.beginSnapshot();
@@ -131,6 +140,7 @@ final class TableCopy {
       }
       copier.flushChanges();
       writer.awaitSealed();
+      return true;
     }
   }
 
@@ -143,16 +153,27 @@ final class TableCopy {
     }
   }
 
-  /** An open transaction may have changed rows before the table was published. */
-  private void awaitWriters(SqlConnection opened, TableSchema table)
+  /**
+   * An open transaction may have changed rows before the table was published. Returns false if one
+   * remains while another copy needs the permit; the next attempt waits for no later transaction.
+   */
+  private boolean awaitWriters(SqlConnection opened, TableSchema table, Semaphore permits)
       throws SQLException, InterruptedException {
     Object oids = table.listRelationOids();
-    List<String> writers = opened.queryRows(WRITERS_QUERY, row -> row.getString(1), oids);
+    if (!table.equals(awaitedTable)) {
+      writers.addAll(opened.queryRows(WRITERS_QUERY, row -> row.getString(1), oids));
+      awaitedTable = table;
+    }
+    long startNanos = System.nanoTime();
     while (!writers.isEmpty()) {
+      if (permits.hasQueuedThreads() && System.nanoTime() - startNanos > MIN_RETRY_DELAY_NANOS) {
+        return false;
+      }
       reportActivity(cause + "; waiting for the open transactions that write to it");
       Thread.sleep(LOCK_POLL_INTERVAL);
       writers.retainAll(opened.queryRows(WRITERS_QUERY, row -> row.getString(1), oids));
     }
+    return true;
   }
 
   /** A server's message can contain hosts and data, so only the operator sees it. */
