@@ -14,7 +14,8 @@ import java.util.regex.Pattern;
 /** The checks that every request passes before a handler sees it. */
 final class RequestValidator {
   static final int FIELD_OVERHEAD_BYTES = 128;
-  private static final List<String> SINGLETON_NAMES = List.of("Authorization", "Content-Length");
+  private static final List<String> SINGLETON_NAMES =
+      List.of("Authorization", "Content-Length", "Host");
   private static final Pattern ABSOLUTE_FORM = Pattern.compile("(?i)https?://([^/?#@]+)/?(.*)");
 
   private static final Problem TARGET_TOO_LONG =

@@ -38,6 +38,11 @@ record CacheDirectives(Map<String, String> values, boolean isTargeted) {
     if (!targeted.isEmpty()) {
       return new CacheDirectives(targeted, true);
     }
+    return selectWithoutCdn(headers);
+  }
+
+  /** Returns the first of Surrogate-Control and Cache-Control that applies. */
+  static CacheDirectives selectWithoutCdn(HttpHeaders headers) {
     Map<String, String> surrogate = parse(headers, SURROGATE_CONTROL);
     return surrogate.containsKey("max-age")
         ? new CacheDirectives(surrogate, true)

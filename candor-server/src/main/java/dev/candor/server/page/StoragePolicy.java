@@ -46,10 +46,17 @@ final class StoragePolicy {
     if (explicitMillis.isEmpty() && !directives.contains("public") && !isCacheableByDefault) {
       return OptionalLong.empty();
     }
+    if (explicitMillis.isPresent()) {
+      return directives.contains("no-cache") ? OptionalLong.of(0) : explicitMillis;
+    }
+    // A CDN-Cache-Control without a lifetime must not let the default exceed the other fields' one.
+    CacheDirectives others = CacheDirectives.selectWithoutCdn(headers);
     return OptionalLong.of(
-        directives.contains("no-cache")
+        !isCacheableByDefault || directives.contains("no-cache") || others.contains("no-cache")
             ? 0
-            : explicitMillis.orElse(isCacheableByDefault ? defaultMillis : 0));
+            : Math.min(
+                defaultMillis,
+                findExplicitLifetimeMillis(headers, others, nowMillis).orElse(defaultMillis)));
   }
 
   /** Returns whether a response says that a request's cookies cannot make it personal. */

@@ -53,6 +53,7 @@ class HttpLimitsTest {
         "not http\r\n\r\n",
         "GET /direct HTTP/1.1\r\n\r\n",
         "GET /direct HTTP/1.1\r\nHost: a\r\nHost: b\r\n\r\n",
+        "GET /direct HTTP/1.0\r\nHost: a\r\nHost: b\r\n\r\n",
         "GET /direct HTTP/1.1\r\nHost: a\r\nAuthorization: a\r\nAuthorization: b\r\n\r\n",
         "PUT /echo HTTP/1.1\r\nHost: a\r\nContent-Length : 1\r\n\r\nx",
         "PUT /echo HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\nxy",

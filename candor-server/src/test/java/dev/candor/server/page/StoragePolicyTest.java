@@ -50,6 +50,10 @@ class StoragePolicyTest {
       -1 | 200 | CDN-Cache-Control: max-age=9 & Surrogate-Control: no-store
       -1 | 200 | CDN-Cache-Control: Private & Cache-Control: max-age=9
        9 | 200 | CDN-Cache-Control: max-age=9 & Cache-Control: max-age=1
+       1 | 200 | CDN-Cache-Control: stale-if-error=9 & Cache-Control: max-age=1
+       0 | 200 | CDN-Cache-Control: public & Cache-Control: no-cache
+       2 | 200 | CDN-Cache-Control: public & Surrogate-Control: max-age=2
+      77 | 200 | CDN-Cache-Control: public & Cache-Control: max-age=99
       -1 | 200 | CDN-Cache-Control: max-age="9" & Cache-Control: no-store
       -1 | 200 | CDN-Cache-Control: max-age=9 & Cache-Control: private
        9 | 200 | Surrogate-Control: max-age=9 & Cache-Control: no-cache
