@@ -45,7 +45,10 @@ final class LogSegments {
   /** The entries of {@code file}, from {@code firstIndex} up to but excluding {@code nextIndex}. */
   record Segment(Path file, long firstIndex, long nextIndex) {}
 
-  /** The end of a log. Unless {@code isExact}, unreadable entries may follow {@code position}. */
+  /**
+   * The end of a log. Unless {@code isExact}, unreadable or missing entries may follow {@code
+   * position}.
+   */
   record LastEntry(TermIndex position, boolean isExact) {}
 
   private LogSegments() {}
@@ -106,7 +109,8 @@ final class LogSegments {
           .forEach(entries::add);
     }
     boolean isEndUnreadable = false;
-    for (Path file : listSegmentFiles(raftDirectory).reversed()) {
+    List<Path> files = listSegmentFiles(raftDirectory);
+    for (Path file : files.reversed()) {
       byte[] bytes = Files.readAllBytes(file);
       int writtenEnd = findWrittenEnd(bytes);
       int lastOffset = -1;
@@ -126,7 +130,17 @@ final class LogSegments {
     }
     TermIndex last = Collections.max(entries);
     long lastIndex = last.getIndex() + (isEndUnreadable ? 1 : 0);
-    return new LastEntry(TermIndex.valueOf(last.getTerm(), lastIndex), !isEndUnreadable);
+    return new LastEntry(
+        TermIndex.valueOf(last.getTerm(), lastIndex),
+        !isEndUnreadable && !files.isEmpty() && isOpenSegmentAt(files.getLast(), lastIndex));
+  }
+
+  /** Returns whether Ratis would append the entry after {@code lastIndex} to {@code file}. */
+  private static boolean isOpenSegmentAt(Path file, long lastIndex) throws IOException {
+    Matcher name = matchName(file);
+    return name.group(2) == null
+        && Long.parseLong(name.group(1)) <= lastIndex + 1
+        && findWrittenEnd(Files.readAllBytes(file)) >= SegmentedRaftLogFormat.getHeaderLength();
   }
 
   private static List<Path> listSegmentFiles(Path raftDirectory) throws IOException {

@@ -104,6 +104,23 @@ class LogSegmentsTest {
         .isEqualTo(new LogSegments.LastEntry(TermIndex.valueOf(2, 3), offset >= 0));
   }
 
+  @Test
+  void logThatLacksItsOpenSegmentHasNoExactEnd() throws IOException {
+    writeSegment(3);
+    Path closedFile = Files.move(getFile(), directory.resolve("log_1-3"));
+    assertThat(LogSegments.findLastEntry(directory).isExact()).as("none").isFalse();
+
+    Path openFile = Files.createFile(directory.resolve("log_inprogress_4"));
+    assertThat(LogSegments.findLastEntry(directory).isExact()).as("truncated").isFalse();
+
+    Files.write(openFile, writeSegment(0));
+    Files.delete(getFile());
+    assertThat(LogSegments.findLastEntry(directory).isExact()).as("empty").isTrue();
+
+    Files.delete(closedFile);
+    assertThat(LogSegments.findLastEntry(directory).isExact()).as("after a gap").isFalse();
+  }
+
   /** The offsets are in the last entry's length and data. */
   @ParameterizedTest
   @ValueSource(ints = {1, 100})
