@@ -28,6 +28,15 @@ final class BatchBudget {
     return reservation;
   }
 
+  /** Returns whether such a batch is taken while no other is pending. */
+  boolean canFit(int bodyBytes, long lineCount) {
+    return lineCount <= MIN_LINE_LIMIT || computeWeight(bodyBytes, lineCount) <= maxBytes;
+  }
+
+  private static long computeWeight(int bodyBytes, long lineCount) {
+    return bodyBytes + lineCount * LINE_WEIGHT_BYTES;
+  }
+
   /** The weight of one batch. */
   final class Reservation {
     private final int bodyBytes;
@@ -40,15 +49,14 @@ final class BatchBudget {
 
     /** Counts a parsed line. Throws status 413 if the batch can never fit, and 503 if not now. */
     void addLine() {
-      long newWeightBytes = bodyBytes + ++lineCount * LINE_WEIGHT_BYTES;
-      if (newWeightBytes > maxBytes && lineCount > MIN_LINE_LIMIT) {
+      if (!canFit(bodyBytes, ++lineCount)) {
         String detail =
             "with this origin's heap, a batch of %d bytes may have %d lines; send smaller batches"
                 .formatted(bodyBytes, lineCount - 1);
         throw new Problem(HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, "body_too_large", detail)
             .toException();
       }
-      setWeight(newWeightBytes);
+      setWeight(computeWeight(bodyBytes, lineCount));
     }
 
     void release() {

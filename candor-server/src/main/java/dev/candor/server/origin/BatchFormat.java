@@ -12,12 +12,15 @@ import dev.candor.server.config.StrictText;
 import dev.candor.server.http.Problem;
 import dev.candor.server.http.ProblemException;
 import dev.candor.server.http.Requests;
+import io.netty.buffer.ByteBufOutputStream;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
@@ -82,7 +85,20 @@ final class BatchFormat {
   }
 
   static byte[] format(List<ConditionalChange> lines) {
-    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    // A growing buffer would need up to three times the result.
+    byte[] body = new byte[countBytes(lines)];
+    writeLines(lines, new ByteBufOutputStream(Unpooled.wrappedBuffer(body).clear()));
+    return body;
+  }
+
+  /** Returns the length of the result of {@link #format}. */
+  static int countBytes(List<ConditionalChange> lines) {
+    DataOutputStream counter = new DataOutputStream(OutputStream.nullOutputStream());
+    writeLines(lines, counter);
+    return counter.size();
+  }
+
+  private static void writeLines(List<ConditionalChange> lines, OutputStream output) {
     try (JsonGenerator generator = JSON.createGenerator(output)) {
       for (ConditionalChange line : lines) {
         Change change = line.change();
@@ -107,7 +123,6 @@ final class BatchFormat {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return output.toByteArray();
   }
 
   /** Returns {@code contentType} if it can be stored and sent back as a header field. */

@@ -9,6 +9,7 @@ import dev.candor.server.admin.NodeContext;
 import dev.candor.server.http.CandorHeaders;
 import dev.candor.server.http.HttpExchange;
 import dev.candor.server.http.HttpHandler;
+import dev.candor.server.http.HttpOptions;
 import dev.candor.server.http.Problem;
 import dev.candor.server.http.Responses;
 import dev.candor.server.store.StorageThreads;
@@ -46,6 +47,7 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
   private final AccessControl access;
   private final LocalShard localShard;
   private final OriginForwarder forwarder;
+  private final long maxForwardedBytes;
   private final ExecutorService parserThreads = StorageThreads.createPool("batch-parser", 2);
 
   private final BatchBudget budget = new BatchBudget(Runtime.getRuntime().maxMemory() / 8);
@@ -56,6 +58,8 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
     this.access = context.access();
     this.localShard = localShard;
     this.forwarder = new OriginForwarder(context, localShard);
+    long maxBufferedBytes = HttpOptions.create(context.config().http()).maxBufferedBytes();
+    this.maxForwardedBytes = Math.min(MAX_FORWARDED_BODY_BYTES, maxBufferedBytes);
   }
 
   @Override
@@ -98,7 +102,26 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
       access.checkRouted(line.getKey());
       localShard.checkUnmapped(line.getKey());
     }
-    return writeChanges(batch, fields, PATH, BatchFormat::format);
+    Map<Integer, List<ConditionalChange>> changesByShard = splitByShard(batch);
+    if (!fields.isForwarded()) {
+      changesByShard.forEach(this::checkForwardedSize);
+    }
+    return writeParts(changesByShard, fields, PATH, BatchFormat::format);
+  }
+
+  /** The receiver's 413 would come after other parts were written, and at each repeat. */
+  private void checkForwardedSize(int shard, List<ConditionalChange> part) {
+    if (localShard.isLeaderOf(shard)) {
+      return;
+    }
+    int byteCount = BatchFormat.countBytes(part);
+    if (byteCount > maxForwardedBytes || !budget.canFit(byteCount, part.size())) {
+      String detail =
+          "the %d lines of shard %d take %d bytes when they are forwarded, with their values in base64, which is too large for this origin; send smaller batches"
+              .formatted(part.size(), shard, byteCount);
+      throw new Problem(HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, "body_too_large", detail)
+          .toException();
+    }
   }
 
   /** A commit that has timed out still holds its batch. */
@@ -119,12 +142,24 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
       WriteFields fields,
       String path,
       Function<List<ConditionalChange>, byte[]> formatter) {
+    return writeParts(splitByShard(batch), fields, path, formatter);
+  }
+
+  private Map<Integer, List<ConditionalChange>> splitByShard(List<ConditionalChange> batch) {
     Map<Integer, List<ConditionalChange>> changesByShard = new HashMap<>();
     for (ConditionalChange line : batch) {
       changesByShard
           .computeIfAbsent(topology.getShard(line.getKey()), _ -> new ArrayList<>())
           .add(line);
     }
+    return changesByShard;
+  }
+
+  private CompletableFuture<Map<Integer, ShardOutcome>> writeParts(
+      Map<Integer, List<ConditionalChange>> changesByShard,
+      WriteFields fields,
+      String path,
+      Function<List<ConditionalChange>, byte[]> formatter) {
     if (fields.isForwarded() && !changesByShard.keySet().equals(Set.of(localShard.getShard()))) {
       throw ShardProblems.createPlacementChanging().toException();
     }
