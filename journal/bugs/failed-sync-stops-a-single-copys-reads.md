@@ -1,11 +1,14 @@
-# A full disk that fails a sync stops a single copy's reads (open)
+# A failed sync stopped a single copy's reads
 
 **Found by** a model that attacked the storage fixes and wrote none of them.
 
-**How it shows.** Some volumes report a full disk from `fsync` instead of `write`. With a write pending, the origin and the edges then refuse every read of the shard after 8 s.
+**How it showed.** Some volumes report a full disk from `fsync` instead of `write`. With a write pending, the origin and the edges then refused every read of the shard after 8 s.
 
-**Cause.** A commit whose sync failed can reappear after a crash, so it cannot be refused. Its tick stays open, and the stamps stop before the write could take effect late.
+**Cause.** A commit whose sync failed can reappear after a crash, so no read may deny it after its timeout. Its tick stayed open, and the stamps stopped.
 
-**No fix yet,** and none was tried. It needs a durable mark that voids the tick and takes no data block.
+**Fix.** Only reads of its own keys can deny it. At the timeout the origin builds the commit's inverse, seals the tick with the commit's key IDs and dependencies, and fails every read of those keys. The commit is undone once the disk works; after a crash it may stay.
+A durable mark that voids the tick would have needed a filter on the write-ahead log, in which a mistake loses writes.
 
-**Test.** `SequencerTest.leasesStayAliveWhileAFailedSyncIsRetried`, which is expected to fail. It models the retries as a commit that does not end.
+**Test.** `SequencerTest.leasesStayAliveWhileAFailedSyncIsRetried`.
+
+**Cost.** None. The keys of that commit are refused until the fault ends. All reads still stop if the commit has no inverse, or holds rows from PostgreSQL.

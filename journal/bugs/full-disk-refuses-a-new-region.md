@@ -1,11 +1,13 @@
-# A full disk refuses the reads of a new region (open)
+# A full disk refused the reads of a new region
 
 **Found by** a model that attacked the storage fixes and wrote none of them.
 
-**How it shows.** While a single copy's disk is full, the first edge of a new region answers 503 to every read of that shard. Known regions are served, and it ends with the fault.
+**How it showed.** While a single copy's disk was full or read-only, the first edge of a new region answered 503 to every read of that shard.
 
-**Cause.** A region's first grant takes effect only once a commit has stored it.
+**Cause.** A grant took effect only once a commit had stored it.
 
-**No fix yet,** and none was tried. The region could fetch without an owner, as it does when its owner is gone.
+**Fix.** While a single copy's disk refuses commits, a grant takes effect at once and is stored later. No other leader can have granted the slot.
 
-**Test.** `SequencerTest.newRegionGetsItsGrantWhileTheDiskIsFull`, which is expected to fail. It shows the waiting grant, not the edge's answers.
+**Test.** `SequencerTest.newRegionGetsItsGrantWhileTheDiskIsFull`.
+
+**Cost.** If the origin crashes during the fault, the region's owner may change, which repeats fills.

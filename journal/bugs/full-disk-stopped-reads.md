@@ -11,6 +11,6 @@ higher of the two ceilings. A restart thus begins above every published tick, wh
 
 Two other designs were rejected by argument. A stamp cannot stand in for the tick at the edge, since the shard could later write below the floor. Overwriting a preallocated record needs new data blocks on a copy-on-write file system.
 
-**Limit.** If even the rename fails, as on a read-only file system, the ticks stop as before, and such an edge refuses.
+**Limit.** If even the rename fails, as on a read-only file system, the [ticks stop](read-only-disk-stops-ticks.md), and such an edge refuses.
 
 **Tests.** `SequencerTest.fullDiskSealsOnlyReservedTicks`, `SingleCopyStoreTest.reservedTickSurvivesARestartAndNeverFalls`, `ResourceLimitsIT.ticksAdvanceDuringADiskErrorAndWritesResumeAfterIt`.

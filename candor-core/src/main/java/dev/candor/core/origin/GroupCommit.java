@@ -6,11 +6,13 @@ import dev.candor.core.delta.KeySet;
 import dev.candor.core.fill.Fill;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The writes of one tick. {@link #build} runs off the mesh thread, which reads the results once the
- * commit is durable.
+ * commit {@link #isBuilt}.
  */
 final class GroupCommit {
   /**
@@ -36,6 +38,7 @@ final class GroupCommit {
   private KeySet keyIds = KeySet.EMPTY;
   private List<Fill> changes = List.of();
   private byte @Nullable [] sourcePosition;
+  private volatile boolean isBuilt;
 
   GroupCommit(
       int shard,
@@ -78,6 +81,7 @@ final class GroupCommit {
     metadata.ceilingTick = Math.max(metadata.ceilingTick, tick + RESERVED_TICKS);
     metadata.sealedTick = sealedTick;
     metadata.save(mutations);
+    isBuilt = true;
     return mutations;
   }
 
@@ -177,6 +181,18 @@ final class GroupCommit {
   /** Tells the writers that the outcome is unknown. The commit itself continues. */
   void abandonWrites() {
     writes.forEach(write -> write.complete(new WriteResult.Indeterminate()));
+  }
+
+  boolean isBuilt() {
+    return isBuilt;
+  }
+
+  /** Returns the keys of all writes, also of those whose condition failed. */
+  Set<String> collectKeys() {
+    return writes.stream()
+        .flatMap(write -> write.getRequest().changes().stream())
+        .map(Change::key)
+        .collect(Collectors.toSet());
   }
 
   boolean hasWrites() {

@@ -11,9 +11,12 @@ import dev.candor.core.delta.Lineage;
 import dev.candor.core.fill.Fill;
 import dev.candor.core.fill.ShardReader;
 import dev.candor.core.fill.ShardReader.Seal;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -28,6 +31,10 @@ import org.jspecify.annotations.Nullable;
  * deltas renew the leases. A tick without writes is sealed without the disk, up to the ceiling that
  * an earlier commit reserved. While a full disk refuses commits, {@link Storage#reserveTicks}
  * raises that ceiling, because edges serve no shard whose ticks fall behind the others'.
+ *
+ * <p>A commit whose sync failed is undone once the disk works, but a crash before that may keep it.
+ * After its timeout, its tick is therefore sealed as an invalidation without values: reads of its
+ * keys fail, so none denies it, and the other keys are served.
  */
 final class Sequencer {
   /**
@@ -42,6 +49,10 @@ final class Sequencer {
   private enum UndoState {
     NOT_STARTED,
     BUILDING_INVERSE,
+
+    /** The inverse waits until the commit is durable. */
+    HAS_INVERSE,
+    STORING_INVERSE,
 
     /** The replaced values are too large or unreadable. The commit stays, as with a successor. */
     NO_INVERSE
@@ -71,6 +82,12 @@ final class Sequencer {
   private @Nullable StoreSnapshot durableSnapshot;
 
   private UndoState undoState = UndoState.NOT_STARTED;
+  private Mutations inverse = new Mutations();
+
+  /** The keys of {@link #runningCommit} if its tick has been sealed without it; otherwise empty. */
+  private Set<String> undecidedKeys = Set.of();
+
+  private final List<Runnable> grantCallbacks = new ArrayList<>();
   private long reservedTick;
   private boolean isReserving;
   private boolean isClosed;
@@ -131,16 +148,11 @@ final class Sequencer {
 
   long poll(long nowNanos) {
     long previousSealedTick = sealedTick;
-    if (runningCommit != null
-        && durableSnapshot != null
-        && undoState != UndoState.BUILDING_INVERSE) {
-      if (getCommitAgeNanos(nowNanos) > COMMIT_TIMEOUT_NANOS
-          && runningCommit.isReversible()
-          && undoState == UndoState.NOT_STARTED) {
-        undoCommit(runningCommit, nowNanos);
-      } else {
-        finishCommit(runningCommit, durableSnapshot, nowNanos);
-      }
+    if (runningCommit != null) {
+      advanceCommit(runningCommit, nowNanos);
+    }
+    while (!grantCallbacks.isEmpty() && storage.hasFailed()) {
+      grantCallbacks.removeFirst().run();
     }
     long tick = context.clock().getTick(nowNanos);
     boolean isNewTick = tick > polledTick;
@@ -163,8 +175,8 @@ final class Sequencer {
           renewalDeadlineNanos = nowNanos + RENEWAL_DELAY_NANOS;
         }
       }
-      boolean isTickOpen = runningCommit != null && runningCommit.hasWrites();
-      long ceilingTick = Math.max(metadata.ceilingTick, reservedTick);
+      boolean isTickOpen = isTickOpen();
+      long ceilingTick = getCeilingTick();
       if (isNewTick && !isTickOpen && ceilingTick - tick < GroupCommit.RESERVED_TICKS / 4) {
         reserveTicks(tick + GroupCommit.RESERVED_TICKS);
       }
@@ -187,6 +199,11 @@ final class Sequencer {
       List<ShardReader.Lookup> lookups,
       Consumer<ShardReader.@Nullable Result> callback,
       long nowNanos) {
+    if (!undecidedKeys.isEmpty()
+        && lookups.stream().map(ShardReader.Lookup::key).anyMatch(undecidedKeys::contains)) {
+      storage.read(Storage.ReadKind.LOOKUP, () -> true, _ -> callback.accept(null));
+      return;
+    }
     Seal seal = getSeal(nowNanos);
     long minimumTick = metadata.minimumTick;
     history.<ShardReader.Result>read(
@@ -202,16 +219,20 @@ final class Sequencer {
 
   void loadChangesSince(long fromTick, Consumer<@Nullable Delta> callback, long nowNanos) {
     int shardCount = context.topology().shardCount();
+    GroupCommit undecided = undecidedKeys.isEmpty() ? null : runningCommit;
+    long lastWriteTick = undecided == null ? metadata.lastWriteTick : undecided.getTick();
     GapDeltaFactory factory =
-        new GapDeltaFactory(context.shard(), shardCount, getSeal(nowNanos), metadata.lastWriteTick);
+        new GapDeltaFactory(context.shard(), shardCount, getSeal(nowNanos), lastWriteTick);
     CommitTimes times = instants.describeHistory(sealedTick);
     history.<Delta>read(
         Storage.ReadKind.SCAN,
-        entries ->
-            factory
-                .createDelta(
-                    fromTick, changeIndex.findChangedIds(entries.getLast().snapshot, fromTick))
-                .withCommitTimes(times),
+        entries -> {
+          BitSet keyIds = changeIndex.findChangedIds(entries.getLast().snapshot, fromTick);
+          if (undecided != null && fromTick < lastWriteTick) {
+            undecided.getKeyIds().forEach(keyIds::set);
+          }
+          return factory.createDelta(fromTick, keyIds).withCommitTimes(times);
+        },
         delta -> callback.accept(isClosed ? null : delta),
         nowNanos);
   }
@@ -232,14 +253,21 @@ final class Sequencer {
         nowNanos);
   }
 
-  void storeGrant(String region, byte[] grant, Runnable onDurable) {
+  /**
+   * Calls back once the grant is durable, or the disk has failed. The grant then has no competing
+   * leader's to precede, and a crash that loses it only repeats fills.
+   */
+  void storeGrant(String region, byte[] grant, Runnable callback) {
+    grantCallbacks.add(callback);
     Mutations mutations = new Mutations();
     mutations.put(StoreKeys.forGrant(region), grant);
     storage.commit(
         _ -> mutations,
         snapshot -> {
           snapshot.close();
-          onDurable.run();
+          if (grantCallbacks.remove(callback)) {
+            callback.run();
+          }
         });
   }
 
@@ -284,9 +312,17 @@ final class Sequencer {
 
   private long getStampNanos(long nowNanos) {
     long stampNanos = authority.getStampNanos(nowNanos);
-    return runningCommit != null && runningCommit.hasWrites()
+    return isTickOpen()
         ? Math.min(stampNanos, commitStartNanos + COMMIT_TIMEOUT_NANOS)
         : stampNanos;
+  }
+
+  private boolean isTickOpen() {
+    return runningCommit != null && runningCommit.hasWrites() && undecidedKeys.isEmpty();
+  }
+
+  private long getCeilingTick() {
+    return Math.max(metadata.ceilingTick, reservedTick);
   }
 
   private long getCommitAgeNanos(long nowNanos) {
@@ -341,32 +377,65 @@ final class Sequencer {
   private void discardCommit(GroupCommit commit) {
     indexes = context.indexesFactory().get();
     runningCommit = null;
+    inverse = new Mutations();
+    undecidedKeys = Set.of();
     commit.refuseWrites();
   }
 
-  /** Keeps {@code commit} running, and so invisible, until its inverse is durable. */
-  private void undoCommit(GroupCommit commit, long nowNanos) {
+  /** Keeps a late {@code commit} running, and so invisible, until its inverse is durable. */
+  private void advanceCommit(GroupCommit commit, long nowNanos) {
+    boolean isLate = getCommitAgeNanos(nowNanos) > COMMIT_TIMEOUT_NANOS && commit.isReversible();
+    if (!isLate || undoState == UndoState.NO_INVERSE) {
+      if (durableSnapshot != null) {
+        finishCommit(commit, durableSnapshot, nowNanos);
+      }
+    } else if (undoState == UndoState.NOT_STARTED) {
+      if (durableSnapshot != null || (storage.hasFailed() && commit.isBuilt())) {
+        buildInverse(commit, nowNanos);
+      }
+    } else if (undoState == UndoState.HAS_INVERSE && durableSnapshot != null) {
+      storeInverse(commit, durableSnapshot);
+    } else if (undoState != UndoState.BUILDING_INVERSE
+        && storage.hasFailed()
+        && isTickOpen()
+        && commit.getTick() <= getCeilingTick()) {
+      undecidedKeys = commit.collectKeys();
+      seal(commit.getTick(), commit.getKeyIds(), commit.getDependencies(), nowNanos);
+    }
+  }
+
+  private void buildInverse(GroupCommit commit, long nowNanos) {
     commit.abandonWrites();
     undoState = UndoState.BUILDING_INVERSE;
     long maxBytes = indexes.maxInverseBytes;
     history.<Optional<Mutations>>read(
         Storage.ReadKind.SCAN,
         entries -> Optional.ofNullable(commit.buildInverse(entries.getLast().snapshot, maxBytes)),
-        inverse -> {
-          if (inverse == null || inverse.isEmpty()) {
+        result -> {
+          if (!commit.equals(runningCommit)) {
+            return;
+          }
+          if (result == null || result.isEmpty()) {
             undoState = UndoState.NO_INVERSE;
-          } else if (!isClosed) {
-            Objects.requireNonNull(durableSnapshot).close();
-            durableSnapshot = null;
-            storage.commit(
-                _ -> inverse.get(),
-                snapshot -> {
-                  snapshot.close();
-                  discardCommit(commit);
-                });
+          } else {
+            undoState = UndoState.HAS_INVERSE;
+            inverse = result.get();
           }
         },
         nowNanos);
+  }
+
+  private void storeInverse(GroupCommit commit, StoreSnapshot lateSnapshot) {
+    lateSnapshot.close();
+    durableSnapshot = null;
+    undoState = UndoState.STORING_INVERSE;
+    Mutations mutations = inverse;
+    storage.commit(
+        _ -> mutations,
+        snapshot -> {
+          snapshot.close();
+          discardCommit(commit);
+        });
   }
 
   private void finishCommit(GroupCommit commit, StoreSnapshot snapshot, long nowNanos) {

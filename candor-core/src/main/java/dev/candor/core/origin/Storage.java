@@ -48,6 +48,14 @@ public interface Storage {
   }
 
   /**
+   * Returns whether the disk refused the last attempt of a commit, while no other replica can take
+   * over. Later commits then wait for as long as the fault lasts.
+   */
+  default boolean hasFailed() {
+    return false;
+  }
+
+  /**
    * Repeats {@code step} on the thread that builds commits, with the result of all earlier ones,
    * until it returns false. A commit waits for one step at most. A store may omit any step.
    */

@@ -11,6 +11,10 @@ final class ManualStorage implements Storage {
   final MemoryStore store;
   boolean isFull;
   boolean canReserveTicks;
+
+  /** Commits are built, but stay pending, because their sync fails. */
+  boolean isSyncFailing;
+
   private final Queue<Runnable> commits = new ArrayDeque<>();
   private final Queue<Runnable> reads = new ArrayDeque<>();
 
@@ -35,6 +39,9 @@ final class ManualStorage implements Storage {
     if (isFull) {
       var _ = builder.apply(store.openSnapshot());
       onRejected.run();
+    } else if (isSyncFailing) {
+      Mutations mutations = builder.apply(store.openSnapshot());
+      commit(_ -> mutations, onDurable);
     } else {
       commit(builder, onDurable);
     }
@@ -53,12 +60,17 @@ final class ManualStorage implements Storage {
   }
 
   @Override
+  public boolean hasFailed() {
+    return isFull || isSyncFailing;
+  }
+
+  @Override
   public <T> void read(ReadKind kind, Supplier<T> task, Consumer<T> callback) {
     reads.add(() -> callback.accept(task.get()));
   }
 
   void completeCommits() {
-    while (!isFull && !commits.isEmpty()) {
+    while (!hasFailed() && !commits.isEmpty()) {
       commits.remove().run();
     }
   }

@@ -175,9 +175,6 @@ class SequencerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A region's first owner waits for a commit, which a full disk never ends",
-      withExceptions = AssertionError.class)
   void newRegionGetsItsGrantWhileTheDiskIsFull() {
     put("/a", "1");
     storage.isFull = true;
@@ -187,20 +184,68 @@ class SequencerTest {
     advanceMillis(10_000);
 
     assertThat(grantedRegions).containsExactly("eu");
+    storage.isFull = false;
+    advanceMillis(10);
+    assertThat(grantedRegions).containsExactly("eu");
+    assertThat(storage.store.openSnapshot().get(StoreKeys.forGrant("eu"))).hasSize(1);
   }
 
   @Test
   @ExpectedToFail(
-      value = "A commit whose sync failed is retried, and keeps its tick open",
+      value = "Only the disk can prove to a restart which ticks were sealed",
       withExceptions = AssertionError.class)
-  void leasesStayAliveWhileAFailedSyncIsRetried() {
-    put("/a", "1");
-    isDiskStalled = true;
+  void ticksAdvanceOnAReadOnlyFileSystem() {
+    Version first = put("/a", "1");
+    storage.isFull = true;
+    storage.canReserveTicks = false;
 
-    submit(Precondition.NONE, createPut("/b", "2"));
     advanceMillis(20_000);
 
+    assertThat(deltas.getLast().toTick() - first.tick()).isGreaterThan(19_900);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 1", "true, 2"})
+  void leasesStayAliveWhileAFailedSyncIsRetried(boolean isRestarted, String expectedValue) {
+    Version first = put("/a", "1");
+    put("/b", "1");
+    KeySet changedIds = KeySet.of(read("/b").keyId());
+    long sealedTick = deltas.getLast().toTick();
+    storage.isSyncFailing = true;
+    storage.canReserveTicks = true;
+
+    submit(Precondition.NONE, createPut("/b", "2"));
+    long timeoutNanos = nowNanos + Sequencer.COMMIT_TIMEOUT_NANOS + 10_000_000;
+    for (int count = 0; count < 200; count++) {
+      advanceMillis(100);
+      storage.completeReads();
+    }
+
     assertThat(nowNanos - deltas.getLast().stampNanos()).isLessThan(10_000_000);
+    assertThat(deltas.getLast().toTick() - sealedTick).isGreaterThan(19_900);
+    assertThat(deltas)
+        .filteredOn(delta -> delta.stampNanos() > timeoutNanos)
+        .first()
+        .returns(changedIds, Delta::keyIds);
+    List<Delta> loaded = new ArrayList<>();
+    leadership.getSequencer().loadChangesSince(sealedTick, loaded::add, nowNanos);
+    List<ShardReader.Result> results = new ArrayList<>();
+    leadership
+        .getSequencer()
+        .read(List.of(new Lookup("/b", Lookup.LATEST)), results::add, nowNanos);
+    assertThat(read("/a").value().version()).isEqualTo(first);
+    assertThat(loaded).map(Delta::keyIds).containsExactly(changedIds);
+    assertThat(results).singleElement().isNull();
+
+    storage.isSyncFailing = false;
+    if (isRestarted) {
+      storage.completeCommits();
+      restart();
+    }
+    advanceMillis(10);
+
+    assertThat(read("/b").value().body()).asString().isEqualTo(expectedValue);
+    assertThat(put("/b", "3")).isEqualTo(read("/b").value().version());
   }
 
   @Test

@@ -26,6 +26,11 @@ record OwnedKeysLog(CommitLog log, KeyOwnership ownership) implements CommitLog 
   }
 
   @Override
+  public boolean isFailing() {
+    return log.isFailing();
+  }
+
+  @Override
   public @Nullable KeyIndex takeKeyIndex() {
     return log.takeKeyIndex();
   }

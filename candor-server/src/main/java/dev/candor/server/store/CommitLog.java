@@ -55,6 +55,11 @@ public interface CommitLog {
     return false;
   }
 
+  /** See {@code Storage.hasFailed}. Does not block. */
+  default boolean isFailing() {
+    return false;
+  }
+
   /** Like {@link #append}, but may throw a {@link RejectedException} instead of retrying. */
   default boolean tryAppend(Mutations mutations) throws InterruptedException {
     return append(mutations);

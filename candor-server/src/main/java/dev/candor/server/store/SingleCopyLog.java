@@ -86,6 +86,11 @@ final class SingleCopyLog implements CommitLog, AutoCloseable {
   }
 
   @Override
+  public boolean isFailing() {
+    return failure != null;
+  }
+
+  @Override
   public StoreSnapshot openSnapshot() {
     if (isClosed) {
       throw new LeadershipException("the store is closed");

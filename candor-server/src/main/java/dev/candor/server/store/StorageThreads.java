@@ -124,6 +124,11 @@ public final class StorageThreads implements AutoCloseable {
       }
 
       @Override
+      public boolean hasFailed() {
+        return log.isFailing();
+      }
+
+      @Override
       public void runBetweenCommits(Predicate<StoreView> step) {
         commitThread.execute(
             () -> {
