@@ -7,18 +7,22 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Opens the stores and backups that 0.2.0 wrote; see {@code create-fixtures}. */
+/** Opens the stores and backups that 0.2.0 and 0.3.0 wrote; see {@code create-fixtures}. */
 class Format3StoreTest {
   @ParameterizedTest
   @CsvSource({
-    "single-copy.zip, 1",
-    "three-replicas.zip, 3",
-    "single-copy-backup.zip, 3",
-    "three-replicas-backup.zip, 1"
+    "format-3/single-copy.zip, 1",
+    "format-3/three-replicas.zip, 3",
+    "format-3/single-copy-backup.zip, 3",
+    "format-3/three-replicas-backup.zip, 1",
+    "format-4/single-copy.zip, 1",
+    "format-4/three-replicas.zip, 3",
+    "format-4/single-copy-backup.zip, 3",
+    "format-4/three-replicas-backup.zip, 1"
   })
   void opensStoresAndBackups(String fixtureName, int replicaCount, @TempDir Path root)
       throws Exception {
-    Path fixture = Path.of("src/test/resources/format-3", fixtureName);
+    Path fixture = Path.of("src/test/resources", fixtureName);
     if (fixtureName.endsWith("-backup.zip")) {
       try (DataDirectory directory = DataDirectory.lock(root.resolve("replica-0"))) {
         BackupArchive.restore(fixture, directory);

@@ -9,7 +9,7 @@ import java.nio.charset.StandardCharsets;
 /** The layout of a shard's store. The first byte of a store key selects the table. */
 public final class StoreKeys {
   /** Rises with any change to this layout, to a record's encoding or to the absent-key hash. */
-  public static final int FORMAT_VERSION = 4;
+  public static final int FORMAT_VERSION = 5;
 
   /** Absent keys hash into the IDs below this one, and stored keys are numbered from it. */
   public static final int FIRST_KEY_ID = 1 << 18;
@@ -99,7 +99,7 @@ public final class StoreKeys {
   }
 
   /** Maps to the {@link ShardMetadata}. */
-  static byte[] forMetadata() {
+  public static byte[] forMetadata() {
     return createKey('m', 1);
   }
 
@@ -107,7 +107,7 @@ public final class StoreKeys {
     return new byte[] {'w'};
   }
 
-  static byte[] forEpochChain() {
+  public static byte[] forEpochChain() {
     return createKey('m', 2);
   }
 

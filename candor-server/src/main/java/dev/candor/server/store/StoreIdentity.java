@@ -28,7 +28,9 @@ public final class StoreIdentity {
   private static final String FORMAT_VERSION = "format_version";
   private static final String ORIGINS = "origins";
   private static final String FORMAT_WITHOUT_IDS = "2";
-  private static final String FORMAT_WITHOUT_COLD_STARTS = "3";
+
+  /** Later formats read these as they are. */
+  private static final List<String> READABLE_FORMATS = List.of("3", "4");
 
   /** A property that holds hexadecimal IDs, and is absent until they are known. */
   public enum Field {
@@ -95,7 +97,8 @@ public final class StoreIdentity {
     Map<String, String> stored = new HashMap<>(identity.properties);
     boolean isUpgrade =
         stored.replace(FORMAT_VERSION, FORMAT_WITHOUT_IDS, expected.get(FORMAT_VERSION));
-    stored.replace(FORMAT_VERSION, FORMAT_WITHOUT_COLD_STARTS, expected.get(FORMAT_VERSION));
+    READABLE_FORMATS.forEach(
+        format -> stored.replace(FORMAT_VERSION, format, expected.get(FORMAT_VERSION)));
     for (Map.Entry<String, String> property : expected.entrySet()) {
       String storedValue = stored.get(property.getKey());
       if (!property.getValue().equals(storedValue)) {
