@@ -157,6 +157,12 @@ public final class Deployment implements AutoCloseable {
     return send(createRequest(nodeIndex, Ports.ADMIN_OFFSET, path));
   }
 
+  HttpResponse<String> acceptLoss(int nodeIndex) throws IOException, InterruptedException {
+    return send(
+        createRequest(nodeIndex, Ports.ADMIN_OFFSET, StoreAdmin.ACCEPT_LOSS_PATH)
+            .POST(HttpRequest.BodyPublishers.noBody()));
+  }
+
   void saveBackup(int nodeIndex, Path file) {
     HttpRequest request =
         createRequest(nodeIndex, Ports.ADMIN_OFFSET, StoreAdmin.BACKUP_PATH).build();

@@ -12,9 +12,15 @@ import dev.candor.server.store.BackupArchive;
 import dev.candor.server.store.DataDirectory;
 import dev.candor.server.store.SingleCopyStore;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -98,6 +104,36 @@ class StoredSettingsTest {
   }
 
   @Test
+  void confirmationOfAPlacementFailsNoWriteOfAnotherKey() throws Exception {
+    restartOrigin(0, settings + RULE);
+    waitUntilAsserted(() -> assertThat(nodes.put(0, SHARD_0_KEY, "1").statusCode()).isEqualTo(204));
+    Set<String> answers = ConcurrentHashMap.newKeySet();
+    AtomicBoolean isConfirmed = new AtomicBoolean();
+
+    try (ExecutorService writers = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int count = 0; count < 8; count++) {
+        var _ =
+            writers.submit(
+                () -> {
+                  while (!isConfirmed.get()) {
+                    var response = nodes.put(0, SHARD_0_KEY, "2");
+                    answers.add(response.statusCode() + response.body());
+                  }
+                  return true;
+                });
+      }
+      try {
+        restartOrigin(1, settings + RULE);
+        waitUntilAsserted(() -> assertThat(nodes.get(0, MOVED_KEY).statusCode()).isEqualTo(404));
+      } finally {
+        isConfirmed.set(true);
+      }
+    }
+
+    assertThat(answers).containsExactly("204");
+  }
+
+  @Test
   void shardThatLosesAKeyRefusesItUntilTheOtherHasTheRule() throws Exception {
     restartOrigin(1, settings + RULE);
     waitUntilAsserted(() -> assertThat(nodes.put(1, OTHER_KEY, "2").statusCode()).isEqualTo(204));
@@ -163,6 +199,8 @@ class StoredSettingsTest {
     restartOrigin(1, settings + RULE);
     waitUntilAsserted(() -> assertThat(nodes.get(0, MOVED_KEY).statusCode()).isEqualTo(404));
     nodes.rebootHosts();
+    // Otherwise the rollback check would stop the restored shard as well.
+    Files.deleteIfExists(root.resolve("shard-0/seen-positions"));
     try (DataDirectory directory = DataDirectory.lock(root.resolve("restored"))) {
       BackupArchive.restore(backup, directory);
     }

@@ -1,6 +1,5 @@
 package dev.candor.server.origin;
 
-import dev.candor.server.store.ShardStore;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -18,10 +17,9 @@ import java.util.function.LongSupplier;
  * HTTP server's limits bound them.
  */
 final class HandoverGate {
-  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
 
-  private final ShardStore store;
   private final BooleanSupplier isLeaderAwaited;
   private final LongSupplier clock;
 
@@ -30,8 +28,7 @@ final class HandoverGate {
 
   private volatile boolean isClosed;
 
-  HandoverGate(ShardStore store, BooleanSupplier isLeaderAwaited, LongSupplier clock) {
-    this.store = store;
+  HandoverGate(BooleanSupplier isLeaderAwaited, LongSupplier clock) {
     this.isLeaderAwaited = isLeaderAwaited;
     this.clock = clock;
   }
@@ -64,15 +61,15 @@ final class HandoverGate {
     pendingCount.decrementAndGet();
   }
 
-  /** Waits up to 2 s for the pending writes, and then transfers the leadership. Blocks. */
-  void handOverLeadership() {
+  /** Waits up to 2 s for the pending writes, and runs {@code action} before any other. Blocks. */
+  void runBetweenWrites(Runnable action) {
     isClosed = true;
     try {
       long deadlineNanos = clock.getAsLong() + TIMEOUT_NANOS;
       while (pendingCount.get() > 0 && clock.getAsLong() < deadlineNanos) {
         LockSupport.parkNanos(POLL_INTERVAL.toNanos());
       }
-      store.transferLeadership();
+      action.run();
     } finally {
       isClosed = false;
     }

@@ -95,7 +95,7 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
     this.source = source;
     problems = new ShardProblems(context.config(), source);
     subscriberRegions = new SubscriberRegions(context.transport()::send);
-    handoverGate = new HandoverGate(store, this::isLeaderAwaited, context.clock()::readNanos);
+    handoverGate = new HandoverGate(this::isLeaderAwaited, context.clock()::readNanos);
     status = node.getStatus();
   }
 
@@ -213,7 +213,34 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
   }
 
   /** Lets the values in transit arrive, and then hands over between writes. Blocks. */
-  synchronized void handOverLeadership() {
+  void handOverLeadership() {
+    runWhenDrained(store::transferLeadership);
+  }
+
+  /**
+   * Runs {@code restart}, which calls {@link #onLeadershipEnded}, on the mesh thread and between
+   * writes. New requests wait for the next epoch. Returns at once.
+   */
+  void restartBetweenWrites(Runnable restart) {
+    Thread.startVirtualThread(
+        () ->
+            runWhenDrained(
+                () -> {
+                  runOnMeshThread(restart);
+                  runOnMeshThread(this::updateStatus);
+                  long deadlineNanos = context.clock().readNanos() + HandoverGate.TIMEOUT_NANOS;
+                  while (status.state() != OriginStatus.State.SERVING
+                      && context.clock().readNanos() < deadlineNanos) {
+                    LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(2));
+                  }
+                }));
+  }
+
+  private void runOnMeshThread(Runnable task) {
+    CompletableFuture.runAsync(task, context.transport()).join();
+  }
+
+  private synchronized void runWhenDrained(Runnable action) {
     FillService fills = node.getFillService();
     context.transport().execute(() -> fills.setPaused(true));
     try {
@@ -226,7 +253,7 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
           && context.clock().readNanos() < deadlineNanos) {
         LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
       }
-      handoverGate.handOverLeadership();
+      handoverGate.runBetweenWrites(action);
     } finally {
       // After a transfer, the term has no new stamps, but may not have been ended yet.
       CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, context.transport())
@@ -385,6 +412,16 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
       check.poll(nowNanos);
     }
     flushResponses();
+    updateStatus();
+    chain = node.getDeltaSource().getChain();
+    nextTick = node.getNextTick(nowNanos);
+    store.setFitness(
+        hasSettingsConflict || context.transport().getAdmission().getConflict() != null,
+        subscriberRegions.countRegions(nowNanos));
+    return deadlineNanos;
+  }
+
+  private void updateStatus() {
     OriginStatus current = node.getStatus();
     if (current.state() != status.state()) {
       if (current.rollback() != null) {
@@ -395,12 +432,15 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
       }
     }
     status = current;
-    chain = node.getDeltaSource().getChain();
-    nextTick = node.getNextTick(nowNanos);
-    store.setFitness(
-        hasSettingsConflict || context.transport().getAdmission().getConflict() != null,
-        subscriberRegions.countRegions(nowNanos));
-    return deadlineNanos;
+    store.setServiceState(
+        switch (current.state()) {
+          case SERVING -> ShardStore.ServiceState.SERVING;
+          case ROLLED_BACK ->
+              node.isColdStart()
+                  ? ShardStore.ServiceState.ROLLED_BACK
+                  : ShardStore.ServiceState.UNKNOWN;
+          default -> ShardStore.ServiceState.UNKNOWN;
+        });
   }
 
   /** Returns whether an election is running, or this replica has won it and does not yet serve. */

@@ -188,7 +188,7 @@ final class PlacementGate implements ShardStore.Listener, StateMachine {
       if (unconfirmedShards.removeIf(replicas -> replicas.contains(sender))
           && unconfirmedShards.isEmpty()) {
         LOGGER.info("Every shard has stored the new placement rules");
-        restart(true);
+        shard.restartBetweenWrites(() -> restart(true));
       }
     }
 

@@ -40,6 +40,9 @@ final class CallHandler implements ReplicaLinks.Handler {
 
     /** Throws unless the log is synced up to {@code index}. */
     void checkSynced(long index) throws IOException;
+
+    /** Returns whether another entry than {@code entry} is committed at its index. */
+    boolean contradictsCommitted(TermIndex entry);
   }
 
   private final RecoveryGate gate;
@@ -49,6 +52,7 @@ final class CallHandler implements ReplicaLinks.Handler {
   private final Disk disk;
   private final SnapshotTransfers transfers;
   private final Lock callLock = new ReentrantLock(true);
+  private volatile boolean isDiverged;
 
   CallHandler(
       RecoveryGate gate,
@@ -83,6 +87,11 @@ final class CallHandler implements ReplicaLinks.Handler {
     }
   }
 
+  /** Returns whether the leader's last append contradicted an entry that is committed here. */
+  boolean isDiverged() {
+    return isDiverged;
+  }
+
   /** Returns whether this replica may vote for the candidate, and if so records the vote. */
   boolean castVote(RequestVoteRequestProto request) {
     RaftPeerId candidate = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
@@ -95,7 +104,7 @@ final class CallHandler implements ReplicaLinks.Handler {
   RequestVoteReplyProto rejectVote(RequestVoteRequestProto request) {
     RequestVoteReplyProto.Builder reply = RequestVoteReplyProto.newBuilder();
     reply.getServerReplyBuilder().setReplyId(request.getServerRequest().getReplyId());
-    return reply.setTerm(gate.getTerm()).build();
+    return reply.setTerm(gate.selectRejectionTerm(getElectionTerm(request))).build();
   }
 
   private byte[] handleRaftCall(int type, byte[] payload) throws IOException {
@@ -143,6 +152,13 @@ final class CallHandler implements ReplicaLinks.Handler {
       AppendEntriesReplyProto reply = server.appendEntries(request);
       term = disk.getBounds().term();
       if (request.getLeaderTerm() == term) {
+        isDiverged =
+            reply.getResult() == AppendResult.INCONSISTENCY
+                && request.hasPreviousLog()
+                && disk.contradictsCommitted(TermIndex.valueOf(request.getPreviousLog()));
+        if (isDiverged) {
+          throw new IOException("the replica has committed other entries than its leader");
+        }
         if (reply.getResult() == AppendResult.SUCCESS) {
           disk.checkSynced(
               request.getEntriesCount() == 0
@@ -161,13 +177,19 @@ final class CallHandler implements ReplicaLinks.Handler {
 
   private boolean allowsVote(RequestVoteRequestProto request) {
     TermIndex lastEntry = TermIndex.valueOf(request.getCandidateLastEntry());
-    return gate.allowsVote(
-        request.getPreVote() ? Long.MAX_VALUE : request.getCandidateTerm(), lastEntry);
+    long term = getElectionTerm(request);
+    return gate.allowsVote(term, lastEntry) && !gate.mayReuseTerm(term);
+  }
+
+  /** A pre-vote passes every check of the term. */
+  private static long getElectionTerm(RequestVoteRequestProto request) {
+    return request.getPreVote() ? Long.MAX_VALUE : request.getCandidateTerm();
   }
 
   private void checkLeader(long term) throws IOException {
     if (!gate.allowsLeader(term)) {
       throw new IOException("the replica has restarted, and its disk may lack votes or entries");
     }
+    gate.recordLeader();
   }
 }

@@ -258,6 +258,11 @@ final class RaftReplica implements AutoCloseable {
           "this replica cannot prove that its disk is current until the replicas %s answer; start them, with empty data directories if their disks are lost"
               .formatted(prober.getUnreachableIndexes()));
     }
+    if (transport.isDiverged()) {
+      details.put(
+          "problem",
+          "this replica's directory has committed entries that the leader's log lacks, because the others continued from older disks. If it is the current one, stop all replicas and start each on its current directory; otherwise start this one on an empty directory");
+    }
     String loss = findLoss();
     if (loss != null) {
       details.put("problem", loss);
@@ -314,6 +319,10 @@ final class RaftReplica implements AutoCloseable {
 
   boolean hasQuorum() {
     return isCaughtUp && prober.hasQuorum();
+  }
+
+  void setServiceState(ShardStore.ServiceState state) {
+    gate.setServiceState(state);
   }
 
   void announceLeaving() {

@@ -97,6 +97,11 @@ public final class RaftTransport implements RaftServerRpc, ServerFactory {
             transfers);
   }
 
+  /** See {@link CallHandler#isDiverged}. */
+  boolean isDiverged() {
+    return handler.isDiverged();
+  }
+
   Parameters toParameters() {
     Parameters parameters = new Parameters();
     parameters.put(PARAMETER, this, RaftTransport.class);

@@ -1,8 +1,11 @@
 package dev.candor.server.replication;
 
+import dev.candor.server.store.ShardStore;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,6 +32,10 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  *
  * <p>No source lowers the bounds below an entry that is known to have been synced.
+ *
+ * <p>If a majority has lost both disk and memory, later terms may have existed that no report
+ * shows, and a disk with their entries may return. A replica without memory therefore elects its
+ * first leader only in a term that cannot have been used; see {@link #selectRejectionTerm}.
  */
 final class RecoveryGate {
   enum State {
@@ -37,6 +44,9 @@ final class RecoveryGate {
     CATCHING_UP,
     CURRENT
   }
+
+  /** The terms of one second of the wall clock. Elections raise the term by far less. */
+  private static final long TERMS_PER_SECOND = 1 << 20;
 
   private final int majority;
   private final VolatileReplicaState memory;
@@ -48,6 +58,7 @@ final class RecoveryGate {
   private long votedTerm;
   private int votedIndex;
   private long leaderTerm;
+  private ShardStore.ServiceState serviceState = ShardStore.ServiceState.UNKNOWN;
 
   RecoveryGate(int replicaCount, VolatileReplicaState memory) {
     this.majority = replicaCount / 2 + 1;
@@ -56,7 +67,11 @@ final class RecoveryGate {
 
   synchronized ReplicaProbe createProbe(int ownIndex, LeaderView leaderView) {
     return new ReplicaProbe(
-        ownIndex, memory.getId(), bounds != null || memory.getBounds() == null, leaderView);
+        ownIndex,
+        memory.getId(),
+        bounds != null || memory.getBounds() == null,
+        leaderView,
+        serviceState);
   }
 
   ReplicaReport answerProbe(
@@ -67,6 +82,7 @@ final class RecoveryGate {
       if (probe.isRegistration()) {
         memory.setPeerId(probe.senderIndex(), probe.memoryId());
       }
+      recordServiceState(probe.serviceState());
       state = getState();
       evidence =
           new ReplicaReport.Evidence(
@@ -85,6 +101,12 @@ final class RecoveryGate {
           fitness,
           leaderView);
     }
+  }
+
+  /** Sets this replica's own state, which its probes pass on to the others. */
+  synchronized void setServiceState(ShardStore.ServiceState state) {
+    serviceState = state;
+    recordServiceState(state);
   }
 
   synchronized void announceLeaving() {
@@ -106,6 +128,9 @@ final class RecoveryGate {
     }
     LogBounds proven = isCurrent ? null : findBounds(disk);
     if (proven != null) {
+      if (bounds == null && memory.getBounds() == null) {
+        memory.setMinElectionTerm(proven.term() + TERMS_PER_SECOND);
+      }
       if (memory.getBounds() == null && disk.lastEntry().getIndex() == 0) {
         // The lost disk may have held the other copy of an entry that a peer has lost too.
         reports.values().forEach(peer -> memory.raiseSyncedEntry(peer.evidence().syncedEntry()));
@@ -199,6 +224,27 @@ final class RecoveryGate {
     return bounds != null && term > bounds.term() && (isCurrent || isReachedBy(candidateLastEntry));
   }
 
+  synchronized boolean mayReuseTerm(long term) {
+    return term < memory.getMinElectionTerm();
+  }
+
+  /**
+   * Returns the term that a rejected candidate of {@code term} must exceed. If that term may have
+   * been used, the result is above every earlier one by the wall clock, and random in case that
+   * clock is wrong.
+   */
+  synchronized long selectRejectionTerm(long term) {
+    return mayReuseTerm(term)
+        ? Math.max(memory.getMinElectionTerm(), Instant.now().getEpochSecond() * TERMS_PER_SECOND)
+            + ThreadLocalRandom.current().nextLong(TERMS_PER_SECOND)
+        : getTerm();
+  }
+
+  /** Records that this replica follows a leader, whose term no lost election can have exceeded. */
+  synchronized void recordLeader() {
+    memory.setMinElectionTerm(0);
+  }
+
   /**
    * Returns false for a second candidate in one term. Ratis votes for itself under another lock
    * than for others (RATIS-2761).
@@ -213,6 +259,15 @@ final class RecoveryGate {
 
   synchronized boolean hasVotedFor(long term, int candidateIndex) {
     return term == votedTerm && candidateIndex == votedIndex;
+  }
+
+  private void recordServiceState(ShardStore.ServiceState state) {
+    if (state != ShardStore.ServiceState.UNKNOWN) {
+      memory.setObsoleteAtRestart(state == ShardStore.ServiceState.ROLLED_BACK);
+    }
+    if (state == ShardStore.ServiceState.SERVING) {
+      memory.clearAcceptedLossTerm();
+    }
   }
 
   /** Any replica can be the next leader, which must begin a new incarnation. */

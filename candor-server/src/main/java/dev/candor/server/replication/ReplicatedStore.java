@@ -43,6 +43,7 @@ public final class ReplicatedStore implements ShardStore {
   private volatile @Nullable String failure;
   private volatile Runnable handoverAction = this::transferLeadership;
   private volatile int nodeFitness;
+  private volatile ServiceState serviceState = ServiceState.UNKNOWN;
   private @Nullable DamagedStoreException damage;
   private @Nullable Thread handoverThread;
 
@@ -134,6 +135,11 @@ public final class ReplicatedStore implements ShardStore {
   @Override
   public void setFitness(boolean isInConflict, int regionCount) {
     nodeFitness = isInConflict ? LeaderFitness.IN_CONFLICT : regionCount;
+  }
+
+  @Override
+  public void setServiceState(ServiceState state) {
+    serviceState = state;
   }
 
   @Override
@@ -237,6 +243,7 @@ public final class ReplicatedStore implements ShardStore {
           }
         }
         current.updateFitness(nodeFitness);
+        current.setServiceState(term > 0 ? serviceState : ServiceState.UNKNOWN);
         if (handoverThread == null || !handoverThread.isAlive()) {
           switch (current.getHandover().decideHandover(term > 0 ? electedNanos : Long.MAX_VALUE)) {
             case HAND_OVER_BETWEEN_WRITES -> startHandover(handoverAction);

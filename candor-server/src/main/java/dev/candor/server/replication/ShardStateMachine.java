@@ -293,6 +293,18 @@ final class ShardStateMachine extends BaseStateMachine implements CallHandler.Di
     }
   }
 
+  @Override
+  public boolean contradictsCommitted(TermIndex entry) {
+    RaftLog log = getDivision().getRaftLog();
+    TermIndex snapshotEntry = Objects.requireNonNull(getLatestSnapshot()).getTermIndex();
+    if (entry.getIndex() <= snapshotEntry.getIndex()) {
+      return entry.getTerm() > snapshotEntry.getTerm();
+    }
+    TermIndex committed =
+        entry.getIndex() <= log.getLastCommittedIndex() ? log.getTermIndex(entry.getIndex()) : null;
+    return committed != null && !committed.equals(entry);
+  }
+
   private LogBounds createBounds(@Nullable TermIndex logEntry) {
     TermIndex snapshotEntry = Objects.requireNonNull(getLatestSnapshot()).getTermIndex();
     return new LogBounds(

@@ -38,14 +38,18 @@ final class VolatileReplicaState {
   private static final int SYNCED_TERM_SLOT = HISTORY_SLOT + 1;
   private static final int SYNCED_INDEX_SLOT = HISTORY_SLOT + 2;
   private static final int ACCEPTED_LOSS_SLOT = HISTORY_SLOT + 3;
-  private static final int SLOT_COUNT = ACCEPTED_LOSS_SLOT + 1;
+  private static final int OBSOLETE_SLOT = HISTORY_SLOT + 4;
+  private static final int MIN_ELECTION_TERM_SLOT = HISTORY_SLOT + 5;
+  private static final int SLOT_COUNT = MIN_ELECTION_TERM_SLOT + 1;
 
   private final MemorySegment segment;
 
   private VolatileReplicaState(MemorySegment segment) {
     this.segment = segment;
-    if (getId() == 0) {
+    if (getId() == 0 || getSlot(OBSOLETE_SLOT) != 0) {
       replaceId();
+      clearAcceptedLossTerm();
+      setObsoleteAtRestart(false);
     }
   }
 
@@ -149,6 +153,28 @@ final class VolatileReplicaState {
     setSlot(ACCEPTED_LOSS_SLOT, Math.max(term, getAcceptedLossTerm()));
   }
 
+  /** Returns the term below which a lost majority may have held elections, or 0. */
+  long getMinElectionTerm() {
+    return getSlot(MIN_ELECTION_TERM_SLOT);
+  }
+
+  void setMinElectionTerm(long term) {
+    setSlot(MIN_ELECTION_TERM_SLOT, term);
+  }
+
+  /** A later start on a disk from before the acceptance is another loss. */
+  void clearAcceptedLossTerm() {
+    setSlot(ACCEPTED_LOSS_SLOT, 0);
+  }
+
+  /**
+   * Makes the next start discard the bounds, as a reboot does. Those of a rolled-back group would
+   * keep the current directories, whose terms are lower, from electing a leader.
+   */
+  void setObsoleteAtRestart(boolean isObsolete) {
+    setSlot(OBSOLETE_SLOT, isObsolete ? 1 : 0);
+  }
+
   private void clearBounds() {
     setSlot(TERM_SLOT, 0);
     clearSyncedEntry();
@@ -161,7 +187,7 @@ final class VolatileReplicaState {
     long previousId = getSlot(HISTORY_SLOT);
     if (previousId != 0 && previousId != historyId) {
       clearBounds();
-      setSlot(ACCEPTED_LOSS_SLOT, 0);
+      clearAcceptedLossTerm();
     }
     setSlot(HISTORY_SLOT, historyId);
   }

@@ -21,6 +21,14 @@ public interface ShardStore extends AutoCloseable {
     void onLeadershipEnded();
   }
 
+  /** The result of a leader's check of its store against the positions that other nodes saw. */
+  enum ServiceState {
+    UNKNOWN,
+    /** The store is old, and no replica has served since this one started. */
+    ROLLED_BACK,
+    SERVING
+  }
+
   void start(Listener listener) throws IOException;
 
   /** Returns the index of the replica that is believed to lead, or {@link #NO_LEADER}. */
@@ -46,7 +54,7 @@ public interface ShardStore extends AutoCloseable {
     return false;
   }
 
-  /** Identifies the last loss of {@link #acceptLoss}, which every later leader knows; 0 if none. */
+  /** Identifies the last loss of {@link #acceptLoss}, until the shard serves again; 0 if none. */
   default long getAcceptedLossId() {
     return 0;
   }
@@ -85,6 +93,8 @@ public interface ShardStore extends AutoCloseable {
    * @param regionCount the number of regions whose gateways reach it
    */
   default void setFitness(boolean isInConflict, int regionCount) {}
+
+  default void setServiceState(ServiceState state) {}
 
   /** Asks the other replicas never to hand the leadership to this one, which will stop. */
   default void announceLeaving() {}

@@ -73,6 +73,11 @@ class CallHandlerTest {
     public void checkSynced(long index) {}
 
     @Override
+    public boolean contradictsCommitted(TermIndex entry) {
+      return false;
+    }
+
+    @Override
     public LogBounds getBounds() {
       return new LogBounds(term, TermIndex.valueOf(TERM, lastIndex));
     }
@@ -80,7 +85,9 @@ class CallHandlerTest {
 
   @BeforeEach
   void createHandler(@TempDir Path directory) throws IOException {
-    RecoveryGate gate = new RecoveryGate(3, VolatileReplicaState.open(directory.resolve("memory")));
+    VolatileReplicaState memory = VolatileReplicaState.open(directory.resolve("memory"));
+    memory.setBounds(follower.getBounds());
+    RecoveryGate gate = new RecoveryGate(3, memory);
     var report = Reports.createReport(RecoveryGate.State.CURRENT, follower.getBounds());
     gate.update(1, report, follower.getBounds());
     gate.update(2, report, follower.getBounds());

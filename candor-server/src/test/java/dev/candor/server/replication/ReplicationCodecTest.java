@@ -2,6 +2,8 @@ package dev.candor.server.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.candor.server.store.ShardStore;
+import java.util.List;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -60,7 +62,13 @@ class ReplicationCodecTest {
             index % 2 == 0,
             (int) (term % 40) + LeaderFitness.IN_CONFLICT,
             leaderView);
-    var probe = new ReplicaProbe((int) (index % 5), memoryId, term % 2 == 0, leaderView);
+    var probe =
+        new ReplicaProbe(
+            (int) (index % 5),
+            memoryId,
+            term % 2 == 0,
+            leaderView,
+            List.of(ShardStore.ServiceState.values()).get((int) (term % 3)));
 
     assertThat(ReplicaProbe.decode(probe.encode())).isEqualTo(probe);
     assertThat(ReplicaReport.decode(report.encode())).isEqualTo(report);
