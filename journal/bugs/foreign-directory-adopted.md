@@ -12,4 +12,19 @@
 
 **Cost.** A cluster that changes all addresses and keeps only one directory of a replicated shard must delete its `cluster_id`.
 
-**What has no fix.** A single copy on a foreign directory, or a foreign directory that ran under the same addresses, while no other node runs. Every input of every process is then the same as after a legitimate move, or after the loss of two disks, and those must be served.
+## A single copy
+
+**Symptom.** A single copy on a directory of another cluster served it, and took writes, until another node contradicted it.
+
+**Fix.** In a cluster of several shards, a single copy whose cluster ID is derived waits until another shard names the same one. After a real move, every shard derives it.
+
+**Test.** `ForeignDataTest.singleCopyOnAForeignDirectoryWaitsForAnotherShard`.
+
+**Cost.** The first start after a move of all addresses needs two shards.
+
+## What has no fix (open)
+
+The only origin of a cluster on a foreign directory, or a foreign directory that ran under the same addresses, while no other node runs. The settings name no cluster, so every input of every process is the same as after a change of address, or after the loss of two disks, and those must be served.
+A cluster name in the settings would tell them apart only if it were required and never copied.
+
+**Tests,** expected to fail: `UnwitnessedDirectoryTest.onlyOriginRefusesAForeignDirectory` and `emptyReplicasAdoptNoForeignDirectoryOfTheSameAddresses`.

@@ -12,4 +12,10 @@
 
 **Cost.** Up to 4 more bytes for each stored or sent version, and 8 more characters in a header. The chain grows by about 12 bytes for each cold start, which a failover is not.
 
-The tag always differs from that of the restored store. If the lost history had a cold start of its own, and its ticks were also ahead of the clock, the two tags are equal once in 9,997 times; nine digits of index hold no more.
+The tag always differs from that of the restored store. If the lost history had a cold start of its own, and its ticks were also ahead of the clock, the two tags are equal once in 9,997 times.
+
+**That corner is open, and cannot be closed.** Both cold starts can have the same store, the same clock reading and no witness, so only chance can give them different versions. Released clients parse nine digits of index, which hold no more tags.
+`OriginNodeTest.lostVersionIsRefusedAlthoughBothColdStartsDrewOneTag` forces it, and is expected to fail.
+
+**The list of cold starts has no bound,** because a dropped one would either serve its lost versions or refuse its saved ones. A chain above one datagram is fragmented or takes TCP.
+After 130 restarts of a real origin, an edge and another shard still refused the first lost version. `LostVersionTest.longChainReachesEdgesAndOtherShards` has 5,000.

@@ -1,8 +1,22 @@
 # A rollback that no node witnessed
 
-The project's own documents recorded this limit. The arguments are a model's, and no fix was built.
+The project's own documents recorded this limit. The arguments are a model's.
 
-## A single copy on an old disk: no fix
+## A restart of all nodes: fixed for several shards
+
+**Symptom.** Every node restarted, and one shard was on an old directory. It served the old price beside another shard's balance that depended on the new one.
+
+**Cause.** The other shards' origins knew its position only in memory.
+
+**Fix.** Each origin stores the positions that it has seen, within a second of a change. A checksum ties the file to the cluster ID, and backups omit it.
+
+**Test.** `UnwitnessedDirectoryTest.anotherShardRevealsAnOldDirectoryAfterAllNodesRestart`.
+
+**Cost.** Up to two syncs a second at each origin. A shard that is restored or emptied while all nodes are stopped now needs `accept-loss`.
+
+## No surviving witness: no fix (open)
+
+This remains for a cluster of one shard, for the last 2 s of writes, and while no other shard is reachable.
 
 **Symptom.** A single copy starts on an old or empty directory. If no reachable node saw the later writes, it serves the old state.
 
@@ -10,12 +24,16 @@ The project's own documents recorded this limit. The arguments are a model's, an
 
 Only a durable record on a second disk, written before each acknowledgement, tells them apart, and that is replication. A client that sends the lost version in `Candor-After` is refused.
 
-**Left to try.** Other shards could store the positions that they have seen. That would narrow the case to the last writes, and to clusters of one shard.
+A replicated shard is in the same position if most of its hosts reboot on old disks, or if all of its directories are empty. The hosts' memory could object to the latter, but deleting a cluster and creating another at the same addresses looks the same.
 
-## A replica restored with its memory: no complete fix
+**Test.** `UnwitnessedDirectoryTest.onlyOriginRefusesAnOldDirectory`, which is expected to fail.
+
+## A replica restored with its memory: no complete fix (open)
 
 **Symptom.** A replica's virtual machine returns to a snapshot, and has forgotten entries and votes. With a partition, an acknowledged write can be lost.
 
 **Why.** Its memory and disk are those of a replica that was paused at the snapshot. Let A and B acknowledge a write, A be cut off, and B be restored. B and C then see just what they would if B had been paused and the write never acknowledged, where they must elect a leader to stay available.
 
 **Left to try.** A replica could treat a change of the hypervisor's generation ID, where there is one, as an old disk. Quorums that overlap in two replicas would survive one restore, but with 3 replicas then tolerate no failure.
+
+**Test.** `AbandonedLogTest.writeSurvivesAReplicaThatIsRestoredWithItsMemory`, which is expected to fail.

@@ -169,6 +169,26 @@ class ForeignDataTest {
   }
 
   @Test
+  void singleCopyOnAForeignDirectoryWaitsForAnotherShard() throws Exception {
+    String template =
+        "shards: [%s, %s]\nroutes: [{path: /**, access: public, placement: {shard: 0}}]";
+    String staging = template.formatted(nodes.formatAddresses(2), nodes.formatAddresses(3));
+    String settings = template.formatted(nodes.formatAddresses(0), nodes.formatAddresses(1));
+    nodes.startOrigin(2, "staging-0", staging);
+    nodes.startOrigin(3, "staging-1", staging);
+    writeValue(2, KEY, "staging");
+    waitUntilAsserted(() -> assertThat(readClusterId("staging-1")).isNotEmpty());
+    nodes.rebootHosts();
+
+    nodes.startOrigin(0, "staging-0", settings);
+
+    assertForSeconds(4, () -> assertThat(nodes.put(0, KEY, "lost").statusCode()).isEqualTo(503));
+    assertThat(nodes.get(0, KEY).body()).contains("cluster_conflict", "no other shard");
+    nodes.startOrigin(1, "staging-1", settings);
+    waitUntilServed(0, KEY, "staging");
+  }
+
+  @Test
   void edgeAdoptsNoClusterIdFromALoneForeignReplica() throws Exception {
     String settings =
         "shards: [%s]\nseeds: %s"

@@ -5,8 +5,17 @@ import static org.awaitility.Awaitility.await;
 
 import dev.candor.cli.Candor;
 import dev.candor.client.Version;
+import dev.candor.core.causal.ColdStart;
+import dev.candor.core.causal.EpochChain;
+import dev.candor.core.origin.Mutations;
+import dev.candor.core.origin.StoreKeys;
+import dev.candor.core.wire.WireWriter;
+import dev.candor.server.store.DataDirectory;
+import dev.candor.server.store.SingleCopyStore;
+import dev.candor.server.store.StoreIdentity;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -42,6 +51,58 @@ class LostVersionTest {
             .isEqualTo("100");
       }
     }
+  }
+
+  @Test
+  void longChainReachesEdgesAndOtherShards(@TempDir Path root) throws Exception {
+    int otherOrigin = 2;
+    long firstTick = 1_500_000_000_000L;
+    try (DataDirectory directory = DataDirectory.lock(root.resolve("restarted"))) {
+      StoreIdentity identity = StoreIdentity.open(directory, 0, 2);
+      try (SingleCopyStore store = SingleCopyStore.open(directory, identity, 1 << 20)) {
+        store.append(createChain(firstTick, 5_000));
+      }
+    }
+    try (Deployment nodes = new Deployment(root)) {
+      String settings =
+          "shards: [%s, %s]\nroutes: [{path: /a, access: public, placement: {shard: 1}}]"
+              .formatted(nodes.formatAddresses(ORIGIN), nodes.formatAddresses(otherOrigin));
+      nodes.startOrigin(ORIGIN, "restarted", settings);
+      nodes.startOrigin(otherOrigin, "other", settings);
+      nodes.startEdge(EDGE, settings);
+
+      String lost = new Version(0, firstTick - 1, 0).toString();
+      String saved = new Version(0, firstTick + 1, Version.MAX_WRITES_PER_TICK).toString();
+      for (int node : List.of(otherOrigin, EDGE)) {
+        Deployment.waitUntilAsserted(
+            () ->
+                assertThat(nodes.get(node, "/a", "Candor-After", lost).body())
+                    .contains("lost_version"));
+        Deployment.waitUntilAsserted(
+            () ->
+                assertThat(nodes.get(node, "/a", "Candor-After", saved).statusCode())
+                    .isEqualTo(404));
+      }
+    }
+  }
+
+  /** Each cold start excludes the 500 ticks before it, and the last write follows all of them. */
+  private static Mutations createChain(long firstTick, int coldStartCount) {
+    List<ColdStart> coldStarts =
+        LongStream.iterate(firstTick, tick -> tick + 1_000)
+            .limit(coldStartCount)
+            .mapToObj(tick -> new ColdStart(1, tick, tick - 500))
+            .toList();
+    long lastTick = coldStarts.getLast().startTick();
+    WireWriter chain = new WireWriter();
+    new EpochChain(1, List.of(new EpochChain.Link(8, lastTick, 0)), coldStarts).encode(chain);
+    WireWriter metadata = new WireWriter();
+    LongStream.of(lastTick + 10, lastTick, lastTick + 10, 0, 1, 1 << 18, 0)
+        .forEach(metadata::writeVarLong);
+    Mutations mutations = new Mutations();
+    mutations.put(StoreKeys.forEpochChain(), chain);
+    mutations.put(StoreKeys.forMetadata(), metadata);
+    return mutations;
   }
 
   private static String write(Deployment nodes, String value) throws Exception {

@@ -57,12 +57,19 @@ record EpochStart(EpochChain chain, ShardMetadata metadata, Delta firstDelta) {
       links.addAll(previous.links());
       coldStarts.addAll(previous.coldStarts());
     }
+    StoredPlacement placement = StoredPlacement.load(view);
+    boolean hasNewPlacement =
+        placement != null && !links.isEmpty() && placement.tick() > links.getLast().startTick();
     if (saveAcceptedLoss(plan.acceptedLossId, view, mutations) || plan.lostPosition.isKnown()) {
       Position lostPosition = plan.lostPosition.isKnown() ? plan.lostPosition : plan.seenPosition;
       incarnation = Math.max(incarnation, lostPosition.lineage().incarnation()) + 1;
       links.clear();
       coldStarts.clear();
-      long lostTick = EpochChain.addLossJumps(lostPosition.tick(), startTick);
+      // A clock that has followed a witness's jump lacks the downtime, which the ceiling has.
+      long lostTick =
+          Math.max(
+              EpochChain.addLossJumps(lostPosition.tick(), startTick),
+              EpochChain.addLossJumps(metadata.ceilingTick, startTick));
       startTick = clock.getTickAbove(Math.max(startTick, lostTick) + EpochChain.LOSS_JUMP_TICKS);
       metadata.minimumTick = startTick;
     }
@@ -80,6 +87,10 @@ record EpochStart(EpochChain chain, ShardMetadata metadata, Delta firstDelta) {
       inheritedTick = Math.min(EARLIEST_ISSUED_TICK, startTick);
     }
     links.add(new EpochChain.Link(epoch, startTick, metadata.writeCount, inheritedTick));
+    if (hasNewPlacement) {
+      // The update is this epoch's first write. In its predecessor, it would replace a lost one.
+      metadata.writeCount++;
+    }
     if (plan.isColdStart || coldStarts.isEmpty()) {
       addColdStart(coldStarts, links.getLast());
     }

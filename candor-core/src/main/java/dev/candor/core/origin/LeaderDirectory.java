@@ -85,6 +85,14 @@ final class LeaderDirectory {
     return positions[shard];
   }
 
+  List<Position> listSeenPositions() {
+    return List.of(positions);
+  }
+
+  void restoreSeenPositions(List<Position> stored) {
+    Arrays.setAll(positions, stored::get);
+  }
+
   void onSealed(Delta delta, long nowNanos) {
     boolean isNewEpoch = delta.lineage().epoch() != reportedEpoch;
     if (isNewEpoch

@@ -152,6 +152,16 @@ public final class OriginNode implements StateMachine {
     return leaders.getLeaderIndex(shard);
   }
 
+  /** Returns the furthest position of each other shard that this replica has seen, by shard. */
+  public List<Position> listSeenPositions() {
+    return leaders.listSeenPositions();
+  }
+
+  /** Takes {@link #listSeenPositions} of an earlier run. Must precede the first message. */
+  public void restoreSeenPositions(List<Position> positions) {
+    leaders.restoreSeenPositions(positions);
+  }
+
   /** Returns the highest tick on which a write can depend and keep its order. */
   public long getNextTick(long nowNanos) {
     return context.clock().getNextTick(nowNanos);

@@ -41,8 +41,6 @@ public record StoredPlacement(
     if (replaced != null) {
       ShardMetadata metadata = ShardMetadata.load(view);
       tick = ++metadata.ceilingTick;
-
-      metadata.writeCount++;
       metadata.save(mutations);
       ByteBuffer absentIds = ByteBuffer.allocate(StoreKeys.FIRST_KEY_ID * Integer.BYTES);
       IntStream.range(0, StoreKeys.FIRST_KEY_ID).forEach(absentIds::putInt);

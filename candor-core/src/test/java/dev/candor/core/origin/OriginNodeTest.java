@@ -27,6 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two shards whose wall clocks are a minute apart, and an edge that reports what it has seen. */
 class OriginNodeTest {
@@ -51,7 +52,7 @@ class OriginNodeTest {
   private final OriginNode[] nodes = new OriginNode[2];
   private final ManualStorage[] storages = new ManualStorage[2];
   private final Queue<Runnable> deliveries = new ArrayDeque<>();
-  private final SplittableRandom random = new SplittableRandom(1);
+  private SplittableRandom random = new SplittableRandom(1);
   private boolean isPartitioned;
   private boolean isRefusing;
   private Topology topology = TOPOLOGY;
@@ -234,6 +235,62 @@ class OriginNodeTest {
   }
 
   @Test
+  void acceptedLossCoversAnEdgeThatFollowedTheOldDiskAfterTheWitnessStopped() {
+    isPartitioned = true;
+    isRefusing = true;
+    MemoryStore oldDisk = storages[0].store.createCopy();
+    write(0);
+    Position witnessPosition = acceptLossOn(oldDisk.createCopy(), nodes[0].getStatus().position());
+    restartWithClockOffset(oldDisk, 120_000);
+    Position followerPosition = nodes[0].getStatus().position();
+    reportSeenPosition(witnessPosition);
+    advanceMillis(10);
+
+    assertThat(nodes[0].acceptLoss()).isTrue();
+    advanceMillis(10);
+    reportSeenPosition(followerPosition);
+
+    assertThat(nodes[0].getStatus().state()).isEqualTo(State.SERVING);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The lost history applied the same rule twice to the same store and witness",
+      withExceptions = AssertionError.class)
+  void acceptedLossExceedsTwoAcceptedLossesThatNoWitnessSaw() {
+    isPartitioned = true;
+    isRefusing = true;
+    MemoryStore oldDisk = storages[0].store.createCopy();
+    write(0);
+    Position seenPosition = nodes[0].getStatus().position();
+    acceptLossOn(oldDisk.createCopy(), acceptLossOn(oldDisk.createCopy(), seenPosition));
+    Version lost = readVersion("/key");
+
+    acceptLossOn(oldDisk, seenPosition);
+
+    assertThat(readVersion("/key")).isGreaterThan(lost);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the random tag tells two cold starts of one store apart",
+      withExceptions = AssertionError.class)
+  void lostVersionIsRefusedAlthoughBothColdStartsDrewOneTag() {
+    isPartitioned = true;
+    isRefusing = true;
+    MemoryStore oldDisk = storages[0].store.createCopy();
+    random = new SplittableRandom(2);
+    restartWithClockOffset(storages[0].store, 3_000);
+    Version lost = ((Written) write(0)).version();
+
+    random = new SplittableRandom(2);
+    restartWithClockOffset(oldDisk, 0);
+    advanceMillis(3_000);
+
+    assertThat(write(0, lost)).isEqualTo(new Refused(Cause.LOST_VERSION));
+  }
+
+  @Test
   void anotherShardRefusesADependencyOnALostVersion() {
     Version saved = ((Written) write(0)).version();
     MemoryStore oldDisk = storages[0].store.createCopy();
@@ -260,6 +317,41 @@ class OriginNodeTest {
     restartWithClockOffset(oldDisk, 0);
 
     assertThat(write(0, lost)).isEqualTo(new Refused(Cause.LOST_VERSION));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, SERVING", "1, ROLLED_BACK"})
+  void placementUpdateHidesNoLostWriteFromAWitness(int lostCount, State expectedState) {
+    isPartitioned = true;
+    isRefusing = true;
+    write(0);
+    MemoryStore oldDisk = storages[0].store.createCopy();
+    for (int count = 0; count < lostCount; count++) {
+      write(0);
+    }
+    Position seenPosition = nodes[0].getStatus().position();
+    for (String rules : List.of("earlier", "current")) {
+      oldDisk.apply(StoredPlacement.createUpdate(oldDisk.openSnapshot(), rules, List.of()));
+    }
+
+    restartWithSeenPosition(oldDisk, seenPosition);
+
+    assertThat(nodes[0].getStatus().state()).isEqualTo(expectedState);
+  }
+
+  @Test
+  void storeFromBeforeAPlacementUpdateIsARollback() {
+    isPartitioned = true;
+    isRefusing = true;
+    MemoryStore disk = storages[0].store;
+    disk.apply(StoredPlacement.createUpdate(disk.openSnapshot(), "earlier", List.of()));
+    MemoryStore oldDisk = disk.createCopy();
+    disk.apply(StoredPlacement.createUpdate(disk.openSnapshot(), "current", List.of()));
+    restartWithClockOffset(disk, 0);
+
+    restartWithSeenPosition(oldDisk, nodes[0].getStatus().position());
+
+    assertThat(nodes[0].getStatus().state()).isEqualTo(State.ROLLED_BACK);
   }
 
   @ParameterizedTest
@@ -464,6 +556,17 @@ class OriginNodeTest {
     assertThat(nodes[0].getStatus().state()).isEqualTo(State.STARTING);
     reportSeenPosition(seenPosition);
     advanceMillis(100);
+  }
+
+  /** Returns the position after a write of the new incarnation. */
+  private Position acceptLossOn(MemoryStore store, Position seenPosition) {
+    restartWithSeenPosition(store, seenPosition);
+    if (!nodes[0].acceptLoss()) {
+      throw new IllegalStateException("the position " + seenPosition + " revealed no rollback");
+    }
+    advanceMillis(10);
+    write(0);
+    return nodes[0].getStatus().position();
   }
 
   private void restartWithClockOffset(MemoryStore store, long offsetMillis) {

@@ -76,6 +76,7 @@ public final class OriginServer implements ManagedNode {
     node.setPushPolicies(RouteConfig.createPushPolicies(config.routes()));
     store = resources.push(openStore(context, directory));
     node.setAcceptedLossIds(store::getAcceptedLossId);
+    resources.push(new SeenPositionFile(directory, identity, node, context.transport()));
 
     StorageThreads threads = resources.push(new StorageThreads(context.transport()));
     PostgresSource source =

@@ -70,7 +70,7 @@ public final class ClusterAdmission {
 
   private boolean isEnabled;
   private boolean isProbed = true;
-  private boolean isConfirmed;
+  private volatile boolean isConfirmed;
   private long placementFingerprint;
   private long elapsedSweeps;
   private long nextProbeSweep;
@@ -113,12 +113,24 @@ public final class ClusterAdmission {
 
   /** Returns why this origin may not belong to its cluster, or null. Thread-safe. */
   public @Nullable String getConflict() {
-    return conflict;
+    return conflict == null && isAwaitingConfirmation()
+        ? "this data directory last ran among other origins, and no other shard has confirmed that it belongs here. Start the other shards; if the cluster has moved and only this directory is left, delete its cluster_id"
+        : conflict;
+  }
+
+  /** A single copy has no other replica to show that its directory has moved with its cluster. */
+  private boolean isAwaitingConfirmation() {
+    List<List<Address>> origins = settings.topology().origins();
+    return !isConfirmed
+        && idStore != null
+        && idStore.isPossiblyForeign()
+        && origins.size() > 1
+        && origins.get(configuredClaim.shard()).size() == 1;
   }
 
   /** Returns whether this origin may serve. */
   public boolean isAdmitted() {
-    return isProbed && conflict == null;
+    return isProbed && getConflict() == null;
   }
 
   /** Returns the origins whose last hello named other placement rules than this node's. */
