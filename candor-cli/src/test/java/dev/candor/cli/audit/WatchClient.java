@@ -76,6 +76,7 @@ final class WatchClient implements AutoCloseable {
       throws IOException {
     List<Item> items = List.of();
     String eventType = "";
+    long currentAtMillis = Long.MIN_VALUE;
     for (int commentCount = 0; commentCount < COMMENTS_PER_WATCH && lines.hasNext(); ) {
       String line = lines.next();
       if (line.startsWith("event:")) {
@@ -84,7 +85,14 @@ final class WatchClient implements AutoCloseable {
         items = parseSnapshot(line.substring("data:".length()), items);
         recordRead(edgeName, startNanos, items);
       } else if (line.startsWith("data:") && eventType.equals("heartbeat")) {
-        recordHeartbeat(edgeName, startNanos, line.substring("data:".length()), items);
+        long namedMillis =
+            Json.MAPPER
+                .readTree(line.substring("data:".length()))
+                .required("current_at_ms")
+                .asLong();
+        // Rounding can lower one stamp by 1 ms, but a later snapshot is never less current.
+        currentAtMillis = Math.max(currentAtMillis, namedMillis);
+        recordHeartbeat(edgeName, startNanos, currentAtMillis, items);
       } else if (line.startsWith(":")
           && ++commentCount > IMMEDIATE_COMMENT_COUNT
           && (eventType.equals("snapshot") || eventType.equals("heartbeat"))) {
@@ -98,9 +106,8 @@ final class WatchClient implements AutoCloseable {
   }
 
   /** Records a read at the last instant at which a client may show {@code items}. */
-  private void recordHeartbeat(String edgeName, long startNanos, String json, List<Item> items)
-      throws IOException {
-    long currentAtMillis = Json.MAPPER.readTree(json).required("current_at_ms").asLong();
+  private void recordHeartbeat(
+      String edgeName, long startNanos, long currentAtMillis, List<Item> items) {
     long expiryNanos =
         startNanos + Duration.ofMillis(currentAtMillis).toNanos() + Promise.FRESHNESS_NANOS;
     context
