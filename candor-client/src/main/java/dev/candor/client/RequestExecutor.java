@@ -10,6 +10,7 @@ import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.Iterator;
 import java.util.Optional;
 import java.util.Set;
@@ -192,7 +193,8 @@ final class RequestExecutor {
 
   /** Sends the request of a watch, and returns without waiting for its answer. */
   WatchStream openStream(Request request, URI node) {
-    return WatchStream.open(http, addToken(request).toHttpRequest(node, attemptTimeout));
+    return WatchStream.open(
+        http, addToken(request).toHttpRequest(node, attemptTimeout), InstantSource.system());
   }
 
   /** Records an attempt that is in flight, and returns whether any may have taken effect. */

@@ -8,6 +8,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
 import java.nio.ByteBuffer;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class WatchStream implements HttpResponse.BodySubscriber<Void>, AutoCloseable {
   private static final int MAX_PROBLEM_BYTES = 64 << 10;
+
+  /** A timed wait does not count a suspend, so this bounds the time to notice one. */
+  private static final long CLOCK_POLL_MILLIS = 100;
 
   /** The JSON of the fresh snapshot, or null if the edge has none. */
   record Change(@Nullable String json) {}
@@ -44,6 +48,8 @@ final class WatchStream implements HttpResponse.BodySubscriber<Void>, AutoClosea
   }
 
   private final long openedNanos = System.nanoTime();
+  private final InstantSource wallClock;
+  private final long openedWallMillis;
   private final String description;
   private final long timeoutMillis;
   private final ByteArrayOutputStream problem = new ByteArrayOutputStream();
@@ -58,14 +64,16 @@ final class WatchStream implements HttpResponse.BodySubscriber<Void>, AutoClosea
   private long seenChangeCount;
   private boolean isClosed;
 
-  private WatchStream(HttpRequest request) {
+  private WatchStream(HttpRequest request, InstantSource wallClock) {
+    this.wallClock = wallClock;
+    openedWallMillis = wallClock.millis();
     description = request.method() + " " + request.uri();
     timeoutMillis = request.timeout().orElseThrow().toMillis();
   }
 
   /** Sends {@code request}, which must have a timeout. */
-  static WatchStream open(HttpClient http, HttpRequest request) {
-    WatchStream stream = new WatchStream(request);
+  static WatchStream open(HttpClient http, HttpRequest request, InstantSource wallClock) {
+    WatchStream stream = new WatchStream(request, wallClock);
     HttpRequest timedRequest =
         HttpRequest.newBuilder(request, (_, _) -> true)
             .method(request.method(), stream.new SendTimeRecorder())
@@ -103,7 +111,7 @@ final class WatchStream implements HttpResponse.BodySubscriber<Void>, AutoClosea
       if (nowMillis >= endMillis) {
         return null;
       }
-      wait(Math.min(deadlineMillis, endMillis) - nowMillis);
+      wait(Math.min(Math.min(deadlineMillis, endMillis) - nowMillis, CLOCK_POLL_MILLIS));
     }
     if (failure instanceof CandorException refusal) {
       throw refusal;
@@ -195,7 +203,10 @@ final class WatchStream implements HttpResponse.BodySubscriber<Void>, AutoClosea
     sentMillis = OptionalLong.of(sentMillis.orElse(getElapsedMillis()));
   }
 
+  /** The monotonic clock can stop in a suspend, and the wall clock can step back. */
   private long getElapsedMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - openedNanos);
+    return Math.max(
+        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - openedNanos),
+        wallClock.millis() - openedWallMillis);
   }
 }

@@ -12,6 +12,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +30,7 @@ class EdgeWatchTest extends ProxySelector {
   private final BlockingQueue<String> values = new LinkedBlockingQueue<>();
   private final AtomicInteger streamCount = new AtomicInteger();
   private volatile long connectDelayMillis;
+  private volatile long suspendedSeconds;
   private volatile CompletableFuture<Void> tokenRenewal = CompletableFuture.completedFuture(null);
 
   @AutoClose private final ScriptedNode edge = new ScriptedNode().addHandler(exchanges::add);
@@ -106,6 +108,22 @@ class EdgeWatchTest extends ProxySelector {
     assertThat(streamCount).hasValueGreaterThan(1);
   }
 
+  @Test
+  void snapshotThatWaitedThroughASuspendIsNotFresh() throws Exception {
+    startWatch(60_000);
+    HttpExchange exchange = acceptStream();
+    sendSnapshot(exchange, 1, 10_000);
+    assertThat(values.take()).isEqualTo("1");
+
+    suspendedSeconds = 60;
+    try {
+      sendSnapshot(exchange, 2, 11_000);
+    } catch (IOException _) {
+      // The watch has already left the stream.
+    }
+    assertThat(values.take()).contains("no fresh snapshot");
+  }
+
   private void startWatch(long renewalIntervalMillis) {
     HttpRequest request =
         HttpRequest.newBuilder(edge.getUrl()).timeout(Duration.ofSeconds(10)).build();
@@ -117,7 +135,8 @@ class EdgeWatchTest extends ProxySelector {
                     if (streamCount.incrementAndGet() > 1) {
                       tokenRenewal.join();
                     }
-                    return WatchStream.open(http, request);
+                    return WatchStream.open(
+                        http, request, () -> Instant.now().plusSeconds(suspendedSeconds));
                   },
                   renewalIntervalMillis)) {
             while (true) {
