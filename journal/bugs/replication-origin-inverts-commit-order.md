@@ -11,4 +11,5 @@
 
 **Test.** `PostgresShardsIT.commitWithAReplicationOriginFollowsAnEarlierCommitOfAnotherShard`.
 
-**Cost.** For 2 to 4 s after such a commit, a snapshot is refused if rows of two of its shards each change about once per round trip.
+**Cost.** For 2 to 4 s after such a commit, a snapshot is refused if rows of two of its shards each change about once per round trip. With
+a commit on each shard every 22 ms and a round trip of 60 ms, that was about four of five snapshots.

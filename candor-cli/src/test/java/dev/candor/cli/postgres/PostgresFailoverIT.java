@@ -16,6 +16,8 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A standby is promoted while the old primary keeps running. */
@@ -131,9 +133,15 @@ class PostgresFailoverIT {
     }
   }
 
-  /** Another shard's report of a misplaced row makes the origin store a later commit. */
-  @Test
-  void oldPrimaryDoesNotVouchForTheOrderOfCommitsAfterAPromotion() throws Exception {
+  /** The origin stores a later commit: another shard's report, or a new session's first row. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT pg_sleep(0.1), pg_logical_emit_message(true, 'candor.rows.main', E'1\\n+/items/2')",
+        "SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots; SELECT pg_sleep(0.1); INSERT INTO items VALUES (2)"
+      })
+  void oldPrimaryDoesNotVouchForTheOrderOfCommitsAfterAPromotion(String statements)
+      throws Exception {
     try (var primary = new PostgresServer();
         var standby = primary.createStandby();
         var other = new PostgresServer()) {
@@ -159,10 +167,7 @@ class PostgresFailoverIT {
             CompletableFuture.supplyAsync(
                 () -> cluster.readKey(target),
                 CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS));
-        databases
-            .getFirst()
-            .execute(
-                "SELECT pg_sleep(0.1), pg_logical_emit_message(true, 'candor.rows.main', E'1\\n+/items/2')");
+        databases.getFirst().execute(statements);
         assertThat(snapshot.join())
             .satisfiesAnyOf(
                 response -> assertThat(response.statusCode()).isEqualTo(503),

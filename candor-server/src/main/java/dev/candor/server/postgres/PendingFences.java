@@ -22,11 +22,13 @@ final class PendingFences {
   private final StandbyMonitor standbys;
   private final SourceStatus status;
   private final Deque<Fence> fences = new ArrayDeque<>();
+  private final long sessionStartNanos;
   private long completedNanos = Stamps.NONE;
   private long provenLsn;
   private long provenInstant;
 
-  PendingFences(StandbyMonitor standbys, SourceStatus status) {
+  PendingFences(StandbyMonitor standbys, SourceStatus status, long sessionStartNanos) {
+    this.sessionStartNanos = sessionStartNanos;
     this.standbys = standbys;
     this.status = status;
   }
@@ -60,7 +62,9 @@ final class PendingFences {
    * @param commit starts after the transaction had committed
    */
   void awaitProof(Fence commit, LongSupplier clock) throws InterruptedException {
-    long deadlineNanos = completedNanos + FenceAuthority.LEASE_EXPIRY_WAIT.toNanos();
+    // The lease of an earlier session or leader may still be live.
+    long deadlineNanos =
+        Math.max(completedNanos, sessionStartNanos) + FenceAuthority.LEASE_EXPIRY_WAIT.toNanos();
     while (standbys.findProblem(commit) != null && clock.getAsLong() < deadlineNanos) {
       Thread.sleep(1);
     }

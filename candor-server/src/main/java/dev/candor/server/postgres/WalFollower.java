@@ -62,7 +62,8 @@ final class WalFollower implements AutoCloseable {
     this.reader = reader;
     this.connection = connection;
     this.fences = fences;
-    pendingFences = new PendingFences(fences.standbys(), context.status());
+    pendingFences =
+        new PendingFences(fences.standbys(), context.status(), context.clock().getAsLong());
     misplacedRows = new MisplacedRows(context);
     publication = new Publication(connection, context.database());
     var copyPermits = new Semaphore(MAX_RUNNING_COPY_COUNT, true);
