@@ -7,7 +7,8 @@
 **Cause.** For such a transaction, the stream carries the origin's timestamp in place of the commit time. It got the previous fence's instant.
 
 **Fix.** The local time is not in the stream, so the origin reports such a commit like a clock step, and edges
-[prove the order by stamps](clock-offset-inverts-commit-order.md).
+[prove the order by stamps](clock-offset-inverts-commit-order.md). A model that tested this fix found that a streamed transaction that starts with DDL
+has no Origin message. A streamed one now counts too if the server has any replication origin, or if its timestamp is from an earlier instant.
 
 **Test.** `PostgresShardsIT.commitWithAReplicationOriginFollowsAnEarlierCommitOfAnotherShard`.
 

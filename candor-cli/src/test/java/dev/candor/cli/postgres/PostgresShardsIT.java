@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -167,11 +168,15 @@ class PostgresShardsIT {
   }
 
   /** The stream dates such a commit like the previous fence, which a long interval makes early. */
-  @Test
-  void commitWithAReplicationOriginFollowsAnEarlierCommitOfAnotherShard(@TempDir Path directory)
-      throws Exception {
+  @ParameterizedTest
+  @CsvSource({
+    "small, SELECT",
+    "streamed, 'CREATE TABLE staging (body text); INSERT INTO staging SELECT repeat(chr(120), 1000) FROM generate_series(1, 1200)'"
+  })
+  void commitWithAReplicationOriginFollowsAnEarlierCommitOfAnotherShard(
+      String name, String firstStatements, @TempDir Path directory) throws Exception {
     List<TestDatabase> sources =
-        List.of(server.createDatabase("imported"), server.createDatabase("plain"));
+        List.of(server.createDatabase(name + "0"), server.createDatabase(name + "1"));
     for (int shard = 0; shard < sources.size(); shard++) {
       sources
           .get(shard)
@@ -186,17 +191,18 @@ class PostgresShardsIT {
     try (PostgresCluster other = PostgresCluster.start(config, 2, 1);
         Connection imported = sources.getFirst().openConnection();
         Connection plain = sources.getLast().openConnection()) {
-      TestDatabase.execute(imported, "SELECT pg_replication_origin_create('importer')");
-      TestDatabase.execute(imported, "SELECT pg_replication_origin_session_setup('importer')");
-      TestDatabase.execute(imported, "UPDATE items SET value = 'imported'");
-      other.awaitBody("/items/0", PostgresCluster.formatItem(0, "imported"));
+      TestDatabase.execute(imported, "SELECT pg_replication_origin_create(current_database())");
+      TestDatabase.execute(
+          imported, "SELECT pg_replication_origin_session_setup(current_database())");
+      TestDatabase.execute(imported, "SELECT pg_replication_origin_xact_setup('0/1', now())");
+      TestDatabase.execute(imported, "BEGIN; " + firstStatements);
       // Fences start at multiples of their interval. This commit closes the last one's instant.
       Thread.sleep(560 - System.currentTimeMillis() % 500);
       TestDatabase.execute(plain, "UPDATE items SET value = 'closing'");
       other.awaitBody("/items/1", PostgresCluster.formatItem(1, "closing"));
       other.nodes().getControl().pauseNode("origin-1");
       TestDatabase.execute(plain, "UPDATE items SET value = 'cause'");
-      TestDatabase.execute(imported, "UPDATE items SET value = 'effect'");
+      TestDatabase.execute(imported, "UPDATE items SET value = 'effect'; COMMIT");
       other.awaitBody("/items/0", PostgresCluster.formatItem(0, "effect"));
       var snapshot =
           CompletableFuture.supplyAsync(

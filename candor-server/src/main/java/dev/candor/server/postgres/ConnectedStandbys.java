@@ -42,16 +42,22 @@ final class ConnectedStandbys {
    * The standby to which a host of the URL has led.
    *
    * @param endpoint see {@link PrimaryWatcher.Server#endpoint}
+   * @param upstream the {@code HOST:PORT} from which it replicates
    * @param isProven false if {@code identity} may be that of the standby's upstream server
    */
-  record ListedStandby(String endpoint, StandbyIdentity identity, boolean isProven) {
+  record ListedStandby(
+      String endpoint, String upstream, StandbyIdentity identity, boolean isProven) {
     static ListedStandby decode(WireReader reader) {
       return new ListedStandby(
-          reader.readString(), StandbyIdentity.decode(reader), reader.readBoolean());
+          reader.readString(),
+          reader.readString(),
+          StandbyIdentity.decode(reader),
+          reader.readBoolean());
     }
 
     void encode(WireWriter writer) {
       writer.writeString(endpoint);
+      writer.writeString(upstream);
       identity.encode(writer);
       writer.writeBoolean(isProven);
     }
@@ -60,7 +66,7 @@ final class ConnectedStandbys {
     private boolean isContinuedBy(ListedStandby later) {
       boolean isRenamed = !identity.name().equals(later.identity.name());
       return endpoint.equals(later.endpoint)
-          ? (isProven || isRenamed)
+          ? (isProven || (isRenamed && upstream.equals(later.upstream)))
           : (isProven && !isRenamed && identity.slotName().equals(later.identity.slotName()));
     }
   }
@@ -149,7 +155,9 @@ final class ConnectedStandbys {
             && earlier.identity.name().equals(identity.name()))) {
       return;
     }
-    var current = new ListedStandby(receiver.formatEndpoint(), identity, proven != null);
+    var current =
+        new ListedStandby(
+            receiver.formatEndpoint(), receiver.formatUpstream(), identity, proven != null);
     standbysByHost.put(host, current);
     if (earlier != null
         && !earlier.identity.equals(identity)

@@ -56,6 +56,11 @@ final class DatabaseClock {
     return latestCommitMicros / CommitTimes.INSTANT_MICROS;
   }
 
+  /** Returns the instant of a timestamp alone, without the running maximum. */
+  static long toInstant(long walMicros) {
+    return (walMicros + WAL_EPOCH_MICROS) / CommitTimes.INSTANT_MICROS;
+  }
+
   /** Reports a commit with an arbitrary timestamp like a clock step, so edges ignore instants. */
   synchronized void recordUndatedCommit() {
     if (lastSample != null) {

@@ -133,8 +133,11 @@ final class PrimaryWatcher implements AutoCloseable {
           Objects.requireNonNull(lastAnswersByHost.get(host)).server.recoveryTimeline;
       if (recoveryTimeline > bestTimeline) {
         throw new SourceException(
-            "no reachable host is a primary on timeline %d, which the standby %s follows; after a restore of the primary, rebuild that standby or remove it from the URL"
-                .formatted(recoveryTimeline, host));
+            "no reachable host is a primary on timeline %d, which the standby %s follows"
+                    .formatted(recoveryTimeline, host)
+                + (bestTimeline == STANDBY
+                    ? ""
+                    : "; after a restore of the primary, rebuild that standby or remove it from the URL"));
       }
     }
     // If every host answers, and none from that timeline, the database was restored.

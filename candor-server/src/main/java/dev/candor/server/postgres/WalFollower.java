@@ -157,6 +157,7 @@ final class WalFollower implements AutoCloseable {
     PendingFences.Fence completed = null;
     boolean isFromApplication = false;
     boolean hasOrigin = false;
+    boolean isStreamed = reader.isStreamed();
     long commitLsn = transaction.getBegin().commitLsn();
     transaction.setExpectedCount(reader.getUnreadCount());
     for (WalMessage message = reader.readMessage();
@@ -210,7 +211,7 @@ final class WalFollower implements AutoCloseable {
     }
     if (!isFromApplication) {
       transaction.setInstant(pendingFences.getProvenInstant());
-    } else if (hasOrigin) {
+    } else if (hasOrigin || (isStreamed && mayHaveOrigin(transaction))) {
       context.authority().getDatabaseClock().recordUndatedCommit();
     }
     return completed;
@@ -223,6 +224,15 @@ final class WalFollower implements AutoCloseable {
   private long findExpiryNanos(TransactionBuffer transaction) {
     return fences.commits().findCommittedNanos(transaction.getBegin().commitLsn())
         + FenceAuthority.LEASE_EXPIRY_WAIT.toNanos();
+  }
+
+  /**
+   * A streamed transaction has an Origin message only if its first change had the origin, which one
+   * of DDL has not. An early timestamp also shows an origin that has been dropped since.
+   */
+  private boolean mayHaveOrigin(TransactionBuffer transaction) throws SQLException {
+    return DatabaseClock.toInstant(transaction.getBegin().commitMicros()) < transaction.getInstant()
+        || connection.queryBoolean("SELECT EXISTS (SELECT FROM pg_replication_origin)");
   }
 
   private static boolean isApplicationMessage(WalMessage message) {

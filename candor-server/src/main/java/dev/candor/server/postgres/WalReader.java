@@ -76,6 +76,11 @@ final class WalReader implements AutoCloseable {
         : Objects.requireNonNull(descriptionsByOid.get(oid)).relation;
   }
 
+  /** Returns whether the server sent the current transaction in blocks. */
+  boolean isStreamed() {
+    return committedXid != null;
+  }
+
   /** Returns how many messages of the current transaction remain, or 0 if that is unknown. */
   long getUnreadCount() {
     TransactionSpool spool = committedXid == null ? null : spoolsByXid.get(committedXid);

@@ -46,8 +46,7 @@ record WalReceiver(StandbyIdentity identity, int port, String senderHost, int se
    */
   boolean isSeenAs(StandbyIdentity client, Set<String> endpoints) {
     boolean isRemote = !isLoopback(identity.address());
-    if (endpoints.contains(senderHost + ":" + senderPort)
-        && !(isRemote && isLoopback(senderHost))) {
+    if (endpoints.contains(formatUpstream()) && !(isRemote && isLoopback(senderHost))) {
       return identity.isContinuedBy(client) && hasNameAndSlotOf(client);
     }
     // A server with this one's port is on another machine, so it does not have this address.
@@ -56,6 +55,10 @@ record WalReceiver(StandbyIdentity identity, int port, String senderHost, int se
 
   boolean hasNameAndSlotOf(StandbyIdentity client) {
     return identity.name().equals(client.name()) && identity.slotName().equals(client.slotName());
+  }
+
+  String formatUpstream() {
+    return senderHost + ":" + senderPort;
   }
 
   String formatEndpoint() {

@@ -61,7 +61,9 @@ class CheckpointTest {
                 List.of(standby),
                 List.of("first"),
                 Map.of(
-                    "second", new ConnectedStandbys.ListedStandby("10.0.0.2:5432", standby, true))),
+                    "second",
+                    new ConnectedStandbys.ListedStandby(
+                        "10.0.0.2:5432", "first:5432", standby, true))),
             new WalMessage.Begin(1, 2, 3));
 
     assertThat(loadCheckpoint(checkpoint.encode())).isEqualTo(checkpoint);

@@ -115,20 +115,22 @@ class ConnectedStandbysTest {
     recordHost(FIRST, 5432, "proxy");
     assertThat(standbys.findMissing(150, HOSTS)).isEqualTo(FIRST);
     recordSenders(createSender(2, SECOND, 200, 200));
-    recordHost(SECOND, 5432, "db");
+    recordHost(SECOND, 5432, "proxy");
 
     assertThat(standbys.getExpected()).containsExactly(SECOND);
   }
 
-  @Test
-  void hostThatLeavesItsUnlistedUpstreamDoesNotRetireIt() {
+  @ParameterizedTest
+  @CsvSource({"a", "renamed"})
+  void hostThatLeavesItsUnlistedUpstreamDoesNotRetireIt(String newName) {
+    var moved = new StandbyIdentity(newName, "10.0.0.2", "");
     var cascaded = new StandbyIdentity("a", "10.0.0.2", "");
     recordSenders(createSender(1, FIRST, 100, 100));
     recordHost(cascaded, 5432, "unlisted");
-    recordSenders(createSender(2, cascaded, 200, 200));
-    recordHost(cascaded, 5432, "db");
+    recordSenders(createSender(2, moved, 200, 200));
+    recordHost(moved, 5432, "db");
 
-    assertThat(standbys.getExpected()).containsExactly(FIRST, cascaded);
+    assertThat(standbys.getExpected()).containsExactly(FIRST, moved);
   }
 
   @ParameterizedTest
