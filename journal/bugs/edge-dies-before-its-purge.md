@@ -2,12 +2,14 @@
 
 Fixed for the request's own path, and open for other pages. The project's own documents recorded this limit; the arguments are a model's.
 
-**Symptom.** The application processes an unsafe request, and its edge is killed. The client gets no answer, and the old page stays until it expires. A running edge did not purge either if the application committed and then crashed or timed out.
+**Symptom.** The application processes an unsafe request, and its edge is killed. The client gets no answer, and the old page stays until it expires. A running edge did not purge either if the application committed and then crashed or timed out, if its own proxy answered 502 or 504, or if an HTTP/2 client reset its stream after the last byte.
 
 **Cause.** Only the response started a purge, and only the edge's memory recorded that one was due.
 
 **Fix.** Before it forwards the request, the edge registers an intent at the path's shard, which replaces the [probe](post-forwarded-without-a-purge-path.md). It renews that every 200 ms, and ends it once the purge is durable or the request had no effect.
 After 500 ms of silence the leader purges the path. The application may commit later, so the leader repeats that every 500 ms for the route's response timeout. It copies intents to its replicas, so they outlast a leader that dies with the edge.
+
+A tester found that these purges rejected every slow render with a busy input, since [a page must show the purges in its inputs' past](input-shown-without-its-purge.md). That check now uses a second key of the path, which only requested purges change.
 
 **Still open.**
 - Tags and `Location` are named only by the lost response. The one safe substitute is to purge every page of every shard, twice a second for a minute, whenever any edge stalls for 500 ms during a POST. One edge's crash would then overload the application for all regions, which breaks "no coordinator".
@@ -16,6 +18,6 @@ After 500 ms of silence the leader purges the path. The application may commit l
 
 Pages with declared inputs are not affected. An application can also purge at an origin, and repeat that until it gets 204.
 
-**Test.** `PurgeLossIT`; `pageInLocationIsPurgedAlthoughTheEdgeOfItsPostIsKilled` is expected to fail.
+**Test.** `UpstreamCallTest`, `PageOrderIT.purgesAfterALostResponseDoNotRejectASlowRenderWithABusyInput` and `PurgeLossIT`, whose `pageInLocationIsPurgedAlthoughTheEdgeOfItsPostIsKilled` is expected to fail.
 
-**Cost.** Every unsafe request first waits for a round trip and a commit at the origin; before, only the first after an idle second did. After a lost response, its path is rendered twice a second until the timeout. The wire format changed.
+**Cost.** Every unsafe request first waits for a round trip and a commit at the origin; before, only the first after an idle second did. After a lost response, its path is rendered twice a second until the timeout. A path's purge writes two keys. The wire format changed.

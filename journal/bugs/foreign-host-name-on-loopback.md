@@ -6,8 +6,9 @@ Found by a model that checked the arguments for [the loopback exception](limits-
 
 **Cause.** Only forwarding fields and `Origin` marked a request as not local, and a GET to a page's own site has no `Origin`.
 
-**Fix.** An admin request, or a read that only local senders may make, also needs a `Host` that is an address, `localhost`, or a name in `listen` or `shards`. Writes always have `Origin` in a browser, so a local `PURGE` with a site's `Host` still works.
+**Fix.** An admin request also needs a `Host` that is an address, `localhost`, or a name in `listen` or `shards`.
+The same check on the client port was undone: it refused a local load test that sent its site's `Host` with every read. That port's [loopback exception](limits-of-the-threat-model.md) therefore still lets such a site read, but not write.
 
-**Test.** `AccessControlTest.loopbackPortIsReadOnlyUnderItsOwnNames`.
+**Test.** `AccessControlTest.loopbackAdminPortIsOpenOnlyUnderItsOwnNames`.
 
 **Cost.** Another alias of loopback needs tokens for those requests.

@@ -5,10 +5,14 @@ import static dev.candor.cli.page.ScriptedApplication.send;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.sun.net.httpserver.HttpExchange;
 import dev.candor.cli.LocalCluster;
 import dev.candor.client.Keys;
 import dev.candor.client.Version;
 import dev.candor.core.page.PurgeKeys;
+import dev.candor.server.transport.LinkRule;
+import java.io.IOException;
+import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -96,6 +100,54 @@ class PageOrderIT {
   }
 
   @Test
+  void pageShowsNoInputWithoutThePurgeOfItsPathInItsPast() {
+    AtomicInteger renderCount =
+        addPathPurgingRenders("/pages/by-path", cluster.findKey("/by-path/", 0), 1);
+    await().until(() -> pages.get("/pages/by-path").statusCode() == 200);
+    assertThat(renderCount).hasValueGreaterThan(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Requiring the path's shard would stop every page with a busy input",
+      withExceptions = AssertionError.class)
+  void pageIsOrderedAfterThePurgeOfItsPathOnAnUnreachableShard() throws Exception {
+    String path = cluster.findKey("/pages/cut-path/", 0);
+    addPathPurgingRenders(path, cluster.findKey("/cut-path/", 1), Integer.MAX_VALUE);
+    try {
+      for (var edge : pages.edges) {
+        cluster
+            .getControl()
+            .shapeLink(
+                cluster.getOrigin(0).name(), edge.name(), new LinkRule(true, Duration.ZERO, 0, 0));
+      }
+      for (int attempt = 0; attempt < 5; attempt++) {
+        Thread.sleep(1_500);
+        assertThat(pages.get(path).statusCode()).isNotEqualTo(200);
+      }
+    } finally {
+      pages.healLinks();
+    }
+  }
+
+  @Test
+  void purgesAfterALostResponseDoNotRejectASlowRenderWithABusyInput() throws Exception {
+    String key = cluster.findKey("/lost-post/", 0);
+    String path = cluster.findKey("/polls/lost-post/", 0);
+    pages.application.addPath(
+        path,
+        (exchange, _) -> {
+          if (exchange.getRequestMethod().equals("POST")) {
+            throw new IOException("the application crashes before it answers");
+          }
+          Thread.sleep(700);
+          sendSnapshotPage(exchange, key, getField(cluster.put(key, "1"), "Candor-Version"));
+        });
+    await().until(() -> cluster.send("POST", pages.getUrl(path), "").statusCode() == 502);
+    assertThat(pages.get(path).body()).isEqualTo("page");
+  }
+
+  @Test
   void lostEntityTagDoesNotDiscardAValidOne() throws Exception {
     String key = cluster.findKey("/tagged/", 1);
     pages.application.addCounter("/pages/two-tags", "Surrogate-Key", "two-tags");
@@ -124,6 +176,35 @@ class PageOrderIT {
         .contains("lost_version");
     assertThat(pages.get("/pages/lost", "If-None-Match", formatTag(lostVersion)).statusCode())
         .isEqualTo(200);
+  }
+
+  /**
+   * Adds a page during whose first {@code count} renders its path is purged, and {@code key} is
+   * written after that.
+   */
+  private AtomicInteger addPathPurgingRenders(String path, String key, int count) {
+    return pages.application.addPath(
+        path,
+        (exchange, number) -> {
+          String after = exchange.getRequestHeaders().getFirst("Candor-After");
+          if (number <= count) {
+            String purged = getField(pages.sendToOrigin("PURGE", path), "Candor-Version");
+            after = getField(cluster.put(key, "1", "Candor-After", purged), "Candor-Version");
+          }
+          sendSnapshotPage(exchange, key, after);
+        });
+  }
+
+  private void sendSnapshotPage(HttpExchange exchange, String key, String after)
+      throws IOException {
+    HttpResponse<String> snapshot =
+        pages.get("/_candor/snapshot?key=" + key, "Candor-After", after);
+    send(
+        exchange,
+        snapshot.statusCode(),
+        "page",
+        "Candor-Inputs",
+        getField(snapshot, "Candor-Inputs"));
   }
 
   /** Returns a version of shard 0 that every edge knows to be from another start of its store. */

@@ -36,6 +36,7 @@ class PurgeLossIT {
   private LocalCluster cluster;
   private Node reader;
   private Node forwarder;
+  private volatile int postStatus = 303;
 
   @AfterEach
   void stopProcesses() {
@@ -114,6 +115,15 @@ class PurgeLossIT {
   }
 
   @Test
+  void pageIsPurgedAfterAGatewayErrorOfItsApplication() throws Exception {
+    startCluster(1);
+    postStatus = 504;
+    postChange(PAGE_PATH, () -> {});
+    Thread.sleep(1_100);
+    assertThat(cluster.get(reader, PAGE_PATH).body()).isEqualTo("new");
+  }
+
+  @Test
   @ExpectedToFail(
       value = "Only the lost response names the other pages",
       withExceptions = AssertionError.class)
@@ -148,7 +158,7 @@ class PurgeLossIT {
           if (exchange.getRequestMethod().equals("POST")) {
             fault.inject();
             content.set("new");
-            ScriptedApplication.send(exchange, 303, "", "Location", PAGE_PATH);
+            ScriptedApplication.send(exchange, postStatus, "", "Location", PAGE_PATH);
           } else {
             ScriptedApplication.send(exchange, 200, content.get(), "Cache-Control", "max-age=600");
           }

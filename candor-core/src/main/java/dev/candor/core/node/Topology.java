@@ -27,6 +27,9 @@ public record Topology(
   /** Followed by a shard's number, the key of a tag on that shard. No page's tag has a comma. */
   public static final String PROBE_KEY_PREFIX = Keys.RESERVED_PREFIX + "tag/,";
 
+  /** Turns a path's key into a second key on the same shard. No normalized path contains it. */
+  public static final String ORDER_KEY_SUFFIX = "?";
+
   public Topology(
       List<List<Address>> origins, List<Address> seeds, ToIntFunction<String> placement) {
     this(origins, seeds, placement, placement);
@@ -44,7 +47,9 @@ public record Topology(
       return Integer.parseInt(key.substring(PROBE_KEY_PREFIX.length())) % shardCount();
     }
     return purgePlacement.applyAsInt(
-        key.startsWith(PATH_KEY_PREFIX + "/") ? key.substring(PATH_KEY_PREFIX.length()) : key);
+        key.startsWith(PATH_KEY_PREFIX + "/")
+            ? key.substring(PATH_KEY_PREFIX.length()).replace(ORDER_KEY_SUFFIX, "")
+            : key);
   }
 
   /** Reads a shard number below {@link #MAX_SHARD_COUNT}. */

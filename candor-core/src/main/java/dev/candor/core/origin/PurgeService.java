@@ -8,6 +8,7 @@ import dev.candor.core.node.Role;
 import dev.candor.core.node.Topology;
 import dev.candor.core.page.PageMessage;
 import dev.candor.core.page.PageMessage.Intent;
+import dev.candor.core.page.PurgeKeys;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -171,7 +172,8 @@ final class PurgeService {
 
   private void writePurge(String key, Consumer<Version> confirmation, long nowNanos) {
     writer.write(
-        new WriteRequest(List.of(Change.createDelete(key)), List.of()),
+        new WriteRequest(
+            PurgeKeys.listDeletedKeys(key).stream().map(Change::createDelete).toList(), List.of()),
         result -> {
           if (result instanceof WriteResult.Written(Version version)) {
             confirmation.accept(version);

@@ -2,6 +2,8 @@ package dev.candor.core.page;
 
 import dev.candor.client.Keys;
 import dev.candor.core.node.Topology;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The reserved keys that purges delete. A page depends on the key of its path and on the key of
@@ -22,6 +24,22 @@ public final class PurgeKeys {
    */
   public static String forPath(String path) {
     return Topology.PATH_KEY_PREFIX + path.substring(0, Math.min(path.length(), Keys.MAX_LENGTH));
+  }
+
+  /**
+   * Returns the key that only the requested purges of {@code key} change. The repeated purges after
+   * a lost response change just a path's own key: they are the cause of no write, and must not
+   * reject every render.
+   */
+  public static String toOrderKey(String key) {
+    return isPathKey(key) && !key.endsWith(Topology.ORDER_KEY_SUFFIX)
+        ? key + Topology.ORDER_KEY_SUFFIX
+        : key;
+  }
+
+  /** Returns the keys that a requested purge of {@code key} deletes. */
+  public static List<String> listDeletedKeys(String key) {
+    return Stream.of(key, toOrderKey(key)).distinct().toList();
   }
 
   static boolean isPathKey(String key) {

@@ -32,10 +32,11 @@ public final class SealedTicks {
   }
 
   /**
-   * Returns the dependency on a tag or path of a render that began after these ticks. An input that
-   * was written later can have a purge in its past that the render has missed.
+   * Returns the dependencies on a tag or path of a render that began after these ticks. An input
+   * that was written later can have a purge in its past that the render has missed.
    */
-  public Dependency createDependency(String purgeKey, List<Dependency> inputs, Topology topology) {
+  public List<Dependency> createDependencies(
+      String purgeKey, List<Dependency> inputs, Topology topology) {
     long joinedTick =
         inputs.stream()
             .map(Dependency::version)
@@ -44,8 +45,15 @@ public final class SealedTicks {
             .max()
             .orElse(0);
     int shard = topology.getShard(purgeKey);
-    return new Dependency(
-        purgeKey, new Version(shard, getTick(shard), 0), getTick(shard), joinedTick);
+    Version version = new Version(shard, getTick(shard), 0);
+    String orderKey = PurgeKeys.toOrderKey(purgeKey);
+    return (joinedTick == 0 ? List.of(purgeKey) : PurgeKeys.listDeletedKeys(purgeKey))
+        .stream()
+            .map(
+                key ->
+                    new Dependency(
+                        key, version, version.tick(), key.equals(orderKey) ? joinedTick : 0))
+            .toList();
   }
 
   /** Returns the value of the render's {@code Candor-After}. */

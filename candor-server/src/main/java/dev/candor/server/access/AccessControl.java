@@ -267,7 +267,7 @@ public final class AccessControl implements AutoCloseable {
     checkToken(
         writeTokens,
         clientPortIsLoopback,
-        localSenders::isLocalWrite,
+        localSenders::isLocalRequest,
         "access.write_token_file",
         headers::get);
   }
@@ -276,7 +276,7 @@ public final class AccessControl implements AutoCloseable {
     checkToken(
         adminTokens,
         adminPortIsLoopback,
-        localSenders::isLocalRequest,
+        localSenders::isLocalAdminRequest,
         "access.admin_token_file",
         headers::get);
   }
@@ -515,7 +515,7 @@ public final class AccessControl implements AutoCloseable {
       if (!isLocal.test(fields)) {
         throw createForbidden(
             "no_tokens_configured",
-            "the request comes through a proxy, from another site's page or under a host name that is not in this node's settings, and "
+            "the request comes through a proxy, from another site's page or to the admin port under an unknown host name, and "
                 + setting
                 + " is unset");
       }

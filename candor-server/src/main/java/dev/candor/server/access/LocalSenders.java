@@ -45,21 +45,21 @@ final class LocalSenders {
             .collect(Collectors.toSet());
   }
 
-  /** Returns whether a write is local. A browser sends Origin with every write. */
-  boolean isLocalWrite(Function<AsciiString, @Nullable String> fields) {
+  /** Ignores Host, because local clients of a client port send that of the site that they test. */
+  boolean isLocalRequest(Function<AsciiString, @Nullable String> fields) {
     String origin = fields.apply(HttpHeaderNames.ORIGIN);
     return PROXY_FIELD_NAMES.stream().allMatch(name -> fields.apply(name) == null)
         && (origin == null || LOOPBACK_ORIGIN.matcher(origin).matches());
   }
 
   /**
-   * Returns whether a request of any method is local. A GET from a site whose name resolves to
-   * loopback has no Origin, so only its Host shows that site.
+   * Also checks Host. A GET from a site whose name resolves to loopback has no Origin, so only its
+   * Host shows that site.
    */
-  boolean isLocalRequest(Function<AsciiString, @Nullable String> fields) {
+  boolean isLocalAdminRequest(Function<AsciiString, @Nullable String> fields) {
     String authority = Objects.requireNonNullElse(fields.apply(HttpHeaderNames.HOST), "");
     String host = PORT.matcher(authority).replaceFirst("").toLowerCase(Locale.ROOT);
-    return isLocalWrite(fields)
+    return isLocalRequest(fields)
         && (FIXED_HOST.matcher(host).matches() || configuredHosts.contains(host));
   }
 }

@@ -38,7 +38,9 @@ final class PurgeHandler implements HttpHandler {
   public void handle(HttpExchange exchange) {
     context.access().checkWrite(exchange.getHeaders());
     if (exchange.getMethod().equals(METHOD)) {
-      purge(exchange, List.of(PurgeKeys.forPath(Requests.parseUrlPath(exchange.getPath()))));
+      purge(
+          exchange,
+          PurgeKeys.listDeletedKeys(PurgeKeys.forPath(Requests.parseUrlPath(exchange.getPath()))));
     } else if (!exchange.getMethod().equals(HttpMethod.POST)) {
       exchange.respond(Responses.createMethodNotAllowed(exchange, "POST"));
     } else if (exchange.getHeaders().contains(OriginForwarder.SHARD_HEADER)) {

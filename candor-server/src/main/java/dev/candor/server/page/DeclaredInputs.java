@@ -71,7 +71,7 @@ final class DeclaredInputs {
     Stream<Dependency> purges =
         Stream.concat(Stream.of(PurgeKeys.forPath(path)), tags.stream().map(PurgeKeys::forTag))
             .filter(key -> !inputKeys.contains(key))
-            .map(key -> ticks.createDependency(key, inputs, services.topology()));
+            .flatMap(key -> ticks.createDependencies(key, inputs, services.topology()).stream());
     return Stream.concat(inputs.stream(), purges).toList();
   }
 

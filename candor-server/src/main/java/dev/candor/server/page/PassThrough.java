@@ -45,6 +45,9 @@ final class PassThrough implements UpstreamCall.Listener, Renderer {
   private static final Set<HttpMethod> SAFE_METHODS =
       Set.of(HttpMethod.GET, HttpMethod.HEAD, HttpMethod.OPTIONS, HttpMethod.TRACE);
 
+  /** With these, a proxy of the application says that it has lost the response too. */
+  private static final Set<Integer> GATEWAY_ERRORS = Set.of(502, 504);
+
   /** A 503 would tell the client that the request had no effect. */
   private static final Problem INPUTS_UNCONFIRMED =
       new Problem(
@@ -145,7 +148,7 @@ final class PassThrough implements UpstreamCall.Listener, Renderer {
   private void onAborted() {
     isAborted = true;
     // A complete request may take effect, and then its purge is due.
-    if (call != null && !call.isRequestSent()) {
+    if (call != null && !call.isRequestComplete()) {
       call.cancel();
       report(RenderOutcome.Unshared.WITHOUT_INPUTS);
     }
@@ -226,7 +229,9 @@ final class PassThrough implements UpstreamCall.Listener, Renderer {
 
   /** Ends the intent, unless the response's purge does. */
   private void releaseIntent() {
-    if (response == null && call != null && call.isRequestSent()) {
+    boolean isAnswered =
+        response != null && !GATEWAY_ERRORS.contains(response.head.status().code());
+    if (!isAnswered && call != null && call.isRequestComplete()) {
       services.executeOnMesh(_ -> services.pages().abandonIntent(intent));
     } else if (response == null || response.purge == null) {
       services.executeOnMesh(nowNanos -> services.pages().cancelIntent(intent, nowNanos));

@@ -66,6 +66,7 @@ public final class UpstreamCall {
   private @Nullable ResponseBody body;
   private long sentBodyBytes;
   private boolean isRetriable;
+  private boolean isHeadSent;
   private boolean isRequestSent;
   private boolean isKeepAlive;
   private boolean isEnded;
@@ -103,8 +104,15 @@ public final class UpstreamCall {
     return current.writeAndFlush(content);
   }
 
-  public boolean isRequestSent() {
-    return isRequestSent;
+  /**
+   * Returns whether the server may have the whole request. Over HTTP/2, the end of the client's
+   * stream can follow its last byte.
+   */
+  public boolean isRequestComplete() {
+    return isRequestSent
+        || (isHeadSent
+            && !HttpUtil.isTransferEncodingChunked(request)
+            && sentBodyBytes >= HttpUtil.getContentLength(request, 0L));
   }
 
   /** Ends the call, and closes its connection if the response is incomplete. */
@@ -181,6 +189,7 @@ public final class UpstreamCall {
       return;
     }
     channel = connected;
+    isHeadSent = true;
     isRequestSent = request instanceof FullHttpRequest;
     // The server may have closed an idle connection just now. Only GET and HEAD are full requests.
     isRetriable = UpstreamConnection.of(connected).attach(this) && isRequestSent;

@@ -407,14 +407,14 @@ class AccessControlTest {
     "[::1]:7402, true",
     "origin.test:7402, true"
   })
-  void loopbackPortIsReadOnlyUnderItsOwnNames(String host, boolean isLocal) {
+  void loopbackAdminPortIsOpenOnlyUnderItsOwnNames(String host, boolean isLocal) {
     try (AccessControl local =
         createAccess(
             "{shards: [[origin.test]], routes: [{path: /**, access: public, upstream: 'http://localhost:1'}]}")) {
       assertThat(getVerdict(headers -> local.checkAdmin(headers.set("Host", host)), null))
           .isEqualTo(isLocal ? "allowed" : "403 no_tokens_configured");
       assertThat(getVerdict(headers -> local.checkRead("/a", headers.set("Host", host)), null))
-          .isEqualTo(isLocal ? "allowed" : "403 no_route");
+          .isEqualTo("allowed");
       assertThat(getVerdict(headers -> local.checkWrite(headers.set("Host", host)), null))
           .isEqualTo("allowed");
     }

@@ -166,10 +166,10 @@ final class SimulatedPage {
         List.of(edge.getHost().getRegionIndex(), variantKey, List.copyOf(dependencies));
     Invariant.ONE_RENDER.require(
         !isRepeatForbidden || renderedStates.add(state), () -> "a region rendered twice: " + state);
-    dependencies.add(
-        ticks.createDependency(PurgeKeys.forPath(path), dependencies, cluster.getTopology()));
-    dependencies.add(
-        ticks.createDependency(PurgeKeys.forTag(path), dependencies, cluster.getTopology()));
+    dependencies.addAll(
+        ticks.createDependencies(PurgeKeys.forPath(path), dependencies, cluster.getTopology()));
+    dependencies.addAll(
+        ticks.createDependencies(PurgeKeys.forTag(path), dependencies, cluster.getTopology()));
     byte[] body = ByteBuffer.allocate(Integer.BYTES).putInt(contents.size()).array();
     contents.add(content);
     return new RenderOutcome.Storable(
