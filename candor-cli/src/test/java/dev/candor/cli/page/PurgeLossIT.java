@@ -115,6 +115,23 @@ class PurgeLossIT {
   }
 
   @Test
+  void pageIsPurgedAlthoughTheOriginRestartsWhileTheResponseIsLost() throws Exception {
+    startCluster(1);
+    String origin = cluster.getOrigin(0).name();
+    postChange(
+        PAGE_PATH,
+        () -> {
+          cluster.getControl().killNode(origin);
+          content.set("new");
+          throw new IOException("the application crashes before it answers");
+        });
+    cluster.getControl().startNode(origin);
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .until(() -> cluster.get(reader, PAGE_PATH).body().equals("new"));
+  }
+
+  @Test
   void pageIsPurgedAfterAGatewayErrorOfItsApplication() throws Exception {
     startCluster(1);
     postStatus = 504;

@@ -105,7 +105,8 @@ final class PurgeService {
       return true;
     }
     if (!intents.containsKey(request)) {
-      if (intentBytes >= MAX_INTENT_BYTES) {
+      // The lost responses of a failing application must leave room for new requests.
+      if (intentBytes >= MAX_INTENT_BYTES / (intent.phase() == Intent.Phase.BEGIN ? 1 : 2)) {
         return false;
       }
       intentBytes += request.getWeight();

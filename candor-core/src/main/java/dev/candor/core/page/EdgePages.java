@@ -121,9 +121,12 @@ public final class EdgePages implements StateMachine {
     purges.cancelIntent(intent, nowNanos);
   }
 
-  /** Leaves the purges to the origin, because the request's outcome is unknown. */
-  public void abandonIntent(PurgeIntent intent) {
-    purges.abandonIntent(intent);
+  /**
+   * Purges the path of a request whose outcome is unknown, and then has the origin repeat that
+   * until the timeout.
+   */
+  public void abandonIntent(PurgeIntent intent, long nowNanos) {
+    purges.abandonIntent(intent, nowNanos);
   }
 
   @Override

@@ -22,6 +22,9 @@ final class PurgeClient {
   /** Any response may name a tag of the shard that is behind, so this limit is for all shards. */
   static final long MAX_UNSENT_BYTES = 16 << 20;
 
+  /** An edge's lost responses share this ID, so that the origin keeps one intent for each path. */
+  private static final long LOST_RESPONSES_ID = 0;
+
   private final PageContext context;
   private final Map<Integer, PurgeQueue> queues = new TreeMap<>();
 
@@ -79,11 +82,18 @@ final class PurgeClient {
 
   void cancelIntent(PurgeIntent intent, long nowNanos) {
     renewedIntents.remove(intent);
+    if (intent.isResponseLost) {
+      // This intent is never renewed or ended, so the origin purges its path until the timeout.
+      getQueue(intent.key)
+          .sendIntent(
+              intent.key, createMessage(intent, LOST_RESPONSES_ID, Phase.RENEW), _ -> {}, nowNanos);
+    }
     sendIntent(intent, Phase.END, _ -> {}, nowNanos);
   }
 
-  void abandonIntent(PurgeIntent intent) {
-    renewedIntents.remove(intent);
+  void abandonIntent(PurgeIntent intent, long nowNanos) {
+    intent.isResponseLost = true;
+    completeIntent(intent, _ -> {}, nowNanos);
   }
 
   /** Makes one attempt for an edge that cannot reach the origin itself. */
@@ -136,10 +146,13 @@ final class PurgeClient {
   private void sendIntent(
       PurgeIntent intent, Phase phase, Consumer<@Nullable Version> callback, long nowNanos) {
     intent.renewalNanos = nowNanos + PageContext.HEARTBEAT_NANOS;
-    var message =
-        new PageMessage.Intent(
-            context.environment().self().address(), intent.requestId, phase, intent.timeoutMillis);
-    getQueue(intent.key).sendIntent(intent.key, message, callback, nowNanos);
+    getQueue(intent.key)
+        .sendIntent(intent.key, createMessage(intent, intent.requestId, phase), callback, nowNanos);
+  }
+
+  private PageMessage.Intent createMessage(PurgeIntent intent, long requestId, Phase phase) {
+    return new PageMessage.Intent(
+        context.environment().self().address(), requestId, phase, intent.timeoutMillis);
   }
 
   private PurgeQueue getQueue(String key) {

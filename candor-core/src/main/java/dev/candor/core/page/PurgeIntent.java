@@ -12,6 +12,7 @@ public final class PurgeIntent {
   final int timeoutMillis;
   long requestId;
   long renewalNanos;
+  boolean isResponseLost;
 
   /** When the renewals stop, although the intent has not ended. */
   long deadlineNanos = Long.MAX_VALUE;

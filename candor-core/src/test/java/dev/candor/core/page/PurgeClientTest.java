@@ -58,6 +58,21 @@ class PurgeClientTest {
   }
 
   @Test
+  void lostResponseIsPurgedAlthoughTheOriginHasForgottenItsIntent() {
+    var intent = new PurgeIntent(LIVE_PATH, TIMEOUT);
+    registerIntent(intent);
+    confirmPurges(0);
+    edge.abandonIntent(intent, region.nowNanos);
+    region.advanceMillis(10_000);
+    region.network.takeMessages(_ -> true);
+    region.advanceMillis(1_000);
+
+    assertThat(confirmPurges(0)).containsExactly(intent.getKey());
+    assertThat(confirmPurges(0)).containsExactly("RENEW", "END");
+    assertThat(edge.isIdle()).isTrue();
+  }
+
+  @Test
   void relayPassesOnAConfirmationThatTakesLongerThanARetry() {
     Peer sender = region.peers.getLast();
     edge.onMessage(sender, new PageMessage.Purge(7, LIVE_KEY, 0, null), region.nowNanos);

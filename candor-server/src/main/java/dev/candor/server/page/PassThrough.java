@@ -232,7 +232,7 @@ final class PassThrough implements UpstreamCall.Listener, Renderer {
     boolean isAnswered =
         response != null && !GATEWAY_ERRORS.contains(response.head.status().code());
     if (!isAnswered && call != null && call.isRequestComplete()) {
-      services.executeOnMesh(_ -> services.pages().abandonIntent(intent));
+      services.executeOnMesh(nowNanos -> services.pages().abandonIntent(intent, nowNanos));
     } else if (response == null || response.purge == null) {
       services.executeOnMesh(nowNanos -> services.pages().cancelIntent(intent, nowNanos));
     }
