@@ -6,7 +6,7 @@ Found by a model that tested the whole stack and wrote none of it.
 
 **Cause.** Tags and the path were checked only through the read's arrival. They are in effect another snapshot, taken when the render begins.
 
-**Fix.** If an input was written during the render, the tags and the path must be unchanged through its past, as for joined snapshots. Otherwise the render is repeated.
+**Fix.** If an input was written during the render, the tags and the path must be unchanged through its past, as for joined snapshots. Otherwise the render is repeated. A second tester showed that this must include pages with too many tags to be stored.
 
 **Still open.** The purge of a path whose shard the edge cannot reach is not ordered; `pageIsOrderedAfterThePurgeOfItsPathOnAnUnreachableShard` is expected to fail. Refusing would stop every page with a busy input on that shard's paths, which breaks "no coordinator". Refusing only after a delta has named that shard does not suffice, because the dependency can pass through another unreachable shard.
 The tags of an unsafe request's answer are not checked either, because that request may itself purge and then write.

@@ -6,7 +6,7 @@ Found by a model that tested the whole stack and wrote none of it.
 
 **Cause.** An edge created its page logic, which also relays purges, only for its first such route.
 
-**Fix.** Every edge has that logic, with an empty cache until it has a route.
+**Fix.** Every edge has that logic. Until it has a route it declines to own pages; a tester showed that an owner without a cache refuses concurrent variants.
 
 **Test.** `PurgeRelayTest`.
 

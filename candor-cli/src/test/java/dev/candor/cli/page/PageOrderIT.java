@@ -15,6 +15,8 @@ import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -36,8 +38,19 @@ class PageOrderIT {
   }
 
   @ParameterizedTest
-  @CsvSource({"public, 0", "public, 1", "private, 0", "private, 1"})
-  void pageShowsNoInputWithoutThePurgeInItsPast(String cacheControl, int inputShard) {
+  @CsvSource({
+    "public, 0, 0",
+    "public, 1, 0",
+    "private, 0, 0",
+    "private, 1, 0",
+    "no-transform, 0, 300"
+  })
+  void pageShowsNoInputWithoutThePurgeInItsPast(
+      String cacheControl, int inputShard, int otherTagCount) {
+    String otherTags =
+        IntStream.range(0, otherTagCount)
+            .mapToObj(index -> " other-" + index)
+            .collect(Collectors.joining());
     String tag = "price-" + cacheControl + inputShard;
     String key = cluster.findKey("/balances/" + tag + "/", inputShard);
     AtomicInteger price = new AtomicInteger(1);
@@ -68,7 +81,7 @@ class PageOrderIT {
               "Candor-Inputs",
               inputs,
               "Surrogate-Key",
-              tag,
+              tag + otherTags,
               "Cache-Control",
               cacheControl);
         });

@@ -13,14 +13,6 @@ public final class Entry {
   /** The approximate heap cost of an entry and its indexes, without its key and body. */
   private static final int OVERHEAD_BYTES = 256;
 
-  private static final int LARGE_PAGE_BYTES = 2 << 20;
-
-  /**
-   * ZGC gives a longer array a large page of its own. From a heap of 512 MiB, no body is that long.
-   */
-  private static final long MAX_PACKED_BODY_BYTES =
-      Math.max(255 << 10, Runtime.getRuntime().maxMemory() / 512);
-
   private static final byte CACHED = 0;
   private static final byte OWNED = 1;
   private static final byte OWNED_UNREAD = 2;
@@ -80,13 +72,10 @@ public final class Entry {
     return shard;
   }
 
-  /** Returns the bytes that this entry counts against a cache's capacity. */
+  /** Returns the approximate heap size, without any padding by the collector. */
   public int getWeight() {
     int bodyBytes = body == null ? 0 : body.length;
-    return OVERHEAD_BYTES
-        + key.length()
-        + contentType.length()
-        + (bodyBytes > MAX_PACKED_BODY_BYTES ? LARGE_PAGE_BYTES : bodyBytes);
+    return OVERHEAD_BYTES + key.length() + contentType.length() + bodyBytes;
   }
 
   public boolean isInvalidated() {

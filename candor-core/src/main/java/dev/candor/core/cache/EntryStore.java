@@ -55,7 +55,7 @@ public final class EntryStore implements Invalidator {
     this.evictionListener = evictionListener;
     indexes = new KeyIdIndex[state.getShardCount()];
     Arrays.setAll(indexes, shard -> new KeyIdIndex(state.getStream(shard)));
-    pinned = new PinnedVersions(this::getNewest, this::releaseIfUnused);
+    pinned = new PinnedVersions(this::getNewest, this::releaseIfUnused, cache::getWeight);
   }
 
   /** Returns the highest tick at which {@code entry} is known to be current. */

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,9 +30,14 @@ final class PinnedVersions {
   private final Map<String, Entry> uncachedHeads = new HashMap<>();
   private final ArrayDeque<Pin> pins = new ArrayDeque<>();
   private final Consumer<Entry> unpinListener;
+  private final ToIntFunction<Entry> weigher;
   private long byteCount;
 
-  PinnedVersions(Function<String, @Nullable Entry> headFinder, Consumer<Entry> unpinListener) {
+  PinnedVersions(
+      Function<String, @Nullable Entry> headFinder,
+      Consumer<Entry> unpinListener,
+      ToIntFunction<Entry> weigher) {
+    this.weigher = weigher;
     this.headFinder = headFinder;
     this.unpinListener = unpinListener;
   }
@@ -44,7 +50,7 @@ final class PinnedVersions {
   /** Pins an entry that is in its key's list. A pin beyond the count's range is ignored. */
   void pin(Entry entry, @Nullable Entry successor, long nowNanos) {
     if (entry.pinCount < Byte.MAX_VALUE) {
-      byteCount += entry.pinCount++ == 0 ? entry.getWeight() : 0;
+      byteCount += entry.pinCount++ == 0 ? weigher.applyAsInt(entry) : 0;
       pins.add(new Pin(entry, successor, nowNanos + PIN_NANOS));
     }
   }
@@ -96,7 +102,7 @@ final class PinnedVersions {
   }
 
   private void unpin(Entry entry) {
-    byteCount -= --entry.pinCount == 0 ? entry.getWeight() : 0;
+    byteCount -= --entry.pinCount == 0 ? weigher.applyAsInt(entry) : 0;
   }
 
   private void unlink(Entry entry, @Nullable Entry successor) {

@@ -18,6 +18,8 @@ import dev.candor.core.node.Topology;
 import dev.candor.core.origin.StoreKeys;
 import dev.candor.core.page.EdgePages;
 import dev.candor.core.page.PageCache;
+import dev.candor.core.page.PageMessage;
+import dev.candor.core.page.RenderOutcome;
 import dev.candor.core.read.HitPath;
 import dev.candor.core.read.ReadRequest;
 import dev.candor.core.read.ReadResult;
@@ -49,6 +51,7 @@ public final class EdgeNode implements StateMachine {
   private final ReadScheduler reads;
   private final EdgeFills.Environment environment;
   private EdgePages pages;
+  private boolean hasPageCache;
   private boolean hasBeenReady;
   private boolean isLeaving;
   private boolean isStreamDetached;
@@ -108,6 +111,7 @@ public final class EdgeNode implements StateMachine {
 
   /** Makes this edge serve rendered pages. Call it once. */
   public EdgePages enablePages(PageCache cache) {
+    hasPageCache = true;
     pages = createPages(cache);
     return pages;
   }
@@ -202,7 +206,16 @@ public final class EdgeNode implements StateMachine {
           network.send(forwarded.origin(), forwarded);
         }
       }
-      case PAGE -> pages.onMessage(sender, message, nowNanos);
+      case PAGE -> {
+        if (message instanceof PageMessage.Query query && !hasPageCache) {
+          // Without a cache, an owner would never learn which variants differ.
+          network.send(
+              sender.address(),
+              new PageMessage.Outcome(query.id(), true, new RenderOutcome.Abandoned(), 0));
+        } else {
+          pages.onMessage(sender, message, nowNanos);
+        }
+      }
       default -> {}
     }
   }

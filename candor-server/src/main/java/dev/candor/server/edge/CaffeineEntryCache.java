@@ -26,6 +26,15 @@ public final class CaffeineEntryCache implements EntryCache {
   private static final double SWEEP_OCCUPANCY = 0.95;
   private static final int MAX_SWEPT_ENTRIES_PER_PUT = 8;
 
+  private static final int LARGE_PAGE_BYTES = 2 << 20;
+
+  /**
+   * ZGC may give a longer array a large page of its own. From a heap of 512 MiB, no body is that
+   * long.
+   */
+  private static final long MAX_PACKED_BYTES =
+      Math.max(256 << 10, Runtime.getRuntime().maxMemory() / 500);
+
   private final Queue<Entry> evicted = new ConcurrentLinkedQueue<>();
   private final Segment[] segments;
 
@@ -71,6 +80,12 @@ public final class CaffeineEntryCache implements EntryCache {
   }
 
   @Override
+  public int getWeight(Entry entry) {
+    int weight = entry.getWeight();
+    return weight > MAX_PACKED_BYTES ? LARGE_PAGE_BYTES : weight;
+  }
+
+  @Override
   public void remove(Entry entry) {
     getSegment(entry.getKey()).cache.asMap().remove(entry.getKey(), entry);
   }
@@ -104,7 +119,7 @@ public final class CaffeineEntryCache implements EntryCache {
           Caffeine.newBuilder()
               .executor(Runnable::run)
               .maximumWeight(capacityBytes)
-              .<String, Entry>weigher((key, entry) -> entry.getWeight())
+              .<String, Entry>weigher((key, entry) -> getWeight(entry))
               .evictionListener((key, entry, cause) -> evicted.add(Objects.requireNonNull(entry)))
               .build();
       eviction = cache.policy().eviction().orElseThrow();
@@ -128,7 +143,7 @@ public final class CaffeineEntryCache implements EntryCache {
         }
         Entry entry = sweepCursor.next();
         if (entry.isInvalidated() && cache.asMap().remove(entry.getKey(), entry)) {
-          excessBytes -= entry.getWeight();
+          excessBytes -= getWeight(entry);
           evicted.add(entry);
         }
       }

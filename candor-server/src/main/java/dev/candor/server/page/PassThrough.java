@@ -31,7 +31,6 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -200,7 +199,7 @@ final class PassThrough implements UpstreamCall.Listener, Renderer {
    */
   private List<Dependency> listDependencies(HttpHeaders headers) {
     List<Dependency> inputs = DeclaredInputs.parse(headers, List.of(), services);
-    List<String> tags = Objects.requireNonNullElse(Tags.parseIfValid(headers), List.of());
+    List<String> tags = Tags.listPurgeable(headers);
     List<Dependency> all =
         DeclaredInputs.addPurges(inputs, routed.path(), tags, sentTicks, services);
     return isSafe && DeclaredInputs.mayMissPurge(all) ? all : inputs;

@@ -57,13 +57,14 @@ final class Render implements UpstreamCall.Listener {
   private @Nullable Future<?> bufferTimeout;
   private List<Dependency> inputs = List.of();
 
-  /** The inputs, path and tags; empty if the tags are malformed. */
+  /** The inputs, path and tags. */
   private List<Dependency> dependencies = List.of();
 
   private int reservedBytes;
   private int waitingBytes;
   private boolean isStreaming;
   private boolean isOverloaded;
+  private boolean hasValidTags;
   private boolean omitsPurges;
 
   /**
@@ -154,7 +155,7 @@ final class Render implements UpstreamCall.Listener {
         hasInputsOrTags,
         routed.principal() != null || (hasInputsOrTags && routed.isAuthorized()));
     // The body's hash is unknown, so the tag changes with a purge only through the versions.
-    if (hasInputsOrTags && (omitsPurges || served.isPathUnverified())) {
+    if (hasInputsOrTags && (omitsPurges || !hasValidTags || served.isPathUnverified())) {
       PageTags.addRandomSuffix(headers);
     }
     boolean lacksValidator = !versions.isEmpty() && PageTags.addMissingTag(headers);
@@ -228,14 +229,12 @@ final class Render implements UpstreamCall.Listener {
       onFailure(PageFailure.MALFORMED_INPUTS);
       return;
     }
-    List<String> tags = Tags.parseIfValid(response.headers());
-    dependencies =
-        tags == null
-            ? List.of()
-            : DeclaredInputs.addPurges(inputs, routed.path(), tags, ticks, services);
+    List<String> tags = Tags.listPurgeable(response.headers());
+    hasValidTags = Tags.areValid(response.headers());
+    dependencies = DeclaredInputs.addPurges(inputs, routed.path(), tags, ticks, services);
     // A page that lacked one of its tags would survive that tag's purge.
     Function<byte[], RenderOutcome> toOutcome =
-        request == null || tags == null ? null : planStorage(request, response, tags);
+        request == null || !hasValidTags ? null : planStorage(request, response, tags);
     if (toOutcome == null) {
       reportUnshared();
       return;
@@ -333,7 +332,8 @@ final class Render implements UpstreamCall.Listener {
     HttpResponse response = Objects.requireNonNull(head);
     omitsPurges =
         !DeclaredInputs.mayMissPurge(dependencies)
-            && (dependencies.size() < 2
+            && (!hasValidTags
+                || dependencies.size() < 2
                 || !(isBuffering() || response.headers().contains(HttpHeaderNames.ETAG))
                 || !dependencies.stream()
                     .allMatch(dependency -> services.hasLease(dependency.version().shard())));

@@ -7,7 +7,6 @@ import java.util.stream.Stream;
 import org.greenbytes.http.sfv.ListElement;
 import org.greenbytes.http.sfv.Parser;
 import org.greenbytes.http.sfv.StringItem;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The header fields that name tags. All of them share one case-sensitive namespace. A comma
@@ -35,24 +34,37 @@ public final class Tags {
    * @throws IllegalArgumentException if a field is malformed or a limit is exceeded
    */
   public static List<String> parse(HttpHeaders headers) {
+    return hasTagField(headers)
+        ? checkLimits(Stream.concat(parsePlainTags(headers), parseGroups(headers, CACHE_GROUPS)))
+        : List.of();
+  }
+
+  static boolean areValid(HttpHeaders headers) {
+    try {
+      var _ = parse(headers);
+      return true;
+    } catch (IllegalArgumentException e) {
+      return false;
+    }
+  }
+
+  /**
+   * Returns the tags of a response that a purge can name, however many. A malformed field has none.
+   */
+  static List<String> listPurgeable(HttpHeaders headers) {
     if (!hasTagField(headers)) {
       return List.of();
     }
-    return checkLimits(
-        Stream.concat(
-            Stream.of(SURROGATE_KEY, XKEY, CACHE_TAG)
-                .flatMap(name -> headers.getAll(name).stream())
-                .flatMap(SPACES_OR_COMMAS::splitAsStream),
-            parseGroups(headers, CACHE_GROUPS)));
-  }
-
-  /** As {@link #parse}, but returns null if a field is malformed or a limit is exceeded. */
-  static @Nullable List<String> parseIfValid(HttpHeaders headers) {
+    List<String> groups;
     try {
-      return parse(headers);
+      groups = parseGroups(headers, CACHE_GROUPS).toList();
     } catch (IllegalArgumentException e) {
-      return null;
+      groups = List.of();
     }
+    return Stream.concat(parsePlainTags(headers), groups.stream())
+        .filter(tag -> !tag.isEmpty() && tag.length() <= MAX_LENGTH)
+        .distinct()
+        .toList();
   }
 
   static boolean hasTagField(HttpHeaders headers) {
@@ -65,6 +77,12 @@ public final class Tags {
   /** As {@link #parse}, for the response to an unsafe request (RFC 9875, 3). */
   static List<String> parseInvalidations(HttpHeaders headers) {
     return checkLimits(parseGroups(headers, GROUP_INVALIDATION));
+  }
+
+  private static Stream<String> parsePlainTags(HttpHeaders headers) {
+    return Stream.of(SURROGATE_KEY, XKEY, CACHE_TAG)
+        .flatMap(name -> headers.getAll(name).stream())
+        .flatMap(SPACES_OR_COMMAS::splitAsStream);
   }
 
   private static Stream<String> parseGroups(HttpHeaders headers, String name) {
