@@ -13,7 +13,7 @@ Found by a model that tested the clients, the example and the load balancers and
 - They take the later of their monotonic and wall clocks, so events that waited through a suspend are old.
 - They allow 0.1% for drift, and so replace the stream every 60 s, without a gap or an older version. The Java client opens the successor on another thread: a tester showed that a slow token supplier otherwise delayed `onStale`.
 - The count is on the edge's monotonic clock. It was on the lease clock, which jumps 7 s at a step of the wall clock, and clients then forgot the lease's age, as they did with a fast clock. A model that tested the watches found that independently: 1.48 s, now 0.87 s.
-- A watch that does not declare the check is paced at 32 KiB/s. A 4 KB value that changes 30 times a second then arrives at most 0.1 s after its replacement on a 512 kbit/s link behind nginx or HAProxy, where it took 15 s.
+- A watch that does not declare the check is paced at 32 KiB/s. A 4 KB value that changes 30 times a second then arrives at most 0.1 s after its replacement on a 512 kbit/s link behind nginx or HAProxy, where it took 15 s. A watcher that has skipped a snapshot gets `stale` when its own expires; a tester showed 1.2 s when it waited for its group's.
 
 **What has no fix.** A client that handles only `snapshot` and `stale` changes its display only when bytes arrive. A paused edge sends none, and no edge can recall or overtake bytes in a proxy, so no behaviour of the edge bounds the age. Pacing only moves the limit, to links below 256 kbit/s or larger snapshots; an edge whose lease is 500 ms old has no time left for it. The one acknowledgement that such a client gives is its reconnection, but ending the stream after each snapshot would show a warning between any two, and end clients that do not reconnect. Send buffers of 64 KiB in the load balancers left almost 6 s, and would limit every other response.
 

@@ -183,6 +183,7 @@ final class WatchGroup {
 
   private void onServed(List<Value> values, long nowNanos) {
     List<Version> previousVersions = versions;
+    long previousStampNanos = stampNanos;
     versions = values.stream().map(Value::version).toList();
     long leaseStampNanos = computeLeaseStamp(nowNanos);
     for (int index = 0; index < entries.length; index++) {
@@ -199,7 +200,9 @@ final class WatchGroup {
     }
     isStale = false;
     List<Watcher> receivers =
-        watchers.stream().filter(watcher -> watcher.offerVersions(versions)).toList();
+        watchers.stream()
+            .filter(watcher -> watcher.offerVersions(versions, previousStampNanos))
+            .toList();
     if (!receivers.isEmpty()) {
       try {
         byte[] event = encodeSnapshot(values);

@@ -2,6 +2,7 @@ package dev.candor.server.edge.http;
 
 import dev.candor.client.Version;
 import dev.candor.core.lease.LeaseClock;
+import dev.candor.core.lease.Stamps;
 import dev.candor.core.read.ReadResult;
 import dev.candor.server.http.HttpExchange;
 import dev.candor.server.http.Problem;
@@ -11,6 +12,7 @@ import io.netty.channel.ChannelFuture;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +45,10 @@ final class Watcher {
   private final long startNanos = System.nanoTime();
 
   private @Nullable ChannelFuture snapshotWrite;
+
+  /** Reports the expiry of a snapshot that the group has replaced, and so no longer tracks. */
+  private @Nullable Future<?> expiry;
+
   private Runnable lagListener = () -> {};
   private List<Version> sentVersions = List.of();
   private int pendingWriteCount;
@@ -66,10 +72,23 @@ final class Watcher {
     lagListener = listener;
   }
 
-  /** Returns whether the client needs the snapshot of {@code versions} and can take it now. */
-  boolean offerVersions(List<Version> versions) {
+  /**
+   * Returns whether the client needs the snapshot of {@code versions} and can take it now.
+   *
+   * @param previousStampNanos the last stamp of the group's snapshot before this one
+   */
+  boolean offerVersions(List<Version> versions, long previousStampNanos) {
     boolean isNeeded = !isEnded && !versions.equals(sentVersions);
     hasSkippedSnapshot = isNeeded && !canTakeSnapshot();
+    if (hasSkippedSnapshot && expiry == null && !sentVersions.isEmpty()) {
+      expiry =
+          exchange
+              .getEventLoop()
+              .schedule(
+                  () -> sendStale(ReadResult.Cause.TIMEOUT),
+                  previousStampNanos + Stamps.LEASE_NANOS - clock.readNanos(),
+                  TimeUnit.NANOSECONDS);
+    }
     return isNeeded && canTakeSnapshot();
   }
 
@@ -82,6 +101,7 @@ final class Watcher {
       hasSkippedSnapshot = true;
       sendStale(ReadResult.Cause.OVERLOADED);
     } else {
+      cancelExpiry();
       sentVersions = versions;
       isStale = false;
       snapshotWrite = written;
@@ -149,6 +169,13 @@ final class Watcher {
           reportLag();
         };
     var _ = exchange.getEventLoop().schedule(endDelay, delayNanos, TimeUnit.NANOSECONDS);
+  }
+
+  private void cancelExpiry() {
+    if (expiry != null) {
+      expiry.cancel(false);
+      expiry = null;
+    }
   }
 
   private boolean canTakeSnapshot() {

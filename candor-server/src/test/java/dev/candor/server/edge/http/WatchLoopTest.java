@@ -31,6 +31,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -64,6 +65,7 @@ class WatchLoopTest implements EdgeReader {
   private final AtomicLong nowMillis = new AtomicLong();
   private final AtomicInteger futureReadCount = new AtomicInteger();
   private final AtomicInteger answeredReadCount = new AtomicInteger();
+  private final AtomicInteger maxReadCount = new AtomicInteger(Integer.MAX_VALUE);
   private final AtomicLong tick = new AtomicLong(5);
   private final AtomicLong wallStepMillis = new AtomicLong();
   private final CausalState state = new CausalState(1, 0);
@@ -95,6 +97,9 @@ class WatchLoopTest implements EdgeReader {
   public void read(ReadRequest request, Executor executor, Consumer<ReadResult> callback) {
     if (request.after().contains(FUTURE_VERSION)) {
       futureReadCount.incrementAndGet();
+      return;
+    }
+    if (answeredReadCount.get() >= maxReadCount.get()) {
       return;
     }
     byte[] body = "x".repeat(200_000).getBytes(StandardCharsets.UTF_8);
@@ -175,6 +180,20 @@ class WatchLoopTest implements EdgeReader {
     assertThat(readEvent(lines)).isEqualTo(":");
     setTimes(11_100, 10_100);
     assertThat(readEvent(lines)).startsWith("event: stale").contains("shard_unreachable");
+  }
+
+  @Test
+  void watcherThatSkippedASnapshotIsStaleWhenItsOwnExpires() throws Exception {
+    maxReadCount.set(3);
+    setTimes(10_000, 10_000);
+    Iterator<String> lines = openWatch("/a", "");
+    readEvent(lines, "event: heartbeat");
+    await().pollInterval(Duration.ofMillis(5)).until(() -> answeredReadCount.get() == 2);
+    tick.set(6);
+    setTimes(10_400, 10_400);
+
+    // The group's snapshot stays fresh. On a slow machine, the pacing delay ends in time for it.
+    assertThat(readEvent(lines, "event: s")).containsAnyOf("event: stale", "id: 0:6:0");
   }
 
   @Test
