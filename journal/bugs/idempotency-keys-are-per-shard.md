@@ -7,7 +7,14 @@ falls between a batch and its repeat and changes its parts, the repeat gets 422 
 
 **Cause.** A shard records an idempotency key with a hash of its own part, in the commit of that part.
 
-**Why it is open.** No fix was built. Detecting every reuse needs one shard that decides for each idempotency key: a second commit for most writes, and a stopped shard would refuse writes of all others.
-Answering 422 for the changed batch would deny a part that was written. Completing the batch needs a record for each line.
+**Why reuse stays open.** A shard that cannot reach another cannot tell a new key from one that the other has used. To refuse every reuse, it would have to refuse every keyed write while any shard is down, and the Java client sends no others.
+Answering 422 for the changed batch would deny a part that was written.
+
+**Why the batch stays open.** Two designs were worked out, and neither was built:
+
+- A hash of the whole batch in each record loses a write. During a rollout a shard can record the batch without a moving line, and the repeat would take that line for written.
+- The gaining shard could write only its new lines, under a derived key. Its part is then half written, which one version or one 412 for each shard cannot report, and the losing shard still answers 422.
+
+The missing lines can be sent with a new idempotency key.
 
 **Tests,** expected to fail: `StoredSettingsTest.idempotencyKeyOfAnotherShardsWriteIsRefused` and `partialBatchIsCompletedAfterAPlacementChange`.

@@ -4,9 +4,15 @@
 
 **How it shows.** Edges refuse a shard for more than 10 s after the start commands. No data is lost.
 
-**Cause.** The processor time of the origins' start: the JVM, its compilers and the replay. Without load, three replicas on four cores served again after 4.0 to 4.1 s in three runs.
-In the last, 3 s passed before the leader's ports opened, and the election took 0.35 s. Nine replicas on one core needed 59 s, in one run.
+**Cause.** The processor time of the origins' start: the JVM, its compilers and the replay. One run each, without load, on cores of a busy 32-core virtual machine:
 
-**No fix yet.** No timeout or retry accounts for the delay, so only a faster start would help. The JVM flags that were tried gain little, or cost steady-state speed.
+| replicas | cores | last client port opens | the edge serves every shard | origins' processor time | share of the cores |
+| --- | --- | --- | --- | --- | --- |
+| 3 | 4 | 5.5 s | 6.4 s | 21 s | 83% |
+| 3 | 1 | 17.1 s | 18.1 s | 18 s | 99% |
+| 9 | 4 | 16.4 s | 16.9 s | 65 s | 96% |
+| 9 | 1 | 61.0 s | 69.6 s | 69 s | 99% |
 
-**Test.** `MassRestartIT`, which is expected to fail.
+**No fix yet.** The delay is 6 to 8 s of processor time a replica, divided by the cores. No timeout or retry leaves them idle, so only a faster start would help. The JVM flags that were tried gain little, or cost steady-state speed.
+
+**Test.** `MassRestartIT`, which is expected to fail. It gives each replica a fixed amount of processor time, so the machine's load does not decide it, and checks that the shard serves once that limit ends.
