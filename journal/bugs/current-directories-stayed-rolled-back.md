@@ -6,7 +6,7 @@
 
 **Cause.** The old group had committed epochs in higher terms, and the hosts remembered those entries as synced.
 
-**Fix.** A leader that finds a rollback before any replica has served says so in its probes. Until a leader serves, each replica then discards its memory at its next start, as a reboot does.
+**Fix.** A leader that finds a rollback before any replica has served says so in its probes. Until a leader serves, each replica then discards its memory at its next start, as a reboot does, and fails `/readyz`, which its followers had passed.
 
 **Test.** `ReplicaRollbackTest.currentDirectoriesServeAgainAfterARebootOnTheCopies`.
 

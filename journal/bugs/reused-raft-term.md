@@ -6,13 +6,13 @@
 
 **Cause.** The survivor did not know the last term of the other two, so that term was elected again. Raft takes entries with equal terms and indexes for equal, and appended the new log to the abandoned one.
 
-**Fix.** A replica that starts without its memory, and has followed no leader since, rejects the next 2^20 terms. Its rejection names 2^20 times the wall clock's second, plus a random number below 2^20. Every majority that can have forgotten a term has such a replica.
+**Fix.** A replica that starts without its memory, and has followed no leader since, rejects the next 2^20 terms. Its rejection names 2^20 times the wall clock's second, plus a random number below 2^20. Every majority that can have forgotten a term has such a replica. If no majority of the others had recovered before it, it also deposes a leader of those terms, which may have been paused.
 The abandoned log then has lower terms: it wins no election, and matches no later entry. A replica whose committed entry contradicts its leader's says so in `/status`, and keeps its files unless the leader sends a snapshot.
 
 A new history ID would not do, because a majority on old disks looks like a power loss.
 
-**Test.** `AbandonedLogTest`.
+**Test.** `AbandonedLogTest`, `CallHandlerTest.rebootedMajorityDeposesALeaderThatMayHaveMissedAnElection`.
 
 **Cost.** The first election after a power loss takes one more round: 0.1 s, or 1.2 s if only one replica is current. Terms have 16 digits.
 
-**Limit.** If the wall clock is behind that of the abandoned log's first election, that log can have the higher terms, and its replica can win an election. The shard then stops, or a witness reports a rollback.
+**Assumption.** The order of the terms needs the wall clock only if all replicas return to before a power loss, after which the abandoned log drew a term of its own. With a clock behind that draw, the terms still differ, but the abandoned log can win an election. No run has shown that.

@@ -64,6 +64,10 @@ class ReplicaRollbackTest {
       waitUntilRolledBack();
       // The followers learn the state from the leader's probes.
       Deployment.assertForSeconds(1, this::waitUntilRolledBack);
+      for (int replica : REPLICAS) {
+        waitUntilAsserted(
+            () -> assertThat(nodes.getAdmin(replica, "/readyz").statusCode()).isEqualTo(503));
+      }
       REPLICAS.forEach(nodes::stopNode);
     }
 

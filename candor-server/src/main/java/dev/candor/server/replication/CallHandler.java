@@ -146,7 +146,10 @@ final class CallHandler implements ReplicaLinks.Handler {
 
   private AppendEntriesReplyProto handleAppend(
       RaftServerProtocol server, AppendEntriesRequestProto request) throws IOException {
-    long term = gate.getTerm();
+    long term =
+        gate.mayHaveSuccessor(request.getLeaderTerm())
+            ? gate.selectRejectionTerm(request.getLeaderTerm())
+            : gate.getTerm();
     if (request.getLeaderTerm() >= term) {
       checkLeader(request.getLeaderTerm());
       AppendEntriesReplyProto reply = server.appendEntries(request);
@@ -187,7 +190,7 @@ final class CallHandler implements ReplicaLinks.Handler {
   }
 
   private void checkLeader(long term) throws IOException {
-    if (!gate.allowsLeader(term)) {
+    if (!gate.allowsLeader(term) || gate.mayHaveSuccessor(term)) {
       throw new IOException("the replica has restarted, and its disk may lack votes or entries");
     }
     gate.recordLeader();

@@ -290,7 +290,9 @@ final class RaftReplica implements AutoCloseable {
   }
 
   boolean isCurrent() {
-    return isCaughtUp && lag.hasWritesBefore(clock.readNanos() - MAX_LAG_NANOS);
+    return isCaughtUp
+        && !gate.isRolledBack()
+        && lag.hasWritesBefore(clock.readNanos() - MAX_LAG_NANOS);
   }
 
   /** Waits for every write that has been acknowledged, then verifies and copies the store. */

@@ -109,6 +109,11 @@ final class RecoveryGate {
     recordServiceState(state);
   }
 
+  /** Returns whether the last leader that checked the shard's store found it rolled back. */
+  synchronized boolean isRolledBack() {
+    return memory.isObsoleteAtRestart();
+  }
+
   synchronized void announceLeaving() {
     isLeaving = true;
   }
@@ -129,7 +134,10 @@ final class RecoveryGate {
     LogBounds proven = isCurrent ? null : findBounds(disk);
     if (proven != null) {
       if (bounds == null && memory.getBounds() == null) {
+        long recoveredCount =
+            reports.values().stream().filter(peer -> peer.state() != State.RECOVERING).count();
         memory.setMinElectionTerm(proven.term() + TERMS_PER_SECOND);
+        memory.setMinLeaderTerm(recoveredCount < majority ? memory.getMinElectionTerm() : 0);
       }
       if (memory.getBounds() == null && disk.lastEntry().getIndex() == 0) {
         // The lost disk may have held the other copy of an entry that a peer has lost too.
@@ -229,13 +237,22 @@ final class RecoveryGate {
   }
 
   /**
+   * Returns whether a leader of {@code term} may have missed an election, as in a pause, because no
+   * majority had recovered when this replica did.
+   */
+  synchronized boolean mayHaveSuccessor(long term) {
+    return term < memory.getMinLeaderTerm();
+  }
+
+  /**
    * Returns the term that a rejected candidate of {@code term} must exceed. If that term may have
    * been used, the result is above every earlier one by the wall clock, and random in case that
    * clock is wrong.
    */
   synchronized long selectRejectionTerm(long term) {
-    return mayReuseTerm(term)
-        ? Math.max(memory.getMinElectionTerm(), Instant.now().getEpochSecond() * TERMS_PER_SECOND)
+    long minTerm = Math.max(memory.getMinElectionTerm(), memory.getMinLeaderTerm());
+    return term < minTerm
+        ? Math.max(minTerm, Instant.now().getEpochSecond() * TERMS_PER_SECOND)
             + ThreadLocalRandom.current().nextLong(TERMS_PER_SECOND)
         : getTerm();
   }

@@ -40,13 +40,14 @@ final class VolatileReplicaState {
   private static final int ACCEPTED_LOSS_SLOT = HISTORY_SLOT + 3;
   private static final int OBSOLETE_SLOT = HISTORY_SLOT + 4;
   private static final int MIN_ELECTION_TERM_SLOT = HISTORY_SLOT + 5;
-  private static final int SLOT_COUNT = MIN_ELECTION_TERM_SLOT + 1;
+  private static final int MIN_LEADER_TERM_SLOT = HISTORY_SLOT + 6;
+  private static final int SLOT_COUNT = MIN_LEADER_TERM_SLOT + 1;
 
   private final MemorySegment segment;
 
   private VolatileReplicaState(MemorySegment segment) {
     this.segment = segment;
-    if (getId() == 0 || getSlot(OBSOLETE_SLOT) != 0) {
+    if (getId() == 0 || isObsoleteAtRestart()) {
       replaceId();
       clearAcceptedLossTerm();
       setObsoleteAtRestart(false);
@@ -162,6 +163,15 @@ final class VolatileReplicaState {
     setSlot(MIN_ELECTION_TERM_SLOT, term);
   }
 
+  /** Returns the term below which no leader is followed, or 0. */
+  long getMinLeaderTerm() {
+    return getSlot(MIN_LEADER_TERM_SLOT);
+  }
+
+  void setMinLeaderTerm(long term) {
+    setSlot(MIN_LEADER_TERM_SLOT, term);
+  }
+
   /** A later start on a disk from before the acceptance is another loss. */
   void clearAcceptedLossTerm() {
     setSlot(ACCEPTED_LOSS_SLOT, 0);
@@ -173,6 +183,10 @@ final class VolatileReplicaState {
    */
   void setObsoleteAtRestart(boolean isObsolete) {
     setSlot(OBSOLETE_SLOT, isObsolete ? 1 : 0);
+  }
+
+  boolean isObsoleteAtRestart() {
+    return getSlot(OBSOLETE_SLOT) != 0;
   }
 
   private void clearBounds() {

@@ -23,6 +23,8 @@ import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CallHandlerTest {
   private static final int TERM = 2;
@@ -91,14 +93,7 @@ class CallHandlerTest {
     var report = Reports.createReport(RecoveryGate.State.CURRENT, follower.getBounds());
     gate.update(1, report, follower.getBounds());
     gate.update(2, report, follower.getBounds());
-    handler =
-        new CallHandler(
-            gate,
-            new ElectionTimer(1, () -> 0, () -> false),
-            () -> follower,
-            () -> 0,
-            follower,
-            new SnapshotTransfers(directory));
+    handler = createHandler(gate, directory);
   }
 
   @Test
@@ -129,6 +124,36 @@ class CallHandlerTest {
     byte[] reply = handler.handle(RaftTransport.VOTE, createVoteRequest(2).toByteArray());
 
     assertThat(VoteReply.decode(reply).message().getServerReply().getSuccess()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"CURRENT, SUCCESS", "RECOVERING, NOT_LEADER"})
+  void rebootedMajorityDeposesALeaderThatMayHaveMissedAnElection(
+      RecoveryGate.State otherState, AppendResult expected, @TempDir Path directory)
+      throws IOException {
+    RecoveryGate gate = new RecoveryGate(3, VolatileReplicaState.open(directory.resolve("new")));
+    LogBounds bounds = follower.getBounds();
+    gate.update(1, Reports.createReport(RecoveryGate.State.CURRENT, bounds), bounds);
+    gate.update(2, Reports.createReport(otherState, bounds), bounds);
+    follower.appendPermits.release();
+    var request = AppendEntriesRequestProto.newBuilder().setLeaderTerm(TERM).build();
+
+    var reply =
+        AppendEntriesReplyProto.parseFrom(
+            createHandler(gate, directory).handle(RaftTransport.APPEND, request.toByteArray()));
+
+    assertThat(reply.getResult()).isEqualTo(expected);
+    assertThat(reply.getTerm() > TERM + 1_000_000).isEqualTo(expected == AppendResult.NOT_LEADER);
+  }
+
+  private CallHandler createHandler(RecoveryGate gate, Path directory) {
+    return new CallHandler(
+        gate,
+        new ElectionTimer(1, () -> 0, () -> false),
+        () -> follower,
+        () -> 0,
+        follower,
+        new SnapshotTransfers(directory));
   }
 
   private Future<byte[]> startAppend() {
