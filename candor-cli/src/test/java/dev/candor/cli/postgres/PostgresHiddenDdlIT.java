@@ -32,6 +32,7 @@ class PostgresHiddenDdlIT {
         """
         CREATE TABLE notes (id int PRIMARY KEY, value text, unlisted text);
         CREATE TABLE drafts (LIKE notes);
+        CREATE VIEW masked AS SELECT id, unlisted AS value FROM notes;
         CREATE TABLE trades (id int PRIMARY KEY, value text) PARTITION BY LIST (id);
         CREATE TABLE trades_1 PARTITION OF trades FOR VALUES IN (1);
         CREATE TABLE ranks (id int, value text);
@@ -69,7 +70,8 @@ class PostgresHiddenDdlIT {
   @ValueSource(
       strings = {
         "ALTER TABLE notes RENAME value TO swapped; ALTER TABLE notes RENAME unlisted TO value; ALTER TABLE notes RENAME swapped TO unlisted;",
-        "ALTER TABLE notes RENAME TO swapped; ALTER TABLE drafts RENAME TO notes; ALTER TABLE swapped RENAME TO drafts;"
+        "ALTER TABLE notes RENAME TO swapped; ALTER TABLE drafts RENAME TO notes; ALTER TABLE swapped RENAME TO drafts;",
+        "ALTER TABLE notes RENAME TO swapped; ALTER TABLE masked RENAME TO notes; ALTER TABLE swapped RENAME TO masked;"
       })
   void namesThatAreSwappedOnlyDuringASnapshotLeakNothing(String swap) throws Exception {
     String expectedBody = PostgresCluster.formatItem(1, "public");
