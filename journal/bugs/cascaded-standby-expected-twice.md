@@ -9,6 +9,6 @@
 **Fix.** Connections are ordered by their first appearance. A host's connections count only if it answered in this session and follows this timeline.
 
 **Tests.** `ConnectedStandbysTest.standbyThatMovesFromItsDeadUpstreamToThePrimaryIsOneStandby`,
-`PostgresFailoverIT.promotedStandbyIsNotExpectedBecauseOfItsDeadUpstream`.
+`PostgresListedStandbyIT.promotedStandbyIsNotExpectedBecauseOfItsDeadUpstream`.
 
 **Cost.** None.

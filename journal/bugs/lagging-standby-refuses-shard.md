@@ -13,7 +13,7 @@ address and port.
 hidden. That includes a dead former primary that the store does not know as one, as after an upgrade from 0.2.0, whose checkpoint names no hosts. An
 unlisted standby has no proof but its acknowledgement.
 
-**Tests.** `PostgresFailoverIT.listedStandbyThatAnswersNeedNotReplicate`, `listedStandbyDoesNotVouchForItsUnlistedUpstreamOfTheSameName`,
+**Tests.** `PostgresListedStandbyIT.listedStandbyThatAnswersNeedNotReplicate`, `listedStandbyDoesNotVouchForItsUnlistedUpstreamOfTheSameName`,
 `listedStandbyOnALaterTimelineStopsTheFences`, and `ConnectedStandbysTest`.
 
 **Cost.** One more query in each poll of a standby. The checkpoint has format 4.

@@ -1,0 +1,151 @@
+package dev.candor.cli.postgres;
+
+import static dev.candor.cli.postgres.StandbyFixtures.KEY;
+import static dev.candor.cli.postgres.StandbyFixtures.awaitProblem;
+import static dev.candor.cli.postgres.StandbyFixtures.disconnectStandby;
+import static dev.candor.cli.postgres.StandbyFixtures.listStandby;
+import static dev.candor.cli.postgres.StandbyFixtures.prepareDatabase;
+import static dev.candor.cli.postgres.StandbyFixtures.promoteAndUpdate;
+import static dev.candor.cli.postgres.StandbyFixtures.setAuthenticationMethod;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.candor.cli.Candor;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a standby in the URL proves by its answers. */
+class PostgresListedStandbyIT {
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  @Test
+  void listedStandbyThatAnswersNeedNotReplicate() throws Exception {
+    try (var primary = new PostgresServer();
+        var standby = primary.createStandby()) {
+      Path config = prepareDatabase(directory, primary);
+      listStandby(config, standby);
+      TestDatabase database = new TestDatabase(primary, "shard0");
+      try (var cluster = PostgresCluster.start(config, 1, 1)) {
+        cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "old"));
+        disconnectStandby(standby);
+        await()
+            .atMost(PostgresCluster.TIMEOUT)
+            .until(
+                () ->
+                    database.queryText(
+                            "SELECT pid FROM pg_stat_replication WHERE application_name = 'standby'")
+                        == null);
+        cluster.nodes().getControl().killNode("origin-0");
+        database.execute("UPDATE items SET value = 'unreplicated'");
+        cluster.nodes().getControl().startNode("origin-0");
+        cluster.assertFresh(KEY, PostgresCluster.formatItem(1, "unreplicated"));
+        promoteAndUpdate(standby);
+        cluster.assertFresh(KEY, PostgresCluster.formatItem(1, "new"));
+      }
+    }
+  }
+
+  @Test
+  void listedStandbyDoesNotVouchForItsUnlistedUpstreamOfTheSameName() throws Exception {
+    try (var primary = new PostgresServer();
+        var unlisted = primary.createStandby();
+        var listed = unlisted.createStandby()) {
+      Path config = prepareDatabase(directory, primary);
+      listStandby(config, listed);
+      try (var cluster = PostgresCluster.start(config, 1, 1)) {
+        cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "old"));
+        disconnectStandby(listed);
+        promoteAndUpdate(unlisted);
+        cluster.assertRefusedAfterLease(KEY);
+      }
+    }
+  }
+
+  @Test
+  void listedStandbyOnALaterTimelineStopsTheFences() throws Exception {
+    try (var primary = new PostgresServer()) {
+      Path config = prepareDatabase(directory, primary);
+      try (var unlisted = primary.createStandby();
+          var listed = unlisted.createStandby()) {
+        listStandby(config, listed);
+        Files.writeString(
+            config,
+            Files.readString(config)
+                .replace("  tables:", "  ignored_standbys: [standby]\n  tables:"));
+        try (var cluster = PostgresCluster.start(config, 1, 1)) {
+          cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "old"));
+          promoteAndUpdate(unlisted);
+          awaitProblem(cluster, "does not answer as a standby of this timeline");
+          cluster.assertRefusedAfterLease(KEY);
+        }
+      }
+    }
+  }
+
+  @Test
+  void promotedStandbyIsNotExpectedBecauseOfItsDeadUpstream() throws Exception {
+    try (var primary = new PostgresServer()) {
+      Path config = prepareDatabase(directory, primary);
+      try (var upstream = primary.createStandby();
+          var cascaded = upstream.createStandby()) {
+        listStandby(config, upstream);
+        listStandby(config, cascaded);
+        try (var cluster = PostgresCluster.start(config, 1, 1)) {
+          cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "old"));
+          upstream.killServer();
+          primary.killServer();
+          promoteAndUpdate(cascaded);
+          await()
+              .atMost(PostgresCluster.TIMEOUT)
+              .until(
+                  () ->
+                      new TestDatabase(cascaded, "shard0")
+                              .queryText(
+                                  "SELECT pid FROM pg_stat_activity WHERE query ^@ '/* fence'")
+                          != null);
+          upstream.startServer();
+          cluster.assertFresh(KEY, PostgresCluster.formatItem(1, "new"));
+        }
+      }
+    }
+  }
+
+  /** An origin that cannot log in sees the same as one that is cut off from the standby. */
+  @Test
+  void listedStandbyThatDoesNotAnswerStopsTheFences() throws Exception {
+    try (var primary = new PostgresServer();
+        var standby = primary.createStandby()) {
+      Path config = prepareDatabase(directory, primary);
+      TestDatabase database = new TestDatabase(primary, "shard0");
+      database.execute(
+          "CREATE ROLE candor LOGIN REPLICATION; ALTER TABLE items OWNER TO candor; GRANT CREATE ON DATABASE shard0 TO candor");
+      listStandby(config, standby);
+      Files.writeString(config, Files.readString(config).replace("user=postgres", "user=candor"));
+      String grant = "GRANT pg_read_all_stats TO candor;";
+      await()
+          .atMost(PostgresCluster.TIMEOUT)
+          .until(() -> database.queryText("SELECT replay_lsn FROM pg_stat_replication") != null);
+      String report = Candor.run("postgres", "check", "--config", config).stdout();
+      database.execute(grant);
+      try (var cluster = PostgresCluster.start(config, 1, 1)) {
+        cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "old"));
+        setAuthenticationMethod(standby, "reject");
+        promoteAndUpdate(standby);
+        cluster.assertRefusedAfterLease(KEY);
+        primary.killServer();
+        setAuthenticationMethod(standby, "trust");
+        cluster.assertFresh(KEY, PostgresCluster.formatItem(1, "new"));
+        // The store remembers that the silent host is the former primary.
+        cluster.nodes().getControl().killNode("origin-0");
+        new TestDatabase(standby, "shard0").execute("UPDATE items SET value = 'restarted'");
+        cluster.nodes().getControl().startNode("origin-0");
+        cluster.assertFresh(KEY, PostgresCluster.formatItem(1, "restarted"));
+      }
+      assertThat(report).contains("NOT READY", grant);
+    }
+  }
+}
