@@ -12,5 +12,5 @@ has no Origin message. A streamed one now counts too if the server has any repli
 
 **Test.** `PostgresShardsIT.commitWithAReplicationOriginFollowsAnEarlierCommitOfAnotherShard`.
 
-**Cost.** For 2 to 4 s after such a commit, a snapshot is refused if rows of two of its shards each change about once per round trip. With
+**Cost.** An edge keeps the report of a step for 2 s, since a new leader would not repeat it. For 4 to 6 s after such a commit, a snapshot is refused if rows of two of its shards each change about once per round trip. With
 a commit on each shard every 22 ms and a round trip of 60 ms, that was about four of five snapshots.

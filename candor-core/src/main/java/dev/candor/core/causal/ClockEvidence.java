@@ -31,11 +31,16 @@ final class ClockEvidence {
   private long stampNanos = Stamps.NONE;
   private long contradictedNanos = Stamps.NONE;
 
+  /** The stamp of the last report of a step. A new leader does not repeat it. */
+  private long steppedNanos = Stamps.NONE;
+
   void addTimes(CommitTimes times, long deltaStampNanos) {
     if (times.openInstant() != 0) {
       offset = times.clockOffset();
       instant = times.openInstant();
       stampNanos = Math.max(stampNanos, deltaStampNanos);
+      steppedNanos =
+          offset.getExcessMicros(offset) > WALL_CLOCK_ERROR_MICROS ? stampNanos : steppedNanos;
     }
   }
 
@@ -75,7 +80,7 @@ final class ClockEvidence {
 
   /** Returns whether this clock has stepped, or stamps or dependencies contradict its instants. */
   private boolean isUnreliableBeside(ClockEvidence other, long nowNanos) {
-    return offset.getExcessMicros(offset) > WALL_CLOCK_ERROR_MICROS
+    return nowNanos - steppedNanos < CONTRADICTION_NANOS
         || other.getMaxLeadMicros(this, nowNanos) < 0
         || nowNanos - Math.min(contradictedNanos, other.contradictedNanos) < CONTRADICTION_NANOS;
   }

@@ -88,6 +88,23 @@ class CommitCutTest {
         .isEqualTo(CommitCut.Status.WAITING);
   }
 
+  /** A new leader reports the offset of its own samples. */
+  @Test
+  void clockStepOutlastsItsReport() {
+    receiveDelta(
+        0,
+        1,
+        1_025,
+        Dependencies.NONE,
+        new CommitTimes(instant, new ClockOffset(25_000, -25_000), List.of()));
+    instant++;
+    receiveCommit(0, 1_050, Dependencies.NONE);
+    receiveCommit(1, 1_050, Dependencies.NONE);
+
+    assertThat(new CommitCut(state, new int[] {0, 1}).advanceSearch(getNowNanos()))
+        .isEqualTo(CommitCut.Status.UNORDERED);
+  }
+
   /** Receives one commit of the previous instant. */
   private void receiveCommit(int shard, long tick, Dependencies dependencies) {
     var span = new CommitTimes.Span(tick - 1, tick, instant - 1, instant - 1);

@@ -62,12 +62,12 @@ final class ConnectedStandbys {
       writer.writeBoolean(isProven);
     }
 
-    /** Returns whether {@code later} is this server. A load balancer can lead to another. */
-    private boolean isContinuedBy(ListedStandby later) {
-      boolean isRenamed = !identity.name().equals(later.identity.name());
+    /** Returns whether {@code later} may be this server. A load balancer can lead to another. */
+    private boolean mayBeContinuedBy(ListedStandby later) {
+      boolean isReconfigured = !identity.hasNameAndSlotOf(later.identity);
       return endpoint.equals(later.endpoint)
-          ? (isProven || (isRenamed && upstream.equals(later.upstream)))
-          : (isProven && !isRenamed && identity.slotName().equals(later.identity.slotName()));
+          ? (isReconfigured && upstream.equals(later.upstream))
+          : (isProven && !isReconfigured);
     }
   }
 
@@ -139,31 +139,34 @@ final class ConnectedStandbys {
 
   /**
    * Matches the {@code receiver} of {@code host} with a connection. If the host's server has
-   * changed its identity, the earlier one is forgotten, unless the two were live at once.
+   * changed its identity, the earlier one is forgotten.
    *
    * @param endpoints see {@link WalReceiver#isSeenAs}
    */
   synchronized void recordHost(String host, WalReceiver receiver, Set<String> endpoints) {
     StandbyIdentity proven = findOnlyIdentity(client -> receiver.isSeenAs(client, endpoints));
     StandbyIdentity identity =
-        proven != null ? proven : findOnlyIdentity(receiver::hasNameAndSlotOf);
+        proven != null ? proven : findOnlyIdentity(receiver.identity()::hasNameAndSlotOf);
     ListedStandby earlier = standbysByHost.get(host);
     if (identity == null
         || (proven == null
             && earlier != null
             && earlier.isProven
-            && earlier.identity.name().equals(identity.name()))) {
+            && earlier.identity.hasNameAndSlotOf(identity))) {
       return;
     }
     var current =
         new ListedStandby(
             receiver.formatEndpoint(), receiver.formatUpstream(), identity, proven != null);
     standbysByHost.put(host, current);
-    if (earlier != null
-        && !earlier.identity.equals(identity)
-        && earlier.isContinuedBy(current)
-        && acknowledgedLsns.getOrDefault(earlier.identity, 0L)
-            <= additionLsns.getOrDefault(identity, -1L)) {
+    if (earlier == null || earlier.identity.equals(identity)) {
+      return;
+    }
+    boolean isSameServer = earlier.isProven && earlier.endpoint.equals(current.endpoint);
+    boolean wereLiveAtOnce =
+        acknowledgedLsns.getOrDefault(earlier.identity, 0L)
+            > additionLsns.getOrDefault(identity, -1L);
+    if (isSameServer || (earlier.mayBeContinuedBy(current) && !wereLiveAtOnce)) {
       expected.remove(earlier.identity);
     }
   }

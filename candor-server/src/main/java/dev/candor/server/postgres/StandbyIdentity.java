@@ -33,6 +33,10 @@ record StandbyIdentity(String name, String address, String slotName) {
             : slotName.equals(later.slotName));
   }
 
+  boolean hasNameAndSlotOf(StandbyIdentity other) {
+    return name.equals(other.name) && slotName.equals(other.slotName);
+  }
+
   @Override
   public String toString() {
     return "'"

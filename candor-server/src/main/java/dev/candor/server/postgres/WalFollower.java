@@ -169,7 +169,8 @@ final class WalFollower implements AutoCloseable {
             new PendingFences.Fence(probeNanos, commitLsn, transaction.getInstant()),
             context.clock());
       }
-      if (isApplicationMessage(message) || message instanceof WalMessage.Logical) {
+      // Only a streamed transaction keeps the logical messages of a savepoint that was rolled back.
+      if (message instanceof WalMessage.Logical ? !isStreamed : isApplicationMessage(message)) {
         transaction.recordContent();
       }
       switch (message) {

@@ -64,9 +64,9 @@ class ConnectedStandbysTest {
     recordHost(FIRST, 5432, "db");
     recordSenders(createSender(1, FIRST, 200, 200), createSender(2, SECOND, 200, 200));
     recordSenders(createSender(2, SECOND, 300, 300));
-    recordHost(SECOND, 5432, "db");
+    recordHost(SECOND, 5433, "db");
 
-    assertThat(standbys.findMissing(250, HOSTS)).isEqualTo(FIRST);
+    assertThat(standbys.findMissing(250, Map.of("host", "10.0.0.1:5433"))).isEqualTo(FIRST);
   }
 
   @Test
@@ -143,6 +143,46 @@ class ConnectedStandbysTest {
     recordSenders();
 
     assertThat(standbys.getExpected()).hasSize(expectedCount);
+  }
+
+  @Test
+  void hostMayTakeTheIdentityOfAnotherStandby() {
+    recordSenders(createSender(1, FIRST, 100, 100), createSender(2, SECOND, 100, 100));
+    recordHost(SECOND, 5432, "db");
+    recordSenders(createSender(1, FIRST, 200, 200), createSender(2, SECOND, 200, 200));
+    recordSenders(createSender(1, FIRST, 300, 300), createSender(3, FIRST, 300, 300));
+    recordHost(FIRST, 5432, "db");
+    recordSenders(createSender(1, FIRST, 400, 400), createSender(3, FIRST, 400, 400));
+
+    assertThat(standbys.getExpected()).containsExactly(FIRST, FIRST);
+  }
+
+  @Test
+  void hostBehindAProxyMayChangeItsSlot() {
+    var changed = new StandbyIdentity("a", "10.0.0.1", "new");
+    recordSenders(createSender(1, new StandbyIdentity("a", "10.0.0.1", "old"), 100, 100));
+    recordHost(standbys.getExpected().getFirst(), 5432, "proxy");
+    recordSenders(createSender(2, changed, 200, 200));
+    recordHost(changed, 5432, "proxy");
+
+    assertThat(standbys.getExpected()).containsExactly(changed);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "port=1 application_name=my name fallback_application_name=x | my name",
+        "port=1 fallback_application_name=x sslmode=prefer | default",
+        "application_name=c host=db | c",
+        "application_name=b application_name = 'c' | c",
+        "postgresql://db/?application_name=c&user=u | c",
+        "postgresql://db/?application_name=c%20d |",
+        "host=db application_name='my name' |"
+      })
+  void receiverHasItsExactNameOrNone(String conninfo, String expectedName) {
+    assertThat(WalReceiver.parseName(conninfo, "default")).isEqualTo(expectedName);
   }
 
   @Test
