@@ -10,7 +10,8 @@ Fixed for the request's own path, and open for other pages. The project's own do
 After 500 ms of silence the leader purges the path. The application may commit later, so the leader repeats that every 500 ms for the route's response timeout. It copies intents to its replicas, so they outlast a leader that dies with the edge.
 
 An edge that survives the loss purges the path itself, until that is confirmed, and then leaves one intent for the path to fall silent; a tester showed that a restarted origin otherwise forgot the request.
-Another found that the repeated purges rejected every slow render with a busy input, since [a page must show the purges in its inputs' past](input-shown-without-its-purge.md). That check now uses a second key of the path, which only requested purges change.
+A request that ended before its last byte gets one purge, in case the application acted on a part.
+Another tester found that the repeated purges rejected every slow render with a busy input, since [a page must show the purges in its inputs' past](input-shown-without-its-purge.md). That check now uses a second key of the path, which only requested purges change.
 
 **Still open.**
 - Tags and `Location` are named only by the lost response. The one safe substitute is to purge every page of every shard, twice a second for a minute, whenever any edge stalls for 500 ms during a POST. One edge's crash would then overload the application for all regions, which breaks "no coordinator".

@@ -12,7 +12,10 @@ import dev.candor.client.Version;
 import dev.candor.core.page.PurgeKeys;
 import dev.candor.server.transport.LinkRule;
 import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -158,6 +161,30 @@ class PageOrderIT {
         });
     await().until(() -> cluster.send("POST", pages.getUrl(path), "").statusCode() == 502);
     assertThat(pages.get(path).body()).isEqualTo("page");
+  }
+
+  @Test
+  void pageIsPurgedIfTheApplicationFailsDuringAnUpload() throws IOException {
+    AtomicInteger postCount = new AtomicInteger();
+    pages.application.addPath(
+        "/pages/upload",
+        (exchange, _) -> {
+          if (exchange.getRequestMethod().equals("POST")) {
+            postCount.incrementAndGet();
+            throw new IOException("the application commits and crashes before the body ends");
+          }
+          send(exchange, 200, "posts: " + postCount, "Cache-Control", "max-age=600");
+        });
+    await().until(() -> pages.get("/pages/upload").body().equals("posts: 0"));
+    URI url = pages.getUrl("/pages/upload");
+    try (var client = new Socket(url.getHost(), url.getPort())) {
+      client
+          .getOutputStream()
+          .write(
+              "POST /pages/upload HTTP/1.1\r\nHost: a\r\nContent-Length: 9\r\n\r\nx"
+                  .getBytes(StandardCharsets.US_ASCII));
+      await().until(() -> pages.get("/pages/upload").body().equals("posts: 1"));
+    }
   }
 
   @Test

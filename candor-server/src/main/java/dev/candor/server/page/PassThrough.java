@@ -232,6 +232,11 @@ final class PassThrough implements UpstreamCall.Listener, Renderer {
         response != null && !GATEWAY_ERRORS.contains(response.head.status().code());
     if (!isAnswered && call != null && call.isRequestComplete()) {
       services.executeOnMesh(nowNanos -> services.pages().abandonIntent(intent, nowNanos));
+    } else if (!isAnswered && call != null && call.isHeadSent()) {
+      // The application may have acted on a part of the request. Any client can cause this, so it
+      // gets one purge only.
+      services.executeOnMesh(
+          nowNanos -> services.pages().completeIntent(intent, _ -> {}, nowNanos));
     } else if (response == null || response.purge == null) {
       services.executeOnMesh(nowNanos -> services.pages().cancelIntent(intent, nowNanos));
     }

@@ -115,6 +115,10 @@ public final class UpstreamCall {
             && sentBodyBytes >= HttpUtil.getContentLength(request, 0L));
   }
 
+  public boolean isHeadSent() {
+    return isHeadSent;
+  }
+
   /** Ends the call, and closes its connection if the response is incomplete. */
   public void cancel() {
     end(false);
