@@ -6,8 +6,10 @@
 
 **Cause.** The old group had committed epochs in higher terms, and the hosts remembered those entries as synced.
 
-**Fix.** A leader that finds a rollback before any replica has served says so in its probes. Until a leader serves, each replica then discards its memory at its next start, as a reboot does, and fails `/readyz`, which its followers had passed.
+**Fix.** A leader that finds a rollback says so in its probes, and its followers fail `/readyz`. Until a leader serves, each replica then discards its memory at its next start, as a reboot does, unless it has taken a client's write since that memory began. A flag in the log entry marks those.
 
-**Test.** `ReplicaRollbackTest.currentDirectoriesServeAgainAfterARebootOnTheCopies`.
+The first fix asked only whether a replica had served since its process started. Another model showed that a restart then discarded the memory of acknowledged writes, and that a late witness defeated the remedy.
+
+**Test.** `ReplicaRollbackTest.currentDirectoriesServeAgainAfterARebootOnTheCopies` and `LateWitnessTest.hostsRememberTheCopiesOnlyIfThoseTookAWrite`.
 
 **Cost.** Such a start needs all other replicas. The version of the replication protocol rose.

@@ -26,7 +26,7 @@ Only a durable record on a second disk, written before each acknowledgement, tel
 
 A replicated shard is in the same position if most of its hosts reboot on old disks, or if all of its directories are empty. The hosts' memory could object to the latter, but deleting a cluster and creating another at the same addresses looks the same.
 
-**Test.** `UnwitnessedDirectoryTest.onlyOriginRefusesAnOldDirectory`, which is expected to fail.
+**Tests,** expected to fail: `UnwitnessedDirectoryTest.onlyOriginRefusesAnOldDirectory` and `replicasRefuseThreeEmptyDirectories`.
 
 ## A replica restored with its memory: no complete fix (open)
 

@@ -122,6 +122,29 @@ class UnwitnessedDirectoryTest {
     assertKeyIsRefused();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Every input is the same as when a cluster is deleted and another is created",
+      withExceptions = AssertionError.class)
+  void replicasRefuseThreeEmptyDirectories(
+      @TempDir(factory = ForeignDataTest.TmpfsDirectoryFactory.class) Path memoryRoot)
+      throws Exception {
+    nodes.close();
+    nodes = new Deployment(root, memoryRoot);
+    String settings = "shards: [" + nodes.formatAddresses(0, 1, 2) + "]";
+    for (int replica = 0; replica < 3; replica++) {
+      nodes.startOrigin(replica, "mounted-" + replica, settings);
+    }
+    writeValue(0, "saved");
+    List.of(0, 1, 2).forEach(nodes::stopNode);
+
+    for (int replica = 0; replica < 3; replica++) {
+      nodes.startOrigin(replica, "unmounted-" + replica, settings);
+    }
+
+    assertKeyIsRefused();
+  }
+
   /** Waits for the end of the start, which is a served read or a refusal of the directory. */
   private void assertKeyIsRefused() {
     var response =

@@ -76,6 +76,9 @@ final class GroupCommit {
     }
     int[] changedIds = records.finish();
     changeIndex.append(tick, changedIds, mutations);
+    if (changedIds.length > 0) {
+      mutations.markKeyChanges();
+    }
     keyIds = KeySet.of(changedIds);
     changes = records.getChanges();
     metadata.ceilingTick = Math.max(metadata.ceilingTick, tick + RESERVED_TICKS);

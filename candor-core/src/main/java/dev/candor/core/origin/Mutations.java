@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class Mutations {
   private final WireWriter writer = new WireWriter();
   private int count;
+  private boolean changesKeys;
 
   public void put(byte[] key, byte[] value) {
     add(true, key);
@@ -28,6 +29,15 @@ public final class Mutations {
 
   public void delete(byte[] key) {
     add(false, key);
+  }
+
+  /** Records that this commit changes clients' keys, and not only the shard's own records. */
+  public void markKeyChanges() {
+    changesKeys = true;
+  }
+
+  public boolean changesKeys() {
+    return changesKeys;
   }
 
   public int getCount() {

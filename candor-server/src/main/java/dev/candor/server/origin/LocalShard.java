@@ -435,10 +435,7 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
     store.setServiceState(
         switch (current.state()) {
           case SERVING -> ShardStore.ServiceState.SERVING;
-          case ROLLED_BACK ->
-              node.isColdStart()
-                  ? ShardStore.ServiceState.ROLLED_BACK
-                  : ShardStore.ServiceState.UNKNOWN;
+          case ROLLED_BACK -> ShardStore.ServiceState.ROLLED_BACK;
           default -> ShardStore.ServiceState.UNKNOWN;
         });
   }

@@ -10,6 +10,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
@@ -152,6 +153,11 @@ final class CallHandler implements ReplicaLinks.Handler {
             : gate.getTerm();
     if (request.getLeaderTerm() >= term) {
       checkLeader(request.getLeaderTerm());
+      for (LogEntryProto entry : request.getEntriesList()) {
+        if (entry.getTerm() == request.getLeaderTerm() && CommitFragment.changesKeys(entry)) {
+          gate.recordWrite();
+        }
+      }
       AppendEntriesReplyProto reply = server.appendEntries(request);
       term = disk.getBounds().term();
       if (request.getLeaderTerm() == term) {

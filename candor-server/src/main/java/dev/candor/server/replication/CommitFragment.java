@@ -19,11 +19,17 @@ import org.jspecify.annotations.Nullable;
  * @param term the term whose state the commit was built on
  */
 record CommitFragment(
-    long term, boolean isFirst, boolean isLast, int mutationCount, ByteString data) {
+    long term,
+    boolean isFirst,
+    boolean isLast,
+    boolean changesKeys,
+    int mutationCount,
+    ByteString data) {
   static final int MAX_DATA_BYTES = 2 << 20;
   private static final int HEADER_BYTES = Long.BYTES + 2 + Integer.BYTES;
   private static final int FIRST_FLAG = 1;
   private static final int COMPRESSED_FLAG = 2;
+  private static final int CHANGES_KEYS_FLAG = 4;
 
   /** Less data would save only a packet or two; see journal/origin-write-path.md. */
   private static final int MIN_COMPRESSED_BYTES = 16 << 10;
@@ -45,6 +51,7 @@ record CommitFragment(
               term,
               start == 0,
               end == data.size(),
+              mutations.changesKeys(),
               mutations.getCount(),
               data.substring(start, end)));
     }
@@ -71,7 +78,18 @@ record CommitFragment(
       data = UnsafeByteOperations.unsafeWrap(Zstd.decompress(data.toByteArray()));
     }
     return new CommitFragment(
-        term, (flags & FIRST_FLAG) != 0, header.get() == 1, header.getInt(), data);
+        term,
+        (flags & FIRST_FLAG) != 0,
+        header.get() == 1,
+        (flags & CHANGES_KEYS_FLAG) != 0,
+        header.getInt(),
+        data);
+  }
+
+  /** Returns {@link Mutations#changesKeys} of an entry's commit, without decoding its data. */
+  static boolean changesKeys(LogEntryProto entry) {
+    ByteString encoded = entry.getStateMachineLogEntry().getLogData();
+    return encoded.size() >= HEADER_BYTES && (encoded.byteAt(Long.BYTES) & CHANGES_KEYS_FLAG) != 0;
   }
 
   ByteString encode() {
@@ -80,7 +98,11 @@ record CommitFragment(
     return UnsafeByteOperations.unsafeWrap(
         ByteBuffer.allocate(HEADER_BYTES + body.length)
             .putLong(term)
-            .put((byte) ((isFirst ? FIRST_FLAG : 0) | (isCompressed ? COMPRESSED_FLAG : 0)))
+            .put(
+                (byte)
+                    ((isFirst ? FIRST_FLAG : 0)
+                        | (isCompressed ? COMPRESSED_FLAG : 0)
+                        | (changesKeys ? CHANGES_KEYS_FLAG : 0)))
             .put((byte) (isLast ? 1 : 0))
             .putInt(mutationCount)
             .put(body)

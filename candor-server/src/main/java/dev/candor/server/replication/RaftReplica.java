@@ -366,6 +366,9 @@ final class RaftReplica implements AutoCloseable {
 
   /** Returns true once a majority has {@code proposal}; otherwise its outcome may be unknown. */
   boolean replicate(Proposal proposal) throws InterruptedException {
+    if (proposal.fragment.changesKeys()) {
+      gate.recordWrite();
+    }
     RaftClientRequest request =
         RaftClientRequest.newBuilder()
             .setClientId(clientId)

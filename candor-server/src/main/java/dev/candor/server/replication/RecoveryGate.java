@@ -111,7 +111,7 @@ final class RecoveryGate {
 
   /** Returns whether the last leader that checked the shard's store found it rolled back. */
   synchronized boolean isRolledBack() {
-    return memory.isObsoleteAtRestart();
+    return memory.isRolledBack();
   }
 
   synchronized void announceLeaving() {
@@ -163,6 +163,11 @@ final class RecoveryGate {
       memory.setBounds(remembered.max(synced));
       memory.raiseSyncedEntry(synced.lastEntry());
     }
+  }
+
+  /** Must run before this replica's copy of a client's write can count for its acknowledgement. */
+  synchronized void recordWrite() {
+    memory.recordWrite();
   }
 
   /** Records that a leader has removed the entries after {@code synced}, so none was committed. */
@@ -280,7 +285,7 @@ final class RecoveryGate {
 
   private void recordServiceState(ShardStore.ServiceState state) {
     if (state != ShardStore.ServiceState.UNKNOWN) {
-      memory.setObsoleteAtRestart(state == ShardStore.ServiceState.ROLLED_BACK);
+      memory.setRolledBack(state == ShardStore.ServiceState.ROLLED_BACK);
     }
     if (state == ShardStore.ServiceState.SERVING) {
       memory.clearAcceptedLossTerm();

@@ -38,20 +38,21 @@ final class VolatileReplicaState {
   private static final int SYNCED_TERM_SLOT = HISTORY_SLOT + 1;
   private static final int SYNCED_INDEX_SLOT = HISTORY_SLOT + 2;
   private static final int ACCEPTED_LOSS_SLOT = HISTORY_SLOT + 3;
-  private static final int OBSOLETE_SLOT = HISTORY_SLOT + 4;
+  private static final int ROLLED_BACK_SLOT = HISTORY_SLOT + 4;
   private static final int MIN_ELECTION_TERM_SLOT = HISTORY_SLOT + 5;
   private static final int MIN_LEADER_TERM_SLOT = HISTORY_SLOT + 6;
-  private static final int SLOT_COUNT = MIN_LEADER_TERM_SLOT + 1;
+  private static final int NO_WRITES_SLOT = HISTORY_SLOT + 7;
+  private static final int SLOT_COUNT = NO_WRITES_SLOT + 1;
 
   private final MemorySegment segment;
 
   private VolatileReplicaState(MemorySegment segment) {
     this.segment = segment;
-    if (getId() == 0 || isObsoleteAtRestart()) {
+    if (getId() == 0 || (isRolledBack() && getSlot(NO_WRITES_SLOT) != 0)) {
       replaceId();
       clearAcceptedLossTerm();
-      setObsoleteAtRestart(false);
     }
+    setRolledBack(false);
   }
 
   /**
@@ -178,20 +179,27 @@ final class VolatileReplicaState {
   }
 
   /**
-   * Makes the next start discard the bounds, as a reboot does. Those of a rolled-back group would
-   * keep the current directories, whose terms are lower, from electing a leader.
+   * Makes the next start discard the bounds, as a reboot does, unless they cover a {@link
+   * #recordWrite}. They would keep the current directories, whose terms are lower, from electing a
+   * leader.
    */
-  void setObsoleteAtRestart(boolean isObsolete) {
-    setSlot(OBSOLETE_SLOT, isObsolete ? 1 : 0);
+  void setRolledBack(boolean isRolledBack) {
+    setSlot(ROLLED_BACK_SLOT, isRolledBack ? 1 : 0);
   }
 
-  boolean isObsoleteAtRestart() {
-    return getSlot(OBSOLETE_SLOT) != 0;
+  /** Records that the bounds cover a client's write, which this replica may have acknowledged. */
+  void recordWrite() {
+    setSlot(NO_WRITES_SLOT, 0);
+  }
+
+  boolean isRolledBack() {
+    return getSlot(ROLLED_BACK_SLOT) != 0;
   }
 
   private void clearBounds() {
     setSlot(TERM_SLOT, 0);
     clearSyncedEntry();
+    setSlot(NO_WRITES_SLOT, 1);
   }
 
   /**

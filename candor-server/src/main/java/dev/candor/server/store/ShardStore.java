@@ -24,7 +24,6 @@ public interface ShardStore extends AutoCloseable {
   /** The result of a leader's check of its store against the positions that other nodes saw. */
   enum ServiceState {
     UNKNOWN,
-    /** The store is old, and no replica has served since this one started. */
     ROLLED_BACK,
     SERVING
   }

@@ -22,7 +22,7 @@ class ReplicationCodecTest {
       @ForAll int count,
       @ForAll byte[] data) {
     CommitFragment fragment =
-        new CommitFragment(term, isFirst, isLast, count, ByteString.copyFrom(data));
+        new CommitFragment(term, isFirst, isLast, count % 2 == 0, count, ByteString.copyFrom(data));
     LogEntryProto.Builder entry =
         LogEntryProto.newBuilder()
             .setStateMachineLogEntry(
@@ -34,7 +34,8 @@ class ReplicationCodecTest {
 
   @Example
   void largeFragmentIsCompressed() {
-    var fragment = new CommitFragment(3, true, false, 7, ByteString.copyFrom(new byte[1 << 20]));
+    var fragment =
+        new CommitFragment(3, true, false, true, 7, ByteString.copyFrom(new byte[1 << 20]));
     ByteString encoded = fragment.encode();
     LogEntryProto entry =
         LogEntryProto.newBuilder()

@@ -1,0 +1,92 @@
+package dev.candor.cli.store;
+
+import static dev.candor.cli.store.Deployment.waitUntilAsserted;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.candor.cli.Candor;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Replicas serve copies of their directories until another shard, which starts later, objects. */
+class LateWitnessTest {
+  private static final String KEY = "/price";
+  private static final List<Integer> REPLICAS = List.of(0, 1, 2);
+  private static final int WITNESS = 3;
+
+  @TempDir Path root;
+
+  @TempDir(factory = ForeignDataTest.TmpfsDirectoryFactory.class)
+  Path memoryRoot;
+
+  @ParameterizedTest
+  @CsvSource({"false, current value", "true, none holds entry"})
+  void hostsRememberTheCopiesOnlyIfThoseTookAWrite(boolean hasWrite, String expectedText)
+      throws Exception {
+    try (Deployment nodes = new Deployment(root, memoryRoot)) {
+      String settings =
+          "shards: [%s, %s]\nroutes: [{path: /**, access: public, placement: {shard: 0}}]"
+              .formatted(nodes.formatAddresses(0, 1, 2), nodes.formatAddresses(WITNESS));
+      nodes.startOrigin(WITNESS, "witness", settings);
+      startReplicas(nodes, "current", settings);
+      writeValue(nodes, "copied value");
+      waitUntilReadinessIs(nodes, 200);
+      REPLICAS.forEach(nodes::stopNode);
+      for (int replica : REPLICAS) {
+        Candor.run(
+            new ProcessBuilder(
+                "cp", "-R", root + "/current-" + replica, root + "/copy-" + replica));
+      }
+      startReplicas(nodes, "current", settings);
+      writeValue(nodes, "current value");
+      // A position takes a second to be reported, and another to be stored.
+      Thread.sleep(4_000);
+      nodes.rebootHosts();
+
+      startReplicas(nodes, "copy", settings);
+      waitUntilReadinessIs(nodes, 200);
+      if (hasWrite) {
+        writeValue(nodes, "acknowledged value");
+      }
+      nodes.startOrigin(WITNESS, "witness", settings);
+      waitUntilRolledBack(nodes);
+      if (hasWrite) {
+        REPLICAS.forEach(nodes::stopNode);
+        startReplicas(nodes, "copy", settings);
+        waitUntilRolledBack(nodes);
+      }
+      REPLICAS.forEach(nodes::stopNode);
+      startReplicas(nodes, "current", settings);
+
+      waitUntilAsserted(() -> assertThat(nodes.get(0, KEY).body()).contains(expectedText));
+    }
+  }
+
+  private static void waitUntilRolledBack(Deployment nodes) {
+    waitUntilAsserted(() -> assertThat(nodes.get(0, KEY).body()).contains("rolled_back"));
+    Deployment.assertForSeconds(1, () -> waitUntilReadinessIs(nodes, 503));
+  }
+
+  private static void waitUntilReadinessIs(Deployment nodes, int readinessStatus) {
+    for (int replica : REPLICAS) {
+      waitUntilAsserted(
+          () ->
+              assertThat(nodes.getAdmin(replica, "/readyz").statusCode())
+                  .isEqualTo(readinessStatus));
+    }
+  }
+
+  private static void startReplicas(Deployment nodes, String directoryPrefix, String settings)
+      throws IOException {
+    for (int replica : REPLICAS) {
+      nodes.startOrigin(replica, directoryPrefix + "-" + replica, settings);
+    }
+  }
+
+  private static void writeValue(Deployment nodes, String value) {
+    waitUntilAsserted(() -> assertThat(nodes.put(0, KEY, value).statusCode()).isEqualTo(204));
+  }
+}
