@@ -1,5 +1,6 @@
 package dev.candor.core.origin;
 
+import dev.candor.core.causal.EpochChain;
 import dev.candor.core.causal.Position;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.node.Address;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the other origins this shard's position, and records theirs. The sender of the latest one
@@ -35,6 +37,7 @@ final class LeaderDirectory {
   private final Address ownAddress;
   private final AtomicIntegerArray leaderIndexes;
   private final Position[] positions;
+  private final long[] latestTicks;
   private final int[] unansweredCounts;
   private final List<Address> otherReplicas = new ArrayList<>();
   private List<Address> round = List.of();
@@ -49,6 +52,7 @@ final class LeaderDirectory {
     leaderIndexes = new AtomicIntegerArray(context.topology().shardCount());
     positions = new Position[context.topology().shardCount()];
     Arrays.fill(positions, Position.NONE);
+    latestTicks = new long[positions.length];
     unansweredCounts = new int[positions.length];
     for (int offset = 1; offset < positions.length; offset++) {
       otherReplicas.addAll(getReplicas((context.shard() + offset) % positions.length));
@@ -59,7 +63,13 @@ final class LeaderDirectory {
     return leaderIndexes.get(shard);
   }
 
-  void onReport(Peer sender, PositionReport report) {
+  /**
+   * Records a report. A position of another epoch is kept, and sent to the leader at each report,
+   * until {@code chain} shows that the shard has not lost it.
+   *
+   * @param chain the chain of the reported epoch, if it is known
+   */
+  void onReport(Peer sender, PositionReport report, @Nullable EpochChain chain) {
     int shard = report.shard();
     Position known = positions[shard];
     Position reported = report.position();
@@ -72,10 +82,12 @@ final class LeaderDirectory {
     } else if (getReplicas(context.shard()).contains(sender.address())) {
       replicaIndex = reported.lineage().replicaIndex() % getReplicas(shard).size();
     }
-    if (replicaIndex >= 0 && reported.tick() > known.tick()) {
+    if (replicaIndex >= 0 && reported.tick() > latestTicks[shard]) {
+      latestTicks[shard] = reported.tick();
       leaderIndexes.set(shard, replicaIndex);
-      if (reported.lineage().writeCount() >= known.lineage().writeCount()
-          || reported.lineage().incarnation() > known.lineage().incarnation()) {
+      if (!known.isKnown()
+          || reported.lineage().epoch() == known.lineage().epoch()
+          || (chain != null && !chain.contradicts(known))) {
         positions[shard] = reported;
       }
     }
@@ -91,6 +103,7 @@ final class LeaderDirectory {
 
   void restoreSeenPositions(List<Position> stored) {
     Arrays.setAll(positions, stored::get);
+    Arrays.setAll(latestTicks, shard -> positions[shard].tick());
   }
 
   void onSealed(Delta delta, long nowNanos) {

@@ -310,7 +310,7 @@ public final class OriginNode implements StateMachine {
       if (report.shard() == settings.shard()) {
         sealedShard.onSeenPosition(sender, report.position(), 0, nowNanos);
       } else {
-        leaders.onReport(sender, report);
+        leaders.onReport(sender, report, peerChains.findChain(report));
         if (!peerChains.tryAdvance(report)
             && context.topology().origins().get(report.shard()).contains(sender.address())) {
           context.network().send(sender.address(), new OriginMessage.ChainQuery());

@@ -77,7 +77,9 @@ class LeaderDirectoryTest {
 
     assertThat(ORIGINS.subList(1, SHARD_COUNT).stream().flatMap(List::stream))
         .allMatch(address -> directories.get(address).getLeaderIndex(0) == 1);
-    assertThat(witnessReports).hasSize(SHARD_COUNT - 1);
+    assertThat(witnessReports)
+        .as("one answer from each leader, and from the round's 8 followers")
+        .hasSize(SHARD_COUNT - 1 + 8);
   }
 
   @Test
@@ -120,7 +122,7 @@ class LeaderDirectoryTest {
         if (ORIGINS.get(report.shard()).contains(destination)) {
           witnessReports.add(report);
         } else if (directories.containsKey(destination)) {
-          directories.get(destination).onReport(sender, report);
+          directories.get(destination).onReport(sender, report, null);
         }
       }
 
