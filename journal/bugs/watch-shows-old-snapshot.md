@@ -10,7 +10,7 @@ Found by a model that tested the clients, the example and the load balancers and
 
 - They count from the sending of the request, which precedes the response. The same run now shows 898 ms.
 - Handshakes do not count. The script opens its connection with a HEAD. The Java client notes when the HTTP client asks for the body's length, which it must do before it sends the head.
-- They take the later of their monotonic and wall clocks, so events that waited through a suspend are old.
+- They count on the wall clock, without the backward steps that the monotonic clock reveals, so events that waited through a suspend are old.
 - They allow 0.1% for drift, and so replace the stream every 60 s, without a gap or an older version. The Java client opens the successor on another thread: a tester showed that a slow token supplier otherwise delayed `onStale`.
 - The count is on the edge's monotonic clock. It was on the lease clock, which jumps 7 s at a step of the wall clock, and clients then forgot the lease's age, as they did with a fast clock. A model that tested the watches found that independently: 1.48 s, now 0.87 s.
 - A watch that does not declare the check is paced at 32 KiB/s. A 4 KB value that changes 30 times a second then arrives at most 0.1 s after its replacement on a 512 kbit/s link behind nginx or HAProxy, where it took 15 s. A watcher that has skipped a snapshot gets `stale` when its own expires; a tester showed 1.2 s when it waited for its group's.

@@ -49,7 +49,7 @@ final class WatchStream implements HttpResponse.BodySubscriber<Void>, AutoClosea
 
   private final long openedNanos = System.nanoTime();
   private final InstantSource wallClock;
-  private final long openedWallMillis;
+  private long openedWallMillis;
   private final String description;
   private final long timeoutMillis;
   private final ByteArrayOutputStream problem = new ByteArrayOutputStream();
@@ -203,10 +203,11 @@ final class WatchStream implements HttpResponse.BodySubscriber<Void>, AutoClosea
     sentMillis = OptionalLong.of(sentMillis.orElse(getElapsedMillis()));
   }
 
-  /** The monotonic clock can stop in a suspend, and the wall clock can step back. */
+  /** Counts on the wall clock, which runs through a suspend, but omits its backward steps. */
   private long getElapsedMillis() {
-    return Math.max(
-        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - openedNanos),
-        wallClock.millis() - openedWallMillis);
+    long monotonicMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - openedNanos);
+    long wallMillis = wallClock.millis();
+    openedWallMillis = Math.min(openedWallMillis, wallMillis - monotonicMillis);
+    return wallMillis - openedWallMillis;
   }
 }

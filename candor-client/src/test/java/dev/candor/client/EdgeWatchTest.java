@@ -23,6 +23,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(20)
 class EdgeWatchTest extends ProxySelector {
@@ -30,7 +32,7 @@ class EdgeWatchTest extends ProxySelector {
   private final BlockingQueue<String> values = new LinkedBlockingQueue<>();
   private final AtomicInteger streamCount = new AtomicInteger();
   private volatile long connectDelayMillis;
-  private volatile long suspendedSeconds;
+  private volatile long wallOffsetSeconds;
   private volatile CompletableFuture<Void> tokenRenewal = CompletableFuture.completedFuture(null);
 
   @AutoClose private final ScriptedNode edge = new ScriptedNode().addHandler(exchanges::add);
@@ -108,14 +110,16 @@ class EdgeWatchTest extends ProxySelector {
     assertThat(streamCount).hasValueGreaterThan(1);
   }
 
-  @Test
-  void snapshotThatWaitedThroughASuspendIsNotFresh() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3_600})
+  void snapshotThatWaitedThroughASuspendIsNotFresh(int stepBackSeconds) throws Exception {
     startWatch(60_000);
     HttpExchange exchange = acceptStream();
+    wallOffsetSeconds = -stepBackSeconds;
     sendSnapshot(exchange, 1, 10_000);
     assertThat(values.take()).isEqualTo("1");
 
-    suspendedSeconds = 60;
+    wallOffsetSeconds = 60 - stepBackSeconds;
     try {
       sendSnapshot(exchange, 2, 11_000);
     } catch (IOException _) {
@@ -136,7 +140,7 @@ class EdgeWatchTest extends ProxySelector {
                       tokenRenewal.join();
                     }
                     return WatchStream.open(
-                        http, request, () -> Instant.now().plusSeconds(suspendedSeconds));
+                        http, request, () -> Instant.now().plusSeconds(wallOffsetSeconds));
                   },
                   renewalIntervalMillis)) {
             while (true) {

@@ -57,7 +57,7 @@ class WatchScriptIT {
   }
 
   @Test
-  void backwardStepOfTheWallClockDoesNotHideADelay() throws IOException {
+  void backwardStepOfTheWallClockHidesNeitherADelayNorASuspend() throws IOException {
     assertThat(
             runScript(
                 """
@@ -67,6 +67,8 @@ class WatchScriptIT {
                 await advanceClock(1500);
                 await sendSnapshot(0, "0:1:0", 0);
                 await sendSnapshot(0, "0:2:0", 1400);
+                wallStepMs += 2000;
+                await sendSnapshot(0, "0:3:0", 1450);
                 """))
         .isEqualTo("0:2:0");
   }

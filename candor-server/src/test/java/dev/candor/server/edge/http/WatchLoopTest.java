@@ -118,10 +118,14 @@ class WatchLoopTest implements EdgeReader {
   @Test
   void heartbeatsNameTheStampOfTheSnapshotAndRenewItBeforeItExpires() throws Exception {
     setTimes(10_000, 9_600);
+    long startNanos = System.nanoTime();
     Iterator<String> lines = openWatch("/a", "");
     assertThat(readEvent(lines)).isEqualTo(":");
     assertThat(readEvent(lines)).startsWith("event: snapshot").endsWith("}]}");
-    assertThat(parseAgeMillis(readEvent(lines))).isEqualTo(400);
+    String heartbeat = readEvent(lines);
+    assertThat(parseAgeMillis(heartbeat)).isEqualTo(400);
+    assertThat(parseMillis(heartbeat, "sent_at_ms"))
+        .isBetween(0L, (System.nanoTime() - startNanos) / 1_000_000);
 
     // The clock stands still, so a read that spanned its step would defer the next one forever.
     await().until(() -> answeredReadCount.get() == 2);

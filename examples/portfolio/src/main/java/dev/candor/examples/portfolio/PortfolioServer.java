@@ -69,9 +69,12 @@ public final class PortfolioServer implements AutoCloseable {
             // Opens a connection, so that its handshakes do not count as age.
             await fetch(url, { method: "HEAD", signal: AbortSignal.timeout(5000) }).catch(() => {});
             if (isClosed) return;
-            // The monotonic clock can stop in a suspend, and the wall clock can step back.
-            const [wallMs, monotonicMs] = [Date.now(), performance.now()];
-            const getElapsedMs = () => Math.max(Date.now() - wallMs, performance.now() - monotonicMs);
+            // Counts on the wall clock, which runs through a suspend, but omits its backward steps.
+            let [wallMs, monotonicMs] = [Date.now(), performance.now()];
+            const getElapsedMs = () => {
+              wallMs = Math.min(wallMs, monotonicMs - performance.now() + Date.now());
+              return Date.now() - wallMs;
+            };
             const stream = new EventSource(`${url}&checks_age`);
             streams.splice(1, 1, stream)[0]?.close();
             let received, startMs = 0;
