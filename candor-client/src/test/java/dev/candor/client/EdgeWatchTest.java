@@ -111,8 +111,8 @@ class EdgeWatchTest extends ProxySelector {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 3_600})
-  void snapshotThatWaitedThroughASuspendIsNotFresh(int stepBackSeconds) throws Exception {
+  @ValueSource(longs = {0, 3_600})
+  void snapshotThatWaitedThroughASuspendIsNotFresh(long stepBackSeconds) throws Exception {
     startWatch(60_000);
     HttpExchange exchange = acceptStream();
     wallOffsetSeconds = -stepBackSeconds;
