@@ -10,7 +10,9 @@ Found by models that reviewed the changes to tests and wrote none of them.
 | Watches were suspended during an accepted loss | Only conditional and repeated writes are, whose versions and keys the loss removes | The audit |
 | Under overload, unanswered reads were only reported, and every region counted as degraded | On one machine an unanswered read fails the audit, and only the flooded edge is degraded | The audit |
 | Lincheck ran 150 interleavings of the hit path | 600 again | `HitPathConcurrencyTest` |
-| `RollingRestartIT` ran only 200 operations a second in plaintext | It also runs 1,500 with TLS and two regions | The same |
+| `RollingRestartIT` ran only 200 operations a second in plaintext | `make audit` also runs 1,500 with TLS and two regions | The same |
 | `RelayTest` allowed 40,000 bytes beyond a window | Only the last push may exceed it | The same |
+
+Two of the stricter tests fail on 3 cores, which [saturate](saturated-edges-refuse-reads.md): the overload left 33,483 of 119,808 reads unanswered, and the cluster of the rolling restart refused reads while it was cold, once for over 10 s.
 
 **Cost.** A benchmark whose edges refuse reads without a fault now fails. `bench ramp` fails only the step.

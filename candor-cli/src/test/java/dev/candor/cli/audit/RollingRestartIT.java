@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -37,8 +38,9 @@ class RollingRestartIT {
     restartNodes("--regions 1 --edges-per-region 2 --shards 1 --replicas 3", 200, Duration.ZERO);
   }
 
-  /** At this load a cold cluster needs the 10 s of the convergence promise before the restarts. */
+  /** Needs idle cores, so only {@code make audit} runs it. A cold cluster gets 10 s first. */
   @Test
+  @EnabledIfSystemProperty(named = "audit.rounds", matches = "\\d+")
   void failsNoReadOnAReadyEdgeUnderLoadWithTlsAndTwoRegions() throws Exception {
     restartNodes(
         System.getProperty(
