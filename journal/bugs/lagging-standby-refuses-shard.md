@@ -9,6 +9,7 @@ with its name; its upstream must be a listed server, or the connection must come
 A model that tested this fix moved a reader address to another standby, which then answered for the promoted one. A match now holds only for the server's own
 address and port. Another found that a standby shows its settings as they were written once it has followed a timeline switch, so its name was misread and it
 answered for an unlisted one; both forms are parsed now. It also found two changes of a listed standby's name or slot that left the old identity expected.
+Containers can share an address and port, so a host whose receiver shows another name or slot does not answer for its earlier identity.
 
 **What still refuses.** A listed host that does not answer: a refused connection may be a firewall's, and even if it acknowledges, its own standbys are
 hidden. That includes a dead former primary that the store does not know as one, as after an upgrade from 0.2.0, whose checkpoint names no hosts. An

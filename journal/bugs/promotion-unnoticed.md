@@ -16,7 +16,7 @@ A standby that took a promoted one's name resumed the fences. The identity is no
 reader address that moved to another standby counted as a rename; a host now retires its earlier identity only if the name or the server's own address is
 unchanged, and the two were never live at once. A host whose upstream is no listed server retires it only by a new name at the same
 upstream. A model that tested this fix showed why: a proxy and an unlisted standby with the host's name look alike. So a standby that leaves a proxy and changes
-its name at once needs `ignored_standbys`.
+its name at once needs `ignored_standbys` (expected to fail: `ConnectedStandbysTest.hostMayLeaveAProxyUnderANewName`).
 
 **Open, with no fix.** A standby that connects to no listed host changes nothing that an origin can query, so runs with and without its promotion look
 the same. Only a listed standby that follows it gives it away, by its timeline. Likewise, a new standby with the same name, slot and address has the same row

@@ -73,10 +73,7 @@ final class PostgresServer implements AutoCloseable {
               "--no-locale",
               "--no-sync"));
     }
-    try (ServerSocket socket =
-        new ServerSocket(requestedPort, 1, InetAddress.getLoopbackAddress())) {
-      port = socket.getLocalPort();
-    }
+    port = selectPort(requestedPort, stoppedPrimary == null ? 0 : stoppedPrimary.port);
     Files.writeString(
         getDataDirectory().resolve("postgresql.conf"),
         """
@@ -237,6 +234,16 @@ final class PostgresServer implements AutoCloseable {
     command.addAll(List.of("-D", getDataDirectory().toString()));
     command.addAll(List.of(arguments));
     return command;
+  }
+
+  /** {@code reservedPort} is that of a stopped server, which the kernel considers free. */
+  private static int selectPort(int requestedPort, int reservedPort) throws IOException {
+    try (ServerSocket socket =
+        new ServerSocket(requestedPort, 1, InetAddress.getLoopbackAddress())) {
+      return socket.getLocalPort() == reservedPort
+          ? selectPort(0, reservedPort)
+          : socket.getLocalPort();
+    }
   }
 
   private static synchronized Path getRootDirectory() throws IOException {

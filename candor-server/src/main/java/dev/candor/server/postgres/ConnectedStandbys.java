@@ -73,6 +73,10 @@ final class ConnectedStandbys {
 
   private final List<StandbyIdentity> expected;
   private final Map<String, ListedStandby> standbysByHost;
+
+  /** The hosts whose last receiver had another name or slot than their {@link ListedStandby}. */
+  private final Set<String> changedHosts = new HashSet<>();
+
   private final Set<ConnectionId> backupIds = new HashSet<>();
 
   /** The connections of this session that the role could not tell from a backup. */
@@ -149,6 +153,13 @@ final class ConnectedStandbys {
         proven != null ? proven : findOnlyIdentity(receiver.identity()::hasNameAndSlotOf);
     ListedStandby earlier = standbysByHost.get(host);
     if (identity == null
+        && earlier != null
+        && !earlier.identity.hasNameAndSlotOf(receiver.identity())) {
+      changedHosts.add(host);
+    } else {
+      changedHosts.remove(host);
+    }
+    if (identity == null
         || (proven == null
             && earlier != null
             && earlier.isProven
@@ -166,7 +177,9 @@ final class ConnectedStandbys {
     boolean wereLiveAtOnce =
         acknowledgedLsns.getOrDefault(earlier.identity, 0L)
             > additionLsns.getOrDefault(identity, -1L);
-    if (isSameServer || (earlier.mayBeContinuedBy(current) && !wereLiveAtOnce)) {
+    // Containers can share an endpoint, but a match without a slot has proven that address unique.
+    if ((isSameServer && earlier.identity.slotName().isEmpty())
+        || ((isSameServer || earlier.mayBeContinuedBy(current)) && !wereLiveAtOnce)) {
       expected.remove(earlier.identity);
     }
   }
@@ -190,7 +203,9 @@ final class ConnectedStandbys {
     List<StandbyIdentity> recovering = new ArrayList<>();
     standbysByHost.forEach(
         (host, standby) -> {
-          if (standby.isProven && standby.endpoint.equals(recoveringEndpointsByHost.get(host))) {
+          if (standby.isProven
+              && !changedHosts.contains(host)
+              && standby.endpoint.equals(recoveringEndpointsByHost.get(host))) {
             recovering.add(standby.identity);
           }
         });

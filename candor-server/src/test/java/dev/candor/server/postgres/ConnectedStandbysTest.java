@@ -9,6 +9,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConnectedStandbysTest {
   private static final StandbyIdentity FIRST = new StandbyIdentity("a", "10.0.0.1", "");
@@ -143,6 +144,43 @@ class ConnectedStandbysTest {
     recordSenders();
 
     assertThat(standbys.getExpected()).hasSize(expectedCount);
+  }
+
+  @Test
+  void hostThatLeadsToAnotherContainerWithTheSameEndpointDoesNotRetireTheFirst() {
+    var first = new StandbyIdentity("a", "192.0.2.1", "a");
+    var second = new StandbyIdentity("b", "192.0.2.2", "b");
+    recordSenders(createSender(1, first, 100, 100), createSender(2, second, 100, 100));
+    recordHost(new StandbyIdentity("a", "10.0.0.1", "a"), 5432, "db");
+    recordSenders(createSender(1, first, 200, 200), createSender(2, second, 200, 200));
+    recordSenders(createSender(2, second, 300, 300));
+    recordHost(new StandbyIdentity("b", "10.0.0.1", "b"), 5432, "db");
+
+    assertThat(standbys.findMissing(250, HOSTS)).isEqualTo(first);
+  }
+
+  @Test
+  void ignoredContainerWithTheSameEndpointDoesNotAnswerForTheFirst() {
+    var first = new StandbyIdentity("a", "192.0.2.1", "a");
+    recordSenders(createSender(1, first, 100, 100));
+    recordHost(new StandbyIdentity("a", "10.0.0.1", "a"), 5432, "db");
+    recordSenders();
+    recordHost(new StandbyIdentity("ignored", "10.0.0.1", "b"), 5432, "db");
+
+    assertThat(standbys.findMissing(150, HOSTS)).isEqualTo(first);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A proxy looks like an unlisted upstream with the host's name, which may be promoted",
+      withExceptions = AssertionError.class)
+  void hostMayLeaveAProxyUnderANewName() {
+    recordSenders(createSender(1, FIRST, 100, 100));
+    recordHost(FIRST, 5432, "proxy");
+    recordSenders(createSender(2, SECOND, 200, 200));
+    recordHost(SECOND, 5432, "db");
+
+    assertThat(standbys.getExpected()).containsExactly(SECOND);
   }
 
   @Test
