@@ -20,9 +20,12 @@ of 20 s only halved the refusals.
 **Cause.** A backlog of 4,096 keys counted as a flood whatever the edge's rate. The limit then shrank while most reads waited over 10 ms, although the queue emptied in most
 windows, and no refusal shortens a wait for a processor.
 
-**Fix.** A flood needs a backlog of 600 ms of work. A window is late only if no read was timely, most waited 100 ms locally, or nearly all waited for other nodes.
+**Fix.** A flood needs a backlog of 600 ms of work. The limit shrinks only if no read was timely, most waited 100 ms locally, or nearly all waited for other nodes.
 A latency that remains at the lowest limit counts as no lateness.
 
 **Tests.** In `ReadQueueTest`: `limitEndsAfterAnOverloadAlthoughASteadyDelayRemains`, `limitEndsAfterAnOverloadAlthoughThePathIsSlowerThanItsEstimate` and `shortStallUnderASteadyDelayIsNoFlood`.
 
-**Cost.** A flood is limited slightly later, and the limit settles at a longer queue.
+On real processes, an edge without a warm-up then refused none of 262,500 reads, at 7,500 a second. That is one run; before, it refused in one run of two, at 6,000 and not at 4,000.
+
+**Cost.** A flood is limited later, and the limit settles at a longer queue. With 45,000 misses a second at one core, refusals took 21 to 109 ms at the median, against 7 to 224 before.
+At 60,000, single rounds of both builds took seconds. The new one did so more often, and twice refused hits; the onset was then made earlier again. These runs shared their machine.

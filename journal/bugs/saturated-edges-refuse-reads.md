@@ -3,9 +3,36 @@
 **Found by** the project's fleet runs and large simulations: see [cursors](../cursors.md), [the fleet](../fleet.md) and [read admission](../read-admission.md).
 
 **Symptom.** Connected edges without spare CPU time refused reads in storms, after heals and after a leader's loss. Heavy overload lapsed leases and delayed hits.
-In a simulated region of 1,333 edges with two slow tree levels, leases lapsed 0.5% of the time. Some fleet runs' violations were never traced.
 
-**Cause.** Partly known: saturated gateways, the JIT compiler and takeovers.
+## On one machine
 
-**State.** None was reproduced again, and no fix or test exists. The fleet runs need many machines, and the simulation did not finish in 200 s on four cores.
-The later onset of the [read limit](restarted-edge-refuses-as-overloaded.md) has not been measured under these loads.
+The runs used four cores, TLS, two regions of two edges 100 ms apart, 400,000 keys, and 3,000 writes and 4,000 reads a second. One region's two edges shared one core, of which they used
+about 70%, and a busy process took the rest. Each case ran once, after a control without its fault that served every read. That is far below the fleet's size, so none counts as fixed.
+
+| Fleet symptom | Fault here | Result |
+| --- | --- | --- |
+| Refusals over 10 s after a leader's loss | The leader is killed, and another paused | Not reproduced: 0 of 5,939 cases. 728 reads were refused sooner |
+| A connected region refuses during another's heal | A partition of 15 s, and a storm of 150,000 keys at the heal | Not reproduced: 0 of 9,979 cases |
+| Healed edges refuse after 10 s | A partition of 50 s, not 20 minutes, with uniform writes | Not reproduced: 0 of 50,825 cases |
+| Storms cause refusals | Three storms of 150,000 keys | Not reproduced: 59,835 of 59,835 served |
+| Overload delays hits and lapses leases | 14,000 reads a second | All served |
+| The same | 60,000 pipelined misses a second at one core | **Reproduced**: in some rounds refusals took seconds, and up to 23 hits were refused |
+
+In the last case the backlog waits in the sockets, where the limiter cannot see it, and refusing alone takes most of the core. Timing each read from its arrival
+would start the limit sooner, at a cost to every hit. It was not built. `ReadQueueTest.backlogBeforeAdmissionStartsTheLimit` is expected to fail.
+
+## Lapses in a simulated region of 1,333 edges
+
+`candor simulate overlay --regions 1 --edges-per-region 1333 --scenario pauses --slow-levels 2 --seconds 2` repeats them, and takes 12 minutes.
+In a trace, the reserves subscribed to the origins 140 ms after the pause. Those of one stripe had their last shard only after about 750 ms, so every lease lapsed together, for about 100 ms.
+
+The simulation pauses the relays 4 s after the last edge starts. A reserve opens its sessions to the origins one each 100 ms, so with 64 shards some still need a handshake, of two round trips.
+With the same seed and the pause 4 s later, the highest lease age was 563 ms instead of 973; both runs had a lighter stream during the start. Only a fault in the seconds after the first
+reserves change is affected, and only in its first second, which no promise covers. Nothing was changed.
+
+## The 63 violations of integrity
+
+One fleet run's history was not kept, so 58 of its 63 violations can never be traced. The cause of the five listed is certain in kind: a worker preloaded during the run, and a preload's
+writes are in no history, so each read of one is a violation. That was the run's only known unrecorded writer, and the next run of the same build had none.
+`CollectorTest.runWaitsForAStragglerThatPreloads` covers the benchmark's fix. The runs above kept their histories, and have no violation of integrity.
+The other unexplained runs left no logs.

@@ -78,6 +78,13 @@ final class ReadLimiter {
       return 2 * (getCount(Delay.SEVERE) + getCount(Delay.TIMEOUT)) > finishedCount;
     }
 
+    /** Holds sooner than {@link #isLate}, because each window of a flood adds to its backlog. */
+    boolean isDelayed(long nowNanos) {
+      return 2 * idleNanos < nowNanos - startNanos
+          && (2 * (getCount(Delay.LOCAL) + getCount(Delay.SEVERE)) > finishedCount
+              || 8 * getCount(Delay.NONE) < finishedCount);
+    }
+
     /**
      * One timely read shows that the local queues drain, however long the threads wait for their
      * processors. A slow owner delays only its own shards, and must not cause refusals for others.
@@ -108,7 +115,7 @@ final class ReadLimiter {
 
   /** Returns whether a read may start. If so, {@link #release} must follow. */
   synchronized boolean tryAcquire(int readKeyCount, long nowNanos) {
-    if (nowNanos - refusalNanos >= RELEASE_NANOS) {
+    if (nowNanos - refusalNanos >= RELEASE_NANOS && keyCount < keyLimit) {
       keyLimit = MAX_KEY_COUNT;
       reservedRate = MAX_RESERVED_RATE;
     }
@@ -145,14 +152,15 @@ final class ReadLimiter {
   private void endWindow(long nowNanos) {
     boolean isLate = window.isLate(nowNanos);
     long elapsedWindowCount = (nowNanos - window.startNanos) / WINDOW_NANOS;
-    lateWindowCount = updateWindowCount(lateWindowCount, isLate, elapsedWindowCount);
+    boolean isDelayed = window.isDelayed(nowNanos);
+    lateWindowCount = updateWindowCount(lateWindowCount, isDelayed, elapsedWindowCount);
     criticalWindowCount =
         updateWindowCount(
             criticalWindowCount,
             isLate && 2 * window.criticalCount > window.finishedCount,
             elapsedWindowCount);
     if (keyLimit == MAX_KEY_COUNT) {
-      checkOnset(isLate, window.finishedKeyCount / elapsedWindowCount, nowNanos);
+      checkOnset(isDelayed, window.finishedKeyCount / elapsedWindowCount, nowNanos);
     } else {
       adjustLimit(isLate && exceedsBaseLatency(), elapsedWindowCount);
     }
@@ -166,9 +174,9 @@ final class ReadLimiter {
   }
 
   /** By Little's law, {@code keysPerWindow} keys in progress take one window each. */
-  private void checkOnset(boolean isLate, long keysPerWindow, long nowNanos) {
+  private void checkOnset(boolean isDelayed, long keysPerWindow, long nowNanos) {
     boolean isFlood =
-        isLate
+        isDelayed
             && lateWindowCount > 1
             && keyCount > Math.max(FLOOD_KEY_COUNT, previousKeyCount)
             && keyCount > keysPerWindow * CRITICAL_LATENCY_NANOS / WINDOW_NANOS;

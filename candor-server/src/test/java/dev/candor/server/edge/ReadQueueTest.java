@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Simulates a read thread and an owner, each of which takes a fixed time for a read. */
 class ReadQueueTest implements ReadQueue.Backend {
@@ -187,6 +188,27 @@ class ReadQueueTest implements ReadQueue.Backend {
     for (int pause = 0; pause < 100; pause++) {
       assertThat(countAdmittedAroundPause()).isEqualTo(600);
     }
+  }
+
+  /** The thread that reads the sockets submits 2 of the 6 reads that arrive each millisecond. */
+  @Test
+  @ExpectedToFail(
+      value = "The limiter times a read only from its submission, and not from its arrival",
+      withExceptions = AssertionError.class)
+  void backlogBeforeAdmissionStartsTheLimit() {
+    int socketBacklogCount = 0;
+    for (int step = 0; step < 10_000; step++) {
+      socketBacklogCount += 6;
+      // Refusing a read takes a quarter of the time of serving one.
+      for (int budget = 8; budget > 0 && socketBacklogCount > 0; socketBacklogCount--) {
+        List<ReadResult> results = new ArrayList<>();
+        queue.submit(new ReadRequest(List.of("/a"), List.of()), Runnable::run, results::add);
+        budget -= results.isEmpty() ? 4 : 1;
+      }
+      countAdmitted(0, 1);
+    }
+
+    assertThat(socketBacklogCount).isLessThan(6_000);
   }
 
   @Test
