@@ -13,7 +13,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Processes that resolve names from a private hosts file, which is empty when they start. */
+/** Processes that resolve names from a private hosts file, which is wrong when they start. */
 class UnresolvedNameIT {
   private static final int ORIGIN = 0;
   private static final int EDGE = 1;
@@ -45,6 +45,30 @@ class UnresolvedNameIT {
 
       Files.writeString(hosts, "127.0.0.1 localhost origin.test seed.test\n");
 
+      waitUntilAsserted(() -> assertThat(nodes.put(ORIGIN, "/a", "1").statusCode()).isEqualTo(204));
+      waitUntilAsserted(() -> assertThat(nodes.get(EDGE, "/a").body()).isEqualTo("1"));
+    }
+  }
+
+  /** The edge's pings keep arriving while the origin's datagrams go to the outdated address. */
+  @Test
+  void sessionAcceptedDuringAStaleAnswerResolvesItsPeerAgain() throws Exception {
+    Path hosts = Files.writeString(root.resolve("hosts"), "127.0.0.9 edge.test\n");
+    try (Deployment nodes = new Deployment(root)) {
+      String origin = nodes.getAddress(ORIGIN);
+      Files.writeString(root.resolve("config.yaml"), "{shards: [['%s']]}".formatted(origin));
+      startProcess("origin", origin, "--data-dir=" + root.resolve("data"));
+      startProcess("edge", nodes.getAddress(EDGE), "--set=listen.advertised_host=edge.test");
+      waitUntilAsserted(
+          () -> assertThat(root.resolve("origin.log")).content().contains("UDP is blocked"));
+
+      Files.writeString(hosts, "127.0.0.1 edge.test\n");
+
+      waitUntilAsserted(
+          () ->
+              assertThat(root.resolve("origin.log"))
+                  .content()
+                  .contains("no longer resolves to 127.0.0.9"));
       waitUntilAsserted(() -> assertThat(nodes.put(ORIGIN, "/a", "1").statusCode()).isEqualTo(204));
       waitUntilAsserted(() -> assertThat(nodes.get(EDGE, "/a").body()).isEqualTo("1"));
     }
