@@ -12,11 +12,11 @@ The project's own documents recorded this limit. The arguments are a model's.
 
 **Test.** `UnwitnessedDirectoryTest.anotherShardRevealsAnOldDirectoryAfterAllNodesRestart`.
 
-**Cost.** Up to two syncs a second at each origin. A shard that is restored or emptied while all nodes are stopped now needs `accept-loss`.
+**Cost.** Up to two syncs a second at each origin. A shard that is restored or emptied while all nodes are stopped now needs `accept-loss`; the test of a restore across a placement change deletes the file, to reach the placement check alone.
 
 ## No surviving witness: no fix (open)
 
-This remains for a cluster of one shard, for the last 2 s of writes, and while no other shard is reachable.
+This remains for a cluster of one shard, for the last few seconds of writes, and while no other shard is reachable.
 
 **Symptom.** A single copy starts on an old or empty directory. If no reachable node saw the later writes, it serves the old state.
 

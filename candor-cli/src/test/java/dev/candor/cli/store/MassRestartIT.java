@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,29 +18,37 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All replicas of a shard restart together, and are short of processor time. */
 class MassRestartIT {
-  private static final Duration CONVERGENCE_LIMIT = Duration.ofSeconds(10);
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
-  /** What each replica gets within the convergence limit. */
-  private static final Duration PROCESSOR_TIME = Duration.ofMillis(250);
+  /** What each of nine replicas on one processor gets within the convergence limit of 10 s. */
+  private static final Duration PROCESSOR_TIME = Duration.ofSeconds(10).dividedBy(9);
 
   @Test
   @ExpectedToFail(
       value = "the origins' start needs more processor time than the limit leaves",
       withExceptions = AssertionError.class)
-  void edgeServesTenSecondsAfterTheStartCommands(@TempDir Path directory) throws Exception {
+  void edgeServesBeforeTheReplicasHaveUsedTheirProcessorTime(@TempDir Path directory)
+      throws Exception {
     try (LocalCluster cluster =
         LocalCluster.start(
             directory, "--regions=1", "--edges-per-region=1", "--shards=1", "--replicas=3")) {
       Node edge = cluster.getEdges().getFirst();
       cluster.getOrigins().forEach(origin -> cluster.getControl().killNode(origin.name()));
+      await().atMost(TIMEOUT).until(() -> cluster.get(edge, "/absent").statusCode() == 503);
+      CompletableFuture<Void> service =
+          CompletableFuture.runAsync(
+              () ->
+                  await()
+                      .atMost(TIMEOUT.multipliedBy(2))
+                      .until(() -> cluster.get(edge, "/absent").statusCode() == 404),
+              Thread::startVirtualThread);
       List<ProcessHandle> survivors = cluster.getLauncher().children().toList();
       for (Node origin : cluster.getOrigins()) {
         Thread.startVirtualThread(
             new FutureTask<>(() -> cluster.getControl().startNode(origin.name()), true));
       }
       List<ProcessHandle> origins = new ArrayList<>();
-      int statusCode;
+      boolean isServed;
       try {
         await()
             .atMost(TIMEOUT)
@@ -54,17 +63,16 @@ class MassRestartIT {
                       origins.add(child);
                     }
                   }
-                  return origins.size() == cluster.getOrigins().size();
+                  return service.isDone() || origins.size() == cluster.getOrigins().size();
                 });
-        Thread.sleep(CONVERGENCE_LIMIT);
-        statusCode = cluster.get(edge, "/absent").statusCode();
+        isServed = service.isDone();
       } finally {
         origins.forEach(origin -> sendSignal("CONT", origin));
       }
 
       // A timeout here is no AssertionError, and so fails the test.
-      await().atMost(TIMEOUT).until(() -> cluster.get(edge, "/absent").statusCode() == 404);
-      assertThat(statusCode).isEqualTo(404);
+      service.join();
+      assertThat(isServed).as("served within %s a replica", PROCESSOR_TIME).isTrue();
     }
   }
 
