@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.candor.cli.cluster.PortReservation;
+import dev.candor.core.causal.Position;
 import dev.candor.core.node.Role;
+import dev.candor.core.wire.WireReader;
 import dev.candor.server.admin.NodeHost;
 import dev.candor.server.config.ConfigLoader;
 import dev.candor.server.config.NodeConfig;
@@ -22,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.awaitility.core.ThrowingRunnable;
@@ -161,6 +164,17 @@ public final class Deployment implements AutoCloseable {
     return send(
         createRequest(nodeIndex, Ports.ADMIN_OFFSET, StoreAdmin.ACCEPT_LOSS_PATH)
             .POST(HttpRequest.BodyPublishers.noBody()));
+  }
+
+  /** Waits until the origin in {@code directoryName} has stored that many writes of shard 0. */
+  void waitUntilWitnessed(String directoryName, long writeCount) {
+    Path file = root.resolve(directoryName).resolve("seen-positions");
+    waitUntilAsserted(
+        () -> {
+          var reader = new WireReader(HexFormat.of().parseHex(Files.readAllLines(file).getLast()));
+          assertThat(reader.readList(Position::decode).getFirst().lineage().writeCount())
+              .isGreaterThanOrEqualTo(writeCount);
+        });
   }
 
   void saveBackup(int nodeIndex, Path file) {

@@ -42,8 +42,7 @@ class LateWitnessTest {
       }
       startReplicas(nodes, "current", settings);
       writeValue(nodes, "current value");
-      // A position takes a second to be reported, and another to be stored.
-      Thread.sleep(4_000);
+      nodes.waitUntilWitnessed("witness", 2);
       nodes.rebootHosts();
 
       startReplicas(nodes, "copy", settings);

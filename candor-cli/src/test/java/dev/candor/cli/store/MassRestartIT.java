@@ -83,7 +83,7 @@ class MassRestartIT {
   private static void sendSignal(String name, ProcessHandle process) {
     Candor.Result result =
         Candor.run(new ProcessBuilder("bash", "-c", "kill -" + name + " " + process.pid()));
-    if (result.exitCode() != 0) {
+    if (result.exitCode() != 0 && process.isAlive()) {
       throw new IllegalStateException("kill failed: " + result.stderr());
     }
   }

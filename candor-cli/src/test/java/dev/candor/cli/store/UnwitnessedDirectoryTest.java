@@ -39,8 +39,7 @@ class UnwitnessedDirectoryTest {
     String settings = formatTwoShards();
     nodes.startOrigin(1, "witness", settings);
     writeAfterACopy(settings);
-    // A position takes a second to be reported, and another to be stored.
-    Thread.sleep(4_000);
+    nodes.waitUntilWitnessed("witness", 2);
     nodes.rebootHosts();
 
     nodes.startOrigin(1, "witness", settings);
@@ -59,7 +58,7 @@ class UnwitnessedDirectoryTest {
       nodes.startOrigin(1, cluster + "-1", settings);
       nodes.startOrigin(0, cluster + "-0", settings);
       writeValue(0, cluster);
-      Thread.sleep(4_000);
+      nodes.waitUntilWitnessed(cluster + "-1", 1);
       nodes.rebootHosts();
     }
     Path identityFile = root.resolve("staging-1").resolve(DataDirectory.IDENTITY_FILE);
@@ -152,7 +151,9 @@ class UnwitnessedDirectoryTest {
             .atMost(Duration.ofSeconds(60))
             .until(
                 () -> nodes.get(0, KEY),
-                answer -> !answer.body().matches(".*\"(starting|no_leader)\".*"));
+                answer ->
+                    answer.statusCode() != 503
+                        || answer.body().matches(".*\"(rolled_back|cluster_conflict)\".*"));
     assertThat(response.statusCode()).as(response.body()).isEqualTo(503);
   }
 
