@@ -9,13 +9,14 @@ Fixed for the request's own path, and open for other pages. The project's own do
 **Fix.** Before it forwards the request, the edge registers an intent at the path's shard, which replaces the [probe](post-forwarded-without-a-purge-path.md). It renews that every 200 ms, and ends it once the purge is durable or the request had no effect.
 After 500 ms of silence the leader purges the path. The application may commit later, so the leader repeats that every 500 ms for the route's response timeout. It copies intents to its replicas, so they outlast a leader that dies with the edge.
 
-An edge that survives the loss purges the path itself, until that is confirmed, and then leaves one intent for the path to fall silent; a tester showed that a restarted origin otherwise forgot the request.
+An edge that survives the loss purges the path itself, until that is confirmed, repeats one intent for the path every second, and purges again at the timeout; two testers showed that a restarted origin otherwise forgot the request.
+An origin without room for such an intent purges at each repeat, and an edge with 16,384 of them refuses unsafe requests.
 A request that ended before its last byte gets one purge, in case the application acted on a part.
 Another tester found that the repeated purges rejected every slow render with a busy input, since [a page must show the purges in its inputs' past](input-shown-without-its-purge.md). That check now uses a second key of the path, which only requested purges change.
 
 **Still open.**
 - Tags and `Location` are named only by the lost response. The one safe substitute is to purge every page of every shard, twice a second for a minute, whenever any edge stalls for 500 ms during a POST. One edge's crash would then overload the application for all regions, which breaks "no coordinator".
-- Intents are in memory, so they are lost if the edge and every replica of the shard stop together. Storing them would add a kind of record that backups, placement checks and table copies must all skip.
+- Intents are in memory, so they are lost if the edge stops, and every replica of the shard does so before the timeout. Storing them would add a kind of record that backups, placement checks and table copies must all skip.
 - No cache can bound an application that commits after the timeout.
 
 Pages with declared inputs are not affected. An application can also purge at an origin, and repeat that until it gets 204.

@@ -82,6 +82,12 @@ final class PurgeService {
         case RENEW -> {}
         case END -> confirmation.accept(new Version(context.shard(), 0, 0));
       }
+    } else if (intent.requestId() == Intent.LOST_RESPONSES_ID && sender.role() == Role.EDGE) {
+      // Without room for the intent, each of its renewals purges the path.
+      writer.write(
+          new WriteRequest(List.of(Change.createDelete(message.key())), List.of()),
+          _ -> {},
+          nowNanos);
     }
   }
 
@@ -104,7 +110,8 @@ final class PurgeService {
       removeIntent(request);
       return true;
     }
-    if (!intents.containsKey(request)) {
+    Schedule previous = intents.get(request);
+    if (previous == null) {
       // The lost responses of a failing application must leave room for new requests.
       if (intentBytes >= MAX_INTENT_BYTES / (intent.phase() == Intent.Phase.BEGIN ? 1 : 2)) {
         return false;
@@ -114,7 +121,9 @@ final class PurgeService {
     intents.put(
         request,
         new Schedule(
-            nowNanos + PURGE_INTERVAL_NANOS,
+            previous != null && intent.requestId() == Intent.LOST_RESPONSES_ID
+                ? previous.purgeNanos
+                : nowNanos + PURGE_INTERVAL_NANOS,
             nowNanos + TimeUnit.MILLISECONDS.toNanos(intent.timeoutMillis())));
     return true;
   }

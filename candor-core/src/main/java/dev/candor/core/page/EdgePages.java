@@ -164,10 +164,15 @@ public final class EdgePages implements StateMachine {
 
   /** Returns whether no read, query or purge is in progress. */
   public boolean isIdle() {
-    return scheduler.isIdle() && !hasTimeouts();
+    return scheduler.isIdle() && arePartsIdle();
   }
 
   private boolean hasTimeouts() {
-    return !(renders.isIdle() && owners.isIdle() && peers.isIdle() && purges.isIdle());
+    return !arePartsIdle() || purges.hasLostIntents();
+  }
+
+  /** A stopping edge does not wait for lost intents, which the origin has too. */
+  private boolean arePartsIdle() {
+    return renders.isIdle() && owners.isIdle() && peers.isIdle() && purges.isIdle();
   }
 }

@@ -135,6 +135,9 @@ public sealed interface PageMessage extends Message {
    * @param timeoutMillis for how long after the last message the application may still commit
    */
   record Intent(Address edge, long requestId, Phase phase, int timeoutMillis) {
+    /** An edge's lost responses of one path share this ID. Its renewals postpone no purge. */
+    public static final long LOST_RESPONSES_ID = 0;
+
     /** {@code RENEW} gets no {@link Purged}. */
     public enum Phase {
       BEGIN,

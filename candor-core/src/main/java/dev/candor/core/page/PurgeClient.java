@@ -9,11 +9,13 @@ import dev.candor.core.page.PageMessage.Intent.Phase;
 import dev.candor.core.read.ReadResult;
 import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +24,8 @@ final class PurgeClient {
   /** Any response may name a tag of the shard that is behind, so this limit is for all shards. */
   static final long MAX_UNSENT_BYTES = 16 << 20;
 
-  /** An edge's lost responses share this ID, so that the origin keeps one intent for each path. */
-  private static final long LOST_RESPONSES_ID = 0;
+  static final int MAX_LOST_PATH_COUNT = 16_384;
+  private static final long LOST_RENEWAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final PageContext context;
   private final Map<Integer, PurgeQueue> queues = new TreeMap<>();
@@ -35,6 +37,9 @@ final class PurgeClient {
 
   /** Those that a queue's callback has ended. Their messages follow when the queue has returned. */
   private final ArrayDeque<PurgeIntent> endedIntents = new ArrayDeque<>();
+
+  /** By key, the latest intent whose response was lost. A restarted origin has forgotten those. */
+  private final Map<String, PurgeIntent> lostIntents = new LinkedHashMap<>();
 
   private long nextRequestId;
 
@@ -49,7 +54,8 @@ final class PurgeClient {
 
   void registerIntent(
       PurgeIntent intent, Consumer<ReadResult.@Nullable Cause> callback, long nowNanos) {
-    if (queues.values().stream().mapToLong(PurgeQueue::getUnsentBytes).sum() >= MAX_UNSENT_BYTES) {
+    if (queues.values().stream().mapToLong(PurgeQueue::getUnsentBytes).sum() >= MAX_UNSENT_BYTES
+        || lostIntents.size() >= MAX_LOST_PATH_COUNT) {
       callback.accept(ReadResult.Cause.OVERLOADED);
       return;
     }
@@ -83,10 +89,9 @@ final class PurgeClient {
   void cancelIntent(PurgeIntent intent, long nowNanos) {
     renewedIntents.remove(intent);
     if (intent.isResponseLost) {
-      // This intent is never renewed or ended, so the origin purges its path until the timeout.
-      getQueue(intent.key)
-          .sendIntent(
-              intent.key, createMessage(intent, LOST_RESPONSES_ID, Phase.RENEW), _ -> {}, nowNanos);
+      intent.deadlineNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(intent.timeoutMillis);
+      renewLostIntent(intent, nowNanos);
+      lostIntents.put(intent.key, intent);
     }
     sendIntent(intent, Phase.END, _ -> {}, nowNanos);
   }
@@ -126,15 +131,45 @@ final class PurgeClient {
     return renewedIntents.isEmpty();
   }
 
+  boolean hasLostIntents() {
+    return !lostIntents.isEmpty();
+  }
+
   void checkTimeouts(long nowNanos) {
     queues.values().forEach(queue -> queue.checkTimeouts(nowNanos));
     cancelEndedIntents(nowNanos);
+    checkLostIntents(nowNanos);
     renewedIntents.removeIf(intent -> nowNanos >= intent.deadlineNanos);
     for (PurgeIntent intent : renewedIntents) {
       if (nowNanos >= intent.renewalNanos) {
         sendIntent(intent, Phase.RENEW, _ -> {}, nowNanos);
       }
     }
+  }
+
+  /** The last purge covers a time in which no origin ran. */
+  private void checkLostIntents(long nowNanos) {
+    for (var intents = lostIntents.values().iterator(); intents.hasNext(); ) {
+      PurgeIntent intent = intents.next();
+      if (nowNanos >= intent.deadlineNanos) {
+        intents.remove();
+        purge(intent.key, _ -> {}, nowNanos);
+      } else if (nowNanos >= intent.renewalNanos) {
+        renewLostIntent(intent, nowNanos);
+      }
+    }
+  }
+
+  private void renewLostIntent(PurgeIntent intent, long nowNanos) {
+    intent.renewalNanos = nowNanos + LOST_RENEWAL_NANOS;
+    int remainingMillis = (int) TimeUnit.NANOSECONDS.toMillis(intent.deadlineNanos - nowNanos);
+    var message =
+        new PageMessage.Intent(
+            context.environment().self().address(),
+            PageMessage.Intent.LOST_RESPONSES_ID,
+            Phase.RENEW,
+            remainingMillis);
+    getQueue(intent.key).sendIntent(intent.key, message, _ -> {}, nowNanos);
   }
 
   private void cancelEndedIntents(long nowNanos) {
@@ -146,13 +181,10 @@ final class PurgeClient {
   private void sendIntent(
       PurgeIntent intent, Phase phase, Consumer<@Nullable Version> callback, long nowNanos) {
     intent.renewalNanos = nowNanos + PageContext.HEARTBEAT_NANOS;
-    getQueue(intent.key)
-        .sendIntent(intent.key, createMessage(intent, intent.requestId, phase), callback, nowNanos);
-  }
-
-  private PageMessage.Intent createMessage(PurgeIntent intent, long requestId, Phase phase) {
-    return new PageMessage.Intent(
-        context.environment().self().address(), requestId, phase, intent.timeoutMillis);
+    var message =
+        new PageMessage.Intent(
+            context.environment().self().address(), intent.requestId, phase, intent.timeoutMillis);
+    getQueue(intent.key).sendIntent(intent.key, message, callback, nowNanos);
   }
 
   private PurgeQueue getQueue(String key) {

@@ -70,6 +70,22 @@ class PurgeClientTest {
     assertThat(confirmPurges(0)).containsExactly(intent.getKey());
     assertThat(confirmPurges(0)).containsExactly("RENEW", "END");
     assertThat(edge.isIdle()).isTrue();
+
+    region.advanceMillis(2_500);
+    assertThat(confirmPurges(0)).hasSizeGreaterThan(1).containsOnly("RENEW");
+    region.advanceMillis(TIMEOUT.toMillis() - 2_000);
+    assertThat(confirmPurges(0)).endsWith(intent.getKey());
+    region.advanceMillis(2_000);
+    assertThat(confirmPurges(0)).isEmpty();
+  }
+
+  @Test
+  void limitOnLostResponsesRefusesFurtherRequests() {
+    for (int index = 0; index < PurgeClient.MAX_LOST_PATH_COUNT; index++) {
+      edge.abandonIntent(new PurgeIntent(LIVE_PATH + index, TIMEOUT), region.nowNanos);
+      confirmPurges(0);
+    }
+    assertThat(registerIntent(new PurgeIntent(LIVE_PATH, TIMEOUT))).containsExactly("OVERLOADED");
   }
 
   @Test
