@@ -8,11 +8,13 @@ import dev.candor.client.Version;
 import dev.candor.core.edge.EdgeSettings;
 import dev.candor.core.fill.LogMessage;
 import dev.candor.core.fill.RegionMessage;
+import dev.candor.core.fill.Report;
 import dev.candor.core.origin.Change;
 import dev.candor.core.origin.WriteRequest;
 import dev.candor.core.page.PurgeKeys;
 import dev.candor.core.read.ReadRequest;
 import dev.candor.core.read.ReadResult;
+import dev.candor.core.wire.Lane;
 import dev.candor.core.wire.Message;
 import dev.candor.simulator.engine.CpuCosts;
 import dev.candor.simulator.engine.Geography;
@@ -20,6 +22,7 @@ import dev.candor.simulator.engine.Host;
 import dev.candor.simulator.engine.LinkFault;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
@@ -144,26 +147,34 @@ class PartialPathTest {
 
   @Test
   void ownerThatIsAlsoLateTowardTheLeaderIsNotBypassed() {
-    startCluster(0.5, 1, 8);
-    List<Host> readers = listRemoteHosts(_ -> true);
-    List<Host> candidates = new ArrayList<>();
-    for (int count = 0; count < 3; count++) {
-      Host owner = findOwner();
-      candidates.add(owner);
-      owner.pauseFor(2 * SECOND * (3 - count));
-      cluster.getScheduler().runFor(1_900 * MILLISECOND);
-    }
-    injectFault(new LinkFault.Delay(1_200 * MILLISECOND, 0), (_, to) -> candidates.contains(to));
-    List<Message> requests = new ArrayList<>();
-    for (Host reader : readers) {
-      reader.setSendListener(
+    startCluster(0.5, 1, 4);
+    List<Host> silentHosts = new ArrayList<>(listRemoteHosts(_ -> true));
+    for (Host host : List.copyOf(silentHosts)) {
+      host.setSendListener(
           (message, _) -> {
-            if (message instanceof LogMessage.Request request && request.isSplit()) {
-              requests.add(message);
+            if (message instanceof Report) {
+              silentHosts.remove(host);
             }
           });
     }
-    readNewKeys(host -> !candidates.contains(host), 20);
+    cluster.getScheduler().runFor(2 * SECOND);
+    // Only candidates report, so this edge cannot take the slot.
+    Host reader = silentHosts.getFirst();
+    List<Message> requests = new ArrayList<>();
+    reader.setSendListener(
+        (message, _) -> {
+          if (message instanceof LogMessage.Request) {
+            requests.add(message);
+          }
+        });
+    injectFault(
+        new LinkFault.Delay(500 * MILLISECOND, 0),
+        (from, _) -> from.getRegionIndex() == 1 && !from.equals(reader));
+    injectFault(
+        new LinkFault.Queueing(Set.of(Lane.FILL), SECOND),
+        (from, to) -> from.equals(reader) || to.equals(reader));
+
+    readNewKeys(reader::equals, 20);
     assertThat(requests).isEmpty();
   }
 
