@@ -178,7 +178,10 @@ final class ConnectedStandbys {
         acknowledgedLsns.getOrDefault(earlier.identity, 0L)
             > additionLsns.getOrDefault(identity, -1L);
     // Containers can share an endpoint, but a match without a slot has proven that address unique.
-    if ((isSameServer && earlier.identity.slotName().isEmpty())
+    boolean isUnique =
+        earlier.identity.slotName().isEmpty()
+            || (current.isProven && identity.slotName().isEmpty());
+    if ((isSameServer && isUnique)
         || ((isSameServer || earlier.mayBeContinuedBy(current)) && !wereLiveAtOnce)) {
       expected.remove(earlier.identity);
     }

@@ -183,11 +183,13 @@ class ConnectedStandbysTest {
     assertThat(standbys.getExpected()).containsExactly(SECOND);
   }
 
-  @Test
-  void hostMayTakeTheIdentityOfAnotherStandby() {
-    recordSenders(createSender(1, FIRST, 100, 100), createSender(2, SECOND, 100, 100));
-    recordHost(SECOND, 5432, "db");
-    recordSenders(createSender(1, FIRST, 200, 200), createSender(2, SECOND, 200, 200));
+  @ParameterizedTest
+  @CsvSource({"''", "slot"})
+  void hostMayTakeTheIdentityOfAnotherStandby(String slotName) {
+    var second = new StandbyIdentity("b", "10.0.0.1", slotName);
+    recordSenders(createSender(1, FIRST, 100, 100), createSender(2, second, 100, 100));
+    recordHost(second, 5432, "db");
+    recordSenders(createSender(1, FIRST, 200, 200), createSender(2, second, 200, 200));
     recordSenders(createSender(1, FIRST, 300, 300), createSender(3, FIRST, 300, 300));
     recordHost(FIRST, 5432, "db");
     recordSenders(createSender(1, FIRST, 400, 400), createSender(3, FIRST, 400, 400));
