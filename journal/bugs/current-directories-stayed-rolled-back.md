@@ -6,7 +6,7 @@
 
 **Cause.** The old group had committed epochs in higher terms, and the hosts remembered those entries as synced.
 
-**Fix.** A leader that finds a rollback says so in its probes, and its followers fail `/readyz`. Until a leader serves, each replica then discards its memory at its next start, as a reboot does, unless it has taken a client's write since that memory began. A flag in the log entry marks those.
+**Fix.** A leader that finds a rollback says so in its probes, and its followers fail `/readyz`. Until a leader serves, each replica then discards its memory at its next start, as a reboot does, unless it has taken a client's write since that memory began. A flag in the log entry marks those. Writes from before a further reboot show in the epoch chain, after the witness's tick, and the leader's probes name them.
 
 The first fix asked only whether a replica had served since its process started. Another model showed that a restart then discarded the memory of acknowledged writes, and that a late witness defeated the remedy.
 

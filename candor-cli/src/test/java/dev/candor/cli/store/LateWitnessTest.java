@@ -23,9 +23,13 @@ class LateWitnessTest {
   Path memoryRoot;
 
   @ParameterizedTest
-  @CsvSource({"false, current value", "true, none holds entry"})
-  void hostsRememberTheCopiesOnlyIfThoseTookAWrite(boolean hasWrite, String expectedText)
-      throws Exception {
+  @CsvSource({
+    "false, false, current value",
+    "true, false, none holds entry",
+    "true, true, none holds entry"
+  })
+  void hostsRememberTheCopiesOnlyIfThoseTookAWrite(
+      boolean hasWrite, boolean isRebooted, String expectedText) throws Exception {
     try (Deployment nodes = new Deployment(root, memoryRoot)) {
       String settings =
           "shards: [%s, %s]\nroutes: [{path: /**, access: public, placement: {shard: 0}}]"
@@ -53,7 +57,11 @@ class LateWitnessTest {
       nodes.startOrigin(WITNESS, "witness", settings);
       waitUntilRolledBack(nodes);
       if (hasWrite) {
-        REPLICAS.forEach(nodes::stopNode);
+        if (isRebooted) {
+          nodes.rebootHosts(REPLICAS);
+        } else {
+          REPLICAS.forEach(nodes::stopNode);
+        }
         startReplicas(nodes, "copy", settings);
         waitUntilRolledBack(nodes);
       }

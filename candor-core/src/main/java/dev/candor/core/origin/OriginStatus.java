@@ -25,5 +25,6 @@ public record OriginStatus(
    * @param seenPosition what the node {@code peerName} has seen
    * @param storedWriteCount the store holds at most this many of the seen position's writes
    */
-  public record Rollback(String peerName, Position seenPosition, long storedWriteCount) {}
+  public record Rollback(
+      String peerName, Position seenPosition, long storedWriteCount, boolean hasLaterWrites) {}
 }

@@ -53,6 +53,9 @@ final class PeerPositions {
             .findFirst()
             .orElse(chain.links().getLast());
     return new OriginStatus.Rollback(
-        furthest.peerName, furthest.position, divergence.startWriteCount());
+        furthest.peerName,
+        furthest.position,
+        divergence.startWriteCount(),
+        chain.links().getLast().startWriteCount() > divergence.startWriteCount());
   }
 }

@@ -103,7 +103,7 @@ class OriginNodeTest {
     restartWithSeenPosition(oldDisk, seenPosition);
 
     assertThat(nodes[0].getStatus().rollback())
-        .isEqualTo(new OriginStatus.Rollback("edge", seenPosition, 1));
+        .isEqualTo(new OriginStatus.Rollback("edge", seenPosition, 1, false));
     assertThat(nodes[0].getReader().getSeal()).isNull();
     assertThat(write(0)).isEqualTo(new Refused(Cause.NOT_SERVING));
 

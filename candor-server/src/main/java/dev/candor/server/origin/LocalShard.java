@@ -32,6 +32,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -435,7 +436,10 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
     store.setServiceState(
         switch (current.state()) {
           case SERVING -> ShardStore.ServiceState.SERVING;
-          case ROLLED_BACK -> ShardStore.ServiceState.ROLLED_BACK;
+          case ROLLED_BACK ->
+              Objects.requireNonNull(current.rollback()).hasLaterWrites()
+                  ? ShardStore.ServiceState.FORKED
+                  : ShardStore.ServiceState.ROLLED_BACK;
           default -> ShardStore.ServiceState.UNKNOWN;
         });
   }

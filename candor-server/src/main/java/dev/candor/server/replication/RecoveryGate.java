@@ -284,8 +284,11 @@ final class RecoveryGate {
   }
 
   private void recordServiceState(ShardStore.ServiceState state) {
+    if (state == ShardStore.ServiceState.FORKED) {
+      memory.recordWrite();
+    }
     if (state != ShardStore.ServiceState.UNKNOWN) {
-      memory.setRolledBack(state == ShardStore.ServiceState.ROLLED_BACK);
+      memory.setRolledBack(state != ShardStore.ServiceState.SERVING);
     }
     if (state == ShardStore.ServiceState.SERVING) {
       memory.clearAcceptedLossTerm();

@@ -25,6 +25,8 @@ public interface ShardStore extends AutoCloseable {
   enum ServiceState {
     UNKNOWN,
     ROLLED_BACK,
+    /** The old store has taken writes, which the current one lacks. */
+    FORKED,
     SERVING
   }
 
