@@ -6,7 +6,7 @@
 
 **Cause.** The limit grew by one step for each window in which a read finished, and not with time.
 
-**Fix.** It ends after 1 s without a refusal, also if no read finishes. It grows with the elapsed time, and a window in which the edge was mostly idle is not late.
+**Fix.** It ends when a read finds the edge idle, and no window has ended for 1 s. Bursts that come more often can still [keep it](restarted-edge-refuses-as-overloaded.md).
 
 **Test.** `ReadQueueTest.limitEndsWithTimeAlthoughOnlyBurstsFollowTheOverload`.
 

@@ -13,19 +13,16 @@ of 20 s only halved the refusals.
 
 **Cost.** A mild overload is limited later, so misses can take 600 ms first.
 
-## A limit that had begun did not end
+## A limit that has begun does not end (open)
 
 **Symptom.** An edge without a warm-up reached the limit, and refused for 19 to 26 s. In a trace, one stall of 150 ms at 30,000 keys a second began it 28 s after the start.
 
 **Cause.** A backlog of 4,096 keys counted as a flood whatever the edge's rate. The limit then shrank while most reads waited over 10 ms, although the queue emptied in most
 windows, and no refusal shortens a wait for a processor.
 
-**Fix.** A flood needs a backlog of 600 ms of work. The limit shrinks only if no read was timely, most waited 100 ms locally, or nearly all waited for other nodes.
-A latency that remains at the lowest limit counts as no lateness.
+**Tried and undone.** A flood needed a backlog of 600 ms of work, the limit shrank only if no read was timely, and a latency that remained at the lowest limit did not count.
+An edge without a warm-up then refused nothing, in two runs. But a model that tested the change found that starved edges no longer shed load: with four edges on one core,
+tens of thousands of reads went unanswered for 10 s, against almost none before. An earlier onset did not cure that. The limiter cannot see the backlog in the sockets,
+and a steady local delay is its only sign of one.
 
-**Tests.** In `ReadQueueTest`: `limitEndsAfterAnOverloadAlthoughASteadyDelayRemains`, `limitEndsAfterAnOverloadAlthoughThePathIsSlowerThanItsEstimate` and `shortStallUnderASteadyDelayIsNoFlood`.
-
-On real processes, an edge without a warm-up then refused none of 262,500 reads, at 7,500 a second. That is one run; before, it refused in one run of two, at 6,000 and not at 4,000.
-
-**Cost.** A flood is limited later, and the limit settles at a longer queue. With 45,000 misses a second at one core, refusals took 21 to 109 ms at the median, against 7 to 224 before.
-At 60,000, single rounds of both builds took seconds. The new one did so more often, and twice refused hits; the onset was then made earlier again. These runs shared their machine.
+**Tests.** In `ReadQueueTest`, expected to fail: `limitEndsAfterAnOverloadAlthoughASteadyDelayRemains`, `limitEndsAfterAnOverloadAlthoughThePathIsSlowerThanItsEstimate` and `shortStallUnderASteadyDelayIsNoFlood`.

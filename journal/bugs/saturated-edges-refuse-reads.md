@@ -16,7 +16,7 @@ about 70%, and a busy process took the rest. Each case ran once, after a control
 | Healed edges refuse after 10 s | A partition of 50 s, not 20 minutes, with uniform writes | Not reproduced: 0 of 50,825 cases |
 | Storms cause refusals | Three storms of 150,000 keys | Not reproduced: 59,835 of 59,835 served |
 | Overload delays hits and lapses leases | 14,000 reads a second | All served |
-| The same | 60,000 pipelined misses a second at one core | **Reproduced**: in some rounds refusals took seconds, and up to 23 hits were refused |
+| The same | 60,000 pipelined misses a second at one core | **Reproduced**: in some rounds refusals took seconds, with either version of the limiter |
 
 In the last case the backlog waits in the sockets, where the limiter cannot see it, and refusing alone takes most of the core. Timing each read from its arrival
 would start the limit sooner, at a cost to every hit. It was not built. `ReadQueueTest.backlogBeforeAdmissionStartsTheLimit` is expected to fail.

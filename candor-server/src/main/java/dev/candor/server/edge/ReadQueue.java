@@ -127,10 +127,10 @@ final class ReadQueue {
           && refused.cause() == ReadResult.Cause.TIMEOUT) {
         return ReadLimiter.Delay.TIMEOUT;
       }
-      if (isFillLate(result, remoteNanos)) {
-        return ReadLimiter.Delay.REMOTE;
+      if (localNanos > MAX_LOCAL_DELAY_NANOS) {
+        return ReadLimiter.Delay.LOCAL;
       }
-      return localNanos > MAX_LOCAL_DELAY_NANOS ? ReadLimiter.Delay.LOCAL : ReadLimiter.Delay.NONE;
+      return isFillLate(result, remoteNanos) ? ReadLimiter.Delay.REMOTE : ReadLimiter.Delay.NONE;
     }
 
     /** A wait for an unreachable shard or a client's unknown version is no sign of overload. */
