@@ -8,9 +8,9 @@ So did the rows of another table, or the values of an unlisted column, that had 
 **Cause.** A query resolves names and partitions in the current catalog, whatever its snapshot. The table's signature was equal before and after the copy.
 
 **Fix.** Before it releases the table, a copy or snapshot compares the relations that its query has locked with those that it expected, and starts again if
-they differ. That also covers another table or a view that has the mapped name for that time. A snapshot then reads each table's columns again, as a copy
+they differ. It also requires that the name still leads to the table, and not to another one or a view. Rejecting every other lock was wrong: the planner locks the tables that an index predicate reads. A snapshot then reads each table's columns again, as a copy
 did already, and leaves a table with an altered column to a copy.
 
-**Tests.** `PostgresCopyIT.partitionThatIsAttachedOnlyDuringACopyLeavesNoRow`, `PostgresHiddenDdlIT.namesThatAreSwappedOnlyDuringASnapshotLeakNothing`.
+**Tests.** `PostgresCopyIT.partitionThatIsAttachedOnlyDuringACopyLeavesNoRow`, `PostgresHiddenDdlIT.namesThatAreSwappedOnlyDuringASnapshotLeakNothing` and `tableWhoseIndexReadsAnotherTableIsServed`.
 
 **Cost.** One query of `pg_locks` for each copied table, and a copy if a served column is altered during a snapshot.

@@ -33,6 +33,10 @@ class PostgresHiddenDdlIT {
         CREATE TABLE notes (id int PRIMARY KEY, value text, unlisted text);
         CREATE TABLE drafts (LIKE notes);
         CREATE VIEW masked AS SELECT id, unlisted AS value FROM notes;
+        CREATE FUNCTION find_draft_id() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT min(id) FROM public.drafts';
+        CREATE TABLE indexed (id int PRIMARY KEY, value text);
+        INSERT INTO indexed VALUES (1, 'first');
+        CREATE INDEX ON indexed (value) WHERE id = find_draft_id();
         CREATE TABLE trades (id int PRIMARY KEY, value text) PARTITION BY LIST (id);
         CREATE TABLE trades_1 PARTITION OF trades FOR VALUES IN (1);
         CREATE TABLE ranks (id int, value text);
@@ -52,6 +56,7 @@ class PostgresHiddenDdlIT {
           tables:
             - {table: public.notes, key: '/notes/{id}', columns: [id, value]}
             - {table: public.trades, key: '/trades/{id}'}
+            - {table: public.indexed, key: '/indexed/{id}'}
             - {table: public.ranks, key: '/ranks/{id}'}
             - {table: public.scores, key: '/scores/{id}'}
         """;
@@ -135,6 +140,12 @@ class PostgresHiddenDdlIT {
                     () -> cluster.readKey("/" + table + "/2").body(),
                     body -> body.contains("key_absent") || body.contains("cannot be served")))
         .contains("no immediate unique constraint");
+  }
+
+  /** The planner evaluates the index's predicate, and so locks a table that the copy omits. */
+  @Test
+  void tableWhoseIndexReadsAnotherTableIsServed() {
+    cluster.assertFresh("/indexed/1", PostgresCluster.formatItem(1, "first"));
   }
 
   private static AutoCloseable pauseOrigin() {

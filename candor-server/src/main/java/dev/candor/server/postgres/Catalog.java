@@ -13,7 +13,7 @@ final class Catalog {
   /** Stands for an expression among a table's partition columns. */
   static final String EXPRESSION = "";
 
-  static final long FIRST_USER_OID = 16_384;
+  private static final long FIRST_USER_OID = 16_384;
 
   /**
    * {@code to_regclass} fails without USAGE on the schema, so it resolves only unqualified names.

@@ -167,8 +167,8 @@ final class RowCopier implements ChangeSink {
 
   /**
    * A query resolves names and partitions in the current catalog, whatever its snapshot, and no
-   * signature shows a change that is reverted after it. Its locks name the relations that it read,
-   * beside indexes, ancestors and whatever an extension's hooks use.
+   * signature shows a change that is reverted after it. Its locks name the partitions that it read,
+   * and keep the name from passing to another relation.
    */
   private static void requireExpectedRelations(SqlConnection connection, TableSchema table)
       throws SQLException {
@@ -177,13 +177,13 @@ final class RowCopier implements ChangeSink {
         SELECT EXISTS (SELECT FROM unnest(?::oid[]) expected
           FULL JOIN (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid()) locked ON relation = expected
           WHERE CASE WHEN expected IS NOT NULL THEN relation IS NULL
-            ELSE relation >= ?::oid
-              AND NOT EXISTS (SELECT FROM pg_class WHERE oid = relation AND relkind IN ('i', 'I', 'p', 't'))
-              AND NOT EXISTS (SELECT FROM pg_depend
-                WHERE classid = 'pg_class'::regclass AND objid = relation AND deptype = 'e') END)
+            ELSE pg_partition_root(relation) IS NOT NULL
+              AND NOT EXISTS (SELECT FROM pg_class WHERE oid = relation AND relkind IN ('i', 'I', 'p')) END)
+          OR to_regclass(?)::oid IS DISTINCT FROM ?::oid
         """,
         table.listRelationOids(),
-        Catalog.FIRST_USER_OID)) {
+        table.getName(),
+        table.getOid())) {
       throw new SourceException.CopyRequired("its name or its partitions changed during its copy");
     }
   }
