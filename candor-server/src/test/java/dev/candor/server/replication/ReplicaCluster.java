@@ -15,6 +15,7 @@ import dev.candor.server.store.StoreIdentity;
 import dev.candor.server.transport.LinkRule;
 import dev.candor.server.transport.LinkShaper;
 import java.io.IOException;
+import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.AfterEach;
@@ -92,7 +94,7 @@ abstract class ReplicaCluster {
     memoryRoot = Files.createTempDirectory(Path.of("/dev/shm"), "candor-test");
     List<ServerSocket> sockets = new ArrayList<>();
     for (int index = 0; index < 3; index++) {
-      sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
+      sockets.add(bindStablePort());
       endpoints.add(formatEndpoint(index, sockets.getLast()));
       replicas.add(new Replica());
     }
@@ -101,6 +103,21 @@ abstract class ReplicaCluster {
       replica.start();
     }
     replicas.forEach(this::waitUntilCaughtUp);
+  }
+
+  /**
+   * An outgoing connection could take an ephemeral port while its replica is stopped, and local
+   * clusters use the ports from 10,000.
+   */
+  private static ServerSocket bindStablePort() throws IOException {
+    while (true) {
+      try {
+        int port = ThreadLocalRandom.current().nextInt(2_000, 10_000);
+        return new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
+      } catch (BindException _) {
+        // Another process listens there.
+      }
+    }
   }
 
   @AfterEach
