@@ -44,7 +44,8 @@ AUDIT_CLUSTER = --shards 2
 RUN_AUDIT = $(MAVEN) --quiet -Dlint.skip -Dmaven.main.skip --projects candor-cli --also-make test-compile \
   failsafe:integration-test failsafe:verify -Dfailsafe.failIfNoSpecifiedTests=false -Daudit.rounds=$(AUDIT_ROUNDS)
 
-.PHONY: audit-tools audit-replicas audit-single-copies audit-addresses audit-postgres
+.PHONY: audit-tools audit-replicas audit-single-copies audit-addresses audit-postgres audit-restarts
+audit-restarts: AUDIT_FLAGS = -Dit.test='RollingRestartIT\#*UnderLoad*'
 audit-replicas: AUDIT_FLAGS = -Dit.test='FaultAuditIT\#*EveryFault' -Daudit.cluster='$(AUDIT_CLUSTER) --replicas 3 --secure'
 audit-single-copies: AUDIT_FLAGS = -Dit.test='FaultAuditIT\#*EveryFault' -Daudit.cluster='$(AUDIT_CLUSTER)'
 audit-addresses: AUDIT_FLAGS = -Dit.test=AddressChangeAuditIT
@@ -53,10 +54,11 @@ audit-postgres: AUDIT_FLAGS = -Dit.test='PostgresAuditIT,FaultAuditIT\#*EveryFau
   -Daudit.scenarios='(KILL|STOP|PAUSE|ISOLATE)_LEADER|KILL_ALL.*|.*_DISK|STALE.*|TORN.*|FLIPPED.*|LATE_WRITE_AT_LEADER'
 
 audit: build
-	@$(MAKE) --no-print-directory --keep-going --old-file=build audit-replicas audit-single-copies audit-addresses audit-postgres
+	@$(MAKE) --no-print-directory --keep-going --old-file=build audit-replicas audit-single-copies audit-addresses audit-postgres \
+	  audit-restarts
 
 # Maven succeeds if it finds no test, so the summary must show one.
-audit-replicas audit-single-copies audit-addresses audit-postgres: build
+audit-replicas audit-single-copies audit-addresses audit-postgres audit-restarts: build
 	@rm -f */target/failsafe-reports/failsafe-summary.xml
 	@$(RUN_AUDIT) $(AUDIT_FLAGS)
 	@grep -q '<completed>[1-9]' candor-cli/target/failsafe-reports/failsafe-summary.xml
