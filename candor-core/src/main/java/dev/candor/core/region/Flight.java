@@ -44,6 +44,11 @@ final class Flight {
     this.fetchRequest = fetchRequest;
   }
 
+  /** Returns whether {@code peer} has left a repeated query unanswered. */
+  boolean isUnansweredBy(Peer peer, long nowNanos) {
+    return peer.equals(target) && queryCount > 1 && nowNanos >= retryNanos;
+  }
+
   boolean isRequested() {
     return requestLogId != 0;
   }

@@ -115,7 +115,7 @@ final class FlightRouter {
     if (context.self().equals(owner)) {
       return null;
     }
-    Peer relay = flight.hopCount == 0 ? selectRelay() : null;
+    Peer relay = flight.hopCount == 0 ? selectRelay(flight, nowNanos) : null;
     if (relay != null) {
       return relay;
     }
@@ -125,7 +125,10 @@ final class FlightRouter {
       link.markActive(nowNanos);
       isPathLate = link.isOwnerTimely(nowNanos);
     }
-    if (owner != null && !isDoubtful(owner) && !isPathLate) {
+    if (owner != null
+        && !isDoubtful(owner)
+        && !isPathLate
+        && !flight.isUnansweredBy(owner, nowNanos)) {
       return owner;
     }
     if (owner != null || slot.getCandidates().stream().anyMatch(this::isDoubtful)) {
@@ -143,6 +146,7 @@ final class FlightRouter {
         slot.getCandidates().stream()
             .filter(
                 peer -> !peer.equals(context.self()) && !isDoubtful(peer) && !peers.isLate(peer))
+            .filter(peer -> !flight.isUnansweredBy(peer, nowNanos))
             .findFirst()
             .orElse(owner);
     return flight.hopCount == 0
@@ -160,12 +164,14 @@ final class FlightRouter {
   }
 
   /** Returns null if this edge asks the owner itself. */
-  private @Nullable Peer selectRelay() {
+  private @Nullable Peer selectRelay(Flight flight, long nowNanos) {
     for (Peer relay : context.assignment().getRelays(slot.shard)) {
       if (relay.equals(context.self())) {
         return null;
       }
-      if (!isDoubtful(relay) && !context.peers().isLate(relay)) {
+      if (!isDoubtful(relay)
+          && !context.peers().isLate(relay)
+          && !flight.isUnansweredBy(relay, nowNanos)) {
         return relay;
       }
       context.assignment().getRelays(slot.shard).forEach(context.peers()::watch);

@@ -117,7 +117,7 @@ final class PeerMonitor {
     }
   }
 
-  /** Returns whether {@code peer}, or the path to it, now takes longer than a lease. */
+  /** Returns whether {@code peer}, or the path to it, now takes longer than half a lease. */
   boolean isLate(Peer peer) {
     return slowPaths.isLate(peer, runningNanos);
   }
@@ -311,7 +311,9 @@ final class PeerMonitor {
       return;
     }
     boolean isRepeat = probe.unansweredSinceNanos != ANSWERED;
-    if (!isRepeat) {
+    if (isRepeat) {
+      slowPaths.startCheck(peer, runningNanos);
+    } else {
       probe.unansweredSinceNanos = runningNanos;
       probe.acknowledgedNanos = runningNanos;
     }

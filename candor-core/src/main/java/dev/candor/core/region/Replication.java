@@ -69,6 +69,11 @@ final class Replication {
     return getRunningNanos() - receiveDutyNanos < DUTY_TIMEOUT_NANOS;
   }
 
+  /** Returns whether this edge has received copies, but none lately. */
+  boolean haveCopiesStopped() {
+    return receiveDutyNanos != Stamps.NONE && !isStandby();
+  }
+
   /** Returns whether another edge is yet to take values from this one. */
   boolean isHandoverPending() {
     return sender != null && !sender.getAcknowledgedProgress().isHandoverEnd();

@@ -202,6 +202,10 @@ final class Slot {
         // In a split region, the first read must not have to wait until the owner is gone.
         context.peers().watch(owner);
       }
+      if (owner != null && rank >= 0 && replication.haveCopiesStopped()) {
+        // Nor if only TCP is blocked. Readers that get no answer ask the candidates.
+        context.peers().checkFillLane(owner);
+      }
     }
     return RegionContext.alignNanos(nowNanos, Report.INTERVAL_NANOS);
   }

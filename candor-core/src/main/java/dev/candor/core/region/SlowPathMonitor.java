@@ -1,5 +1,6 @@
 package dev.candor.core.region;
 
+import dev.candor.core.fill.Grant;
 import dev.candor.core.fill.RegionMessage;
 import dev.candor.core.fill.Report;
 import dev.candor.core.lease.Stamps;
@@ -10,9 +11,9 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Finds the edges whose answers keep taking longer than a lease, and so are fresh for no read. Its
- * pings take TCP, and queue behind the large answers. Times are readings of {@link
- * PeerMonitor#getRunningNanos}.
+ * Finds the edges whose round trips keep taking longer than half a lease. A miss may need the other
+ * half for the owner's round trip to the leader. The pings take TCP, and queue behind the large
+ * answers. Times are readings of {@link PeerMonitor#getRunningNanos}.
  */
 final class SlowPathMonitor {
   /** With the timeout that starts a check, a slow edge is awaited as long as a paused one. */
@@ -23,9 +24,9 @@ final class SlowPathMonitor {
 
   private static final long PING_INTERVAL_NANOS = Report.SILENCE_NANOS;
 
-  /** Lasts until a ping is answered within a lease outside the probation, or messages stop. */
+  /** Lasts until a ping is answered in time outside the probation, or messages stop. */
   private static final class Check {
-    /** The send time of the last ping that was answered within a lease, or else the start. */
+    /** The send time of the last ping that was answered in time, or else the start. */
     long timelyNanos;
 
     long receiptNanos;
@@ -71,7 +72,7 @@ final class SlowPathMonitor {
     if (check != null
         && reply.usesTcp()
         && reply.sentNanos() <= runningNanos
-        && Stamps.isFresh(reply.sentNanos(), runningNanos)) {
+        && runningNanos - reply.sentNanos() < Grant.TIMELY_ROUND_TRIP_NANOS) {
       check.timelyNanos = Math.max(check.timelyNanos, reply.sentNanos());
       if (runningNanos - check.lateNanos >= PROBATION_NANOS) {
         checks.remove(sender);

@@ -131,6 +131,20 @@ class PartialPathTest {
     assertServed(_ -> true);
   }
 
+  /** The path's round trip is below the lease, but exceeds it together with the owner's fetch. */
+  @ParameterizedTest
+  @ValueSource(longs = {200, 250, 300, 350, 410, 445})
+  void edgeWithARoundTripJustBelowTheLeaseReadsHotKeys(long delayMillis) {
+    startCluster(2, 1, 4);
+    Host owner = findOwner();
+    Host reader = listRemoteHosts(edge -> !edge.getHost().equals(owner)).getLast();
+    injectBothWays(
+        new LinkFault.Delay(delayMillis * MILLISECOND, 0),
+        (from, to) -> from.equals(owner) && to.equals(reader));
+    readHotKeys(reader::equals, 8);
+    assertThat(readHotKeys(reader::equals, 40)).isEmpty();
+  }
+
   /** The link drains while the edge avoids it, and fills again whenever the edge returns. */
   @ParameterizedTest
   @ValueSource(longs = {20_000, 50_000})
@@ -179,9 +193,6 @@ class PartialPathTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only a read that times out starts the check of a path",
-      withExceptions = AssertionError.class)
   void firstLargeReadLongAfterTcpToTheOwnerFailedIsServed() {
     startCluster(0.5, 1, 6);
     Host owner = findOwner();
@@ -191,10 +202,42 @@ class PartialPathTest {
     assertThat(readNewKeys(_ -> true, 1)).isEmpty();
   }
 
-  /** In a region of this size, each edge asks through a relay of its block. */
+  @ParameterizedTest
+  @MethodSource("listOwnerPathFaults")
+  void firstReadsLongAfterOnePathToTheOwnerFailedAreServed(LinkFault.Effect effect, int edgeCount) {
+    startCluster(2, 1, edgeCount);
+    Host owner = findOwner();
+    Host reader = listRemoteHosts(edge -> !edge.getHost().equals(owner)).getLast();
+    injectBothWays(effect, (from, to) -> from.equals(owner) && to.equals(reader));
+    cluster.getScheduler().runFor(20 * SECOND);
+    assertThat(readNewKeys(reader::equals, 12)).isEmpty();
+  }
+
+  static Stream<Arguments> listOwnerPathFaults() {
+    return Stream.of(
+            new LinkFault.TcpBlackHole(),
+            new LinkFault.Delay(445 * MILLISECOND, 0),
+            new LinkFault.Delay(1_200 * MILLISECOND, 0))
+        .flatMap(effect -> Stream.of(2, 3, 8).map(edgeCount -> Arguments.of(effect, edgeCount)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listRelayFaults")
+  void firstReadsLongAfterARelayFailedAreServed(LinkFault.Effect effect, boolean isTowardOwner) {
+    Host relay = startClusterWithFaultyRelay(effect, isTowardOwner);
+    cluster.getScheduler().runFor(20 * SECOND);
+    assertThat(readNewKeys(host -> isTowardOwner || !host.equals(relay), 10)).isEmpty();
+  }
+
   @ParameterizedTest
   @MethodSource("listRelayFaults")
   void faultyRelayIsBypassed(LinkFault.Effect effect, boolean isTowardOwner) {
+    Host relay = startClusterWithFaultyRelay(effect, isTowardOwner);
+    assertServed(host -> isTowardOwner || !host.equals(relay));
+  }
+
+  /** Returns the relay. In a region of this size, each edge asks through a relay of its block. */
+  private Host startClusterWithFaultyRelay(LinkFault.Effect effect, boolean isTowardOwner) {
     startCluster(0.5, 1, 66);
     Host owner = findOwner();
     Host relay = findRelay(owner);
@@ -202,7 +245,7 @@ class PartialPathTest {
         effect,
         (from, to) ->
             from.equals(relay) && to.getRegionIndex() == 1 && to.equals(owner) == isTowardOwner);
-    assertServed(host -> isTowardOwner || !host.equals(relay));
+    return relay;
   }
 
   static Stream<Arguments> listRelayFaults() {
@@ -383,22 +426,44 @@ class PartialPathTest {
     List<String> refusals = new ArrayList<>();
     for (int round = 0; round < 5 * seconds; round++) {
       String key = "/keys/" + keyCount++;
-      var write = new WriteRequest(List.of(new Change(key, "", new byte[2_048])), List.of());
-      cluster.getShards().getFirst().writeKeys(write, _ -> {});
+      writeKey(key, 2_048);
       cluster.getScheduler().runFor(200 * MILLISECOND);
-      for (SimulatedEdge edge : cluster.getEdges()) {
-        if (isReader.test(edge.getHost())) {
-          edge.readKeys(
-              new ReadRequest(List.of(key), List.of()),
-              result -> {
-                if (result instanceof ReadResult.Refused refused) {
-                  refusals.add(edge.getHost().getName() + ": " + refused.cause());
-                }
-              });
-        }
-      }
+      readKey(key, isReader, refusals);
     }
     cluster.getScheduler().runFor(2 * SECOND);
     return refusals.stream().distinct().toList();
+  }
+
+  /** Like {@link #readNewKeys}, for five keys that are each rewritten every 150 ms. */
+  private List<String> readHotKeys(Predicate<Host> isReader, int seconds) {
+    List<String> refusals = new ArrayList<>();
+    int readRoundCount = seconds * 1_000 / 30;
+    for (int round = 0; round < readRoundCount + 70; round++) {
+      writeKey("/hot/" + round % 5, 8);
+      cluster.getScheduler().runFor(30 * MILLISECOND);
+      if (round % 7 == 0 && round < readRoundCount) {
+        readKey("/hot/" + round / 7 % 5, isReader, refusals);
+      }
+    }
+    return refusals.stream().distinct().toList();
+  }
+
+  private void writeKey(String key, int byteCount) {
+    var write = new WriteRequest(List.of(new Change(key, "", new byte[byteCount])), List.of());
+    cluster.getShards().getFirst().writeKeys(write, _ -> {});
+  }
+
+  private void readKey(String key, Predicate<Host> isReader, List<String> refusals) {
+    for (SimulatedEdge edge : cluster.getEdges()) {
+      if (isReader.test(edge.getHost())) {
+        edge.readKeys(
+            new ReadRequest(List.of(key), List.of()),
+            result -> {
+              if (result instanceof ReadResult.Refused refused) {
+                refusals.add(edge.getHost().getName() + ": " + refused.cause());
+              }
+            });
+      }
+    }
   }
 }
