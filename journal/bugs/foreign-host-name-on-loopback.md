@@ -1,14 +1,14 @@
-# A loopback node gave its backup to any host name
+# A loopback node gave its backup and unrouted keys to any host name
 
 Found by a model that checked the arguments for [the loopback exception](limits-of-the-threat-model.md).
 
-**Symptom.** On a node without tokens, `GET /store/backup` with `Host: www.test` returned the whole store. A browser sends that request for a site whose name resolves to loopback, as does a proxy that keeps `Host`.
+**Symptom.** On a node without tokens, `GET /store/backup` with `Host: www.test` returned the whole store, and the client port returned every key without a route or under a public `upstream` route. A browser sends those requests for a site whose name resolves to loopback, as does a proxy that keeps `Host`.
 
 **Cause.** Only forwarding fields and `Origin` marked a request as not local, and a GET to a page's own site has no `Origin`.
 
-**Fix.** An admin request also needs a `Host` that is an address, `localhost`, or a name in `listen` or `shards`.
-The same check on the client port was undone: it refused a local load test that sent its site's `Host` with every read. That port's [loopback exception](limits-of-the-threat-model.md) therefore still lets such a site read, but not write.
+**Fix.** An admin request, and a read that only the loopback exception allows, need a `Host` that is an address, `localhost`, or a name in `listen` or `shards`.
+A forwarding field does not lift that for an unrouted key, because the site's script can send one. Writes need no such check: a browser sends `Origin` with them.
 
-**Test.** `AccessControlTest.loopbackAdminPortIsOpenOnlyUnderItsOwnNames`.
+**Test.** `AccessControlTest.loopbackPortsAreOpenOnlyUnderTheirOwnNames`.
 
-**Cost.** Another alias of loopback needs tokens for those requests.
+**Cost.** Under another alias of loopback, or behind a local proxy that keeps its site's `Host`, admin requests need a token and stored keys a route.

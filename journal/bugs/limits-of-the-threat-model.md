@@ -17,7 +17,7 @@ Now at most 2,048 accepted connections await admission, and the oldest of the ad
 
 ## A local proxy that sends no forwarding field
 
-On a loopback node without token files, such a proxy lets anyone write and administer, and read the keys that have no route or a public `upstream` route. Its requests can equal a local client's, byte for byte and in their source address, so no check of a request tells them apart. The admin port [refuses a foreign `Host`](foreign-host-name-on-loopback.md), but nginx replaces that field by default.
+On a loopback node without token files, such a proxy lets anyone write and administer, and read the keys that have no route or a public `upstream` route. Its requests can equal a local client's, byte for byte and in their source address, so no check of a request tells them apart. Those reads and the admin port [refuse a foreign `Host`](foreign-host-name-on-loopback.md), but nginx replaces that field by default.
 
 Two partial checks were rejected. HTTP/1.0 marks only some proxies, and also local tools. The user ID of the peer's socket is known only on Linux, and differs for an ordinary client of a node that runs as a service.
 

@@ -276,7 +276,7 @@ public final class AccessControl implements AutoCloseable {
     checkToken(
         adminTokens,
         adminPortIsLoopback,
-        localSenders::isLocalAdminRequest,
+        localSenders::isLocalRead,
         "access.admin_token_file",
         headers::get);
   }
@@ -338,6 +338,13 @@ public final class AccessControl implements AutoCloseable {
     if (route != null && route.isProxied()) {
       return authorizeWriter(route, key, fields);
     }
+    if (route == null && !localSenders.hasOwnHost(fields)) {
+      throw createForbidden(
+          "no_route",
+          "no entry of routes matches "
+              + key
+              + ", and Host is not an address, localhost, or a name in listen or shards");
+    }
     // On a node with private data, a key without a route may be private too.
     if (route == null && hasPrivateRoutes && !localSenders.isLocalRequest(fields)) {
       throw createNoRoute(key);
@@ -354,11 +361,7 @@ public final class AccessControl implements AutoCloseable {
         clientPortIsLoopback && route.config().access() == RouteConfig.Access.PUBLIC;
     try {
       checkToken(
-          writeTokens,
-          isOpenLocally,
-          localSenders::isLocalRequest,
-          "access.write_token_file",
-          fields);
+          writeTokens, isOpenLocally, localSenders::isLocalRead, "access.write_token_file", fields);
     } catch (ProblemException e) {
       throw createForbidden(
           "no_route",

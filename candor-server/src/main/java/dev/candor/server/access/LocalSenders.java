@@ -30,6 +30,9 @@ final class LocalSenders {
 
   private final Set<String> configuredHosts;
 
+  /** Keeps the patterns off the hit path. */
+  private volatile String lastOwnAuthority = "";
+
   LocalSenders(NodeConfig config) {
     configuredHosts =
         Stream.concat(
@@ -45,7 +48,7 @@ final class LocalSenders {
             .collect(Collectors.toSet());
   }
 
-  /** Ignores Host, because local clients of a client port send that of the site that they test. */
+  /** Ignores Host, which a write need not pass: a browser sends Origin with it. */
   boolean isLocalRequest(Function<AsciiString, @Nullable String> fields) {
     String origin = fields.apply(HttpHeaderNames.ORIGIN);
     return PROXY_FIELD_NAMES.stream().allMatch(name -> fields.apply(name) == null)
@@ -56,10 +59,21 @@ final class LocalSenders {
    * Also checks Host. A GET from a site whose name resolves to loopback has no Origin, so only its
    * Host shows that site.
    */
-  boolean isLocalAdminRequest(Function<AsciiString, @Nullable String> fields) {
+  boolean isLocalRead(Function<AsciiString, @Nullable String> fields) {
+    return isLocalRequest(fields) && hasOwnHost(fields);
+  }
+
+  /** Returns whether Host is an address, localhost, or a name in the node's configuration. */
+  boolean hasOwnHost(Function<AsciiString, @Nullable String> fields) {
     String authority = Objects.requireNonNullElse(fields.apply(HttpHeaderNames.HOST), "");
+    if (authority.equals(lastOwnAuthority)) {
+      return true;
+    }
     String host = PORT.matcher(authority).replaceFirst("").toLowerCase(Locale.ROOT);
-    return isLocalRequest(fields)
-        && (FIXED_HOST.matcher(host).matches() || configuredHosts.contains(host));
+    boolean isOwn = FIXED_HOST.matcher(host).matches() || configuredHosts.contains(host);
+    if (isOwn) {
+      lastOwnAuthority = authority;
+    }
+    return isOwn;
   }
 }

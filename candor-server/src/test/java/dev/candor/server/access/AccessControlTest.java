@@ -407,13 +407,25 @@ class AccessControlTest {
     "[::1]:7402, true",
     "origin.test:7402, true"
   })
-  void loopbackAdminPortIsOpenOnlyUnderItsOwnNames(String host, boolean isLocal) {
+  void loopbackPortsAreOpenOnlyUnderTheirOwnNames(String host, boolean isLocal) {
     try (AccessControl local =
         createAccess(
-            "{shards: [[origin.test]], routes: [{path: /**, access: public, upstream: 'http://localhost:1'}]}")) {
+            "{shards: [[origin.test]], routes: [{path: /open, access: public}, {path: /pages/**, access: public, upstream: 'http://localhost:1'}]}")) {
       assertThat(getVerdict(headers -> local.checkAdmin(headers.set("Host", host)), null))
           .isEqualTo(isLocal ? "allowed" : "403 no_tokens_configured");
-      assertThat(getVerdict(headers -> local.checkRead("/a", headers.set("Host", host)), null))
+      for (String key : List.of("/unrouted", "/pages/stored")) {
+        assertThat(getVerdict(headers -> local.checkRead(key, headers.set("Host", host)), null))
+            .isEqualTo(isLocal ? "allowed" : "403 no_route");
+      }
+      // A script can add a forwarding field to a request to its own site.
+      assertThat(
+              getVerdict(
+                  headers ->
+                      local.checkRead(
+                          "/unrouted", headers.set("Host", host).set("X-Forwarded-For", "::1")),
+                  null))
+          .isEqualTo(isLocal ? "allowed" : "403 no_route");
+      assertThat(getVerdict(headers -> local.checkRead("/open", headers.set("Host", host)), null))
           .isEqualTo("allowed");
       assertThat(getVerdict(headers -> local.checkWrite(headers.set("Host", host)), null))
           .isEqualTo("allowed");
