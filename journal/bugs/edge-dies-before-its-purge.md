@@ -7,17 +7,19 @@ Fixed for the request's own path, and open for other pages. The project's own do
 **Cause.** Only the response started a purge, and only the edge's memory recorded that one was due.
 
 **Fix.** Before it forwards the request, the edge registers an intent at the path's shard, which replaces the [probe](post-forwarded-without-a-purge-path.md). It renews that every 200 ms, and ends it once the purge is durable or the request had no effect.
-After 500 ms of silence the leader purges the path. The application may commit later, so the leader repeats that every 500 ms for the route's response timeout. It copies intents to its replicas, so they outlast a leader that dies with the edge.
+After 500 ms of silence the leader purges the path. The application may commit later, so the leader repeats that every 500 ms for the route's response timeout. Intents [are stored](intent-lost-with-its-replicas.md), so they outlast the replicas.
 
 An edge that survives the loss purges the path itself, until that is confirmed, repeats one intent for the path every second, and purges again at the timeout; two testers showed that a restarted origin otherwise forgot the request.
 An origin without room for such an intent purges at each repeat, and an edge with 16,384 of them refuses unsafe requests.
 A request that ended before its last byte gets one purge, in case the application acted on a part.
 Another tester found that the repeated purges rejected every slow render with a busy input, since [a page must show the purges in its inputs' past](input-shown-without-its-purge.md). That check now uses a second key of the path, which only requested purges change.
 
-**Still open.**
-- Tags and `Location` are named only by the lost response. The one safe substitute is to purge every page of every shard, twice a second for a minute, whenever any edge stalls for 500 ms during a POST. One edge's crash would then overload the application for all regions, which breaks "no coordinator".
-- Intents are in memory, so they are lost if the edge stops, and every replica of the shard does so before the timeout. Storing them would add a kind of record that backups, placement checks and table copies must all skip.
-- No cache can bound an application that commits after the timeout.
+**Still open.** The pages in the lost response's `Location` and tags are not purged, and no cache can bound an application that commits after the timeout.
+
+No fix can purge just those pages. Take any cached page, and two runs that differ only in whether the lost response names it. Every node receives the same messages in both, so it must treat the page alike, and for the same reason cannot tell when the application commits.
+To be right in the first run, every edge must therefore stop caching every page of the application for the whole response timeout, after each lost response and whenever it cannot rule one out.
+An edge that is cut off from any one shard can never rule one out, unless each unsafe request is stored at all shards, which refuses all of them while one is missing. So a fix must give up either "no coordinator" or one render per change, and lets any client whose POST times out turn off the cache in all regions.
+A refusal does not help, since it would have to cover the same pages. The client of such a request gets no acknowledgement, and its repeat purges them.
 
 Pages with declared inputs are not affected. An application can also purge at an origin, and repeat that until it gets 204.
 

@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
@@ -18,6 +19,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Unsafe requests whose response never reaches a running edge, on real processes. */
@@ -129,6 +132,30 @@ class PurgeLossIT {
     await()
         .atMost(Duration.ofSeconds(30))
         .until(() -> cluster.get(reader, PAGE_PATH).body().equals("new"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void pageIsPurgedAlthoughTheEdgeOfItsPostAndAllReplicasAreKilled(int replicaCount)
+      throws Exception {
+    startCluster(replicaCount);
+    postChange(
+        PAGE_PATH,
+        () -> {
+          cluster.getOrigins().forEach(origin -> cluster.getControl().killNode(origin.name()));
+          killForwarder();
+        });
+    cluster.getOrigins().forEach(origin -> cluster.getControl().startNode(origin.name()));
+    await()
+        .atMost(Duration.ofSeconds(45))
+        .until(() -> cluster.get(reader, "/_candor/snapshot?key=/key").statusCode() == 200);
+    // The application may commit long after it received the request.
+    for (String body : List.of("new", "late")) {
+      content.set(body);
+      await()
+          .atMost(Duration.ofSeconds(10))
+          .untilAsserted(() -> assertThat(cluster.get(reader, PAGE_PATH).body()).isEqualTo(body));
+    }
   }
 
   @Test

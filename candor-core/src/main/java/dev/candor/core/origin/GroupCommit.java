@@ -101,12 +101,7 @@ final class GroupCommit {
           if (inverse.getByteCount() > maxBytes) {
             return;
           }
-          byte[] value = previous.get(key);
-          if (value == null) {
-            inverse.delete(key);
-          } else {
-            inverse.put(key, value);
-          }
+          inverse.putOrDelete(key, previous.get(key));
         });
     if (inverse.getByteCount() > maxBytes) {
       return null;
@@ -155,6 +150,9 @@ final class GroupCommit {
     Version version = new Version(shard, tick, firstIndex + results.size());
     for (Change change : request.changes()) {
       records.apply(change, version);
+    }
+    if (request.ownRecords() != null) {
+      request.ownRecords().forEach(mutations::putOrDelete);
     }
     for (Version dependency : request.after()) {
       if (dependency.shard() != shard) {

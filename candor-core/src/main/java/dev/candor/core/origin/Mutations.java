@@ -31,6 +31,14 @@ public final class Mutations {
     add(false, key);
   }
 
+  void putOrDelete(byte[] key, byte @Nullable [] value) {
+    if (value == null) {
+      delete(key);
+    } else {
+      put(key, value);
+    }
+  }
+
   /** Records that this commit changes clients' keys, and not only the shard's own records. */
   public void markKeyChanges() {
     changesKeys = true;

@@ -46,13 +46,13 @@ public final class OriginNode implements StateMachine {
   private final LeaderDirectory leaders;
   private final PeerClocks peerClocks;
   private final FillService fillService;
-  private final PurgeService purgeService;
   private final PeerPositions peerPositions = new PeerPositions();
   private final PeerChains peerChains = new PeerChains();
   private final SealedShard sealedShard = new SealedShard();
   private final StartupWait startupWait;
   private final ServingLeaderProbe leaderProbe;
   private @Nullable Leadership leadership;
+  private @Nullable PurgeService purgeService;
   private LongSupplier acceptedLossIds = () -> 0;
 
   /** The last time passed in, for calls that have none. An earlier stamp is always safe. */
@@ -80,8 +80,6 @@ public final class OriginNode implements StateMachine {
     startupWait = new StartupWait(context, settings.minStartupWaitNanos());
     leaderProbe = new ServingLeaderProbe(self.address(), context);
     peerClocks = new PeerClocks(self, network);
-    purgeService =
-        new PurgeService(self.address(), context, this::write, () -> getSequencer() != null);
     fillService =
         new FillService(settings.shard(), network, sealedShard, sealedShard, fillObserver);
   }
@@ -236,7 +234,8 @@ public final class OriginNode implements StateMachine {
   @Override
   public long poll(long nowNanos) {
     lastNanos = nowNanos;
-    long purgeNanos = purgeService.poll(nowNanos);
+    PurgeService purges = getPurgeService();
+    long purgeNanos = purges == null ? Long.MAX_VALUE : purges.poll(nowNanos);
     long deadlineNanos = startupWait.poll(leadership != null, nowNanos);
     if (leadership != null && startupWait.isFinished()) {
       deadlineNanos = leadership.poll(nowNanos);
@@ -278,9 +277,21 @@ public final class OriginNode implements StateMachine {
   }
 
   private void onPageMessage(Peer sender, Message message, long nowNanos) {
-    if (message instanceof PageMessage.Purge purge) {
-      purgeService.onPurge(sender, purge, nowNanos);
+    PurgeService purges = getPurgeService();
+    if (message instanceof PageMessage.Purge purge && purges != null) {
+      purges.onPurge(sender, purge, nowNanos);
     }
+  }
+
+  /** Returns null unless this replica serves. */
+  private @Nullable PurgeService getPurgeService() {
+    Sequencer sequencer = getSequencer();
+    if (sequencer == null) {
+      purgeService = null;
+    } else if (purgeService == null || !purgeService.usesSequencer(sequencer)) {
+      purgeService = new PurgeService(context, sequencer);
+    }
+    return purgeService;
   }
 
   private void onOriginMessage(Peer sender, Message message, long nowNanos) {

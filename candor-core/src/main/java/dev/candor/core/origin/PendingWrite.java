@@ -15,7 +15,7 @@ final class PendingWrite {
     this.request = request;
     this.callback = callback;
     this.arrivalNanos = Math.min(arrivalNanos, request.delivery().arrivalNanos());
-    long sum = 0;
+    long sum = request.ownRecords() == null ? 0 : request.ownRecords().getByteCount();
     for (Change change : request.changes()) {
       sum += change.estimateBytes();
     }

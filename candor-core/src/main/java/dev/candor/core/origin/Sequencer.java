@@ -242,6 +242,15 @@ final class Sequencer {
     return sealedChanges;
   }
 
+  /** Runs {@code task} on the last sealed state. The callback receives null if the read failed. */
+  <T> void scanStore(Function<StoreView, T> task, Consumer<@Nullable T> callback, long nowNanos) {
+    history.<T>read(
+        Storage.ReadKind.SCAN,
+        entries -> task.apply(entries.getLast().snapshot),
+        callback,
+        nowNanos);
+  }
+
   /** Calls back with the region's grant: empty if none is stored, and null if the read failed. */
   void loadGrant(String region, Consumer<byte @Nullable []> callback, long nowNanos) {
     history.<byte[]>read(

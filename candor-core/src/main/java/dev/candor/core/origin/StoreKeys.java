@@ -93,6 +93,15 @@ public final class StoreKeys {
     return ("g" + region).getBytes(StandardCharsets.UTF_8);
   }
 
+  /** Maps to the timeout of the {@link IntentKey} that is encoded as {@code intent}. */
+  static byte[] forIntent(byte[] intent) {
+    return ByteBuffer.allocate(1 + intent.length).put((byte) 'n').put(intent).array();
+  }
+
+  static byte[] forEndOfIntents() {
+    return new byte[] {'n' + 1};
+  }
+
   /** Maps to the highest tick that was removed from the change log. */
   static byte[] forCheckpointTick() {
     return createKey('m', 0);

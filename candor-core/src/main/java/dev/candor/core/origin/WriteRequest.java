@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param sourcePosition if not null, stored with the changes: their position in an external log. An
  *     empty one keeps the stored position, and only orders the request
  * @param instant when the source committed the changes, as in {@code CommitTimes}; or 0
+ * @param ownRecords if not null, records of the shard itself that are stored with the changes
  */
 public record WriteRequest(
     List<Change> changes,
@@ -19,14 +20,15 @@ public record WriteRequest(
     Precondition precondition,
     byte @Nullable [] sourcePosition,
     Delivery delivery,
-    long instant) {
+    long instant,
+    @Nullable Mutations ownRecords) {
   public WriteRequest(
       List<Change> changes,
       List<Version> after,
       Precondition precondition,
       byte @Nullable [] sourcePosition,
       Delivery delivery) {
-    this(changes, after, precondition, sourcePosition, delivery, 0);
+    this(changes, after, precondition, sourcePosition, delivery, 0, null);
   }
 
   public WriteRequest(
@@ -43,6 +45,12 @@ public record WriteRequest(
 
   public static WriteRequest createSourced(
       List<Change> changes, List<Version> after, byte[] position, long instant) {
-    return new WriteRequest(changes, after, Precondition.NONE, position, Delivery.LOCAL, instant);
+    return new WriteRequest(
+        changes, after, Precondition.NONE, position, Delivery.LOCAL, instant, null);
+  }
+
+  static WriteRequest createInternal(List<Change> changes, @Nullable Mutations ownRecords) {
+    return new WriteRequest(
+        changes, List.of(), Precondition.NONE, null, Delivery.LOCAL, 0, ownRecords);
   }
 }

@@ -1,0 +1,13 @@
+# Restarted replicas forgot the unsafe request of a dead edge
+
+The model that added [intents](edge-dies-before-its-purge.md) recorded this for a stop of all replicas. A model that tested pages and wrote none of the code showed that a restart of the preferred leader alone sufficed.
+
+**Symptom.** An edge died during a POST, and its path's origin restarted within the response timeout. The application committed later, and the old page stayed until it expired.
+
+**Cause.** Intents were in memory, and a leader copied one to the other replicas only when its edge sent it.
+
+**Fix.** An intent is a record of the shard's store, written in the commit that confirms it and deleted at its end. Each leader loads them, and begins their timeouts again, because it cannot know how long the shard was down. The copies in memory are gone.
+
+**Test.** `PurgeServiceTest` and `PurgeLossIT.pageIsPurgedAlthoughTheEdgeOfItsPostAndAllReplicasAreKilled`.
+
+**Cost.** One more write at the origin for each unsafe request, for which no client waits. The store has a new table, which earlier versions ignore.
