@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The order of a page against purges and against the client's entity tags, on real processes. */
@@ -92,9 +93,6 @@ class PageOrderIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An edge knows only an upper bound of a write's past",
-      withExceptions = AssertionError.class)
   void pageIsServedAlthoughAnUnrelatedPurgePrecedesAWriteInEveryRender() {
     String key = cluster.findKey("/busy/", 1 - Keys.getShard(PurgeKeys.forTag("busy"), 2));
     pages.application.addPath(
@@ -116,6 +114,15 @@ class PageOrderIT {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "No render is consistent, and only the application can change the order of its reads",
+      withExceptions = AssertionError.class)
+  void pageIsServedAlthoughAPurgeIsInThePastOfItsInputInEveryRender() {
+    addPathPurgingRenders("/pages/always", cluster.findKey("/always/", 0), Integer.MAX_VALUE);
+    assertThat(pages.get("/pages/always").statusCode()).isEqualTo(200);
+  }
+
+  @Test
   void pageShowsNoInputWithoutThePurgeOfItsPathInItsPast() {
     AtomicInteger renderCount =
         addPathPurgingRenders("/pages/by-path", cluster.findKey("/by-path/", 0), 1);
@@ -124,19 +131,11 @@ class PageOrderIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Requiring the path's shard would stop every page with a busy input",
-      withExceptions = AssertionError.class)
   void pageIsOrderedAfterThePurgeOfItsPathOnAnUnreachableShard() throws Exception {
     String path = cluster.findKey("/pages/cut-path/", 0);
     addPathPurgingRenders(path, cluster.findKey("/cut-path/", 1), Integer.MAX_VALUE);
     try {
-      for (var edge : pages.edges) {
-        cluster
-            .getControl()
-            .shapeLink(
-                cluster.getOrigin(0).name(), edge.name(), new LinkRule(true, Duration.ZERO, 0, 0));
-      }
+      cutEdgesFromFirstShard();
       for (int attempt = 0; attempt < 5; attempt++) {
         Thread.sleep(1_500);
         assertThat(pages.get(path).statusCode()).isNotEqualTo(200);
@@ -144,6 +143,95 @@ class PageOrderIT {
     } finally {
       pages.healLinks();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"public, 0", "private, 0", "public, 500"})
+  void renderIsRepeatedIfItsInputFollowsAWriteOnTheUnreachableShardOfItsPath(
+      String cacheControl, int bodyDelayMillis) throws Exception {
+    String path = cluster.findKey("/pages/repeated-" + cacheControl + bodyDelayMillis + "/", 0);
+    String key = cluster.findKey("/repeated/", 1);
+    AtomicInteger price = new AtomicInteger(1);
+    pages.application.addPath(
+        path,
+        (exchange, _) -> {
+          int renderedPrice = price.getAndSet(2);
+          String after =
+              renderedPrice == 1
+                  ? purgePathAndWrite(path, key)
+                  : exchange.getRequestHeaders().getFirst("Candor-After");
+          exchange.getResponseHeaders().add("Candor-Inputs", readInputs(key, after));
+          exchange.getResponseHeaders().add("Cache-Control", cacheControl);
+          exchange.sendResponseHeaders(200, 0);
+          exchange.getResponseBody().flush();
+          Thread.sleep(bodyDelayMillis);
+          exchange
+              .getResponseBody()
+              .write(("price " + renderedPrice).getBytes(StandardCharsets.US_ASCII));
+        });
+    try {
+      cutEdgesFromFirstShard();
+      awaitRefusalOfFirstShard();
+      assertThat(pages.get(path).body()).isEqualTo("price 2");
+    } finally {
+      pages.healLinks();
+    }
+  }
+
+  @Test
+  void pageWithABusyInputIsServedWithoutTheShardOfItsPath() throws Exception {
+    String path = cluster.findKey("/pages/independent/", 0);
+    String key = cluster.findKey("/independent/", 1);
+    try {
+      cutEdgesFromFirstShard();
+      awaitRefusalOfFirstShard();
+      String unseenVersion = purgePathAndWrite(path, key);
+      pages.application.addPath(
+          path,
+          (exchange, _) ->
+              sendSnapshotPage(
+                  exchange,
+                  key,
+                  getField(
+                      cluster.put(key, "1", "Candor-After", unseenVersion), "Candor-Version")));
+      assertThat(pages.get(path).body()).isEqualTo("page");
+    } finally {
+      pages.healLinks();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"kept", "added"})
+  void renewalShowsNoInputWithoutThePurgeInItsPast(String writtenInput) throws Exception {
+    String path = "/pages/renewal-" + writtenInput;
+    String keptKey = "/renewal/" + writtenInput + "/kept";
+    String writtenKey = "/renewal/" + writtenInput + "/" + writtenInput;
+    AtomicInteger price = new AtomicInteger(1);
+    pages.application.addPath(
+        path,
+        (exchange, _) -> {
+          boolean isRenewal = exchange.getRequestHeaders().containsKey("If-None-Match");
+          String inputs =
+              isRenewal && price.compareAndSet(1, 2)
+                  ? readInputs(writtenKey, purgePathAndWrite(path, writtenKey))
+                  : readInputs(keptKey, exchange.getRequestHeaders().getFirst("Candor-After"));
+          send(
+              exchange,
+              isRenewal ? 304 : 200,
+              isRenewal ? "" : "price " + price,
+              "Candor-Inputs",
+              inputs,
+              "Balance",
+              price.toString(),
+              "ETag",
+              "\"constant\"",
+              "Cache-Control",
+              "max-age=1");
+        });
+    await().until(() -> pages.get(path).statusCode() == 200);
+    HttpResponse<String> renewed =
+        await().until(() -> pages.get(path), page -> getField(page, "Balance").equals("2"));
+    assertThat(renewed.body()).isEqualTo("price 2");
   }
 
   @Test
@@ -228,11 +316,35 @@ class PageOrderIT {
         (exchange, number) -> {
           String after = exchange.getRequestHeaders().getFirst("Candor-After");
           if (number <= count) {
-            String purged = getField(pages.sendToOrigin("PURGE", path), "Candor-Version");
-            after = getField(cluster.put(key, "1", "Candor-After", purged), "Candor-Version");
+            after = purgePathAndWrite(path, key);
           }
           sendSnapshotPage(exchange, key, after);
         });
+  }
+
+  /** Returns the version of a write to {@code key} that depends on a purge of {@code path}. */
+  private String purgePathAndWrite(String path, String key) {
+    String purged = getField(pages.sendToOrigin("PURGE", path), "Candor-Version");
+    return getField(cluster.put(key, "1", "Candor-After", purged), "Candor-Version");
+  }
+
+  private String readInputs(String key, String after) {
+    return getField(
+        pages.get("/_candor/snapshot?key=" + key, "Candor-After", after), "Candor-Inputs");
+  }
+
+  private void cutEdgesFromFirstShard() {
+    for (var edge : pages.edges) {
+      cluster
+          .getControl()
+          .shapeLink(
+              cluster.getOrigin(0).name(), edge.name(), new LinkRule(true, Duration.ZERO, 0, 0));
+    }
+  }
+
+  private void awaitRefusalOfFirstShard() {
+    String key = cluster.findKey("/any/", 0);
+    await().until(() -> pages.get(key).body().contains("shard_unreachable"));
   }
 
   private void sendSnapshotPage(HttpExchange exchange, String key, String after)

@@ -12,6 +12,9 @@ public interface DeltaSource {
   /** Returns the chain of the deltas being published, or null while this replica does not serve. */
   @Nullable EpochChain getChain();
 
+  /** Returns a tick that {@code otherShard} has sealed, or 0. */
+  long getSeenTick(int otherShard);
+
   /**
    * Computes the exact delta from {@code fromTick} to a recently sealed tick, off the mesh thread.
    * The callback runs on the mesh thread, with null if this replica cannot answer now.

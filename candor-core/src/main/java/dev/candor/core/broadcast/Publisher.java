@@ -32,7 +32,10 @@ public final class Publisher implements StateMachine {
   private final Relay relay;
   private final Feed feed;
 
-  /** An edge applies a shard's ticks in order, so each dependency is published once an epoch. */
+  /**
+   * An edge applies a shard's ticks in order, so a dependency is published once an epoch. That
+   * covers only ticks that their shard is known to have sealed: any other may still get a write.
+   */
   private final long[] publishedDependencyTicks = new long[Topology.MAX_SHARD_COUNT];
 
   private boolean isLoading;
@@ -52,7 +55,8 @@ public final class Publisher implements StateMachine {
   /** Sends a sealed delta of the source's current epoch to every subscriber. */
   public void publish(Delta delta, long nowNanos) {
     refreshChain();
-    Dependencies increases = delta.dependencies().extractIncreases(publishedDependencyTicks);
+    Dependencies increases =
+        delta.dependencies().extractIncreases(publishedDependencyTicks, source::getSeenTick);
     relay.appendDelta(
         delta.withDependencies(increases), /* isRelay= */ false, /* isBundled= */ false, nowNanos);
     stampNanos = delta.stampNanos();

@@ -25,6 +25,7 @@ public final class CausalState {
 
   private final ShardStream[] streams;
   private final AppliedVector applied;
+  private final DependencyHistory dependencies;
   private volatile long floor;
   private long revision;
   private long appliedRevision;
@@ -35,6 +36,7 @@ public final class CausalState {
     RecentDeltas.Logs logs = new RecentDeltas.Logs();
     Arrays.setAll(streams, shard -> new ShardStream(logs, startNanos));
     applied = new AppliedVector(streams);
+    dependencies = new DependencyHistory(streams);
   }
 
   public int getShardCount() {
@@ -44,6 +46,10 @@ public final class CausalState {
   /** Thread-safe. */
   public ShardStream getStream(int shard) {
     return streams[shard];
+  }
+
+  public DependencyHistory getDependencies() {
+    return dependencies;
   }
 
   /** Thread-safe. */
@@ -151,6 +157,9 @@ public final class CausalState {
         tick, hasNewTicks ? delta.keyIds() : KeySet.EMPTY, stampNanos, nowNanos);
     if (delta.commitTimes() != null) {
       stream.addCommitTimes(delta, delta.commitTimes(), stampNanos, nowNanos);
+    }
+    if (hasNewTicks) {
+      dependencies.addDelta(delta, previousTick == 0, nowNanos);
     }
     stream.advancedNanos = nowNanos;
     stream.publishReceived(tick, stampNanos);

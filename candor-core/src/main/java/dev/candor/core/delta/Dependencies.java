@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,13 +69,17 @@ public final class Dependencies {
     return of(ticksByShard);
   }
 
-  /** Returns the entries that exceed {@code ticksByShard}, and raises that vector to them. */
-  public Dependencies extractIncreases(long[] ticksByShard) {
+  /**
+   * Returns the entries that exceed {@code ticksByShard}, and raises that vector to them, but not
+   * above {@code maxTickByShard}.
+   */
+  public Dependencies extractIncreases(long[] ticksByShard, IntToLongFunction maxTickByShard) {
     int[] increases = new int[entries.length];
     int entryCount = 0;
     for (int index = 0; index < entries.length; index++) {
       if (getTick(index) > ticksByShard[getShard(index)]) {
-        ticksByShard[getShard(index)] = getTick(index);
+        ticksByShard[getShard(index)] =
+            Math.min(getTick(index), maxTickByShard.applyAsLong(getShard(index)));
         increases[entryCount++] = entries[index];
       }
     }

@@ -388,6 +388,11 @@ public final class OriginNode implements StateMachine {
     }
 
     @Override
+    public long getSeenTick(int otherShard) {
+      return leaders.getSeenPosition(otherShard).tick();
+    }
+
+    @Override
     public void loadChangesSince(long fromTick, Consumer<@Nullable Delta> callback) {
       Sequencer sequencer = getSequencer();
       if (sequencer == null) {

@@ -24,6 +24,10 @@ public record Dependency(String key, Version version, long throughTick, long joi
     this(key, version, throughTick, 0);
   }
 
+  public Dependency raiseJoinedTick(long tick) {
+    return new Dependency(key, version, throughTick, Math.max(joinedTick, tick));
+  }
+
   static Dependency decode(WireReader reader) {
     return new Dependency(
         reader.readString(), decodeVersion(reader), reader.readVarLong(), reader.readVarLong());

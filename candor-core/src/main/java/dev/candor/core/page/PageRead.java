@@ -87,6 +87,9 @@ final class PageRead {
   private long waitNanos = Long.MAX_VALUE;
   private long retryNanos = Long.MIN_VALUE;
 
+  /** The body of an {@code OWN} or {@code LATER} render was begun at or after this time. */
+  private long minRenderNanos;
+
   PageRead(PageContext context, Driver driver, Client client, long arrivalNanos) {
     this.context = context;
     this.driver = driver;
@@ -234,6 +237,7 @@ final class PageRead {
   void onRendered(
       RenderOutcome outcome, @Nullable CachedPage page, RenderSource source, long nowNanos) {
     isWaitingForRender = false;
+    minRenderNanos = expired == null ? waitNanos : Long.MIN_VALUE;
     waitNanos = outcome instanceof RenderOutcome.Abandoned ? waitNanos : Long.MAX_VALUE;
     renderSource = source;
     boolean isOwn = source == RenderSource.OWN;
@@ -311,6 +315,10 @@ final class PageRead {
       }
       case PATH_UNREACHABLE -> advanceWithoutPath(current, nowNanos);
       case SUPERSEDED -> {
+        if (renderCount >= MAX_RENDER_COUNT
+            && current.getRefusal().cause() == ReadResult.Cause.SHARD_UNREACHABLE) {
+          yield new PageResult.Refused(current.getRefusal());
+        }
         if (current.hasForeignInput()) {
           if (page != null) {
             context.store().remove(page);
@@ -347,7 +355,7 @@ final class PageRead {
       validation = null;
       return null;
     }
-    current.ignorePath();
+    current.ignorePath(minRenderNanos);
     return advanceValidation(current, nowNanos);
   }
 

@@ -11,6 +11,7 @@ import dev.candor.core.read.ReadResult;
 import dev.candor.core.region.FetchRequest;
 import dev.candor.core.region.FillStatus;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -92,7 +93,8 @@ final class Validation {
   private int blockingShard;
   private int fetchCount;
   private boolean hasFetched;
-  private boolean isPathIgnored;
+  private @Nullable Lookup ignoredPath;
+  private long renderNanos;
   private boolean hasPastTicks;
   private long retryNanos = Long.MIN_VALUE;
   private long dependencyWaitNanos = Long.MAX_VALUE;
@@ -135,7 +137,11 @@ final class Validation {
         lookups.forEach(lookup -> fetchEntry(lookup, nowNanos));
       } else if (awaitApplied(nowNanos)) {
         if (hasPastTicks) {
-          return Verdict.CURRENT;
+          if (!isBlockedByUnseenPast(nowNanos)) {
+            return Verdict.CURRENT;
+          } else if (cause == ReadResult.Cause.SHARD_UNREACHABLE) {
+            return Verdict.SUPERSEDED;
+          }
         } else if (raisePastTicks()) {
           return advance(nowNanos);
         }
@@ -146,9 +152,18 @@ final class Validation {
         : Verdict.REFUSED;
   }
 
-  /** Stops checking the path. A page that is validated this way does not become a hit. */
-  void ignorePath() {
-    isPathIgnored = true;
+  /**
+   * Stops checking the path. A page that is validated this way does not become a hit.
+   *
+   * @param minRenderNanos the render began at or after this time
+   */
+  void ignorePath(long minRenderNanos) {
+    renderNanos = minRenderNanos;
+    ignoredPath =
+        lookups.stream()
+            .filter(Lookup::isPath)
+            .max(Comparator.comparingLong(lookup -> lookup.dependency.joinedTick()))
+            .orElseThrow();
     lookups.removeIf(Lookup::isPath);
   }
 
@@ -212,7 +227,7 @@ final class Validation {
       }
       entries.add(lookup.entry);
     }
-    return isPathIgnored ? null : entries;
+    return ignoredPath != null ? null : entries;
   }
 
   /**
@@ -230,9 +245,10 @@ final class Validation {
           lookup.isInput()
               ? versionsByJoinedTick.computeIfAbsent(joinedTick, this::listInputVersions)
               : List.of();
+      long pastTick = lookup.isInput() ? joinedTick : findPastTick(lookup.shard, joinedTick);
       pastTicks[index] =
           Math.max(
-              Math.min(joinedTick, state.getAppliedTick(lookup.shard)),
+              Math.min(pastTick, state.getAppliedTick(lookup.shard)),
               state.findCommitOrderTick(lookup.shard, joined));
       if (pastTicks[index] == Long.MAX_VALUE) {
         blockingShard = lookup.shard;
@@ -248,6 +264,40 @@ final class Validation {
     }
     hasPastTicks = true;
     return true;
+  }
+
+  /** Returns an upper bound on {@code shard} of the past of the inputs up to {@code joinedTick}. */
+  private long findPastTick(int shard, long joinedTick) {
+    return listInputVersions(joinedTick).stream()
+        .filter(version -> version.shard() == shard)
+        .mapToLong(Version::tick)
+        .reduce(state.getDependencies().findDependencyTick(shard, joinedTick), Math::max);
+  }
+
+  /**
+   * Returns whether the past of an input may hold a purge of the ignored path that followed the
+   * render's start. Such a past leads there through dependencies that arrived since, perhaps over
+   * further shards. The cause becomes {@code SHARD_UNREACHABLE} if waiting cannot exclude that.
+   */
+  private boolean isBlockedByUnseenPast(long nowNanos) {
+    if (ignoredPath == null || ignoredPath.dependency.joinedTick() == 0) {
+      return false;
+    }
+    boolean isBlocked = false;
+    for (int shard = 0; shard < state.getShardCount(); shard++) {
+      ShardStream stream = state.getStream(shard);
+      boolean isPathShard = shard == ignoredPath.shard;
+      if (state.getDependencies().hasNewDependency(shard, renderNanos)
+          && (isPathShard || stream.getReceivedTick() < ignoredPath.dependency.joinedTick())) {
+        isBlocked = true;
+        blockingShard = shard;
+        if (isPathShard || stream.isUnreachable(nowNanos)) {
+          cause = ReadResult.Cause.SHARD_UNREACHABLE;
+          break;
+        }
+      }
+    }
+    return isBlocked;
   }
 
   /** Returns the highest version per shard of the inputs that were written by {@code maxTick}. */

@@ -1,5 +1,6 @@
 package dev.candor.server.page;
 
+import dev.candor.client.Version;
 import dev.candor.core.page.Dependency;
 import dev.candor.core.page.PurgeKeys;
 import dev.candor.core.page.SealedTicks;
@@ -7,8 +8,10 @@ import dev.candor.core.read.ReadRequest;
 import dev.candor.server.edge.http.InputsHeader;
 import dev.candor.server.http.CandorHeaders;
 import io.netty.handler.codec.http.HttpHeaders;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -18,7 +21,8 @@ final class DeclaredInputs {
   private DeclaredInputs() {}
 
   /**
-   * Returns {@code kept}, and the declared inputs with other keys.
+   * Returns {@code kept}, and the declared inputs with other keys. The fields of a 304 can show its
+   * inputs beside the kept body, so {@code kept} counts as another snapshot.
    *
    * @param kept the dependencies of a page whose body a 304 has kept
    * @throws IllegalArgumentException if no snapshot of this cluster has such inputs
@@ -27,8 +31,8 @@ final class DeclaredInputs {
     if (!headers.contains(CandorHeaders.INPUTS)) {
       return kept;
     }
-    Set<Dependency> parsed = new LinkedHashSet<>(kept);
-    Set<String> keptKeys = parsed.stream().map(Dependency::key).collect(Collectors.toSet());
+    Map<String, Version> keptVersions = new HashMap<>();
+    kept.forEach(dependency -> keptVersions.put(dependency.key(), dependency.version()));
     List<List<InputsHeader.Input>> snapshots =
         InputsHeader.parse(
             String.join(",", headers.getAll(CandorHeaders.INPUTS)),
@@ -37,19 +41,33 @@ final class DeclaredInputs {
       throw new IllegalArgumentException(
           "a page has at most " + ReadRequest.MAX_KEY_COUNT + " inputs");
     }
+    long newTick =
+        snapshots.stream()
+            .flatMap(List::stream)
+            .filter(input -> !input.version().equals(keptVersions.get(input.key())))
+            .mapToLong(input -> input.version().tick())
+            .max()
+            .orElse(0);
+    long keptTick =
+        kept.stream()
+            .filter(dependency -> !PurgeKeys.isPurgeKey(dependency.key()))
+            .mapToLong(dependency -> dependency.version().tick())
+            .max()
+            .orElse(0);
+    Set<Dependency> parsed = new LinkedHashSet<>();
+    kept.forEach(dependency -> parsed.add(dependency.raiseJoinedTick(newTick)));
     for (List<InputsHeader.Input> snapshot : snapshots) {
       long joinedTick =
           snapshots.stream()
               .filter(other -> !other.equals(snapshot))
               .flatMap(List::stream)
               .mapToLong(input -> input.version().tick())
-              .max()
-              .orElse(0);
+              .reduce(keptTick, Math::max);
       for (InputsHeader.Input input : snapshot) {
         if (input.version().shard() != services.topology().getShard(input.key())) {
           throw new IllegalArgumentException("no snapshot has the input " + input);
         }
-        if (!keptKeys.contains(input.key())) {
+        if (!keptVersions.containsKey(input.key())) {
           parsed.add(new Dependency(input.key(), input.version(), input.afterTick(), joinedTick));
         }
       }

@@ -187,7 +187,10 @@ final class PageMiss implements Renderer {
                   if (!isFinished
                       && render.equals(lastRender)
                       && render.isBuffering()
-                      && result instanceof PageResult.Served served) {
+                      && result instanceof PageResult.Served served
+                      // Only the first read knows when the render began.
+                      && !(served.isPathUnverified()
+                          && DeclaredInputs.mayMissPurge(dependencies))) {
                     isFinished = true;
                     sendServed(served);
                   }

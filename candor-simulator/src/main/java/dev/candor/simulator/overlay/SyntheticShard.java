@@ -178,6 +178,11 @@ final class SyntheticShard {
     }
 
     @Override
+    public long getSeenTick(int otherShard) {
+      return Long.MAX_VALUE;
+    }
+
+    @Override
     public void loadChangesSince(long fromTick, Consumer<@Nullable Delta> callback) {
       loadCount++;
       BitSet keyIds = new BitSet();

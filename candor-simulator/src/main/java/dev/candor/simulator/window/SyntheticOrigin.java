@@ -151,6 +151,11 @@ public final class SyntheticOrigin implements StateMachine, DeltaSource, ShardRe
   }
 
   @Override
+  public long getSeenTick(int otherShard) {
+    return Long.MAX_VALUE;
+  }
+
+  @Override
   public void loadChangesSince(long fromTick, Consumer<@Nullable Delta> callback) {
     List<Delta> later = deltas.stream().filter(delta -> delta.toTick() > fromTick).toList();
     callback.accept(later.isEmpty() ? null : Delta.merge(later));

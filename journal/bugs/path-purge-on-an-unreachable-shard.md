@@ -1,0 +1,19 @@
+# A page showed an input without the purge of its path on an unreachable shard
+
+Found by the model that fixed [the same fault for reachable shards](input-shown-without-its-purge.md).
+
+**Symptom.** An edge could not reach the shard of a page's path. During the render, a writer purged the path and then wrote an input with that purge as `Candor-After`. The page had the new input beside the old data.
+
+**Cause.** Without that shard, the path is not checked, and a render that begins after the read covers only earlier purges.
+
+**Fix.** A purge during the render is in an input's past only through a chain of dependencies, whose deltas all follow the render's start. `DependencyHistory` records for each shard when a delta last named a new tick of it.
+If an input was written during the render, each shard that was named since its start must have been received through the input's tick, and must not be the path's. Otherwise the render is repeated, and after 8 the read is refused.
+Refusing every page whose input changed would have broken "no coordinator" while a shard is merely down.
+
+An origin published a dependency only if it exceeded the earlier ones, so one on a tick that its shard had not reached could hide a later purge. It now omits only ticks that it has seen sealed.
+A slow body is not streamed early in this case, because the second read that allows it does not know when the render began.
+
+**Test.** `DependencyHistoryTest`, and in `PageOrderIT` `pageIsOrderedAfterThePurgeOfItsPathOnAnUnreachableShard`, `renderIsRepeatedIfItsInputFollowsAWriteOnTheUnreachableShardOfItsPath` and `pageWithABusyInputIsServedWithoutTheShardOfItsPath`.
+
+**Cost.** While writers keep depending on new writes of a shard that an edge cannot reach, that edge refuses the pages on that shard's paths whose inputs change during every render. It does not tell which shard's writes named it, so it also refuses some whose inputs are independent.
+A repeated dependency is published for up to a second instead of once.
