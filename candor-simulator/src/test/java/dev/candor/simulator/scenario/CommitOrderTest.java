@@ -98,7 +98,7 @@ class CommitOrderTest {
 
   /** The inversions also show that the checker detects them. */
   @ParameterizedTest
-  @CsvSource({"9, 5", "9, 30"})
+  @CsvSource({"9, 5", "9, 20"})
   void unmeasuredSkewKeepsDeclaredDependencies(long seed, long stepMillis) {
     assertThat(runWorkload(seed, 1, 30, stepMillis, 0).violations())
         .isNotEmpty()
@@ -107,9 +107,10 @@ class CommitOrderTest {
   }
 
   /** No origin measures this skew, but some edges prove it from stamps or dependencies. */
-  @Test
-  void partlyDetectedSkewKeepsDeclaredDependencies() {
-    assertThat(runWorkload(9, 1, 30, 60, 0).violations())
+  @ParameterizedTest
+  @CsvSource({"9, 30", "9, 60"})
+  void partlyDetectedSkewKeepsDeclaredDependencies(long seed, long stepMillis) {
+    assertThat(runWorkload(seed, 1, 30, stepMillis, 0).violations())
         .isNotEmpty()
         .allMatch(violation -> violation.promise() == Promise.COMMIT_ORDER);
     assertThat(servedAfterStepCount).isGreaterThan(MIN_SERVED_COUNT);
