@@ -9,6 +9,7 @@ import com.sun.net.httpserver.HttpExchange;
 import dev.candor.cli.Candor;
 import dev.candor.cli.LocalCluster;
 import dev.candor.client.Version;
+import dev.candor.core.page.PurgeKeys;
 import dev.candor.server.page.Tags;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
@@ -199,6 +200,37 @@ class PageInvalidationIT {
     String version = purgeKind.equals("tag") ? pages.purgeTags(tag) : purgePath(path);
     assertThat(pages.get(path, "If-None-Match", entityTag, "Candor-After", version).statusCode())
         .isEqualTo(200);
+  }
+
+  @Test
+  void purgeChangesTheEntityTagOfAnUnstoredPageThatLosesThePurgedTag() {
+    // On one shard, the version of the kept tag hides that of the other.
+    int prefixLength = PurgeKeys.forTag("").length();
+    String keptTag = cluster.findKey(PurgeKeys.forTag("kept-"), 0).substring(prefixLength);
+    String deletedTag = cluster.findKey(PurgeKeys.forTag("deleted-"), 0).substring(prefixLength);
+    application.addPath(
+        "/pages/shrinking",
+        (exchange, number) -> {
+          String tags = number == 1 ? keptTag + " " + deletedTag : keptTag;
+          send(
+              exchange,
+              200,
+              tags,
+              "ETag",
+              "\"constant\"",
+              "Cache-Control",
+              "private",
+              "Surrogate-Key",
+              tags);
+        });
+    String keptVersion = pages.purgeTags(keptTag + " " + deletedTag);
+    String entityTag = getField(pages.get("/pages/shrinking", "Candor-After", keptVersion), "ETag");
+    String version = pages.purgeTags(deletedTag);
+    assertThat(
+            pages
+                .get("/pages/shrinking", "If-None-Match", entityTag, "Candor-After", version)
+                .body())
+        .isEqualTo(keptTag);
   }
 
   @Test

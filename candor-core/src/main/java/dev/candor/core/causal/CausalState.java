@@ -85,11 +85,13 @@ public final class CausalState {
    * Returns whether the stream of {@code shard} has all its writes in the past of {@code version}.
    * By Lamport's rule none has a higher tick. The ticks of an unreachable shard can stay ahead, but
    * its version's past was sealed before {@code arrivalNanos}, so a later stamp covers it too.
+   * After a jump of the clock, only a stamp after the jump is known to be later.
    */
   public boolean coversPast(int shard, Version version, long arrivalNanos, long nowNanos) {
     return streams[shard].receivedTick >= version.tick()
         || (streams[version.shard()].isUnreachable(nowNanos)
-            && streams[shard].getLeaseAgeNanos(nowNanos) < nowNanos - arrivalNanos);
+            && streams[shard].getLeaseAgeNanos(nowNanos)
+                < nowNanos - Math.max(arrivalNanos, streams[shard].resumedNanos));
   }
 
   /**

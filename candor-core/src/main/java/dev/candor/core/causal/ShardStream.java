@@ -32,7 +32,7 @@ public final class ShardStream {
   volatile long receivedTick;
   volatile long appliedTick;
   volatile long stampNanos = Stamps.NONE;
-  private volatile long resumedNanos = Stamps.NONE;
+  volatile long resumedNanos = Stamps.NONE;
   long highestTick;
   long advancedNanos = Stamps.NONE;
   private volatile @Nullable EpochChain chain;
@@ -83,6 +83,14 @@ public final class ShardStream {
   /** Records the end of a pause of this edge, which says nothing about the shard's reachability. */
   public void recordResumption(long nowNanos) {
     resumedNanos = nowNanos;
+  }
+
+  /**
+   * Returns whether a pause has ended after {@code nanos}. It may have been a jump of the clock,
+   * which ends a timeout although no time has passed. Thread-safe.
+   */
+  public boolean hasResumedSince(long nanos) {
+    return resumedNanos > nanos;
   }
 
   /**

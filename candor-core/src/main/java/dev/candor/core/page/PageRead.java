@@ -204,10 +204,14 @@ final class PageRead {
         }
         unappliedTick = Math.max(unappliedTick, version.tick());
         if (!isPastReceived(version, nowNanos)) {
+          // A reader drops an unknown version, so only a timeout in real time may report one.
+          ReadResult.Cause cause =
+              context.state().getStream(version.shard()).hasResumedSince(arrivalNanos)
+                  ? ReadResult.Cause.TIMEOUT
+                  : ReadResult.Cause.UNKNOWN_VERSION;
           return nowNanos - arrivalNanos < ReadRequest.TIMEOUT_NANOS
               ? null
-              : new PageResult.Refused(
-                  new ReadResult.Refused(ReadResult.Cause.UNKNOWN_VERSION, version.shard()));
+              : new PageResult.Refused(new ReadResult.Refused(cause, version.shard()));
         }
       }
       required = new RequiredTicks(context.state(), client.peerTicks, unappliedTick, nowNanos);

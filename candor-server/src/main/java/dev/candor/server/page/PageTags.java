@@ -3,6 +3,8 @@ package dev.candor.server.page;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.candor.client.Version;
 import dev.candor.client.VersionVector;
+import dev.candor.core.page.Dependency;
+import dev.candor.core.page.PurgeKeys;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.ArrayList;
@@ -11,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * The suffixes that an edge adds to an application's entity tag. That tag alone can stay the same
@@ -33,6 +36,21 @@ final class PageTags {
       response.set(HttpHeaderNames.ETAG, "\"\"");
     }
     addSuffix(response, HexFormat.of().toHexDigits(Hashing.komihash5_0().hashBytesToLong(body)));
+  }
+
+  /**
+   * Makes the tag change with the set of a page's inputs and tags. The versions omit the write or
+   * purge of one that has left the page.
+   */
+  static void addKeysHash(HttpHeaders response, List<Dependency> dependencies) {
+    // A path is listed with or without its order key.
+    String keys =
+        dependencies.stream()
+            .map(dependency -> PurgeKeys.toOrderKey(dependency.key()))
+            .distinct()
+            .sorted()
+            .collect(Collectors.joining("\n"));
+    addSuffix(response, HexFormat.of().toHexDigits(Hashing.komihash5_0().hashCharsToLong(keys)));
   }
 
   /** Makes the tag differ from every other, for a body whose purges this edge cannot tell. */

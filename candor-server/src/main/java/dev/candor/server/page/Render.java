@@ -157,6 +157,8 @@ final class Render implements UpstreamCall.Listener {
     // The body's hash is unknown, so the tag changes with a purge only through the versions.
     if (hasInputsOrTags && (omitsPurges || !hasValidTags || served.isPathUnverified())) {
       PageTags.addRandomSuffix(headers);
+    } else if (hasInputsOrTags) {
+      PageTags.addKeysHash(headers, dependencies);
     }
     boolean lacksValidator = !versions.isEmpty() && PageTags.addMissingTag(headers);
     PageHead.addResult(headers, versions, cacheStatus);
