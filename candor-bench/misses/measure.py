@@ -70,7 +70,7 @@ def read_cpu_micros(pids: list[int]) -> collections.Counter[str]:
 async def read_key(connection: Connection, key: str) -> bool:
     """Returns whether the read was a miss."""
     reader, writer = connection
-    writer.write(f"GET {key} HTTP/1.1\r\nHost: localhost\r\n\r\n".encode())
+    writer.write(f"GET {key} HTTP/1.1\r\nHost: edge\r\n\r\n".encode())
     head = await reader.readuntil(b"\r\n\r\n")
     if not head.startswith(b"HTTP/1.1 200") or await reader.readexactly(len(BODY)) != BODY.encode():
         raise RuntimeError(f"wrong answer for {key}: {head!r}")
@@ -181,7 +181,7 @@ class PipelinedClient:
 
     def send_reads(self, keys: list[str], scheduled: float) -> None:
         self.writer.write(
-            "".join(f"GET {key} HTTP/1.1\r\nHost: localhost\r\n\r\n" for key in keys).encode()
+            "".join(f"GET {key} HTTP/1.1\r\nHost: edge\r\n\r\n" for key in keys).encode()
         )
         self.scheduled.extend([scheduled] * len(keys))
 
@@ -249,7 +249,7 @@ async def measure_watches(cluster: Cluster, options: argparse.Namespace) -> None
     for index in range(options.watchers):
         connection = await connect_cleartext(edge)
         query = f"key=/own/{index}&key=/shared/{index % options.shared_keys}"
-        connection[1].write(f"GET /_candor/watch?{query} HTTP/1.1\r\nHost: localhost\r\n\r\n".encode())
+        connection[1].write(f"GET /_candor/watch?{query} HTTP/1.1\r\nHost: edge\r\n\r\n".encode())
         tasks.append(asyncio.create_task(follow_events(connection)))
     await asyncio.sleep(5)
     for round_index in range(-1, options.rounds):

@@ -24,7 +24,7 @@ class SmallHeapIT {
   private static final int CLIENT_COUNT = 300;
 
   private static final String LARGE_BODY = "x".repeat(1 << 20);
-  private static final String HEAD_END = " HTTP/1.1\r\nHost: localhost\r\n\r\n";
+  private static final String HEAD_END = " HTTP/1.1\r\nHost: a\r\n\r\n";
 
   @Test
   void survivesStalledClientsAndServesAfterwards(@TempDir Path directory) throws Exception {

@@ -118,9 +118,7 @@ final class NetworkFaults {
    */
   static void stallReaders(FaultContext context, FaultContext.Step during) throws Exception {
     byte[] requests =
-        "GET /large HTTP/1.1\r\nHost: localhost\r\n\r\n"
-            .repeat(100)
-            .getBytes(StandardCharsets.US_ASCII);
+        "GET /large HTTP/1.1\r\nHost: edge\r\n\r\n".repeat(100).getBytes(StandardCharsets.US_ASCII);
     URI edge = context.drawEdge().url();
     SocketFactory factory = createSocketFactory(context);
     List<Socket> sockets = new ArrayList<>();

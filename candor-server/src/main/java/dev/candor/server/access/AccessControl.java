@@ -276,7 +276,7 @@ public final class AccessControl implements AutoCloseable {
     checkToken(
         adminTokens,
         adminPortIsLoopback,
-        localSenders::isLocalRead,
+        localSenders::isLocalAdminRequest,
         "access.admin_token_file",
         headers::get);
   }
@@ -338,12 +338,12 @@ public final class AccessControl implements AutoCloseable {
     if (route != null && route.isProxied()) {
       return authorizeWriter(route, key, fields);
     }
-    if (route == null && !localSenders.hasOwnHost(fields)) {
+    if (route == null && localSenders.hasForeignHost(fields)) {
       throw createForbidden(
           "no_route",
           "no entry of routes matches "
               + key
-              + ", and Host is not an address, localhost, or a name in listen or shards");
+              + ", and Host is a public name that is not in listen or shards");
     }
     // On a node with private data, a key without a route may be private too.
     if (route == null && hasPrivateRoutes && !localSenders.isLocalRequest(fields)) {

@@ -28,10 +28,14 @@ final class LocalSenders {
   /** The hosts that no DNS server resolves: address literals, and localhost (RFC 6761). */
   private static final Pattern FIXED_HOST = Pattern.compile("[0-9.]*|\\[.*]|(?:.*\\.)?localhost");
 
+  /** The names that nobody can register: single labels, and the reserved top-level domains. */
+  private static final Pattern PRIVATE_HOST =
+      Pattern.compile("[^.]*|.*\\.(?:test|example|invalid|internal)");
+
   private final Set<String> configuredHosts;
 
   /** Keeps the patterns off the hit path. */
-  private volatile String lastOwnAuthority = "";
+  private volatile String lastLocalAuthority = "";
 
   LocalSenders(NodeConfig config) {
     configuredHosts =
@@ -59,21 +63,38 @@ final class LocalSenders {
    * Also checks Host. A GET from a site whose name resolves to loopback has no Origin, so only its
    * Host shows that site.
    */
-  boolean isLocalRead(Function<AsciiString, @Nullable String> fields) {
-    return isLocalRequest(fields) && hasOwnHost(fields);
+  boolean isLocalAdminRequest(Function<AsciiString, @Nullable String> fields) {
+    return isLocalRequest(fields) && isOwnHost(parseHost(getAuthority(fields)));
   }
 
-  /** Returns whether Host is an address, localhost, or a name in the node's configuration. */
-  boolean hasOwnHost(Function<AsciiString, @Nullable String> fields) {
-    String authority = Objects.requireNonNullElse(fields.apply(HttpHeaderNames.HOST), "");
-    if (authority.equals(lastOwnAuthority)) {
-      return true;
+  /** As {@link #isLocalAdminRequest}, but also admits the names that no public site can have. */
+  boolean isLocalRead(Function<AsciiString, @Nullable String> fields) {
+    return isLocalRequest(fields) && !hasForeignHost(fields);
+  }
+
+  /** Returns whether Host is a name that public DNS can delegate, and that is not this node's. */
+  boolean hasForeignHost(Function<AsciiString, @Nullable String> fields) {
+    String authority = getAuthority(fields);
+    if (authority.equals(lastLocalAuthority)) {
+      return false;
     }
-    String host = PORT.matcher(authority).replaceFirst("").toLowerCase(Locale.ROOT);
-    boolean isOwn = FIXED_HOST.matcher(host).matches() || configuredHosts.contains(host);
-    if (isOwn) {
-      lastOwnAuthority = authority;
+    String host = parseHost(authority);
+    boolean isLocal = isOwnHost(host) || PRIVATE_HOST.matcher(host).matches();
+    if (isLocal) {
+      lastLocalAuthority = authority;
     }
-    return isOwn;
+    return !isLocal;
+  }
+
+  private boolean isOwnHost(String host) {
+    return FIXED_HOST.matcher(host).matches() || configuredHosts.contains(host);
+  }
+
+  private static String getAuthority(Function<AsciiString, @Nullable String> fields) {
+    return Objects.requireNonNullElse(fields.apply(HttpHeaderNames.HOST), "");
+  }
+
+  private static String parseHost(String authority) {
+    return PORT.matcher(authority).replaceFirst("").toLowerCase(Locale.ROOT);
   }
 }

@@ -398,24 +398,31 @@ class AccessControlTest {
 
   @ParameterizedTest
   @CsvSource({
-    "www.test:7402, false",
-    "localhost.test, false",
-    "127.0.0.1.test, false",
-    "LOCALHOST:7402, true",
-    "app.localhost, true",
-    "127.0.0.1, true",
-    "[::1]:7402, true",
-    "origin.test:7402, true"
+    "www.example.com:7402, false, false",
+    "www.example.com., false, false",
+    "localhost.example.com, false, false",
+    "127.0.0.1.example.com, false, false",
+    "www.test.example.com, false, false",
+    "www.contest, false, false",
+    "www.test:7402, false, true",
+    "localhost.test, false, true",
+    "127.0.0.1.test, false, true",
+    "edge, false, true",
+    "LOCALHOST:7402, true, true",
+    "app.localhost, true, true",
+    "127.0.0.1, true, true",
+    "[::1]:7402, true, true",
+    "origin.example.com:7402, true, true"
   })
-  void loopbackPortsAreOpenOnlyUnderTheirOwnNames(String host, boolean isLocal) {
+  void loopbackPortsAreOpenOnlyUnderTheirOwnNames(String host, boolean isLocal, boolean mayRead) {
     try (AccessControl local =
         createAccess(
-            "{shards: [[origin.test]], routes: [{path: /open, access: public}, {path: /pages/**, access: public, upstream: 'http://localhost:1'}]}")) {
+            "{shards: [[origin.example.com]], routes: [{path: /open, access: public}, {path: /pages/**, access: public, upstream: 'http://localhost:1'}]}")) {
       assertThat(getVerdict(headers -> local.checkAdmin(headers.set("Host", host)), null))
           .isEqualTo(isLocal ? "allowed" : "403 no_tokens_configured");
       for (String key : List.of("/unrouted", "/pages/stored")) {
         assertThat(getVerdict(headers -> local.checkRead(key, headers.set("Host", host)), null))
-            .isEqualTo(isLocal ? "allowed" : "403 no_route");
+            .isEqualTo(mayRead ? "allowed" : "403 no_route");
       }
       // A script can add a forwarding field to a request to its own site.
       assertThat(
@@ -424,7 +431,7 @@ class AccessControlTest {
                       local.checkRead(
                           "/unrouted", headers.set("Host", host).set("X-Forwarded-For", "::1")),
                   null))
-          .isEqualTo(isLocal ? "allowed" : "403 no_route");
+          .isEqualTo(mayRead ? "allowed" : "403 no_route");
       assertThat(getVerdict(headers -> local.checkRead("/open", headers.set("Host", host)), null))
           .isEqualTo("allowed");
       assertThat(getVerdict(headers -> local.checkWrite(headers.set("Host", host)), null))

@@ -40,8 +40,7 @@ public final class RawClient implements AutoCloseable {
 
   /** Returns a request head, given for example {@code "GET /a"} and {@code "Accept: x"}. */
   public static String formatHead(String methodAndTarget, String... fields) {
-    return Stream.concat(
-            Stream.of(methodAndTarget + " HTTP/1.1", "Host: localhost"), Stream.of(fields))
+    return Stream.concat(Stream.of(methodAndTarget + " HTTP/1.1", "Host: test"), Stream.of(fields))
         .collect(Collectors.joining("\r\n", "", "\r\n\r\n"));
   }
 
