@@ -12,11 +12,15 @@ import dev.candor.server.store.BackupArchive;
 import dev.candor.server.store.DataDirectory;
 import dev.candor.server.store.SingleCopyStore;
 import java.io.IOException;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -27,6 +31,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Origins restart with settings that give their stores another meaning. */
@@ -162,9 +168,6 @@ class StoredSettingsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A shard compares only its own part of a batch, which the rule changes",
-      withExceptions = AssertionError.class)
   void partialBatchIsCompletedAfterAPlacementChange() throws Exception {
     nodes.stopNode(1);
     int firstStatus = postBatch("1", SHARD_0_KEY, MOVED_KEY);
@@ -177,6 +180,77 @@ class StoredSettingsTest {
 
     assertThat(List.of(firstStatus, postBatch("1", SHARD_0_KEY, MOVED_KEY)))
         .containsExactly(504, 200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void repeatAfterAPlacementChangeWritesOnlyTheMissingLines(int stoppedShard) throws Exception {
+    int runningShard = 1 - stoppedShard;
+    List<String> keys = List.of(SHARD_0_KEY, OTHER_KEY, MOVED_KEY);
+    String body = formatBatch("first", SHARD_0_KEY, OTHER_KEY, MOVED_KEY);
+    waitUntilAsserted(() -> assertThat(nodes.get(0, SHARD_0_KEY).statusCode()).isEqualTo(404));
+    nodes.stopNode(stoppedShard);
+    assertThat(sendBatch(runningShard, body).statusCode()).isEqualTo(504);
+    nodes.startOrigin(stoppedShard, "shard-" + stoppedShard, settings);
+    Map<String, String> expected = new HashMap<>();
+    for (String key : keys) {
+      boolean isWritten = Keys.getShard(key, 2) == runningShard;
+      expected.put(key, isWritten ? "absent" : "first");
+      deleteKey(key);
+    }
+    changePlacement();
+
+    for (int receiver : List.of(0, 1, 0)) {
+      assertThat(sendBatch(receiver, body).statusCode()).isEqualTo(200);
+      for (String key : keys) {
+        var response = nodes.get(0, key);
+        assertThat(response.statusCode() == 404 ? "absent" : response.body())
+            .as(key)
+            .isEqualTo(expected.put(key, "absent"));
+        deleteKey(key);
+      }
+    }
+    assertThat(sendBatch(1, body.replace("first", "other")).statusCode()).isEqualTo(422);
+  }
+
+  @Test
+  void batchThatARolloutInterruptsIsCompleted() throws Exception {
+    restartOrigin(0, settings + RULE);
+    waitUntilAsserted(() -> assertThat(postBatch("1", OTHER_KEY, MOVED_KEY)).isEqualTo(504));
+    assertThat(nodes.put(1, OTHER_KEY, "later").statusCode()).isEqualTo(204);
+    changePlacement();
+
+    assertThat(postBatch("1", OTHER_KEY, MOVED_KEY)).isEqualTo(200);
+    assertThat(nodes.get(0, MOVED_KEY).body()).isEqualTo("1");
+    assertThat(nodes.get(1, OTHER_KEY).body()).isEqualTo("later");
+  }
+
+  @Test
+  void completedLineIsNotWrittenAgainAfterItMovesBack() throws Exception {
+    nodes.stopNode(1);
+    waitUntilAsserted(() -> assertThat(postBatch("1", SHARD_0_KEY, MOVED_KEY)).isEqualTo(504));
+    nodes.startOrigin(1, "shard-1", settings);
+    changePlacement();
+    assertThat(postBatch("1", SHARD_0_KEY, MOVED_KEY)).isEqualTo(200);
+    deleteKey(MOVED_KEY);
+    restartOrigin(0, settings);
+    restartOrigin(1, settings);
+    deleteKey(MOVED_KEY);
+
+    assertThat(postBatch("1", SHARD_0_KEY, MOVED_KEY)).isEqualTo(504);
+    assertThat(nodes.get(1, MOVED_KEY).statusCode()).isEqualTo(404);
+  }
+
+  @Test
+  void failedConditionOfAMovedLineDoesNotDenyTheWrittenOnes() throws Exception {
+    String body =
+        formatBatch("1", SHARD_0_KEY)
+            + "\n{\"key\": \"%s\", \"value\": \"1\", \"if_match\": \"*\"}".formatted(MOVED_KEY);
+    waitUntilAsserted(() -> assertThat(sendBatch(0, body).statusCode()).isEqualTo(412));
+    changePlacement();
+
+    assertThat(sendBatch(0, body).body()).contains("partial_batch");
+    assertThat(nodes.get(0, MOVED_KEY).statusCode()).isEqualTo(404);
   }
 
   @Test
@@ -243,11 +317,34 @@ class StoredSettingsTest {
   }
 
   private int postBatch(String value, String... keys) throws IOException, InterruptedException {
-    String body =
-        Arrays.stream(keys)
-            .map(key -> "{\"key\": \"%s\", \"value\": \"%s\"}".formatted(key, value))
-            .collect(Collectors.joining("\n"));
-    return nodes.sendKeyedWrite(0, "POST", "/_candor/batch", body, "batch").statusCode();
+    return sendBatch(0, formatBatch(value, keys)).statusCode();
+  }
+
+  private HttpResponse<String> sendBatch(int nodeIndex, String body)
+      throws IOException, InterruptedException {
+    return nodes.sendKeyedWrite(nodeIndex, "POST", "/_candor/batch", body, "batch");
+  }
+
+  private static String formatBatch(String value, String... keys) {
+    return Arrays.stream(keys)
+        .map(key -> "{\"key\": \"%s\", \"value\": \"%s\"}".formatted(key, value))
+        .collect(Collectors.joining("\n"));
+  }
+
+  private void deleteKey(String key) {
+    waitUntilAsserted(
+        () -> {
+          var response = nodes.sendKeyedWrite(0, "DELETE", key, "", UUID.randomUUID().toString());
+          assertThat(response.statusCode()).isEqualTo(204);
+        });
+  }
+
+  /** Returns once both shards have confirmed {@link #RULE}. */
+  private void changePlacement() throws IOException {
+    restartOrigin(0, settings + RULE);
+    restartOrigin(1, settings + RULE);
+    waitUntilAsserted(() -> assertThat(nodes.get(0, MOVED_KEY).statusCode()).isEqualTo(404));
+    waitUntilAsserted(() -> assertThat(nodes.get(1, MOVED_KEY).statusCode()).isEqualTo(404));
   }
 
   private void restartOrigin(int shard, String newSettings) throws IOException {

@@ -102,11 +102,61 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
       access.checkRouted(line.getKey());
       localShard.checkUnmapped(line.getKey());
     }
+    String fingerprint = fields.headers().get(OriginForwarder.COMPLETION_HEADER);
+    if (fields.isForwarded() && fields.idempotencyKey() != null && fingerprint != null) {
+      if (!fingerprint.equals(Long.toString(context.config().computePlacementFingerprint()))) {
+        throw ShardProblems.createPlacementChanging().toException();
+      }
+      return CompletableFuture.supplyAsync(
+          () -> Map.of(localShard.getShard(), completeLocalPart(batch, fields)),
+          Thread::startVirtualThread);
+    }
     Map<Integer, List<ConditionalChange>> changesByShard = splitByShard(batch);
     if (!fields.isForwarded()) {
       changesByShard.forEach(this::checkForwardedSize);
     }
-    return writeParts(changesByShard, fields, PATH, BatchFormat::format);
+    return writeParts(changesByShard, fields, PATH, BatchFormat::format)
+        .thenCompose(
+            outcomes ->
+                !fields.isForwarded()
+                        && fields.idempotencyKey() != null
+                        && outcomes.values().stream().anyMatch(ShardOutcome::isKeyReused)
+                    ? CompletableFuture.supplyAsync(
+                        () -> completeParts(batch, fields, outcomes), Thread::startVirtualThread)
+                    : CompletableFuture.completedFuture(outcomes));
+  }
+
+  /** A part that differs from the recorded one may be a repeat after a placement change. Blocks. */
+  private Map<Integer, ShardOutcome> completeParts(
+      List<ConditionalChange> batch, WriteFields fields, Map<Integer, ShardOutcome> outcomes) {
+    boolean canForward = canForward(BatchFormat.countBytes(batch), batch.size());
+    outcomes.replaceAll(
+        (shard, outcome) -> {
+          if (!outcome.isKeyReused()) {
+            return outcome;
+          }
+          if (localShard.isLeaderOf(shard)) {
+            return completeLocalPart(batch, fields);
+          }
+          return canForward
+              ? forwarder.forwardCompletion(shard, fields, BatchFormat.format(batch))
+              : outcome;
+        });
+    return outcomes;
+  }
+
+  private ShardOutcome completeLocalPart(List<ConditionalChange> batch, WriteFields fields) {
+    return new BatchCompletion(
+            localShard,
+            topology::getShard,
+            batch,
+            fields,
+            request -> writeLocally(request, false).join())
+        .completePart();
+  }
+
+  private boolean canForward(int byteCount, int lineCount) {
+    return byteCount <= maxForwardedBytes && budget.canFit(byteCount, lineCount);
   }
 
   /** The receiver's 413 would come after other parts were written, and at each repeat. */
@@ -115,7 +165,7 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
       return;
     }
     int byteCount = BatchFormat.countBytes(part);
-    if (byteCount > maxForwardedBytes || !budget.canFit(byteCount, part.size())) {
+    if (!canForward(byteCount, part.size())) {
       String detail =
           "the %d lines of shard %d take %d bytes when they are forwarded, with their values in base64, which is too large for this origin; send smaller batches"
               .formatted(part.size(), shard, byteCount);
@@ -171,7 +221,7 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
               () -> forwarder.forward(shard, path, fields, () -> formatter.apply(changes));
           CompletableFuture<ShardOutcome> part =
               shard == localShard.getShard()
-                  ? writeLocally(fields.createRequest(changes))
+                  ? writeLocally(fields.createRequest(changes), true)
                       .thenCompose(
                           outcome ->
                               !fields.isForwarded() && hasLostLeadership(outcome)
@@ -184,12 +234,13 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
         .thenApply(_ -> new TreeMap<>(outcomes));
   }
 
-  private CompletableFuture<ShardOutcome> writeLocally(WriteRequest request) {
+  private CompletableFuture<ShardOutcome> writeLocally(
+      WriteRequest request, boolean checksFormerOwners) {
     CompletableFuture<ShardOutcome> outcome = new CompletableFuture<>();
     Runnable write =
         () -> {
           if (localShard.isLeaderOf(localShard.getShard())) {
-            localShard.write(request, Runnable::run, outcome::complete);
+            localShard.write(request, checksFormerOwners, Runnable::run, outcome::complete);
           } else {
             outcome.complete(new ShardOutcome.Failed(localShard.getProblems().describeNoLeader()));
           }

@@ -41,6 +41,7 @@ final class FormerOwnerCheck {
       RepeatQuery query,
       BitSet awaitedShards,
       long startNanos,
+      boolean isWrite,
       Consumer<@Nullable WriteResult> callback) {}
 
   private final NodeContext context;
@@ -84,14 +85,27 @@ final class FormerOwnerCheck {
     if (key != null && isActive()) {
       BitSet formerShards = findFormerShards(request.changes());
       if (!formerShards.isEmpty()) {
-        var query = new RepeatQuery(StoreIdentity.createId(), fingerprint, key);
-        Waiter waiter = new Waiter(query, formerShards, nowNanos, callback);
-        waitersByQueryId.put(query.queryId(), waiter);
-        sendQueries(waiter);
+        addWaiter(new Waiter(createQuery(key), formerShards, nowNanos, true, callback));
         return;
       }
     }
     callback.accept(null);
+  }
+
+  /** Calls back with the result that {@code formerShard} recorded before its change, or null. */
+  void queryShard(
+      int formerShard,
+      IdempotencyKey key,
+      Consumer<@Nullable WriteResult> callback,
+      long nowNanos) {
+    BitSet shards = new BitSet();
+    shards.set(formerShard);
+    addWaiter(new Waiter(createQuery(key), shards, nowNanos, false, callback));
+  }
+
+  /** Thread-safe. */
+  List<Placement> listFormerPlacements() {
+    return formerPlacements;
   }
 
   /** Answers {@code query}. The caller has proven that this replica still leads. */
@@ -122,7 +136,7 @@ final class FormerOwnerCheck {
           case PRECONDITION_FAILED -> new WriteResult.Refused(Cause.PRECONDITION_FAILED);
           case OTHER_CONTENT -> new WriteResult.Refused(Cause.IDEMPOTENCY_KEY_REUSED);
         };
-    if (answer.kind() == RepeatAnswer.Kind.OTHER_CONTENT) {
+    if (answer.kind() == RepeatAnswer.Kind.OTHER_CONTENT && waiter.isWrite) {
       // That can be another part of the same batch. If this shard's log has the key, it answers.
       waitersByQueryId.remove(answer.queryId());
       storage.read(
@@ -163,6 +177,15 @@ final class FormerOwnerCheck {
   void refuseWaiters() {
     List.copyOf(waitersByQueryId.values())
         .forEach(waiter -> completeWaiter(waiter, new WriteResult.Refused(Cause.NOT_SERVING)));
+  }
+
+  private RepeatQuery createQuery(IdempotencyKey key) {
+    return new RepeatQuery(StoreIdentity.createId(), fingerprint, key);
+  }
+
+  private void addWaiter(Waiter waiter) {
+    waitersByQueryId.put(waiter.query.queryId(), waiter);
+    sendQueries(waiter);
   }
 
   private void completeWaiter(Waiter waiter, @Nullable WriteResult result) {

@@ -9,6 +9,7 @@ import dev.candor.core.node.Peer;
 import dev.candor.core.node.Role;
 import dev.candor.core.node.StateMachine;
 import dev.candor.core.origin.Change;
+import dev.candor.core.origin.IdempotencyKey;
 import dev.candor.core.origin.OriginMessage;
 import dev.candor.core.origin.OriginNode;
 import dev.candor.core.origin.OriginStatus;
@@ -19,6 +20,7 @@ import dev.candor.core.origin.WriteResult;
 import dev.candor.core.origin.values.FillService;
 import dev.candor.core.wire.Message;
 import dev.candor.server.admin.NodeContext;
+import dev.candor.server.config.Placement;
 import dev.candor.server.http.Problem;
 import dev.candor.server.metrics.Meters;
 import dev.candor.server.postgres.PostgresSource;
@@ -102,11 +104,50 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
 
   /** Submits a write. The callback runs at once or on {@code executor}, and must not throw. */
   void write(WriteRequest request, Executor executor, Consumer<ShardOutcome> callback) {
+    write(request, true, executor, callback);
+  }
+
+  /** Omits the {@link FormerOwnerCheck} unless {@code checksFormerOwners}. */
+  void write(
+      WriteRequest request,
+      boolean checksFormerOwners,
+      Executor executor,
+      Consumer<ShardOutcome> callback) {
     if (source != null && needsFence(request.after())) {
-      source.runAfterFence(() -> submitWrite(request, executor, callback), executor);
+      source.runAfterFence(
+          () -> submitWrite(request, checksFormerOwners, executor, callback), executor);
     } else {
-      submitWrite(request, executor, callback);
+      submitWrite(request, checksFormerOwners, executor, callback);
     }
+  }
+
+  /** Returns the rules from before a recent placement change; null unless this replica leads. */
+  @Nullable List<Placement> listFormerPlacements() {
+    FormerOwnerCheck check = formerOwners;
+    return check == null ? null : check.listFormerPlacements();
+  }
+
+  /** Returns the outcome that {@code shard} recorded before a placement change, or null. Blocks. */
+  @Nullable ShardOutcome queryFormerShard(int shard, IdempotencyKey key) {
+    CompletableFuture<@Nullable WriteResult> answer = new CompletableFuture<>();
+    submittedWrites.add(
+        nowNanos -> {
+          FormerOwnerCheck check = formerOwners;
+          if (check == null) {
+            answer.complete(new WriteResult.Refused(WriteResult.Cause.NOT_SERVING));
+          } else {
+            check.queryShard(shard, key, answer::complete, nowNanos);
+          }
+        });
+    WriteResult result = answer.join();
+    return result == null ? null : createOutcome(result);
+  }
+
+  private ShardOutcome createOutcome(WriteResult result) {
+    return result instanceof WriteResult.Written(Version version)
+        ? new ShardOutcome.Written(version)
+        : new ShardOutcome.Failed(
+            problems.describeFailure(result, status), status.position().tick());
   }
 
   /** A write takes the commit time of the last fence, which must not precede its dependencies'. */
@@ -115,7 +156,10 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
   }
 
   private void submitWrite(
-      WriteRequest request, Executor executor, Consumer<ShardOutcome> callback) {
+      WriteRequest request,
+      boolean checksFormerOwners,
+      Executor executor,
+      Consumer<ShardOutcome> callback) {
     String failure = store.getFailure();
     if (failure != null) {
       String detail = "nothing was written, because " + failure;
@@ -130,11 +174,7 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
         result -> {
           handoverGate.onWriteEnded();
           metrics.recordWrite(request, result);
-          ShardOutcome outcome =
-              result instanceof WriteResult.Written(Version version)
-                  ? new ShardOutcome.Written(version)
-                  : new ShardOutcome.Failed(
-                      problems.describeFailure(result, status), status.position().tick());
+          ShardOutcome outcome = createOutcome(result);
           pendingResponses
               .computeIfAbsent(executor, _ -> new ArrayList<>())
               .add(() -> callback.accept(outcome));
@@ -149,7 +189,11 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
             executor.execute(() -> callback.accept(new ShardOutcome.Failed(problem)));
             return;
           }
-          writeOnce(request, recordingCallback, nowNanos);
+          if (checksFormerOwners) {
+            writeOnce(request, recordingCallback, nowNanos);
+          } else {
+            node.write(request, recordingCallback, nowNanos);
+          }
         });
   }
 

@@ -27,6 +27,12 @@ final class OriginForwarder implements AutoCloseable {
   /** Marks a forwarded request, which its receiver never forwards again. */
   static final String SHARD_HEADER = "Candor-Shard";
 
+  /**
+   * Marks a whole batch for a {@link BatchCompletion}, with the fingerprint of the sender's
+   * placement rules.
+   */
+  static final String COMPLETION_HEADER = "Candor-Completion";
+
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
 
   private final NodeContext context;
@@ -48,7 +54,13 @@ final class OriginForwarder implements AutoCloseable {
   CompletableFuture<ShardOutcome> forward(
       int shard, String path, WriteFields fields, Supplier<byte[]> body) {
     return CompletableFuture.supplyAsync(
-        () -> post(shard, path, fields, body.get()), Thread::startVirtualThread);
+        () -> post(shard, path, fields, Map.of(), body.get()), Thread::startVirtualThread);
+  }
+
+  /** Posts a whole batch, whose part {@code shard} completes. Blocks. */
+  ShardOutcome forwardCompletion(int shard, WriteFields fields, byte[] body) {
+    String fingerprint = Long.toString(context.config().computePlacementFingerprint());
+    return post(shard, BatchHandler.PATH, fields, Map.of(COMPLETION_HEADER, fingerprint), body);
   }
 
   @Override
@@ -58,8 +70,10 @@ final class OriginForwarder implements AutoCloseable {
     }
   }
 
-  private ShardOutcome post(int shard, String path, WriteFields fields, byte[] body) {
-    Map<String, String> headers = new HashMap<>(Map.of(SHARD_HEADER, Integer.toString(shard)));
+  private ShardOutcome post(
+      int shard, String path, WriteFields fields, Map<String, String> extraHeaders, byte[] body) {
+    Map<String, String> headers = new HashMap<>(extraHeaders);
+    headers.put(SHARD_HEADER, Integer.toString(shard));
     for (CharSequence name :
         List.of(HttpHeaderNames.AUTHORIZATION, CandorHeaders.AFTER, WriteFields.IDEMPOTENCY_KEY)) {
       if (fields.headers().contains(name)) {

@@ -4,9 +4,16 @@ import dev.candor.client.TickRange;
 import dev.candor.client.Version;
 import dev.candor.server.http.Problem;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
 
 /** The result of one shard's part of a request: exactly one of a version and a problem. */
 sealed interface ShardOutcome {
+  /** Returns whether the shard has recorded the idempotency key with another fingerprint. */
+  default boolean isKeyReused() {
+    return this instanceof Failed failed
+        && failed.problem().status().equals(HttpResponseStatus.UNPROCESSABLE_ENTITY);
+  }
+
   /** The part is durable. */
   record Written(Version version) implements ShardOutcome {}
 

@@ -53,8 +53,7 @@ final class ShardProblems {
       case PRECONDITION_FAILED ->
           new Problem(HttpResponseStatus.PRECONDITION_FAILED, label, cause.getDescription());
       case UNKNOWN_DEPENDENCY -> Problem.createBadRequest(label, cause.getDescription());
-      case IDEMPOTENCY_KEY_REUSED ->
-          new Problem(HttpResponseStatus.UNPROCESSABLE_ENTITY, label, cause.getDescription());
+      case IDEMPOTENCY_KEY_REUSED -> createKeyReused();
       case UNCONFIRMED_DEPENDENCY,
           LOST_VERSION,
           SHARD_FULL,
@@ -65,6 +64,12 @@ final class ShardProblems {
           TOO_MANY_IDEMPOTENCY_KEYS ->
           Problem.createRefusal(label, cause.getDescription());
     };
+  }
+
+  static Problem createKeyReused() {
+    WriteResult.Cause cause = WriteResult.Cause.IDEMPOTENCY_KEY_REUSED;
+    return new Problem(
+        HttpResponseStatus.UNPROCESSABLE_ENTITY, Meters.formatLabel(cause), cause.getDescription());
   }
 
   static Problem createPlacementChanging() {

@@ -58,21 +58,25 @@ record WriteFields(
         conditions.put(line.getKey(), line.condition());
       }
     }
-    IdempotencyKey key = null;
-    if (idempotencyKey != null) {
-      HashValue128 hash = Hashing.xxh3_128().hashCharsTo128Bits(idempotencyKey);
-      key =
-          new IdempotencyKey(
-              hash.getMostSignificantBits(),
-              hash.getLeastSignificantBits(),
-              computeFingerprint(lines));
-    }
     return new WriteRequest(
         changes,
         after,
         new Precondition(conditions),
         null,
-        new Delivery(arrivalNanos, allowedTicks, key));
+        new Delivery(arrivalNanos, allowedTicks, createIdempotencyKey(lines)));
+  }
+
+  @Nullable IdempotencyKey createIdempotencyKey(List<ConditionalChange> lines) {
+    if (idempotencyKey == null) {
+      return null;
+    }
+    HashValue128 hash = Hashing.xxh3_128().hashCharsTo128Bits(idempotencyKey);
+    return new IdempotencyKey(
+        hash.getMostSignificantBits(), hash.getLeastSignificantBits(), computeFingerprint(lines));
+  }
+
+  WriteFields withIdempotencyKey(String key) {
+    return new WriteFields(headers, after, allowedTicks, key, arrivalNanos);
   }
 
   /** Omits the dependencies and the tick range, which may differ between attempts. */
