@@ -15,4 +15,4 @@ A new history ID would not do, because a majority on old disks looks like a powe
 
 **Cost.** The first election after a power loss takes one more round: 0.1 s, or 1.2 s if only one replica is current. Terms have 16 digits.
 
-**Assumption.** The order of the terms needs the wall clock only if all replicas return to before a power loss, after which the abandoned log drew a term of its own. With a clock behind that draw, the terms still differ, but the abandoned log can win an election. No run has shown that.
+**Assumption.** The order of the terms needs the wall clock only if all replicas return to before a power loss, after which the abandoned log drew a term of its own. With a clock behind that draw, the [abandoned log has the later term](abandoned-log-with-a-later-term.md).

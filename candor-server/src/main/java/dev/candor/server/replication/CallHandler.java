@@ -72,6 +72,9 @@ final class CallHandler implements ReplicaLinks.Handler {
 
   @Override
   public byte[] handle(int type, byte[] payload) throws IOException {
+    if (gate.isAbandoned()) {
+      throw new IOException("the replica's log has a term that the others have abandoned");
+    }
     if (type == RaftTransport.PROBE) {
       ReplicaProbe probe = ReplicaProbe.decode(payload);
       electionTimer.recordView(probe.leaderView());
@@ -199,6 +202,6 @@ final class CallHandler implements ReplicaLinks.Handler {
     if (!gate.allowsLeader(term) || gate.mayHaveSuccessor(term)) {
       throw new IOException("the replica has restarted, and its disk may lack votes or entries");
     }
-    gate.recordLeader();
+    gate.recordLeader(term);
   }
 }

@@ -258,7 +258,7 @@ final class RaftReplica implements AutoCloseable {
           "this replica cannot prove that its disk is current until the replicas %s answer; start them, with empty data directories if their disks are lost"
               .formatted(prober.getUnreachableIndexes()));
     }
-    if (transport.isDiverged()) {
+    if (gate.isAbandoned() || (transport.isDiverged() && !division.getInfo().isLeader())) {
       details.put(
           "problem",
           "this replica's directory has committed entries that the leader's log lacks, because the others continued from older disks. If it is the current one, stop all replicas and start each on its current directory; otherwise start this one on an empty directory");

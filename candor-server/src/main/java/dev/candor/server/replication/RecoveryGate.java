@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>If a majority has lost both disk and memory, later terms may have existed that no report
  * shows, and a disk with their entries may return. A replica without memory therefore elects its
- * first leader only in a term that cannot have been used; see {@link #selectRejectionTerm}.
+ * first leader only in a term that cannot have been used; see {@link #selectRejectionTerm}. With a
+ * wrong clock that term can be the earlier one; see {@link #isAbandoned}.
  */
 final class RecoveryGate {
   enum State {
@@ -54,6 +55,7 @@ final class RecoveryGate {
   private @Nullable LogBounds bounds;
   private LogBounds lastDisk = new LogBounds(0, LogBounds.NO_ENTRY);
   private boolean isCurrent;
+  private boolean isAbandoned;
   private boolean isLeaving;
   private long votedTerm;
   private int votedIndex;
@@ -131,7 +133,8 @@ final class RecoveryGate {
         reports.clear();
       }
     }
-    LogBounds proven = isCurrent ? null : findBounds(disk);
+    isAbandoned |= bounds == null && isUnknownToMajority(disk.lastEntry().getTerm());
+    LogBounds proven = isCurrent || isAbandoned ? null : findBounds(disk);
     if (proven != null) {
       if (bounds == null && memory.getBounds() == null) {
         long recoveredCount =
@@ -154,6 +157,14 @@ final class RecoveryGate {
       }
     }
     isCurrent |= isReachedBy(disk.lastEntry());
+  }
+
+  /**
+   * Returns whether the others have forgotten the election of this disk's last term, and continued
+   * without it. Its log would win the next election, so this run takes no part.
+   */
+  synchronized boolean isAbandoned() {
+    return isAbandoned;
   }
 
   /** Must run before a vote in the term of {@code synced}, or one of its entries, is counted. */
@@ -263,7 +274,8 @@ final class RecoveryGate {
   }
 
   /** Records that this replica follows a leader, whose term no lost election can have exceeded. */
-  synchronized void recordLeader() {
+  synchronized void recordLeader(long term) {
+    rememberBounds(new LogBounds(term, LogBounds.NO_ENTRY));
     memory.setMinElectionTerm(0);
   }
 
@@ -302,6 +314,14 @@ final class RecoveryGate {
             .allMatch(report -> report.evidence().acceptedLossTerm() >= entry.getTerm());
   }
 
+  /** Any majority has a voter of each election, whose recovered term is at least that one. */
+  private boolean isUnknownToMajority(long term) {
+    return reports.values().stream()
+            .filter(report -> report.state() != State.RECOVERING && report.bounds().term() < term)
+            .count()
+        >= majority;
+  }
+
   private boolean hasAllReports() {
     return reports.size() == 2 * (majority - 1);
   }
@@ -325,6 +345,11 @@ final class RecoveryGate {
             .filter(report -> report.registeredMemoryId() == memory.getId())
             .count();
     LogBounds remembered = memory.getBounds();
-    return remembered != null && confirmationCount >= majority - 1 ? remembered.max(disk) : null;
+    // The memory has the term of each entry that was stored while it existed.
+    return remembered != null
+            && confirmationCount >= majority - 1
+            && disk.lastEntry().getTerm() <= remembered.term()
+        ? remembered.max(disk)
+        : null;
   }
 }

@@ -4,9 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replicas forget entries without a trace, so the shard continues from an earlier one. */
@@ -50,6 +55,45 @@ class AbandonedLogTest extends ReplicaCluster {
     assertThat(read(3)).hasSize(10);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void abandonedLogWithALaterTermDisturbsNoRunningShard(boolean isRebooted) throws Exception {
+    Path abandonedPath = abandonLogWithALaterTerm();
+    Replica returning = replicas.get(1);
+    long term = writeEntries(3, 5);
+
+    returning.stop();
+    if (isRebooted) {
+      returning.reboot();
+    }
+    returning.path = abandonedPath;
+    returning.start();
+
+    await().atMost(TIMEOUT).until(() -> replicas.stream().anyMatch(AbandonedLogTest::isDiverged));
+    assertThat(replicas).filteredOn(AbandonedLogTest::isDiverged).containsExactly(returning);
+    assertThat(writeEntries(4, 5) - term).isLessThan(1 << 20);
+    assertThat(read(3)).hasSize(10);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "After a reboot of all hosts, only the terms order two logs",
+      withExceptions = AssertionError.class)
+  void abandonedLogWithALaterTermLosesTheElectionAfterAPowerLoss() throws Exception {
+    Path abandonedPath = abandonLogWithALaterTerm();
+    writeEntries(3, 5);
+    waitUntilApplied();
+    rebootAll();
+
+    replicas.get(1).path = abandonedPath;
+    for (Replica replica : replicas) {
+      replica.start();
+    }
+
+    await().atMost(TIMEOUT).until(() -> replicas.stream().anyMatch(AbandonedLogTest::isDiverged));
+    assertThat(replicas).filteredOn(AbandonedLogTest::isDiverged).containsExactly(replicas.get(1));
+  }
+
   @Test
   @ExpectedToFail(
       value = "A replica that is restored with its memory looks like a paused one",
@@ -79,6 +123,47 @@ class AbandonedLogTest extends ReplicaCluster {
     } finally {
       leader.start();
     }
+  }
+
+  /**
+   * Writes in a term that a wall clock of the year 2100 gives, and then starts all replicas on
+   * earlier copies. Returns the abandoned directory of replica 1.
+   */
+  private Path abandonLogWithALaterTerm() throws Exception {
+    snapshotEntries = 4_096;
+    write(1, 10);
+    waitUntilApplied();
+    rebootAll();
+    long laterTerm = Instant.parse("2100-01-01T00:00:00Z").getEpochSecond() << 20;
+    for (Replica replica : replicas) {
+      copyDirectory(replica.path, root.resolve("old-" + replica.index));
+      try (Stream<Path> files = Files.walk(replica.path)) {
+        Path metadata = files.filter(file -> file.endsWith("raft-meta")).findAny().orElseThrow();
+        Files.writeString(metadata, "term=" + laterTerm + "\nvotedFor=\n");
+      }
+      replica.start();
+    }
+    writeEntries(2, 30);
+    waitUntilApplied();
+    rebootAll();
+    Path abandonedPath = replicas.get(1).path;
+    for (Replica replica : replicas) {
+      replica.path = root.resolve("old-" + replica.index);
+      replica.start();
+    }
+    replicas.forEach(this::waitUntilCaughtUp);
+    return abandonedPath;
+  }
+
+  private void rebootAll() throws IOException {
+    for (Replica replica : replicas) {
+      replica.stop();
+      replica.reboot();
+    }
+  }
+
+  private static boolean isDiverged(Replica replica) {
+    return replica.store.getDetails().toString().contains("entries that the leader's log lacks");
   }
 
   private static Path copyDirectory(Path source, Path target) throws Exception {
