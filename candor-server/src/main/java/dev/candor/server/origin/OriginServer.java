@@ -24,6 +24,7 @@ import dev.candor.server.postgres.PostgresSource;
 import dev.candor.server.replication.ReplicaGroup;
 import dev.candor.server.replication.ReplicatedStore;
 import dev.candor.server.replication.ShardHistory;
+import dev.candor.server.replication.UnusedRaftLog;
 import dev.candor.server.status.MeshStatus;
 import dev.candor.server.store.DataDirectory;
 import dev.candor.server.store.ShardStore;
@@ -268,6 +269,7 @@ public final class OriginServer implements ManagedNode {
       history = group.history();
       return new ReplicatedStore(group, directory, context.clock());
     }
+    UnusedRaftLog.deleteIfPresent(directory);
     return SingleCopyStore.open(directory, identity, origin.blockCache().bytes());
   }
 

@@ -23,6 +23,12 @@ final class MetadataFiles {
 
   private MetadataFiles() {}
 
+  static boolean hasTerm(Path groupDirectory, long term) throws IOException {
+    Path file = groupDirectory.resolve("current/raft-meta");
+    return Files.exists(file)
+        && Files.readAllLines(file, StandardCharsets.ISO_8859_1).contains("term=" + term);
+  }
+
   static void repairFiles(DataDirectory directory, Path groupDirectory) throws IOException {
     if (Files.notExists(groupDirectory)) {
       return;

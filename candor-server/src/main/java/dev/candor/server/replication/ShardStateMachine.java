@@ -53,6 +53,9 @@ import org.slf4j.LoggerFactory;
  * taken in the background, because each commit waits until this class has applied the previous one.
  */
 final class ShardStateMachine extends BaseStateMachine implements CallHandler.Disk {
+  /** The term of a group's first snapshot. Every election has a later one. */
+  static final long FIRST_TERM = 1;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardStateMachine.class);
 
   /** Bounds the replay at a restart to about 2 s, and fits in one RocksDB write buffer. */
@@ -356,7 +359,8 @@ final class ShardStateMachine extends BaseStateMachine implements CallHandler.Di
     store = openStore();
     try (StoreSnapshot view = getStore().openSnapshot()) {
       if (view.get(StoreKeys.forAppliedEntry()) == null) {
-        TermIndex position = TermIndex.valueOf(1, ShardMetadata.load(view).getWriteCount());
+        TermIndex position =
+            TermIndex.valueOf(FIRST_TERM, ShardMetadata.load(view).getWriteCount());
         getStore().write(1, true, encodePosition(position));
       }
     }

@@ -1,0 +1,98 @@
+package dev.candor.cli.store;
+
+import static dev.candor.cli.store.Deployment.waitUntilAsserted;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.candor.server.store.DataDirectory;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A single copy starts once with wrong settings or a wrong directory, and then with its own. */
+class MistakenStartTest {
+  @TempDir Path root;
+  private Deployment nodes;
+  private String singleSettings;
+  private String replicaSettings;
+
+  @BeforeEach
+  void startSingleCopy() throws IOException {
+    nodes = new Deployment(root);
+    singleSettings = "shards: [%s]".formatted(nodes.formatAddresses(0));
+    replicaSettings = "shards: [%s]".formatted(nodes.formatAddresses(0, 1, 2));
+    nodes.startOrigin(0, "own", singleSettings);
+    waitUntilAsserted(() -> assertThat(nodes.put(0, "/key", "saved").statusCode()).isEqualTo(204));
+    waitUntilIdentified("own");
+    nodes.stopNode(0);
+  }
+
+  @AfterEach
+  void stopCluster() {
+    nodes.close();
+  }
+
+  @Test
+  void singleCopyServesAgainAfterAStartAsALoneReplica() throws Exception {
+    for (String value : List.of("saved", "saved again")) {
+      nodes.startOrigin(0, "own", replicaSettings);
+      nodes.stopNode(0);
+
+      assertThatCode(() -> nodes.startOrigin(0, "own", singleSettings)).doesNotThrowAnyException();
+      waitUntilAsserted(() -> assertThat(nodes.get(0, "/key").body()).isEqualTo(value));
+      assertThat(nodes.put(0, "/key", "saved again").statusCode()).isEqualTo(204);
+      nodes.stopNode(0);
+    }
+  }
+
+  @Test
+  void replicaThatHasFollowedALeaderIsNoSingleCopy() throws Exception {
+    nodes.startOrigin(0, "own", replicaSettings);
+    nodes.startOrigin(1, "second", replicaSettings);
+    nodes.startOrigin(2, "third", replicaSettings);
+    waitUntilAsserted(() -> assertThat(nodes.put(0, "/key", "later").statusCode()).isEqualTo(204));
+    nodes.rebootHosts();
+
+    assertThatThrownBy(() -> nodes.startOrigin(0, "own", singleSettings))
+        .hasMessageContaining("replica count other than 1");
+  }
+
+  @Test
+  void emptyReplicaIsNoSingleCopy() throws Exception {
+    nodes.startOrigin(0, "empty", replicaSettings);
+    nodes.stopNode(0);
+
+    assertThatThrownBy(() -> nodes.startOrigin(0, "empty", singleSettings))
+        .hasMessageContaining("replica count other than 1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The edge cannot tell the origin's return from a start on a foreign directory",
+      withExceptions = AssertionError.class)
+  void edgeThatStartedBesideAnEmptyOriginFollowsItsReturn() throws Exception {
+    nodes.startOrigin(0, "empty", singleSettings);
+    waitUntilIdentified("empty");
+    nodes.startEdge(3, singleSettings + "\nseeds: " + nodes.formatAddresses(3));
+    await().atMost(Duration.ofMinutes(1)).until(() -> nodes.get(3, "/key").statusCode() == 404);
+    nodes.stopNode(0);
+
+    nodes.startOrigin(0, "own", singleSettings + "\nseeds: " + nodes.formatAddresses(3));
+    Thread.sleep(Duration.ofSeconds(10));
+
+    assertThat(nodes.get(3, "/key").body()).isEqualTo("saved");
+  }
+
+  private void waitUntilIdentified(String directoryName) {
+    Path file = root.resolve(directoryName).resolve(DataDirectory.IDENTITY_FILE);
+    waitUntilAsserted(() -> assertThat(file).content().contains("cluster_id"));
+  }
+}

@@ -1,0 +1,63 @@
+package dev.candor.server.replication;
+
+import dev.candor.server.store.DataDirectory;
+import dev.candor.server.store.StoreFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.FileUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Undoes the start of a single copy's directory as a replica that never had a leader. */
+public final class UnusedRaftLog {
+  private static final Logger LOGGER = LoggerFactory.getLogger(UnusedRaftLog.class);
+
+  private UnusedRaftLog() {}
+
+  /**
+   * Deletes the Raft directory if it holds only the first snapshot of a store with writes, and no
+   * later term. No other replica can then have that store, or a write that it lacks.
+   */
+  public static void deleteIfPresent(DataDirectory directory) throws IOException {
+    Path raftDirectory = directory.resolve(DataDirectory.RAFT_DIRECTORY);
+    if (Files.notExists(raftDirectory)) {
+      return;
+    }
+    List<Path> groups = listFiles(raftDirectory).stream().filter(Files::isDirectory).toList();
+    TermIndex lastEntry = LogSegments.findLastEntry(raftDirectory).position();
+    if (groups.size() != 1
+        || lastEntry.getTerm() != ShardStateMachine.FIRST_TERM
+        || lastEntry.getIndex() == 0
+        || !MetadataFiles.hasTerm(groups.getFirst(), ShardStateMachine.FIRST_TERM)) {
+      return;
+    }
+    StoreFiles.loadLibrary(directory);
+    // A replica rebuilds its store at each start, and does not sync it.
+    SnapshotDirectory snapshots = new SnapshotDirectory(groups.getFirst().resolve("sm"));
+    snapshots.refresh();
+    Path store = directory.resolve(DataDirectory.STORE_DIRECTORY);
+    snapshots.restoreLatest(store);
+    for (Path file : listFiles(store)) {
+      DataDirectory.sync(file);
+    }
+    DataDirectory.sync(store);
+    DataDirectory.sync(directory.getRoot());
+    Path discarded = directory.resolve(DataDirectory.RAFT_DIRECTORY + ".tmp");
+    FileUtils.deleteFully(discarded);
+    Files.move(raftDirectory, discarded, StandardCopyOption.ATOMIC_MOVE);
+    DataDirectory.sync(directory.getRoot());
+    FileUtils.deleteFully(discarded);
+    LOGGER.info("Deleted {}, in which no leader was ever elected", raftDirectory);
+  }
+
+  private static List<Path> listFiles(Path directory) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.toList();
+    }
+  }
+}
