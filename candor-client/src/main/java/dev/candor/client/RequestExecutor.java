@@ -172,7 +172,7 @@ final class RequestExecutor {
       Request request, String routingKey, NodeSelector selector, WriteFence fence) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     var allowedTicks = new TickRange(fence.getTick() + 1, TickRange.ALL.maxTick());
-    var attempts = new WriteAttempts(routingKey, allowedTicks, deadlineNanos);
+    var attempts = new WriteAttempts(routingKey, allowedTicks, () -> deadlineNanos);
     try {
       return execute(request, selector, attempts, RetryLimit.NONE);
     } catch (OutcomeUnknownException exception) {

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * Passes another client's write on to the leader of one shard. Origins use it; applications use
@@ -30,7 +31,8 @@ public final class ShardClient {
 
   /**
    * Posts a write that takes effect only in {@code allowedTicks} and before {@code deadlineNanos}
-   * of {@link System#nanoTime}.
+   * of {@link System#nanoTime}. The deadline is read for each attempt, because that clock stops in
+   * a suspend.
    *
    * @throws CandorException if no replica confirmed it
    */
@@ -39,12 +41,12 @@ public final class ShardClient {
       Map<String, String> headers,
       byte[] body,
       TickRange allowedTicks,
-      long deadlineNanos) {
+      LongSupplier deadlineNanos) {
     long startNanos = System.nanoTime();
     RequestExecutor.RetryLimit retryLimit =
         (failure, isOutcomeUnknown) -> {
           long elapsedNanos = System.nanoTime() - startNanos;
-          return elapsedNanos > deadlineNanos - startNanos
+          return elapsedNanos > deadlineNanos.getAsLong() - startNanos
               || (!isOutcomeUnknown && elapsedNanos > REFUSAL_TIMEOUT_NANOS)
               || (!isOutcomeUnknown && failure.getProblemCause().equals("overloaded"))
               || (failure.getProblemCause().equals("write_expired")

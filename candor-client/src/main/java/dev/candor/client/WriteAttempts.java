@@ -2,6 +2,8 @@ package dev.candor.client;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +24,7 @@ final class WriteAttempts {
   private static final int MAX_PROBE_BYTES = 4 << 10;
 
   private final String generatedKey = UUID.randomUUID().toString();
-  private final long deadlineNanos;
+  private final LongSupplier deadlineNanos;
   private TickRange allowedTicks;
   private TickRange attemptTicks = TickRange.ALL;
   private boolean isProbe;
@@ -35,7 +37,7 @@ final class WriteAttempts {
    *
    * @param probeKey a key of the write's shard, or null if every probe is the whole request
    */
-  WriteAttempts(@Nullable String probeKey, TickRange allowedTicks, long deadlineNanos) {
+  WriteAttempts(@Nullable String probeKey, TickRange allowedTicks, LongSupplier deadlineNanos) {
     this.probeKey = probeKey;
     this.allowedTicks = allowedTicks;
     this.deadlineNanos = deadlineNanos;
@@ -43,14 +45,17 @@ final class WriteAttempts {
 
   Request createAttempt(Request request, TickEstimate estimate, long timeoutNanos) {
     long nowNanos = System.nanoTime();
-    long expiryNanos = nowNanos + Math.min(timeoutNanos, deadlineNanos - nowNanos);
     isProbe = !estimate.isConfirmed(nowNanos);
+    // An estimate from after a suspend must not be combined with a deadline from before it.
+    long offsetTicks = estimate.getTick(0);
+    long expiryNanos = nowNanos + Math.min(timeoutNanos, deadlineNanos.getAsLong() - nowNanos);
+    long expiryTick = offsetTicks + TimeUnit.NANOSECONDS.toMillis(expiryNanos);
     attemptTicks =
         isProbe
             ? TickRange.EMPTY
             : new TickRange(
                 Math.max(allowedTicks.minTick(), estimate.getTick(nowNanos) - MAX_LEAD_TICKS),
-                Math.clamp(estimate.getTick(expiryNanos), 0, allowedTicks.maxTick()));
+                Math.clamp(expiryTick, 0, allowedTicks.maxTick()));
     isSmallProbe = isProbe && probeKey != null && request.body().length > MAX_PROBE_BYTES;
     if (isSmallProbe) {
       return createSmallProbe(request.headers().getOrDefault("Authorization", ""));

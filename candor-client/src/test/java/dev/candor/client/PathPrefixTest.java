@@ -20,7 +20,7 @@ class PathPrefixTest {
       ShardClient client = new ShardClient(http, List.of(proxy.getUrl().resolve(prefix)));
       for (int count = 0; count < 2; count++) {
         long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(20);
-        client.post("/_candor/batch", Map.of(), new byte[1], TickRange.ALL, deadlineNanos);
+        client.post("/_candor/batch", Map.of(), new byte[1], TickRange.ALL, () -> deadlineNanos);
       }
 
       assertThat(proxy.requests)
@@ -38,7 +38,7 @@ class PathPrefixTest {
         HttpClient http = HttpClient.newHttpClient()) {
       long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(20);
       new ShardClient(http, List.of(proxy.getUrl()))
-          .post("/price", Map.of(), new byte[1], TickRange.ALL, deadlineNanos);
+          .post("/price", Map.of(), new byte[1], TickRange.ALL, () -> deadlineNanos);
 
       assertThat(proxy.requests).extracting("target").containsExactly("/price", "/shard-1/price");
     }

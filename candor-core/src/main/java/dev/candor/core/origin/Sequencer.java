@@ -11,6 +11,7 @@ import dev.candor.core.delta.Lineage;
 import dev.candor.core.fill.Fill;
 import dev.candor.core.fill.ShardReader;
 import dev.candor.core.fill.ShardReader.Seal;
+import dev.candor.core.lease.LeaseClock;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -76,6 +77,8 @@ final class Sequencer {
   private List<Fill> sealedChanges = List.of();
   private @Nullable GroupCommit runningCommit;
   private long commitStartNanos;
+  private long stampLimitNanos;
+  private long lastPollNanos;
   private long renewalDeadlineNanos = Long.MAX_VALUE;
 
   /** Not null between the completion of {@link #runningCommit} and the next poll. */
@@ -147,6 +150,8 @@ final class Sequencer {
   }
 
   long poll(long nowNanos) {
+    stampLimitNanos = getStampLimitNanos(nowNanos);
+    lastPollNanos = nowNanos;
     long previousSealedTick = sealedTick;
     if (runningCommit != null) {
       advanceCommit(runningCommit, nowNanos);
@@ -321,9 +326,17 @@ final class Sequencer {
 
   private long getStampNanos(long nowNanos) {
     long stampNanos = authority.getStampNanos(nowNanos);
-    return isTickOpen()
-        ? Math.min(stampNanos, commitStartNanos + COMMIT_TIMEOUT_NANOS)
-        : stampNanos;
+    return isTickOpen() ? Math.min(stampNanos, getStampLimitNanos(nowNanos)) : stampNanos;
+  }
+
+  /**
+   * Returns the last stamp that may deny the writes of {@link #runningCommit}. A jump of the clock
+   * can stand for a suspend of any length, so no stamp follows one until that commit has ended.
+   */
+  private long getStampLimitNanos(long nowNanos) {
+    return nowNanos - lastPollNanos >= LeaseClock.JUMP_NANOS
+        ? Math.min(stampLimitNanos, lastPollNanos)
+        : stampLimitNanos;
   }
 
   private boolean isTickOpen() {
@@ -365,6 +378,7 @@ final class Sequencer {
     runningCommit = commit;
     undoState = UndoState.NOT_STARTED;
     commitStartNanos = nowNanos;
+    stampLimitNanos = nowNanos + COMMIT_TIMEOUT_NANOS;
     Function<StoreView, Mutations> builder =
         view -> commit.build(view, indexes, changeIndex, nowNanos);
     Consumer<StoreSnapshot> onDurable =

@@ -509,6 +509,45 @@ class SequencerTest {
   }
 
   @Test
+  void noLeaseDeniesACommitThatSpansASuspend() {
+    isDiskStalled = true;
+    List<WriteResult> results = submit(Precondition.NONE, createPut("/a", "1"));
+    advanceMillis(20);
+    long suspendNanos = nowNanos;
+
+    nowNanos += LeaseClock.JUMP_NANOS;
+    assertThat(leadership.getSequencer().getSeal(nowNanos).stampNanos())
+        .isLessThanOrEqualTo(suspendNanos);
+    advanceMillis(100);
+    assertThat(deltas.getLast().stampNanos()).isLessThanOrEqualTo(suspendNanos);
+
+    isDiskStalled = false;
+    advanceMillis(20);
+    assertThat(results).singleElement().isInstanceOf(Written.class);
+    assertThat(nowNanos - deltas.getLast().stampNanos()).isLessThan(20_000_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A source's acknowledged rows have no inverse, so their tick stays open",
+      withExceptions = AssertionError.class)
+  void leasesStayAliveWhileTheSyncOfASourcesRowsFails() {
+    put("/a", "1");
+    storage.isSyncFailing = true;
+    storage.canReserveTicks = true;
+    var request =
+        WriteRequest.createSourced(List.of(createPut("/b", "1")), List.of(), new byte[1], 0);
+
+    leadership.getSequencer().write(request, _ -> {}, nowNanos);
+    for (int count = 0; count < 200; count++) {
+      advanceMillis(100);
+      storage.completeReads();
+    }
+
+    assertThat(nowNanos - deltas.getLast().stampNanos()).isLessThan(Stamps.LEASE_NANOS);
+  }
+
+  @Test
   void repeatOfAFailedConditionFailsAlthoughTheConditionNowHolds() {
     var key = new IdempotencyKey(1, 2, 3);
     var ifAbsent = new Precondition(Map.of("/a", Objects::isNull));

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -87,12 +88,13 @@ final class OriginForwarder implements AutoCloseable {
       shardClient.recordLeader(context.config().getOriginUrl(shard, leaderIndex));
     }
     // The monotonic clock is read first, so that a pause in between shortens the time.
-    long deadlineNanos =
-        System.nanoTime()
-            + fields.arrivalNanos()
-            + Delivery.TIMEOUT_NANOS
-            - context.clock().readNanos();
-    if (deadlineNanos - System.nanoTime() <= 0) {
+    LongSupplier deadlineNanos =
+        () ->
+            System.nanoTime()
+                + fields.arrivalNanos()
+                + Delivery.TIMEOUT_NANOS
+                - context.clock().readNanos();
+    if (deadlineNanos.getAsLong() - System.nanoTime() <= 0) {
       var refusal = new WriteResult.Refused(WriteResult.Cause.WRITE_EXPIRED);
       return new ShardOutcome.Failed(
           localShard.getProblems().describeFailure(refusal, localShard.getStatus()),
