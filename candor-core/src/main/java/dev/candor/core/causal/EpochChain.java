@@ -104,8 +104,8 @@ public record EpochChain(long incarnation, List<Link> links, List<ColdStart> col
 
   /**
    * Returns whether {@code position} may belong to an epoch that this chain has dropped, or belongs
-   * to one that began on an older state of this store and has no write. It then proves no loss, but
-   * what was read at it may be of another history.
+   * to one that began on an empty store or an older state of this one and has no write. It then
+   * proves no loss, but what was read at it may be of another history.
    */
   public boolean hasDropped(Position position) {
     Link oldest = links.getFirst();
@@ -113,9 +113,18 @@ public record EpochChain(long incarnation, List<Link> links, List<ColdStart> col
         links.size() >= MAX_LINK_COUNT
             && position.lineage().writeCount() <= oldest.startWriteCount
             && position.tick() <= oldest.startTick;
-    return position.lineage().incarnation() == incarnation
-        && (isBeforeOldest || isOnOlderState(position))
-        && !covers(position);
+    boolean isOfThisStore =
+        position.lineage().incarnation() == incarnation
+            && (isBeforeOldest || isOnOlderState(position));
+    return (isOfThisStore || isOnEmptyStore(position)) && !covers(position);
+  }
+
+  private boolean isOnEmptyStore(Position position) {
+    Link last = links.getLast();
+    return position.lineage().writeCount() == 0
+        && last.startWriteCount > 0
+        && position.lineage().incarnation() <= incarnation
+        && position.tick() <= last.startTick;
   }
 
   private boolean isOnOlderState(Position position) {

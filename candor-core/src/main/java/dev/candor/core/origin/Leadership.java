@@ -29,6 +29,7 @@ final class Leadership {
   private @Nullable Opened opened;
   private @Nullable EpochChain chain;
   private @Nullable Sequencer sequencer;
+  private long writeCount;
   private OriginStatus.@Nullable Rollback rollback;
   private long rollbackNanos = Stamps.NONE;
 
@@ -77,6 +78,7 @@ final class Leadership {
     if (opened instanceof Opened(EpochStart start, StoreSnapshot snapshot)) {
       opened = null;
       chain = start.chain();
+      writeCount = chain.links().getLast().startWriteCount();
       checkPeerPositions(nowNanos);
       if (rollback == null) {
         sequencer = new Sequencer(context, storage, authority, start);
@@ -94,7 +96,10 @@ final class Leadership {
     if (rollback == null) {
       rollbackNanos = nowNanos;
     }
-    rollback = chain == null ? null : peerPositions.findRollback(chain);
+    if (sequencer != null) {
+      writeCount = sequencer.getSeal(nowNanos).lineage().writeCount();
+    }
+    rollback = chain == null ? null : peerPositions.findRollback(chain, writeCount);
     updateRollbackProof(nowNanos);
     if (rollback != null) {
       closeSequencer();

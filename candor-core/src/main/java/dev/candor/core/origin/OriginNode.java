@@ -245,6 +245,11 @@ public final class OriginNode implements StateMachine {
     } else if (leaderProbe.isColdStart()) {
       deadlineNanos = Math.min(deadlineNanos, leaderProbe.queryReplicas(nowNanos));
     }
+    OriginStatus.Rollback rollback = getSequencer() == null ? getStatus().rollback() : null;
+    if (rollback != null) {
+      deadlineNanos =
+          Math.min(deadlineNanos, leaderProbe.reportRollback(rollback.seenPosition(), nowNanos));
+    }
     deadlineNanos = Math.min(deadlineNanos, Math.min(purgeNanos, publisher.poll(nowNanos)));
     return Math.min(deadlineNanos, fillService.poll(nowNanos));
   }

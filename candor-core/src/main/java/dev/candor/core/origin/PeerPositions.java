@@ -39,8 +39,12 @@ final class PeerPositions {
         .orElse(Position.NONE);
   }
 
-  /** Discards what {@code chain} covers, and returns the furthest remaining position, if any. */
-  OriginStatus.@Nullable Rollback findRollback(EpochChain chain) {
+  /**
+   * Discards what {@code chain} covers, and returns the furthest remaining position, if any.
+   *
+   * @param writeCount the store's writes, with those of the current epoch
+   */
+  OriginStatus.@Nullable Rollback findRollback(EpochChain chain, long writeCount) {
     furthestByEpoch.values().removeIf(seenPosition -> !chain.contradicts(seenPosition.position));
     if (furthestByEpoch.isEmpty()) {
       return null;
@@ -56,6 +60,6 @@ final class PeerPositions {
         furthest.peerName,
         furthest.position,
         divergence.startWriteCount(),
-        chain.links().getLast().startWriteCount() > divergence.startWriteCount());
+        writeCount > divergence.startWriteCount());
   }
 }

@@ -1,5 +1,6 @@
 package dev.candor.core.origin;
 
+import dev.candor.core.causal.Position;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Address;
 import java.util.concurrent.TimeUnit;
@@ -14,6 +15,7 @@ final class ServingLeaderProbe {
   private final Address ownAddress;
   private final ShardContext context;
   private long nextQueryNanos = Stamps.NONE;
+  private long nextReportNanos = Stamps.NONE;
   private long servingNanos = Stamps.NONE;
 
   ServingLeaderProbe(Address ownAddress, ShardContext context) {
@@ -39,12 +41,28 @@ final class ServingLeaderProbe {
   long queryReplicas(long nowNanos) {
     if (nowNanos >= nextQueryNanos) {
       nextQueryNanos = nowNanos + QUERY_INTERVAL_NANOS;
-      for (Address replica : context.topology().origins().get(context.shard())) {
-        if (!replica.equals(ownAddress)) {
-          context.network().send(replica, new OriginMessage.TickQuery(nowNanos));
-        }
-      }
+      sendToReplicas(new OriginMessage.TickQuery(nowNanos));
     }
     return nextQueryNanos;
+  }
+
+  /**
+   * Passes the position that proves a rollback to the other replicas if that is due, because its
+   * witness may not reach a successor. Returns when it is due again.
+   */
+  long reportRollback(Position seenPosition, long nowNanos) {
+    if (nowNanos >= nextReportNanos) {
+      nextReportNanos = nowNanos + QUERY_INTERVAL_NANOS;
+      sendToReplicas(new OriginMessage.PositionReport(context.shard(), seenPosition));
+    }
+    return nextReportNanos;
+  }
+
+  private void sendToReplicas(OriginMessage message) {
+    for (Address replica : context.topology().origins().get(context.shard())) {
+      if (!replica.equals(ownAddress)) {
+        context.network().send(replica, message);
+      }
+    }
   }
 }

@@ -56,6 +56,7 @@ class OriginNodeTest {
   private boolean isPartitioned;
   private boolean isRefusing;
   private Topology topology = TOPOLOGY;
+  private final List<Message> replicaMessages = new ArrayList<>();
   private final List<Message> seedMessages = new ArrayList<>();
   private long nowNanos;
   private long wallOffsetMillis;
@@ -379,6 +380,68 @@ class OriginNodeTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, SERVING", "1, ROLLED_BACK"})
+  void currentDiskServesAfterAnEmptyOneUnlessThatTookWrites(int writeCount, State expectedState) {
+    isPartitioned = true;
+    isRefusing = true;
+    write(0);
+    MemoryStore currentDisk = storages[0].store;
+    restartWithClockOffset(new MemoryStore(), 0);
+    for (int count = 0; count < writeCount; count++) {
+      write(0);
+    }
+    Position seenPosition = nodes[0].getStatus().position();
+
+    restartWithSeenPosition(currentDisk, seenPosition);
+
+    assertThat(nodes[0].getStatus().state()).isEqualTo(expectedState);
+    if (expectedState == State.SERVING) {
+      assertThat(nodes[0].getDeltaSource().getChain().hasDropped(seenPosition)).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "1, true"})
+  void rollbackCountsTheWritesOfTheCurrentEpoch(int writeCount, boolean hasLaterWrites) {
+    isPartitioned = true;
+    isRefusing = true;
+    write(0);
+    MemoryStore oldDisk = storages[0].store.createCopy();
+    write(0);
+    Position seenPosition = nodes[0].getStatus().position();
+    restartWithClockOffset(oldDisk, 0);
+    for (int count = 0; count < writeCount; count++) {
+      write(0);
+    }
+
+    for (int count = 0; count < 2; count++) {
+      reportSeenPosition(seenPosition);
+      assertThat(nodes[0].getStatus().rollback().hasLaterWrites()).isEqualTo(hasLaterWrites);
+    }
+  }
+
+  @Test
+  void successorOfARolledBackLeaderNeedsNoWitness() {
+    isPartitioned = true;
+    isRefusing = true;
+    MemoryStore oldDisk = storages[0].store.createCopy();
+    write(0);
+    Position seenPosition = nodes[0].getStatus().position();
+    topology = REPLICATED_TOPOLOGY;
+    restartWithSeenPosition(oldDisk, seenPosition);
+    replicaMessages.clear();
+    advanceMillis(300);
+    List<Message> received = List.copyOf(replicaMessages);
+
+    start(0, oldDisk);
+    Peer leader = new Peer("leader", Role.ORIGIN, "r", OTHER_REPLICA, 1);
+    received.forEach(message -> nodes[0].onMessage(leader, message, nowNanos));
+    advanceMillis(200);
+
+    assertThat(nodes[0].getStatus().state()).isEqualTo(State.ROLLED_BACK);
+  }
+
   @Test
   void missingEpochsWithoutWritesAreNoRollback() {
     write(0);
@@ -589,6 +652,8 @@ class OriginNodeTest {
           public void send(Address destination, Message message) {
             if (destination.equals(SEED_ALIAS)) {
               seedMessages.add(message);
+            } else if (destination.equals(OTHER_REPLICA)) {
+              replicaMessages.add(message);
             } else if (!isPartitioned && destination.port() < nodes.length) {
               deliveries.add(() -> nodes[destination.port()].onMessage(self, message, nowNanos));
             }
