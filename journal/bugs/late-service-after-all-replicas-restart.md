@@ -15,4 +15,4 @@
 
 **No fix yet.** The delay is 6 to 8 s of processor time a replica, divided by the cores. No timeout or retry leaves them idle, so only a faster start would help. The JVM flags that were tried gain little, or cost steady-state speed.
 
-**Test.** `MassRestartIT`, which is expected to fail. It pauses each replica of one shard after the 1.1 s of processor time that nine replicas on one core get in 10 s, so neither load nor core count decides it. It also checks that the shard serves once they resume.
+**Tests.** `MassRestartIT` has two, which are expected to fail. One restarts nine replicas on one core, and reads every shard after 10 s. The other pauses each replica of one shard after the 1.1 s of processor time that nine replicas on one core get in 10 s, so neither load nor core count decides it. It also checks that the shard serves once they resume.

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import dev.candor.cli.Candor;
 import dev.candor.cli.LocalCluster;
 import dev.candor.cli.cluster.ClusterManifest.Node;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,9 +20,10 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** All replicas of a shard restart together, and are short of processor time. */
 class MassRestartIT {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration CONVERGENCE_LIMIT = Duration.ofSeconds(10);
 
   /** What each of nine replicas on one processor gets within the convergence limit of 10 s. */
-  private static final Duration PROCESSOR_TIME = Duration.ofSeconds(10).dividedBy(9);
+  private static final Duration PROCESSOR_TIME = CONVERGENCE_LIMIT.dividedBy(9);
 
   @Test
   @ExpectedToFail(
@@ -73,6 +75,43 @@ class MassRestartIT {
       // A timeout here is no AssertionError, and so fails the test.
       service.join();
       assertThat(isServed).as("served within %s a replica", PROCESSOR_TIME).isTrue();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the origins' start needs more processor time than the limit leaves",
+      withExceptions = AssertionError.class)
+  void edgeServesEveryShardTenSecondsAfterTheStartCommands(@TempDir Path directory)
+      throws Exception {
+    try (LocalCluster cluster =
+        LocalCluster.start(
+            directory, "--regions=1", "--edges-per-region=1", "--shards=3", "--replicas=3")) {
+      cluster.getOrigins().forEach(origin -> cluster.getControl().killNode(origin.name()));
+      confineToOneProcessor(cluster.getLauncher().pid());
+      for (Node origin : cluster.getOrigins()) {
+        Thread.startVirtualThread(
+            new FutureTask<>(() -> cluster.getControl().startNode(origin.name()), true));
+      }
+
+      Thread.sleep(CONVERGENCE_LIMIT);
+
+      for (int shard = 0; shard < cluster.getShardCount(); shard++) {
+        var response = cluster.get(cluster.getEdges().getFirst(), cluster.findKey("/", shard));
+        assertThat(response.statusCode()).as(response.body()).isEqualTo(404);
+      }
+    }
+  }
+
+  /** The processes that {@code pid} starts inherit its affinity. */
+  private static void confineToOneProcessor(long pid) throws Exception {
+    String processor =
+        Files.readString(Path.of("/proc/" + pid + "/status"))
+            .replaceFirst("(?s).*Cpus_allowed_list:\\s*(\\d+).*", "$1");
+    Candor.Result result =
+        Candor.run(new ProcessBuilder("taskset", "-apc", processor, Long.toString(pid)));
+    if (result.exitCode() != 0) {
+      throw new IllegalStateException("taskset failed: " + result.stderr());
     }
   }
 
