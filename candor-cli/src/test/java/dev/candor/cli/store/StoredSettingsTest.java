@@ -293,6 +293,38 @@ class StoredSettingsTest {
   }
 
   @Test
+  void backupWithAKeyThatMovedLaterServesOnceThatIsDeleted() throws Exception {
+    Path backup = root.resolve("backup.zip");
+    assertThat(nodes.put(1, MOVED_KEY, "deleted").statusCode()).isEqualTo(204);
+    nodes.saveBackup(1, backup);
+    deleteKey(MOVED_KEY);
+    changePlacement();
+    assertThat(nodes.put(0, MOVED_KEY, "moved").statusCode()).isEqualTo(204);
+    nodes.rebootHosts();
+    try (DataDirectory directory = DataDirectory.lock(root.resolve("restored"))) {
+      BackupArchive.restore(backup, directory);
+    }
+
+    nodes.startOrigin(1, "restored", settings);
+    waitUntilAsserted(
+        () ->
+            assertThat(nodes.sendKeyedWrite(1, "DELETE", MOVED_KEY, "", "delete").statusCode())
+                .isEqualTo(204));
+    nodes.stopNode(1);
+    nodes.startOrigin(0, "shard-0", settings + RULE);
+    nodes.startOrigin(1, "restored", settings + RULE);
+
+    waitUntilAsserted(
+        () -> {
+          if (nodes.get(1, OTHER_KEY).body().contains("rolled_back")) {
+            nodes.acceptLoss(1);
+          }
+          assertThat(nodes.get(1, OTHER_KEY).body()).isEqualTo("1");
+          assertThat(nodes.get(1, MOVED_KEY).body()).isEqualTo("moved");
+        });
+  }
+
+  @Test
   void storeWithDatabaseRowsNeedsItsPostgresSettings() throws Exception {
     nodes.stopNode(1);
     try (DataDirectory directory = DataDirectory.lock(root.resolve("shard-1"));
