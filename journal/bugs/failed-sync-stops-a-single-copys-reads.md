@@ -11,4 +11,11 @@ A durable mark that voids the tick would have needed a filter on the write-ahead
 
 **Test.** `SequencerTest.leasesStayAliveWhileAFailedSyncIsRetried`.
 
-**Cost.** None. The keys of that commit are refused until the fault ends. All reads still stop if the commit has no inverse, or holds rows from PostgreSQL.
+**Cost.** None. The keys of that commit are refused until the fault ends. All reads still stop if the commit has no inverse.
+
+## Rows from PostgreSQL (open)
+
+While such rows wait for the disk, all reads stop. The database has acknowledged them, so they cannot be undone, and it goes on committing. To serve the other keys, the origin would have to follow the stream without storing it,
+and publish invalidations that a crash forgets. `SequencerTest.leasesStayAliveWhileTheSyncOfASourcesRowsFails` is expected to fail.
+
+The origin gave the cause `no_leader` or `postgres_unavailable` for these refusals, and for a damaged block. It now gives `store_failed` with the disk's error; `PostgresDiskErrorIT` and `DamagedSingleCopyTest` check that.

@@ -44,6 +44,7 @@ class DamagedSingleCopyTest {
                 assertThat(nodes.put(0, "/b", "1").body()).contains("store_failed", "is damaged");
                 assertThat(nodes.get(0, "/a").body()).isEqualTo(intact);
                 assertThat(nodes.get(0, "/b").statusCode()).isEqualTo(503);
+                assertThat(nodes.get(0, "/b").body()).contains("store_failed");
               });
       assertThat(nodes.getAdmin(0, "/status").body()).contains("restore a backup");
     }

@@ -395,6 +395,11 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
 
   /** Explains why this replica does not serve. */
   Problem describeUnavailability() {
+    String failure = isLeaderOf(getShard()) ? store.getFailure() : null;
+    if (failure != null && status.rollback() == null) {
+      return Problem.createRefusal(
+          "store_failed", "shard " + getShard() + " cannot answer, because " + failure);
+    }
     String loss = store.findLoss();
     return loss == null
         ? problems.describeUnavailability(status)
