@@ -4,9 +4,11 @@
 
 **How it showed.** Of 200 concurrent snapshots of one 600 KB value at a 512 MiB edge, 60 to 89 got 503 `overloaded`. Plain reads were all served.
 
-**Cause.** `PendingRead.reserveBytes` adds an entry's weight for each read, although they share it. The budget fell from 256 MiB to 1/8 of the heap, so that
+**Cause.** `PendingRead` added an entry's weight for each read, although they shared it. The budget fell from 256 MiB to 1/8 of the heap, so that
 snapshots cannot exhaust a small one.
 
-**Open.** Not attempted. The budget could count each entry once.
+**Fix.** `EntryBudget` counts an entry once, until the last read releases it. Watches of different sets of keys share it in the same way.
 
-**Tests.** Expected to fail: `ConcurrentSnapshotsTest.snapshotsOfOneLargeValueAreAllServed`.
+**Tests.** `ConcurrentSnapshotsTest.snapshotsOfOneLargeValueAreAllServed`.
+
+**Cost.** A hash table entry for each fetched key of a waiting snapshot.

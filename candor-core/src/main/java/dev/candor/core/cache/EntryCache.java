@@ -20,8 +20,8 @@ public interface EntryCache {
   /** Returns the next entry that capacity has evicted, or null. */
   @Nullable Entry pollEvicted();
 
-  /** Returns the bytes that {@code entry} takes in this cache's heap. */
-  default int getWeight(Entry entry) {
-    return entry.getWeight();
+  /** Returns the heap that holds this cache. */
+  default HeapSize getHeapSize() {
+    return HeapSize.DEFAULT;
   }
 }

@@ -55,7 +55,11 @@ public final class EntryStore implements Invalidator {
     this.evictionListener = evictionListener;
     indexes = new KeyIdIndex[state.getShardCount()];
     Arrays.setAll(indexes, shard -> new KeyIdIndex(state.getStream(shard)));
-    pinned = new PinnedVersions(this::getNewest, this::releaseIfUnused, cache::getWeight);
+    pinned = new PinnedVersions(this::getNewest, this::releaseIfUnused, cache.getHeapSize());
+  }
+
+  public HeapSize getHeapSize() {
+    return cache.getHeapSize();
   }
 
   /** Returns the highest tick at which {@code entry} is known to be current. */

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,14 +29,14 @@ final class PinnedVersions {
   private final Map<String, Entry> uncachedHeads = new HashMap<>();
   private final ArrayDeque<Pin> pins = new ArrayDeque<>();
   private final Consumer<Entry> unpinListener;
-  private final ToIntFunction<Entry> weigher;
+  private final HeapSize heap;
+  private final long maxBytes;
   private long byteCount;
 
   PinnedVersions(
-      Function<String, @Nullable Entry> headFinder,
-      Consumer<Entry> unpinListener,
-      ToIntFunction<Entry> weigher) {
-    this.weigher = weigher;
+      Function<String, @Nullable Entry> headFinder, Consumer<Entry> unpinListener, HeapSize heap) {
+    this.heap = heap;
+    maxBytes = Math.min(MAX_BYTES, heap.bytes() / 16);
     this.headFinder = headFinder;
     this.unpinListener = unpinListener;
   }
@@ -50,7 +49,7 @@ final class PinnedVersions {
   /** Pins an entry that is in its key's list. A pin beyond the count's range is ignored. */
   void pin(Entry entry, @Nullable Entry successor, long nowNanos) {
     if (entry.pinCount < Byte.MAX_VALUE) {
-      byteCount += entry.pinCount++ == 0 ? weigher.applyAsInt(entry) : 0;
+      byteCount += entry.pinCount++ == 0 ? heap.getWeight(entry) : 0;
       pins.add(new Pin(entry, successor, nowNanos + PIN_NANOS));
     }
   }
@@ -86,7 +85,7 @@ final class PinnedVersions {
 
   /** Tells {@code evictionListener} of each entry that the byte limit removes before its time. */
   void removeExpired(Consumer<Entry> evictionListener, long nowNanos) {
-    while (!pins.isEmpty() && (byteCount > MAX_BYTES || pins.getFirst().expiryNanos <= nowNanos)) {
+    while (!pins.isEmpty() && (byteCount > maxBytes || pins.getFirst().expiryNanos <= nowNanos)) {
       Pin pin = pins.removeFirst();
       if (pin.entry.pinCount == 1 && !pin.entry.isCached) {
         unlink(pin.entry, pin.successor);
@@ -102,7 +101,7 @@ final class PinnedVersions {
   }
 
   private void unpin(Entry entry) {
-    byteCount -= --entry.pinCount == 0 ? weigher.applyAsInt(entry) : 0;
+    byteCount -= --entry.pinCount == 0 ? heap.getWeight(entry) : 0;
   }
 
   private void unlink(Entry entry, @Nullable Entry successor) {

@@ -3,6 +3,7 @@ package dev.candor.core.edge;
 import dev.candor.client.Version;
 import dev.candor.client.VersionVector;
 import dev.candor.core.cache.Entry;
+import dev.candor.core.cache.EntryBudget;
 import dev.candor.core.cache.EntryStore;
 import dev.candor.core.causal.CausalState;
 import dev.candor.core.causal.CommitCut;
@@ -22,7 +23,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
-import org.agrona.collections.MutableLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,8 +53,7 @@ final class PendingRead {
       HitPath hitPath,
       Fetcher fetcher,
       Consumer<PendingRead> fetchListener,
-      MutableLong snapshotBytes,
-      long maxSnapshotBytes) {}
+      EntryBudget snapshotBudget) {}
 
   private enum Phase {
     CHOOSE_TICKS,
@@ -81,6 +80,8 @@ final class PendingRead {
   private final CausalState state;
   private final List<Version> after;
   private final List<Input> inputs = new ArrayList<>(1);
+  private final List<Entry> retainedEntries = new ArrayList<>(0);
+  private final List<PendingRead> laterAttempts = new ArrayList<>(0);
   private final long deadlineNanos;
   private PendingRead firstAttempt = this;
   private Phase phase = Phase.CHOOSE_TICKS;
@@ -91,7 +92,6 @@ final class PendingRead {
   private boolean isUnordered;
   private int blockingShard;
   private int fetchCount;
-  private long reservedBytes;
   private boolean isReleased;
   private long dependencyWaitNanos = NOT_WAITING;
   private long retryNanos = Long.MIN_VALUE;
@@ -112,6 +112,7 @@ final class PendingRead {
     List<String> keys = inputs.stream().map(input -> input.key).toList();
     PendingRead attempt = new PendingRead(context, new ReadRequest(keys, after), deadlineNanos);
     attempt.firstAttempt = this;
+    laterAttempts.add(attempt);
     attempt.source = ReadResult.Source.MISS;
     return attempt;
   }
@@ -124,11 +125,12 @@ final class PendingRead {
     return deadlineNanos;
   }
 
-  /** Releases the bytes of this first attempt and of all later ones. */
+  /** Releases the entries of this first attempt and of all later ones. */
   void releaseEntries() {
     isReleased = true;
-    context.snapshotBytes.addAndGet(-reservedBytes);
-    reservedBytes = 0;
+    retainedEntries.forEach(context.snapshotBudget::releaseEntry);
+    retainedEntries.clear();
+    laterAttempts.forEach(PendingRead::releaseEntries);
     inputs.forEach(input -> input.entry = null);
   }
 
@@ -307,7 +309,7 @@ final class PendingRead {
         (status, entry, fetchedNanos) -> {
           boolean isRefused =
               status == FillStatus.OVERLOADED
-                  || (entry != null && isSnapshot() && !firstAttempt.reserveBytes(entry));
+                  || (entry != null && isSnapshot() && !firstAttempt.tryRetainEntry(entry));
           input.entry = isRefused ? null : entry;
           if (isRefused) {
             cause = ReadResult.Cause.OVERLOADED;
@@ -348,14 +350,12 @@ final class PendingRead {
         && input.stream.isFreshAt(context.store.getCurrentThrough(getEntry(input)), nowNanos);
   }
 
-  private boolean reserveBytes(Entry entry) {
-    int byteCount = entry.getWeight();
-    if (isReleased || context.snapshotBytes.get() + byteCount > context.maxSnapshotBytes) {
+  private boolean tryRetainEntry(Entry entry) {
+    if (isReleased || !context.snapshotBudget.tryRetainEntry(entry)) {
       releaseEntries();
       return false;
     }
-    reservedBytes += byteCount;
-    context.snapshotBytes.addAndGet(byteCount);
+    retainedEntries.add(entry);
     return true;
   }
 

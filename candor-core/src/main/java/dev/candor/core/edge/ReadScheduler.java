@@ -1,5 +1,6 @@
 package dev.candor.core.edge;
 
+import dev.candor.core.cache.EntryBudget;
 import dev.candor.core.cache.EntryStore;
 import dev.candor.core.causal.CausalState;
 import dev.candor.core.lease.Stamps;
@@ -14,7 +15,6 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.agrona.collections.MutableLong;
 
 /** Holds waiting reads, advances them when a fill or a stream does, and enforces their limits. */
 final class ReadScheduler {
@@ -72,8 +72,7 @@ final class ReadScheduler {
             hitPath,
             fetcher,
             fetchedReads::add,
-            new MutableLong(),
-            maxSnapshotBytes);
+            new EntryBudget(store.getHeapSize(), maxSnapshotBytes));
   }
 
   int getWaitingCount() {

@@ -1,6 +1,7 @@
 package dev.candor.core.region;
 
 import dev.candor.client.Version;
+import dev.candor.core.cache.HeapSize;
 import dev.candor.core.fill.Fill;
 import dev.candor.core.fill.RegionMessage;
 import dev.candor.core.lease.Stamps;
@@ -24,10 +25,12 @@ final class AnswerOutbox {
 
   private final Network network;
   private final Map<Subject, Queued> queue = new LinkedHashMap<>();
+  private final HeapSize heap;
   private long queuedBytes;
 
-  AnswerOutbox(Network network) {
+  AnswerOutbox(Network network, HeapSize heap) {
     this.network = network;
+    this.heap = heap;
   }
 
   /** Past the byte limit, the query is refused. */
@@ -36,13 +39,13 @@ final class AnswerOutbox {
     if (answer.lane() == Lane.DATAGRAM
         || (queue.isEmpty() && network.isWritable(address, Lane.FILL))) {
       network.send(address, answer);
-    } else if (queuedBytes >= MAX_QUEUED_BYTES) {
+    } else if (queuedBytes >= Math.min(MAX_QUEUED_BYTES, heap.bytes() / 8)) {
       network.send(address, new RegionMessage.Refusal(answer.shard(), fill.key()));
     } else if (queue.putIfAbsent(
             new Subject(address, fill.key(), fill.getVersion()),
             new Queued(answer, nowNanos + Stamps.LEASE_NANOS))
         == null) {
-      queuedBytes += fill.estimateBytes();
+      queuedBytes += heap.getPaddedBytes(fill.estimateBytes());
     }
   }
 
@@ -62,7 +65,7 @@ final class AnswerOutbox {
       }
       network.send(address, queued.answer);
     }
-    queuedBytes -= queued.answer.fill().estimateBytes();
+    queuedBytes -= heap.getPaddedBytes(queued.answer.fill().estimateBytes());
     return true;
   }
 }

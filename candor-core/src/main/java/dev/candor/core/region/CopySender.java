@@ -48,7 +48,7 @@ final class CopySender {
   private final long incarnation;
   private final ArrayDeque<Entry> queue = new ArrayDeque<>();
   private final ArrayDeque<Copy> unacknowledged = new ArrayDeque<>();
-  private final DelayedCopies delayed = new DelayedCopies(this::add);
+  private final DelayedCopies delayed;
 
   /** For each key that the receiver awaits, the {@link #sentCount} that covers its entries. */
   private final LinkedHashMap<String, Long> requestedKeys = new LinkedHashMap<>();
@@ -70,6 +70,7 @@ final class CopySender {
   CopySender(RegionContext context, SlotState slot, Peer receiver, long nowNanos) {
     this.context = context;
     this.slot = slot;
+    delayed = new DelayedCopies(context.delayedCopyBudget(), this::add);
     shard = slot.shard;
     this.receiver = receiver;
     session = nowNanos;
@@ -119,11 +120,20 @@ final class CopySender {
             * MAX_COPY_BYTES;
   }
 
-  /** Queues {@code entry}, and returns whether the session takes more without falling behind. */
+  /**
+   * Queues {@code entry}, and returns whether the session takes more without falling behind. The
+   * limit of all sessions closes only one that is behind already, to which no scan adds.
+   */
   boolean add(Entry entry) {
+    if (isClosed) {
+      return true;
+    }
+    boolean wasBacklogged = isBacklogged();
     queue.add(entry);
     queuedBytes += entry.getWeight();
-    if (isClosed || queuedBytes > MAX_QUEUED_BYTES) {
+    context.queuedCopyBudget().retainEntry(entry);
+    if (queuedBytes > MAX_QUEUED_BYTES
+        || (wasBacklogged && context.queuedCopyBudget().isExceeded())) {
       close();
     }
     return !isBacklogged();
@@ -141,7 +151,9 @@ final class CopySender {
 
   /** Queues an entry of the log, now or after a delay. */
   void addLogEntry(Entry entry, long nowNanos) {
-    delayed.addEntry(entry, purpose == Purpose.SPARE, nowNanos);
+    if (!isClosed) {
+      delayed.addEntry(entry, purpose == Purpose.SPARE, nowNanos);
+    }
   }
 
   void onScanEnd() {
@@ -151,6 +163,8 @@ final class CopySender {
 
   void close() {
     isClosed = true;
+    delayed.discardEntries();
+    queue.forEach(context.queuedCopyBudget()::releaseEntry);
     queue.clear();
     queuedBytes = 0;
   }
@@ -219,6 +233,7 @@ final class CopySender {
     List<Fill> fills = new ArrayList<>();
     for (long endBytes = queuedBytes - maxBytes; !queue.isEmpty() && queuedBytes > endBytes; ) {
       queuedBytes -= queue.getFirst().getWeight();
+      context.queuedCopyBudget().releaseEntry(queue.getFirst());
       fills.add(context.createFill(queue.removeFirst()));
     }
     sentCount += fills.size();

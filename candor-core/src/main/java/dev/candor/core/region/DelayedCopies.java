@@ -1,6 +1,7 @@
 package dev.candor.core.region;
 
 import dev.candor.core.cache.Entry;
+import dev.candor.core.cache.EntryBudget;
 import dev.candor.core.fill.Copy;
 import dev.candor.core.fill.Ownership;
 import dev.candor.core.fill.Report;
@@ -32,6 +33,7 @@ final class DelayedCopies {
     @Nullable Entry delayed;
   }
 
+  private final EntryBudget budget;
   private final Consumer<Entry> output;
 
   /** In the order of their last entries, which is also that of their expiry times and cursors. */
@@ -40,7 +42,9 @@ final class DelayedCopies {
   private Copy.Progress lastProgress = Copy.Progress.createPartial(Ownership.UNKNOWN);
   private long minRequestTick;
 
-  DelayedCopies(Consumer<Entry> output) {
+  /** An entry that does not fit {@code budget} is not delayed. */
+  DelayedCopies(EntryBudget budget, Consumer<Entry> output) {
+    this.budget = budget;
     this.output = output;
   }
 
@@ -57,20 +61,28 @@ final class DelayedCopies {
     RecentKey recent = recentKeys.computeIfAbsent(entry.getKey(), _ -> new RecentKey());
     recent.expiryNanos = nowNanos + Copy.MAX_DELAY_NANOS;
     recent.cursor = lastProgress.cursor();
-    Entry delayed = recent.delayed;
+    Entry delayed = takeDelayedEntry(recent);
     recent.versionCount = delaysEveryKey ? UNDELAYED_VERSION_COUNT : recent.versionCount;
     if (recent.versionCount < UNDELAYED_VERSION_COUNT) {
       recent.versionCount++;
       output.accept(entry);
     } else if (delayed != null && delayed.getVersion().compareTo(entry.getVersion()) >= 0) {
       // The key has lost its position in the order, so its newest version cannot stay delayed.
-      recent.delayed = null;
       output.accept(entry);
       output.accept(delayed);
     } else {
       minRequestTick = Math.max(minRequestTick, delayed == null ? 0 : entry.getVersion().tick());
-      recent.delayed = entry;
+      if (budget.tryRetainEntry(entry)) {
+        recent.delayed = entry;
+      } else {
+        output.accept(entry);
+      }
     }
+  }
+
+  /** Leaves the map as it is, because {@link #output} may call this during an iteration. */
+  void discardEntries() {
+    recentKeys.values().forEach(this::takeDelayedEntry);
   }
 
   /**
@@ -90,10 +102,20 @@ final class DelayedCopies {
       if (!releasesAll && recent.expiryNanos > nowNanos) {
         return new Copy.Progress(current.ownership(), recent.cursor, false);
       }
-      if (recent.delayed != null) {
-        output.accept(recent.delayed);
+      Entry delayed = takeDelayedEntry(recent);
+      if (delayed != null) {
+        output.accept(delayed);
       }
     }
     return current;
+  }
+
+  private @Nullable Entry takeDelayedEntry(RecentKey recent) {
+    Entry delayed = recent.delayed;
+    if (delayed != null) {
+      budget.releaseEntry(delayed);
+      recent.delayed = null;
+    }
+    return delayed;
   }
 }

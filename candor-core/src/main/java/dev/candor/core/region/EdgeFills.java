@@ -1,7 +1,9 @@
 package dev.candor.core.region;
 
+import dev.candor.core.cache.EntryBudget;
 import dev.candor.core.cache.EntryCache;
 import dev.candor.core.cache.EntryStore;
+import dev.candor.core.cache.HeapSize;
 import dev.candor.core.causal.CausalState;
 import dev.candor.core.fill.FillMessage;
 import dev.candor.core.fill.LogMessage;
@@ -63,6 +65,7 @@ public final class EdgeFills implements StateMachine {
             evictedKeys::onEvicted,
             entry -> getSlot(entry.getShard()).onFirstRead(entry));
     PeerMonitor peers = new PeerMonitor(environment.self, environment.network, environment.members);
+    HeapSize heap = cache.getHeapSize();
     context =
         new RegionContext(
             environment,
@@ -72,8 +75,10 @@ public final class EdgeFills implements StateMachine {
                 environment.self, environment.members, shardCount, environment.gatewaySelector),
             peers,
             evictedKeys,
-            new AnswerOutbox(environment.network),
-            new CacheScans(store));
+            new AnswerOutbox(environment.network, heap),
+            new CacheScans(store),
+            new EntryBudget(heap, heap.bytes() / 16),
+            new EntryBudget(heap, heap.bytes() / 32));
     pageOwners = new PageOwners(environment, peers);
     slots = new Slot[shardCount];
   }

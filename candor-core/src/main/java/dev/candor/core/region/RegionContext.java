@@ -1,6 +1,7 @@
 package dev.candor.core.region;
 
 import dev.candor.core.cache.Entry;
+import dev.candor.core.cache.EntryBudget;
 import dev.candor.core.cache.EntryStore;
 import dev.candor.core.causal.CausalState;
 import dev.candor.core.fill.Fill;
@@ -20,7 +21,9 @@ record RegionContext(
     PeerMonitor peers,
     EvictedKeys evictedKeys,
     AnswerOutbox answers,
-    CacheScans scans) {
+    CacheScans scans,
+    EntryBudget queuedCopyBudget,
+    EntryBudget delayedCopyBudget) {
   Peer self() {
     return environment.self();
   }

@@ -10,6 +10,20 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class MapEntryCache implements EntryCache {
   private final Map<String, Entry> entries = new ConcurrentHashMap<>();
   private final ArrayDeque<Entry> evicted = new ArrayDeque<>();
+  private final HeapSize heap;
+
+  public MapEntryCache() {
+    this(HeapSize.DEFAULT);
+  }
+
+  public MapEntryCache(HeapSize heap) {
+    this.heap = heap;
+  }
+
+  @Override
+  public HeapSize getHeapSize() {
+    return heap;
+  }
 
   public void evictKey(String key) {
     evicted.add(entries.remove(key));

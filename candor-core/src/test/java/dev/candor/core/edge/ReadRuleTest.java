@@ -275,8 +275,11 @@ class ReadRuleTest {
           IntStream.range(0, ReadRequest.MAX_KEY_COUNT)
               .mapToObj(index -> prefix + index)
               .toArray(String[]::new);
+      String[] otherKeys = keys.clone();
+      otherKeys[0] = prefix + "other";
       List<Object> first = fixture.startRead(keys);
-      List<Object> second = fixture.startRead(keys);
+      List<Object> second = fixture.startRead(otherKeys);
+      fixture.receiveFill(prefix + "other", 1, 50, 100);
       for (String key : keys) {
         fixture.receiveFill(key, 1, 50, 100);
       }

@@ -3,6 +3,7 @@ package dev.candor.core.region;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.client.Version;
+import dev.candor.core.cache.HeapSize;
 import dev.candor.core.cache.MapEntryCache;
 import dev.candor.core.causal.CausalState;
 import dev.candor.core.causal.DeltaReceiver;
@@ -80,10 +81,16 @@ final class RegionFixture implements ShardReader, MemberView {
   private final Map<String, List<Long>> writeTicks = new HashMap<>();
   private final List<EpochChain.Link> epochs =
       new ArrayList<>(List.of(new EpochChain.Link(8, 0, 0)));
+  private final HeapSize heap;
   private long tick = 1_000;
   private boolean isBusy;
 
   RegionFixture(int edgeCount) {
+    this(edgeCount, HeapSize.DEFAULT);
+  }
+
+  RegionFixture(int edgeCount, HeapSize heap) {
+    this.heap = heap;
     FillObserver observer =
         new FillObserver() {
           @Override
@@ -119,7 +126,7 @@ final class RegionFixture implements ShardReader, MemberView {
     int port = edges.size() + 1;
     Peer peer = new Peer("edge-" + port, Role.EDGE, region, new Address("host", port), port);
     CausalState state = new CausalState(1, 0);
-    MapEntryCache cache = new MapEntryCache();
+    MapEntryCache cache = new MapEntryCache(heap);
     Topology topology = new Topology(List.of(List.of(ORIGIN.address())), List.of(), _ -> 0);
     EdgeFills fills =
         new EdgeFills(

@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Policy;
 import dev.candor.core.cache.Entry;
 import dev.candor.core.cache.EntryCache;
+import dev.candor.core.cache.HeapSize;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
@@ -26,14 +27,7 @@ public final class CaffeineEntryCache implements EntryCache {
   private static final double SWEEP_OCCUPANCY = 0.95;
   private static final int MAX_SWEPT_ENTRIES_PER_PUT = 8;
 
-  private static final int LARGE_PAGE_BYTES = 2 << 20;
-
-  /**
-   * ZGC may give a longer array a large page of its own. From a heap of 512 MiB, no body is that
-   * long.
-   */
-  private static final long MAX_PACKED_BYTES =
-      Math.max(256 << 10, Runtime.getRuntime().maxMemory() / 500);
+  private static final HeapSize HEAP = new HeapSize(Runtime.getRuntime().maxMemory());
 
   private final Queue<Entry> evicted = new ConcurrentLinkedQueue<>();
   private final Segment[] segments;
@@ -80,9 +74,8 @@ public final class CaffeineEntryCache implements EntryCache {
   }
 
   @Override
-  public int getWeight(Entry entry) {
-    int weight = entry.getWeight();
-    return weight > MAX_PACKED_BYTES ? LARGE_PAGE_BYTES : weight;
+  public HeapSize getHeapSize() {
+    return HEAP;
   }
 
   @Override
@@ -119,7 +112,7 @@ public final class CaffeineEntryCache implements EntryCache {
           Caffeine.newBuilder()
               .executor(Runnable::run)
               .maximumWeight(capacityBytes)
-              .<String, Entry>weigher((key, entry) -> getWeight(entry))
+              .<String, Entry>weigher((key, entry) -> HEAP.getWeight(entry))
               .evictionListener((key, entry, cause) -> evicted.add(Objects.requireNonNull(entry)))
               .build();
       eviction = cache.policy().eviction().orElseThrow();
@@ -143,7 +136,7 @@ public final class CaffeineEntryCache implements EntryCache {
         }
         Entry entry = sweepCursor.next();
         if (entry.isInvalidated() && cache.asMap().remove(entry.getKey(), entry)) {
-          excessBytes -= getWeight(entry);
+          excessBytes -= HEAP.getWeight(entry);
           evicted.add(entry);
         }
       }

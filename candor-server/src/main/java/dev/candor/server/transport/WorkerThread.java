@@ -1,6 +1,7 @@
 package dev.candor.server.transport;
 
 import dev.candor.core.MessageCodec;
+import dev.candor.core.cache.HeapSize;
 import dev.candor.core.edge.EdgeStream;
 import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.lease.Stamps;
@@ -34,13 +35,18 @@ final class WorkerThread {
   /** Beyond this, messages are dropped, as by a full socket or a broken connection. */
   private static final int MAX_QUEUED_COUNT = 65_536;
 
+  private static final HeapSize HEAP = new HeapSize(Runtime.getRuntime().maxMemory());
+
+  /** Likewise for messages with values. It is as much as all waiting snapshots may hold. */
+  private static final long MAX_QUEUED_BYTES = HEAP.bytes() / 8;
+
   /**
    * The messages for one TCP lane that may wait for the socket thread while it counts as writable.
    */
   private static final int MAX_UNSENT_COUNT = 64;
 
   /** Likewise their bytes. With one more message, they fit a connection's send buffer. */
-  private static final int MAX_UNSENT_BYTES = 8 << 20;
+  private static final long MAX_UNSENT_BYTES = Math.min(8 << 20, HEAP.bytes() / 64);
 
   private static final long REFRESH_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -74,6 +80,7 @@ final class WorkerThread {
   private final MeshMetrics metrics;
   private final SessionTable sessions;
   private final AtomicInteger queuedCount = new AtomicInteger();
+  private final AtomicLong queuedBytes = new AtomicLong();
 
   // Confined to the worker.
   private final Map<Address, LinkView> linkViews = new HashMap<>();
@@ -124,8 +131,8 @@ final class WorkerThread {
       public void onMessage(Peer sender, Message message, long nowNanos) {
         if (EdgeStream.isStreamMessage(message)) {
           stream.onMessage(sender, message, nowNanos);
-        } else if (queuedCount.get()
-            < MAX_QUEUED_COUNT / (message.lane() == Lane.DATAGRAM ? 4 : 1)) {
+        } else if (hasCapacity(message)) {
+          queuedBytes.addAndGet(getHeapBytes(message));
           received.add(new Received(sender, message));
         } else {
           metrics.countError(MeshError.LIMIT_EXCEEDED);
@@ -153,7 +160,7 @@ final class WorkerThread {
       return;
     }
     LinkView view = getLinkView(destination);
-    int byteCount = message.estimatePayloadBytes();
+    int byteCount = getHeapBytes(message);
     view.unsentCount.incrementAndGet();
     view.unsentBytes.addAndGet(byteCount);
     addSocketTask(
@@ -230,11 +237,28 @@ final class WorkerThread {
     view.isAcknowledging = sockets.isAcknowledging(address);
   }
 
+  private boolean hasCapacity(Message message) {
+    if (message.lane() == Lane.DATAGRAM) {
+      return queuedCount.get() < MAX_QUEUED_COUNT / 4;
+    }
+    return queuedCount.get() < MAX_QUEUED_COUNT
+        && (queuedBytes.get() < MAX_QUEUED_BYTES || message.estimatePayloadBytes() == 0);
+  }
+
+  private static int getHeapBytes(Message message) {
+    return HEAP.getPaddedBytes(message.estimatePayloadBytes());
+  }
+
   private void deliverBatch(List<Received> batch) {
     queuedCount.addAndGet(1 + batch.size());
     loop.execute(
         () -> {
-          batch.forEach(entry -> driver.deliverMessage(entry.sender, entry.message));
+          long byteCount = 0;
+          for (Received entry : batch) {
+            driver.deliverMessage(entry.sender, entry.message);
+            byteCount += getHeapBytes(entry.message);
+          }
+          queuedBytes.addAndGet(-byteCount);
           queuedCount.addAndGet(-1 - batch.size());
           driver.requestPoll();
         });

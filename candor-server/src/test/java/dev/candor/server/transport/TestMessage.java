@@ -12,8 +12,11 @@ import java.util.List;
 
 /** A message of any size for any lane, which arrives as a fill request. */
 record TestMessage(Lane lane, long index, int paddingBytes) implements Message {
+  /** The index of every message that is no query. */
+  static final long ANSWER_INDEX = -1;
+
   static long getIndex(Message received) {
-    return ((RegionMessage.Query) received).generation();
+    return received instanceof RegionMessage.Query query ? query.generation() : ANSWER_INDEX;
   }
 
   @Override

@@ -3,11 +3,19 @@ package dev.candor.server.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.candor.client.Version;
+import dev.candor.core.causal.Position;
+import dev.candor.core.delta.Lineage;
+import dev.candor.core.fill.Fill;
+import dev.candor.core.fill.RegionMessage;
+import dev.candor.core.fill.ShardReader;
+import dev.candor.core.fill.Value;
 import dev.candor.core.node.Role;
 import dev.candor.core.wire.Lane;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -68,6 +76,38 @@ class WorkerThreadTest {
   }
 
   @Test
+  void valuesThatWaitForABlockedWorkerTakeAnEighthOfTheHeap() throws IOException {
+    TestNode reader = mesh.startNode(createSettings(), true);
+    TestNode owner = mesh.startOrigin(null);
+    var value = new Value(new Version(0, 1, 0), "", new byte[Value.MAX_BODY_BYTES]);
+    var answer =
+        new RegionMessage.Answer(
+            0,
+            new Position(new Lineage(0, 8, 0), 1),
+            new Fill("/large", new ShardReader.StoredVersion(1, value, 1), false));
+    long maxCount = Runtime.getRuntime().maxMemory() / 8 / Value.MAX_BODY_BYTES + 1;
+    Semaphore mayResume = blockThread(reader.transport.listThreads().getLast().executor());
+    try {
+      for (int count = 0; count < maxCount + 32; count++) {
+        owner.transport.execute(() -> owner.transport.send(reader.self.address(), answer));
+        long sentBytes = (count + 1L) * Value.MAX_BODY_BYTES;
+        TestNode.waitUntil(
+            () -> reader.getMetric("candor_mesh_bytes", "received", "fill") > sentBytes);
+      }
+    } finally {
+      mayResume.release();
+    }
+    owner.sendOnceAndWait(reader, Lane.FILL, 1);
+    assertThat(reader.receivedIndexes.stream().filter(index -> index == TestMessage.ANSWER_INDEX))
+        .hasSizeBetween((int) maxCount - 2, (int) maxCount);
+
+    reader.receivedIndexes.clear();
+    reader.transport.submit(nowNanos -> nowNanos).join();
+    owner.transport.execute(() -> owner.transport.send(reader.self.address(), answer));
+    TestNode.waitUntil(() -> reader.receivedIndexes.contains(TestMessage.ANSWER_INDEX));
+  }
+
+  @Test
   void blockedSocketThreadIsAmongTheWatchedThreads() throws IOException {
     TestNode edge = mesh.startNode(createSettings(), true);
     Semaphore mayResume = blockSocketThread();
@@ -83,11 +123,15 @@ class WorkerThreadTest {
     }
   }
 
-  /** Returns the semaphore whose release resumes the thread. */
   private Semaphore blockSocketThread() {
+    return blockThread(mesh.loops);
+  }
+
+  /** Returns the semaphore whose release resumes the thread. */
+  private static Semaphore blockThread(Executor thread) {
     Semaphore isBlocked = new Semaphore(0);
     Semaphore mayResume = new Semaphore(0);
-    mesh.loops.execute(
+    thread.execute(
         () -> {
           isBlocked.release();
           mayResume.acquireUninterruptibly();

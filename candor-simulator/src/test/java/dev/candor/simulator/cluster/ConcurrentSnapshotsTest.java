@@ -14,15 +14,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConcurrentSnapshotsTest {
   private static final long SECOND = 1_000_000_000;
 
   @Test
-  @ExpectedToFail(
-      value = "Each waiting snapshot counts the body that they all share",
-      withExceptions = AssertionError.class)
   void snapshotsOfOneLargeValueAreAllServed() {
     var cluster =
         new Cluster(
