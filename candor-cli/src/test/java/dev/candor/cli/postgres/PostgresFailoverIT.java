@@ -2,10 +2,12 @@ package dev.candor.cli.postgres;
 
 import static dev.candor.cli.postgres.StandbyFixtures.KEY;
 import static dev.candor.cli.postgres.StandbyFixtures.awaitProblem;
+import static dev.candor.cli.postgres.StandbyFixtures.awaitRow;
 import static dev.candor.cli.postgres.StandbyFixtures.disconnectStandby;
 import static dev.candor.cli.postgres.StandbyFixtures.listStandby;
 import static dev.candor.cli.postgres.StandbyFixtures.prepareDatabase;
 import static dev.candor.cli.postgres.StandbyFixtures.promoteAndUpdate;
+import static dev.candor.cli.postgres.StandbyFixtures.startCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -31,8 +33,7 @@ class PostgresFailoverIT {
   void primaryThatLostItsSynchronousStandbyIsNotServed() throws Exception {
     try (var primary = new PostgresServer("synchronous_standby_names = standby");
         var standby = primary.createStandby();
-        var cluster = PostgresCluster.start(prepareDatabase(directory, primary), 1, 1)) {
-      cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "old"));
+        var cluster = startCluster(directory, primary)) {
       promoteAndUpdate(standby);
       cluster.assertRefusedAfterLease(KEY);
       await()
@@ -44,48 +45,35 @@ class PostgresFailoverIT {
   @Test
   void promotedAsynchronousStandbyInTheUrlIsFollowed() throws Exception {
     try (var primary = new PostgresServer();
-        var standby = primary.createStandby()) {
-      Path config = prepareDatabase(directory, primary);
-      listStandby(config, standby);
-      try (var cluster = PostgresCluster.start(config, 1, 1)) {
-        cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "old"));
-        promoteAndUpdate(standby);
-        cluster.assertFresh(KEY, PostgresCluster.formatItem(1, "new"));
-        await("the removal of the old primary's slot")
-            .atMost(PostgresCluster.TIMEOUT)
-            .until(
-                () ->
-                    new TestDatabase(primary, "shard0")
-                            .queryText("SELECT slot_name FROM pg_replication_slots")
-                        == null);
-        standby.killServer();
-        Thread.sleep(Duration.ofSeconds(2)); // A snapshot of the old primary would have ended.
-        cluster.assertRefusedAfterLease(KEY);
-      }
+        var standby = primary.createStandby();
+        var cluster = startCluster(directory, primary, standby)) {
+      promoteAndUpdate(standby);
+      cluster.assertFresh(KEY, PostgresCluster.formatItem(1, "new"));
+      await("the removal of the old primary's slot")
+          .atMost(PostgresCluster.TIMEOUT)
+          .until(
+              () ->
+                  new TestDatabase(primary, "shard0")
+                          .queryText("SELECT slot_name FROM pg_replication_slots")
+                      == null);
+      standby.killServer();
+      Thread.sleep(Duration.ofSeconds(2)); // A snapshot of the old primary would have ended.
+      cluster.assertRefusedAfterLease(KEY);
     }
   }
 
   @Test
   void snapshotThatWaitsOnTheOldPrimaryFollowsAPromotion() throws Exception {
     try (var primary = new PostgresServer();
-        var standby = primary.createStandby()) {
-      Path config = prepareDatabase(directory, primary);
-      listStandby(config, standby);
+        var standby = primary.createStandby();
+        var cluster = startCluster(directory, primary, standby);
+        Connection blocker = new TestDatabase(primary, "shard0").openConnection()) {
       TestDatabase database = new TestDatabase(primary, "shard0");
-      try (var cluster = PostgresCluster.start(config, 1, 1);
-          Connection blocker = database.openConnection()) {
-        TestDatabase.execute(blocker, "BEGIN; SELECT pg_current_xact_id()");
-        database.execute("DROP PUBLICATION candor_main_0");
-        await()
-            .atMost(PostgresCluster.TIMEOUT)
-            .until(
-                () ->
-                    database.queryText(
-                            "SELECT pid FROM pg_stat_activity WHERE wait_event = 'transactionid'")
-                        != null);
-        promoteAndUpdate(standby);
-        cluster.assertFresh(KEY, PostgresCluster.formatItem(1, "new"));
-      }
+      TestDatabase.execute(blocker, "BEGIN; SELECT pg_current_xact_id()");
+      database.execute("DROP PUBLICATION candor_main_0");
+      awaitRow(primary, "SELECT pid FROM pg_stat_activity WHERE wait_event = 'transactionid'");
+      promoteAndUpdate(standby);
+      cluster.assertFresh(KEY, PostgresCluster.formatItem(1, "new"));
     }
   }
 
@@ -132,26 +120,58 @@ class PostgresFailoverIT {
     }
   }
 
+  /** Shard 1 has the key of row 5, and the lookups of shard 0 must find row 6 in its database. */
+  @Test
+  void misplacedRowsAreComparedWithTheSuccessorOfARunningPrimary() throws Exception {
+    try (var other = new PostgresServer();
+        var primary = new PostgresServer();
+        var standby = primary.createStandby()) {
+      prepareDatabase(directory, primary);
+      TestDatabase even = other.createDatabase("even");
+      even.execute(PostgresCluster.ITEM_SCHEMA);
+      Path config =
+          PostgresCluster.writeConfig(
+              directory,
+              List.of(even, new TestDatabase(primary, "shard0")),
+              "postgres",
+              PostgresCluster.ITEM_SETTINGS);
+      listStandby(config, standby);
+      try (var cluster = PostgresCluster.start(config, 2, 1)) {
+        cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "old"));
+        promoteAndUpdate(standby);
+        cluster.assertFresh(KEY, PostgresCluster.formatItem(1, "new"));
+        even.execute("INSERT INTO items VALUES (5)");
+        new TestDatabase(standby, "shard0").execute("INSERT INTO items VALUES (6)");
+        // Markers are verified every 3 s.
+        await()
+            .atMost(PostgresCluster.TIMEOUT)
+            .during(Duration.ofSeconds(7))
+            .untilAsserted(
+                () ->
+                    assertThat(List.of("/items/5", "/items/6"))
+                        .allSatisfy(
+                            key -> assertThat(cluster.readKey(key).body()).contains("misplaced")));
+      }
+    }
+  }
+
   @Test
   void formerPrimaryIsNotFollowedWhileItsSuccessorIsInRecovery() throws Exception {
     try (var primary = new PostgresServer();
-        var standby = primary.createStandby()) {
-      Path config = prepareDatabase(directory, primary);
-      listStandby(config, standby);
-      try (var cluster = PostgresCluster.start(config, 1, 1)) {
-        promoteAndUpdate(standby);
-        cluster.assertFresh(KEY, PostgresCluster.formatItem(1, "new"));
-        disconnectStandby(standby);
-        Files.createFile(standby.getDataDirectory().resolve("standby.signal"));
-        standby.killServer();
-        standby.startServer();
-        for (int count = 0; count < 8; count++) {
-          cluster.assertRefusedAfterLease(KEY);
-        }
-        awaitProblem(cluster, "primary on timeline 2, which the standby");
-        new TestDatabase(standby, "shard0").execute("SELECT pg_promote()");
-        cluster.assertFresh(KEY, PostgresCluster.formatItem(1, "new"));
+        var standby = primary.createStandby();
+        var cluster = startCluster(directory, primary, standby)) {
+      promoteAndUpdate(standby);
+      cluster.assertFresh(KEY, PostgresCluster.formatItem(1, "new"));
+      disconnectStandby(standby);
+      Files.createFile(standby.getDataDirectory().resolve("standby.signal"));
+      standby.killServer();
+      standby.startServer();
+      for (int count = 0; count < 8; count++) {
+        cluster.assertRefusedAfterLease(KEY);
       }
+      awaitProblem(cluster, "primary on timeline 2, which the standby");
+      new TestDatabase(standby, "shard0").execute("SELECT pg_promote()");
+      cluster.assertFresh(KEY, PostgresCluster.formatItem(1, "new"));
     }
   }
 
@@ -162,9 +182,8 @@ class PostgresFailoverIT {
             new PostgresServer(
                 "synchronous_standby_names = standby", "client_min_messages = error");
         var standby = primary.createStandby();
-        var cluster = PostgresCluster.start(prepareDatabase(directory, primary), 1, 1);
+        var cluster = startCluster(directory, primary);
         Connection writer = new TestDatabase(primary, "shard0").openConnection()) {
-      cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "old"));
       standby.sendSignal("STOP");
       TestDatabase.execute(
           writer, "SET synchronous_commit = local; UPDATE items SET value = 'unreplicated'");

@@ -2,17 +2,24 @@ package dev.candor.cli.postgres;
 
 import static dev.candor.cli.postgres.StandbyFixtures.KEY;
 import static dev.candor.cli.postgres.StandbyFixtures.awaitProblem;
+import static dev.candor.cli.postgres.StandbyFixtures.awaitRow;
 import static dev.candor.cli.postgres.StandbyFixtures.disconnectStandby;
+import static dev.candor.cli.postgres.StandbyFixtures.ignoreStandby;
 import static dev.candor.cli.postgres.StandbyFixtures.listStandby;
 import static dev.candor.cli.postgres.StandbyFixtures.prepareDatabase;
 import static dev.candor.cli.postgres.StandbyFixtures.promoteAndUpdate;
+import static dev.candor.cli.postgres.StandbyFixtures.renameStandby;
 import static dev.candor.cli.postgres.StandbyFixtures.setAuthenticationMethod;
+import static dev.candor.cli.postgres.StandbyFixtures.startCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.candor.checker.Promise;
 import dev.candor.cli.Candor;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,27 +32,23 @@ class PostgresListedStandbyIT {
   @Test
   void listedStandbyThatAnswersNeedNotReplicate() throws Exception {
     try (var primary = new PostgresServer();
-        var standby = primary.createStandby()) {
-      Path config = prepareDatabase(directory, primary);
-      listStandby(config, standby);
+        var standby = primary.createStandby();
+        var cluster = startCluster(directory, primary, standby)) {
       TestDatabase database = new TestDatabase(primary, "shard0");
-      try (var cluster = PostgresCluster.start(config, 1, 1)) {
-        cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "old"));
-        disconnectStandby(standby);
-        await()
-            .atMost(PostgresCluster.TIMEOUT)
-            .until(
-                () ->
-                    database.queryText(
-                            "SELECT pid FROM pg_stat_replication WHERE application_name = 'standby'")
-                        == null);
-        cluster.nodes().getControl().killNode("origin-0");
-        database.execute("UPDATE items SET value = 'unreplicated'");
-        cluster.nodes().getControl().startNode("origin-0");
-        cluster.assertFresh(KEY, PostgresCluster.formatItem(1, "unreplicated"));
-        promoteAndUpdate(standby);
-        cluster.assertFresh(KEY, PostgresCluster.formatItem(1, "new"));
-      }
+      disconnectStandby(standby);
+      await()
+          .atMost(PostgresCluster.TIMEOUT)
+          .until(
+              () ->
+                  database.queryText(
+                          "SELECT pid FROM pg_stat_replication WHERE application_name = 'standby'")
+                      == null);
+      cluster.nodes().getControl().killNode("origin-0");
+      database.execute("UPDATE items SET value = 'unreplicated'");
+      cluster.nodes().getControl().startNode("origin-0");
+      cluster.assertFresh(KEY, PostgresCluster.formatItem(1, "unreplicated"));
+      promoteAndUpdate(standby);
+      cluster.assertFresh(KEY, PostgresCluster.formatItem(1, "new"));
     }
   }
 
@@ -53,14 +56,25 @@ class PostgresListedStandbyIT {
   void listedStandbyDoesNotVouchForItsUnlistedUpstreamOfTheSameName() throws Exception {
     try (var primary = new PostgresServer();
         var unlisted = primary.createStandby();
-        var listed = unlisted.createStandby()) {
+        var listed = unlisted.createStandby();
+        var cluster = startCluster(directory, primary, listed)) {
+      disconnectStandby(listed);
+      promoteAndUpdate(unlisted);
+      cluster.assertRefusedAfterLease(KEY);
+    }
+  }
+
+  @Test
+  void listedStandbyMayTakeAnIgnoredName() throws Exception {
+    try (var primary = new PostgresServer();
+        var standby = primary.createStandby()) {
       Path config = prepareDatabase(directory, primary);
-      listStandby(config, listed);
-      try (var cluster = PostgresCluster.start(config, 1, 1)) {
-        cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "old"));
-        disconnectStandby(listed);
-        promoteAndUpdate(unlisted);
-        cluster.assertRefusedAfterLease(KEY);
+      ignoreStandby(config, "reports");
+      try (var cluster = startCluster(config, List.of(standby))) {
+        renameStandby(standby, primary, "reports");
+        new TestDatabase(primary, "shard0").execute("UPDATE items SET value = 'renamed'");
+        Thread.sleep(Duration.ofNanos(Promise.FRESHNESS_NANOS));
+        cluster.assertFresh(KEY, PostgresCluster.formatItem(1, "renamed"));
       }
     }
   }
@@ -71,13 +85,8 @@ class PostgresListedStandbyIT {
       Path config = prepareDatabase(directory, primary);
       try (var unlisted = primary.createStandby();
           var listed = unlisted.createStandby()) {
-        listStandby(config, listed);
-        Files.writeString(
-            config,
-            Files.readString(config)
-                .replace("  tables:", "  ignored_standbys: [standby]\n  tables:"));
-        try (var cluster = PostgresCluster.start(config, 1, 1)) {
-          cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "old"));
+        ignoreStandby(config, "standby");
+        try (var cluster = startCluster(config, List.of(listed))) {
           promoteAndUpdate(unlisted);
           awaitProblem(cluster, "does not answer as a standby of this timeline");
           cluster.assertRefusedAfterLease(KEY);
@@ -92,21 +101,11 @@ class PostgresListedStandbyIT {
       Path config = prepareDatabase(directory, primary);
       try (var upstream = primary.createStandby();
           var cascaded = upstream.createStandby()) {
-        listStandby(config, upstream);
-        listStandby(config, cascaded);
-        try (var cluster = PostgresCluster.start(config, 1, 1)) {
-          cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "old"));
+        try (var cluster = startCluster(config, List.of(upstream, cascaded))) {
           upstream.killServer();
           primary.killServer();
           promoteAndUpdate(cascaded);
-          await()
-              .atMost(PostgresCluster.TIMEOUT)
-              .until(
-                  () ->
-                      new TestDatabase(cascaded, "shard0")
-                              .queryText(
-                                  "SELECT pid FROM pg_stat_activity WHERE query ^@ '/* fence'")
-                          != null);
+          awaitRow(cascaded, "SELECT pid FROM pg_stat_activity WHERE query ^@ '/* fence'");
           upstream.startServer();
           cluster.assertFresh(KEY, PostgresCluster.formatItem(1, "new"));
         }
@@ -126,13 +125,10 @@ class PostgresListedStandbyIT {
       listStandby(config, standby);
       Files.writeString(config, Files.readString(config).replace("user=postgres", "user=candor"));
       String grant = "GRANT pg_read_all_stats TO candor;";
-      await()
-          .atMost(PostgresCluster.TIMEOUT)
-          .until(() -> database.queryText("SELECT replay_lsn FROM pg_stat_replication") != null);
+      awaitRow(primary, "SELECT replay_lsn FROM pg_stat_replication");
       String report = Candor.run("postgres", "check", "--config", config).stdout();
       database.execute(grant);
-      try (var cluster = PostgresCluster.start(config, 1, 1)) {
-        cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "old"));
+      try (var cluster = startCluster(config, List.of())) {
         setAuthenticationMethod(standby, "reject");
         promoteAndUpdate(standby);
         cluster.assertRefusedAfterLease(KEY);

@@ -2,15 +2,16 @@ package dev.candor.cli.postgres;
 
 import static dev.candor.cli.postgres.StandbyFixtures.KEY;
 import static dev.candor.cli.postgres.StandbyFixtures.awaitProblem;
-import static dev.candor.cli.postgres.StandbyFixtures.listStandby;
+import static dev.candor.cli.postgres.StandbyFixtures.ignoreStandby;
 import static dev.candor.cli.postgres.StandbyFixtures.prepareDatabase;
 import static dev.candor.cli.postgres.StandbyFixtures.promoteAndUpdate;
+import static dev.candor.cli.postgres.StandbyFixtures.startCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.candor.cli.Candor;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,8 +28,7 @@ class PostgresUnlistedStandbyIT {
         var standby = primary.createStandby()) {
       Path config = prepareDatabase(directory, primary);
       TestDatabase database = new TestDatabase(primary, "shard0");
-      try (var cluster = PostgresCluster.start(config, 1, 1)) {
-        cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "old"));
+      try (var cluster = startCluster(config, List.of())) {
         assertThat(Candor.run("postgres", "check", "--config", config).stdout())
             .contains("lacks some of the standbys [standby]");
         standby.killServer();
@@ -55,10 +55,7 @@ class PostgresUnlistedStandbyIT {
                         .contains("may have been promoted"));
         cluster.assertRefusedAfterLease(KEY);
       }
-      Files.writeString(
-          config,
-          Files.readString(config)
-              .replace("  tables:", "  ignored_standbys: [standby]\n  tables:"));
+      ignoreStandby(config, "standby");
       try (var cluster = PostgresCluster.start(config, 1, 1)) {
         cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "old"));
       }
@@ -69,14 +66,10 @@ class PostgresUnlistedStandbyIT {
   void promotionOfAStandbyOfAListedStandbyStopsTheFences() throws Exception {
     try (var primary = new PostgresServer();
         var listed = primary.createStandby();
-        var cascaded = listed.createStandby()) {
-      Path config = prepareDatabase(directory, primary);
-      listStandby(config, listed);
-      try (var cluster = PostgresCluster.start(config, 1, 1)) {
-        cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "old"));
-        promoteAndUpdate(cascaded);
-        cluster.assertRefusedAfterLease(KEY);
-      }
+        var cascaded = listed.createStandby();
+        var cluster = startCluster(directory, primary, listed)) {
+      promoteAndUpdate(cascaded);
+      cluster.assertRefusedAfterLease(KEY);
     }
   }
 
@@ -87,8 +80,7 @@ class PostgresUnlistedStandbyIT {
   void newStandbyWithTheNameOfAPromotedOneDoesNotResumeTheFences() throws Exception {
     try (var primary = new PostgresServer();
         var standby = primary.createStandby();
-        var cluster = PostgresCluster.start(prepareDatabase(directory, primary), 1, 1)) {
-      cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "old"));
+        var cluster = startCluster(directory, primary)) {
       promoteAndUpdate(standby);
       try (var _ = primary.createStandby()) {
         for (int count = 0; count < 30; count++) {
@@ -106,8 +98,7 @@ class PostgresUnlistedStandbyIT {
       database.execute(
           "SELECT pg_create_physical_replication_slot(name) FROM unnest('{first,second}'::text[]) name");
       try (var standby = primary.createStandby("primary_slot_name = first");
-          var cluster = PostgresCluster.start(config, 1, 1)) {
-        cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "old"));
+          var cluster = startCluster(config, List.of())) {
         promoteAndUpdate(standby);
         try (var _ = primary.createStandby("primary_slot_name = second")) {
           awaitProblem(cluster, "with the slot first has stopped replicating");
@@ -129,8 +120,7 @@ class PostgresUnlistedStandbyIT {
       Path config = prepareDatabase(directory, primary);
       try (var unlisted = primary.createStandby();
           var cascaded = unlisted.createStandby();
-          var cluster = PostgresCluster.start(config, 1, 1)) {
-        cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "old"));
+          var cluster = startCluster(config, List.of())) {
         promoteAndUpdate(cascaded);
         cluster.assertRefusedAfterLease(KEY);
       }

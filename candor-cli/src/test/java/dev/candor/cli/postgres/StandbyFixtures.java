@@ -16,6 +16,42 @@ final class StandbyFixtures {
 
   private StandbyFixtures() {}
 
+  /** Prepares the database, and starts a cluster whose URL also has {@code listedStandbys}. */
+  static PostgresCluster startCluster(
+      Path directory, PostgresServer primary, PostgresServer... listedStandbys) throws Exception {
+    return startCluster(prepareDatabase(directory, primary), List.of(listedStandbys));
+  }
+
+  /** Adds {@code listedStandbys} to the URL, and returns once the cluster serves the old row. */
+  static PostgresCluster startCluster(Path config, List<PostgresServer> listedStandbys)
+      throws IOException {
+    for (PostgresServer standby : listedStandbys) {
+      listStandby(config, standby);
+    }
+    PostgresCluster cluster = PostgresCluster.start(config, 1, 1);
+    try {
+      cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "old"));
+      return cluster;
+    } catch (RuntimeException e) {
+      cluster.close();
+      throw e;
+    }
+  }
+
+  static void ignoreStandby(Path config, String name) throws IOException {
+    Files.writeString(
+        config,
+        Files.readString(config)
+            .replace("  tables:", "  ignored_standbys: [" + name + "]\n  tables:"));
+  }
+
+  /** Waits until {@code query} returns a row whose first column is not NULL. */
+  static void awaitRow(PostgresServer server, String query) {
+    await(query)
+        .atMost(PostgresCluster.TIMEOUT)
+        .until(() -> new TestDatabase(server, "shard0").queryText(query) != null);
+  }
+
   static void listStandby(Path config, PostgresServer standby) throws IOException {
     await("the standby's copy of the row")
         .atMost(Duration.ofMinutes(1))
@@ -29,8 +65,22 @@ final class StandbyFixtures {
   }
 
   static void disconnectStandby(PostgresServer standby) throws SQLException {
+    setConninfo(standby, "");
+  }
+
+  static void renameStandby(PostgresServer standby, PostgresServer upstream, String name)
+      throws SQLException {
+    setConninfo(
+        standby,
+        "host=127.0.0.1 port=" + upstream.getPort() + " user=postgres application_name=" + name);
+    awaitRow(
+        upstream,
+        "SELECT replay_lsn FROM pg_stat_replication WHERE application_name = '" + name + "'");
+  }
+
+  private static void setConninfo(PostgresServer standby, String conninfo) throws SQLException {
     TestDatabase database = new TestDatabase(standby, "postgres");
-    database.execute("ALTER SYSTEM SET primary_conninfo = ''");
+    database.execute("ALTER SYSTEM SET primary_conninfo = '" + conninfo + "'");
     database.execute("SELECT pg_reload_conf()");
   }
 

@@ -187,13 +187,35 @@ final class ConnectedStandbys {
     }
   }
 
+  /**
+   * Like {@link #recordHost}, for a {@code receiver} with an ignored name, whose connection is not
+   * recorded. The earlier identity is forgotten if nothing but the name has changed.
+   */
+  synchronized void recordIgnoredHost(String host, WalReceiver receiver) {
+    ListedStandby earlier = standbysByHost.get(host);
+    if (earlier != null
+        && earlier.isProven
+        && !changedHosts.contains(host)
+        && earlier.endpoint.equals(receiver.formatEndpoint())
+        && earlier.upstream.equals(receiver.formatUpstream())
+        && earlier.identity.slotName().equals(receiver.identity().slotName())) {
+      expected.remove(earlier.identity);
+      standbysByHost.remove(host);
+    } else {
+      changedHosts.add(host);
+    }
+  }
+
   /** Returns one identity for each standby. */
   synchronized List<StandbyIdentity> getExpected() {
     return List.copyOf(expected);
   }
 
+  /** Omits {@link #changedHosts}: a later session sees no receiver of one that does not stream. */
   synchronized Map<String, ListedStandby> getStandbysByHost() {
-    return Map.copyOf(standbysByHost);
+    Map<String, ListedStandby> unchanged = new HashMap<>(standbysByHost);
+    unchanged.keySet().removeAll(changedHosts);
+    return unchanged;
   }
 
   /**

@@ -45,8 +45,14 @@ record FenceWriter(
         formatComment(slotName));
   }
 
+  /** Returns the {@code application_name} by which a {@link PrimaryLocator} finds the fences. */
+  static String formatName(Database database) {
+    return database.getPublicationName() + " fence";
+  }
+
   /** Ends only with an exception. */
   void writeFences() throws SQLException, InterruptedException {
+    connection.execute("SET application_name = '" + formatName(context.database()) + "'");
     String query = formatComment(slotName) + QUERY;
     DatabaseClock clock = context.authority().getDatabaseClock();
     long nextLockPollNanos = Long.MIN_VALUE;

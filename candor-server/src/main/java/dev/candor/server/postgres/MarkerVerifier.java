@@ -144,7 +144,9 @@ final class MarkerVerifier implements AutoCloseable {
       try {
         Set<String> presentKeys =
             PlacementCheck.queryKeys(
-                new Database(context.config(), holder.shard), holder.table, entry.getValue());
+                PrimaryLocator.findDatabase(context.config(), holder.shard),
+                holder.table,
+                entry.getValue());
         String lines =
             entry.getValue().stream()
                 .filter(key -> presentKeys.contains(key) != isExpected)

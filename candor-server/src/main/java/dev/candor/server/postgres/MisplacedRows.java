@@ -279,7 +279,8 @@ public final class MisplacedRows implements AutoCloseable {
           .listTables(shard)
           .contains(table)) {
         missingKeys.removeAll(
-            PlacementCheck.queryKeys(new Database(context.config(), shard), table, keys));
+            PlacementCheck.queryKeys(
+                PrimaryLocator.findDatabase(context.config(), shard), table, keys));
       }
     } catch (SQLException e) {
       LOGGER.debug(
@@ -332,12 +333,11 @@ public final class MisplacedRows implements AutoCloseable {
     if (failedShards.contains(shard) || thread.isInterrupted()) {
       return;
     }
-    Database database = new Database(context.config(), shard);
     try {
-      emitMessage(database, context.config(), message);
+      emitMessage(PrimaryLocator.findDatabase(context.config(), shard), context.config(), message);
     } catch (SQLException e) {
       failedShards.add(shard);
-      LOGGER.warn("Cannot compare the placement of rows with {}: {}", database, e.getMessage());
+      LOGGER.warn("Cannot compare the placement of rows with shard {}: {}", shard, e.getMessage());
     }
   }
 

@@ -64,6 +64,10 @@ final class PrimaryWatcher implements AutoCloseable {
           .getFirst();
     }
 
+    boolean isPrimary() {
+      return timeline != STANDBY;
+    }
+
     /** Returns whether it can have commits that supersede those of {@code primary}. */
     boolean mayReplace(Server primary) {
       return recoveryTimeline > primary.timeline

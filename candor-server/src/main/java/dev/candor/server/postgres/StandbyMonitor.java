@@ -108,7 +108,14 @@ final class StandbyMonitor {
     context
         .primaries()
         .getReceiversByHost()
-        .forEach((host, receiver) -> connected.recordHost(host, receiver, endpoints));
+        .forEach(
+            (host, receiver) -> {
+              if (isIgnored(context.config(), receiver.identity().name())) {
+                connected.recordIgnoredHost(host, receiver);
+              } else {
+                connected.recordHost(host, receiver, endpoints);
+              }
+            });
     primaryHosts = context.primaries().listPrimaryHosts(primary, primaryHosts);
   }
 

@@ -170,6 +170,39 @@ class ConnectedStandbysTest {
     assertThat(standbys.findMissing(150, HOSTS)).isEqualTo(first);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "db, db, 5432, '', true",
+    "proxy, proxy, 5432, '', false",
+    "db, other, 5432, '', false",
+    "db, db, 5433, '', false",
+    "db, db, 5432, slot, false"
+  })
+  void ignoredNameRetiresTheFormerOneOnlyIfNothingElseHasChanged(
+      String oldUpstream, String upstream, int port, String slotName, boolean isRetired) {
+    recordSenders(createSender(1, FIRST, 100, 100));
+    recordHost(FIRST, 5432, oldUpstream);
+    recordSenders();
+    standbys.recordIgnoredHost(
+        "host",
+        new WalReceiver(
+            new StandbyIdentity("ignored", "10.0.0.1", slotName), port, upstream, 6432));
+
+    assertThat(standbys.findMissing(150, HOSTS)).isEqualTo(isRetired ? null : FIRST);
+  }
+
+  /** A standby that the URL does not list has taken the former identity of the host. */
+  @Test
+  void hostWithAnotherNameDoesNotAnswerForItsFormerOneInALaterSession() {
+    recordSenders(createSender(1, FIRST, 100, 100));
+    recordHost(FIRST, 5432, "db");
+    recordSenders(createSender(2, FIRST, 200, 200));
+    recordHost(SECOND, 5432, "unlisted");
+    var restored = new ConnectedStandbys(standbys.getExpected(), standbys.getStandbysByHost());
+
+    assertThat(restored.findMissing(250, HOSTS)).isEqualTo(FIRST);
+  }
+
   @Test
   @ExpectedToFail(
       value = "A proxy looks like an unlisted upstream with the host's name, which may be promoted",

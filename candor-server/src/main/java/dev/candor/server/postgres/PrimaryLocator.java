@@ -1,0 +1,73 @@
+package dev.candor.server.postgres;
+
+import dev.candor.server.config.PostgresConfig;
+import java.sql.SQLException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Finds the server that another shard's origin follows. The driver would take the URL's first
+ * primary, which can be a former one that still runs.
+ */
+final class PrimaryLocator {
+  /**
+   * An origin that leaves this server takes a snapshot, which lasts over a lease, and then
+   * exchanges all keys again. That repeats whatever was sent here so soon after a fence.
+   */
+  private static final String RECENT_FENCE_QUERY =
+      """
+      SELECT true FROM pg_stat_activity WHERE application_name = ? AND datname = current_database()
+        AND clock_timestamp() - state_change < interval '500ms'
+      """;
+
+  private static final String ACTIVE_SLOT_QUERY =
+      "SELECT active FROM pg_replication_slots WHERE database = current_database() AND starts_with(slot_name, ?)";
+
+  private record Answer(PrimaryWatcher.Server server, boolean hasActiveSlot) {}
+
+  private PrimaryLocator() {}
+
+  /**
+   * Returns the database of {@code shard}, restricted to its present primary.
+   *
+   * @throws SQLException if every reachable primary may have been replaced
+   */
+  static Database findDatabase(PostgresConfig config, int shard) throws SQLException {
+    Database database = new Database(config, shard);
+    List<String> hosts = database.listHosts();
+    if (hosts.size() > 1) {
+      database.selectHosts(List.of(findHost(database, hosts)));
+    }
+    return database;
+  }
+
+  private static String findHost(Database database, List<String> hosts) throws SQLException {
+    Map<String, Answer> answersByHost = new LinkedHashMap<>();
+    StringBuilder failures = new StringBuilder();
+    for (String host : hosts) {
+      try (SqlConnection connection = database.openHostConnection(host)) {
+        if (connection.queryBoolean(RECENT_FENCE_QUERY, FenceWriter.formatName(database))) {
+          return host;
+        }
+        answersByHost.put(
+            host,
+            new Answer(
+                PrimaryWatcher.Server.query(connection),
+                connection.queryBoolean(ACTIVE_SLOT_QUERY, database.getPublicationName() + "_")));
+      } catch (SQLException e) {
+        failures.append("; ").append(host).append(": ").append(e.getMessage());
+      }
+    }
+    for (Map.Entry<String, Answer> entry : answersByHost.entrySet()) {
+      Answer answer = entry.getValue();
+      if (answer.server.isPrimary()
+          && (failures.isEmpty() || answer.hasActiveSlot)
+          && answersByHost.values().stream()
+              .noneMatch(other -> other.server.mayReplace(answer.server))) {
+        return entry.getKey();
+      }
+    }
+    throw new SQLException("no host is known to be the present primary" + failures);
+  }
+}
