@@ -6,8 +6,8 @@
 
 **Cause.** The slot's name needs the cluster ID, which needs every origin.
 
-**Fix.** After 10 s the shard's history ID names the slot. The first session that knows the cluster ID replaces it.
+**Fix.** After 10 s the shard's history ID names the slot. It is [renamed](provisional-slot-refused-after-a-restore.md) once the cluster ID is known.
 
 **Tests.** `PostgresStoreIT.shardIsServedBeforeEveryOriginOfANewClusterHasStarted`.
 
-**Cost.** That replacement takes one snapshot.
+**Cost.** That takes one reconnect.

@@ -11,6 +11,7 @@ import dev.candor.cli.store.Deployment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -87,12 +88,28 @@ class PostgresStoreIT {
               assertThat(nodes.get(0, "/items/0").body())
                   .isEqualTo(PostgresCluster.formatItem(0, "row")));
 
-      nodes.startOrigin(1, "shard-1", settings);
-      Deployment.waitUntilAsserted(
-          () ->
-              assertThat(directory.resolve("shard-0/shard.properties"))
-                  .content()
-                  .contains("cluster_id"));
+      String slotQuery =
+          "SELECT string_agg(slot_name, ',') FROM pg_replication_slots WHERE database = 'even'";
+      String provisionalName = databases.getFirst().queryText(slotQuery);
+      try (Connection blocker = databases.getFirst().openConnection()) {
+        // A snapshot would wait for this transaction.
+        TestDatabase.execute(blocker, "BEGIN; SELECT pg_current_xact_id()");
+        nodes.startOrigin(1, "shard-1", settings);
+        Deployment.waitUntilAsserted(
+            () ->
+                assertThat(directory.resolve("shard-0/shard.properties"))
+                    .content()
+                    .contains("cluster_id"));
+        // A restored store has another history ID, and would not recognize the provisional slot.
+        Deployment.waitUntilAsserted(
+            () ->
+                assertThat(databases.getFirst().queryText(slotQuery))
+                    .isNotNull()
+                    .doesNotContain(provisionalName));
+        databases.getFirst().execute("UPDATE items SET value = 'renamed'");
+        Deployment.waitUntilAsserted(
+            () -> assertThat(nodes.get(0, "/items/0").body()).contains("renamed"));
+      }
       nodes.stopNode(0);
       databases.getFirst().execute("UPDATE items SET value = 'new'");
       nodes.startOrigin(0, "shard-0", settings);

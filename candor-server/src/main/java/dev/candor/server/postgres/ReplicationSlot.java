@@ -9,9 +9,12 @@ import java.util.regex.Pattern;
 import org.postgresql.replication.LogSequenceNumber;
 import org.postgresql.replication.PGReplicationStream;
 import org.postgresql.replication.ReplicationSlotInfo;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The shard's logical replication slot, which all of its replicas share. */
 final class ReplicationSlot {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicationSlot.class);
   private static final int STATUS_INTERVAL_SECONDS = 10;
   private static final Duration RELEASE_POLL_INTERVAL = Duration.ofMillis(10);
   private static final int MAX_RELEASE_POLL_COUNT = 300;
@@ -98,6 +101,31 @@ final class ReplicationSlot {
 
   String getName() {
     return name;
+  }
+
+  /** Returns whether {@code slotName} is provisional, although {@code clusterId} is known. */
+  static boolean needsRename(String slotName, long clusterId) {
+    return clusterId != 0 && !slotName.endsWith(formatName("", clusterId));
+  }
+
+  /**
+   * Replaces the inactive provisional slot, which a restored store would not recognize. If it
+   * cannot be copied, as when the server has no free slot, a snapshot replaces it.
+   */
+  void renameProvisional() throws SQLException {
+    String source = " FROM pg_replication_slots WHERE slot_name = ? AND slot_name <> ?";
+    try {
+      connection.queryRows(
+          "SELECT pg_copy_logical_replication_slot(slot_name, ?::name)" + source,
+          _ -> true,
+          name,
+          provisionalName,
+          name);
+    } catch (SQLException e) {
+      LOGGER.warn("Cannot copy the slot {} to {}: {}", provisionalName, name, e.getMessage());
+    }
+    connection.queryRows(
+        "SELECT pg_drop_replication_slot(slot_name)" + source, _ -> true, provisionalName, name);
   }
 
   /** Ends the session of a previous leader, which holds the slot while it is paused or cut off. */

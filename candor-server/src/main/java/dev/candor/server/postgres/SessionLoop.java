@@ -16,7 +16,7 @@ final class SessionLoop {
   /** A session that lasted this long resets the backoff. */
   private static final long STABLE_SESSION_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** A slot without the cluster's ID costs a later snapshot. */
+  /** A slot without the cluster's ID costs a later reconnect. */
   private static final long CLUSTER_ID_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final SourceContext context;

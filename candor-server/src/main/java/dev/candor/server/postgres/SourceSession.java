@@ -153,6 +153,7 @@ final class SourceSession {
     if (!check.getShardErrors().isEmpty()) {
       throw new SourceException(check.getShardErrors().getFirst().formatMessage());
     }
+    slot.renameProvisional();
     publication.prepareOptions();
     if (stored == null || !context.listKeyPatterns().containsAll(stored.keyPatterns())) {
       publication.removeUnmapped(context.listTables());

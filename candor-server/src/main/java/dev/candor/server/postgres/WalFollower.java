@@ -105,10 +105,9 @@ final class WalFollower implements AutoCloseable {
         reader.confirmLsn(writer.getDurableLsn());
       }
       StandbyMonitor.Members members = fences.standbys().getMembers();
-      boolean needsReconnect =
-          fence != null && tables.stream().anyMatch(FollowedTable::needsReconnect);
+      String reconnectReason = fence == null ? null : findReconnectReason();
       if (isConfirmDue
-          || needsReconnect
+          || reconnectReason != null
           || !transaction.isEmpty()
           || !stored.members().equals(members)) {
         stored = transaction.commitChanges(collectSignatures(), members);
@@ -118,9 +117,9 @@ final class WalFollower implements AutoCloseable {
             version ->
                 context.authority().completeFence(fence.startNanos(), fence.instant(), version));
       }
-      if (needsReconnect) {
+      if (reconnectReason != null) {
         writer.awaitSealed();
-        throw new SourceException.ReconnectRequired("a partition was attached");
+        throw new SourceException.ReconnectRequired(reconnectReason);
       }
       transaction = new TransactionBuffer(context, writer, misplacedRows, stored, readBegin());
     }
@@ -130,6 +129,15 @@ final class WalFollower implements AutoCloseable {
   public void close() {
     tables.forEach(FollowedTable::cancelCopy);
     misplacedRows.close();
+  }
+
+  private @Nullable String findReconnectReason() {
+    if (ReplicationSlot.needsRename(fences.slotName(), context.clusterId().getAsLong())) {
+      return "the slot takes the cluster's ID";
+    }
+    return tables.stream().anyMatch(FollowedTable::needsReconnect)
+        ? "a partition was attached"
+        : null;
   }
 
   private void awaitVisibility(TransactionBuffer transaction)
