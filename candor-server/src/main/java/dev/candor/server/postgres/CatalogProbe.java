@@ -10,6 +10,7 @@ import java.util.Objects;
  * table's catalog rows. Any DDL that matters to a {@link TableSchema} changes that hash.
  */
 final class CatalogProbe {
+  /** A scan with {@code = ANY (relations)} would convert and search the array for each row. */
   private static final String TABLE_HASH =
       """
       , (SELECT encode(sha256(textsend((
@@ -17,11 +18,11 @@ final class CatalogProbe {
           FROM pg_publication p WHERE pubname = publication),
         ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = relations[1] AND attnum > 0 ORDER BY attnum),
         ARRAY(SELECT (oid, relpersistence, relreplident, relfilenode)::text FROM pg_class
-          WHERE oid = ANY (relations) ORDER BY oid),
+          WHERE oid IN (SELECT unnest(relations)) ORDER BY oid),
         ARRAY(SELECT (inhrelid, xmin)::text FROM pg_inherits
-          WHERE inhparent = ANY (relations) ORDER BY inhrelid),
+          WHERE inhparent IN (SELECT unnest(relations)) ORDER BY inhrelid),
         ARRAY(SELECT (indexrelid, xmin)::text FROM pg_index
-          WHERE indrelid = ANY (relations) AND indisvalid AND indisunique ORDER BY indexrelid),
+          WHERE indrelid IN (SELECT unnest(relations)) AND indisvalid AND indisunique ORDER BY indexrelid),
         EXISTS (SELECT FROM pg_constraint WHERE oid = unique_oid),
         ARRAY(SELECT xmin FROM pg_enum WHERE enumtypid = ANY (types) ORDER BY oid),
         ARRAY(SELECT ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = typrelid ORDER BY attnum)::text
