@@ -12,4 +12,4 @@ unread for 30 s. A snapshot releases each table after its rows.
 
 **Tests.** `PostgresCopyIT.copyThatBlocksAMigrationIsEnded`.
 
-**Cost.** A table that is locked exclusively more often than its copy takes stays refused.
+**Cost.** Frequent exclusive locks can [starve a copy](periodic-locks-starve-a-copy.md).

@@ -11,6 +11,11 @@ So did the rows of another table, or the values of an unlisted column, that had 
 they differ. It also requires that the name still leads to the table, and not to another one or a view. Rejecting every other lock was wrong: the planner locks the tables that an index predicate reads. A snapshot then reads each table's columns again, as a copy
 did already, and leaves a table with an altered column to a copy.
 
-**Tests.** `PostgresCopyIT.partitionThatIsAttachedOnlyDuringACopyLeavesNoRow`, `PostgresHiddenDdlIT.namesThatAreSwappedOnlyDuringASnapshotLeakNothing` and `tableWhoseIndexReadsAnotherTableIsServed`.
+A model that tested this fix found two gaps. No lock keeps a schema's name, so schemas that were swapped and swapped back left a view's rows. If the schema's
+catalog row has changed since the snapshot, no other locked relation may have the table's name now. And an index predicate that read a partitioned table failed every copy.
+Only the table's own tree counts now; `pg_partition_tree` omits a partition that is being detached by the planner's rule.
 
-**Cost.** One query of `pg_locks` for each copied table, and a copy if a served column is altered during a snapshot.
+**Tests.** `PostgresCopyIT.partitionThatIsAttachedOnlyDuringACopyLeavesNoRow`, `PostgresHiddenDdlIT.namesThatAreSwappedOnlyDuringASnapshotLeakNothing`,
+`schemasThatAreSwappedOnlyDuringACopyLeakNothing` and `tableWhoseIndexReadsAnotherTableIsServed`.
+
+**Cost.** Three catalog queries for each copied table, and a copy if a served column is altered during a snapshot.

@@ -6,8 +6,10 @@
 
 **Cause.** The server converted rows to UTF-8, and failed the whole stream or COPY.
 
-**Fix.** The origin converts the single-byte encodings that have undefined bytes, and refuses only that key. The server still converts `EUC_*`, where
-the bug remains.
+**Fix.** The origin converts the encodings that have undefined characters, and refuses only that key. For `EUC_*`, each process first asks the
+server for the UTF-8 form of every code, so that bodies keep the server's mapping.
 
-**Tests.** `PostgresCopyIT.byteWithoutAUtf8FormRefusesOnlyItsKey`, `RowEncodingTest`; expected to fail:
-`PostgresCopyIT.multibyteCharacterWithoutAUtf8FormRefusesOnlyItsKey`.
+**Tests.** `PostgresCopyIT.byteWithoutAUtf8FormRefusesOnlyItsKey` and `multibyteCharacterWithoutAUtf8FormRefusesOnlyItsKey`, `RowEncodingTest`, and
+`PostgresEncodingIT`, which compares every character of the five EUC encodings.
+
+**Cost.** In an `EUC_*` database the role needs `plpgsql`, which every role has unless it was revoked.

@@ -146,6 +146,11 @@ record PostgresCluster(LocalCluster nodes) implements AutoCloseable {
                         origin -> nodes.getMetric(origin, "candor_postgres_withheld_tables") == 0));
   }
 
+  void awaitCopyThatWaitsForWriters(String table) {
+    String pattern = "(?s).*table " + table + " [^\n]*waiting for the open.*";
+    await().atMost(TIMEOUT).until(() -> nodes.readLog("origin-0").matches(pattern));
+  }
+
   ClusterManifest.Node awaitLeader(int shard) {
     return await("a leader of shard " + shard)
         .atMost(TIMEOUT)

@@ -10,6 +10,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -22,8 +23,21 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class PostgresCopyIT {
   private static final List<String> TABLES =
       List.of(
-          "large", "encoded", "locked", "renamed", "rekeyed", "bulk", "arrays", "parted", "busy0",
-          "busy1", "busy2", "busy3", "idle");
+          "large",
+          "encoded",
+          "locked",
+          "renamed",
+          "rekeyed",
+          "bulk",
+          "arrays",
+          "parted",
+          "busy0",
+          "busy1",
+          "busy2",
+          "busy3",
+          "idle",
+          "contended",
+          "slow");
 
   private static PostgresServer server;
   private static TestDatabase database;
@@ -85,6 +99,50 @@ class PostgresCopyIT {
     cluster.assertFresh("/locked/1", "{\"id\":1,\"added\":null}");
   }
 
+  /** Each attempt reports its progress once it stores rows, and then meets a lock request. */
+  @Test
+  void tableThatIsLockedDuringEveryCopyIsServed() throws Exception {
+    cluster.awaitBody("/contended/1", PostgresCluster.formatItem(1, "first"));
+    database.execute(
+        "ALTER TABLE contended DROP value; INSERT INTO contended SELECT generate_series(2, 1000000)");
+    AtomicInteger logOffset = new AtomicInteger(cluster.nodes().readLog("origin-0").length());
+    await()
+        .atMost(PostgresCluster.TIMEOUT.multipliedBy(3))
+        .until(
+            () -> {
+              String log = cluster.nodes().readLog("origin-0");
+              String added = log.substring(logOffset.getAndSet(log.length()));
+              if (added.contains("copying public.contended")) {
+                database.execute("SET lock_timeout = '20s'; BEGIN; LOCK contended; COMMIT");
+              }
+              return cluster.readKey("/contended/1000000").statusCode() == 200;
+            });
+    cluster.assertFresh("/contended/1", "{\"id\":1}");
+  }
+
+  /** The planner evaluates the predicate, whose delay stands for the scan of a large table. */
+  @Test
+  @ExpectedToFail(
+      value = "A copy that blocks a lock request while it reads starts again",
+      withExceptions = AssertionError.class)
+  void tableThatIsLockedDuringEveryReadIsServed() throws Exception {
+    database.execute(
+        """
+        CREATE FUNCTION delay_copy() RETURNS int IMMUTABLE LANGUAGE sql
+          AS $$ SELECT count(pg_sleep(4)) WHERE current_setting('application_name') LIKE '% copy' $$;
+        CREATE INDEX slow_index ON slow (id) WHERE id > delay_copy();
+        ALTER TABLE slow DROP value
+        """);
+    try {
+      for (int count = 0; count < 100; count++) {
+        database.execute("SELECT pg_sleep(0.1); LOCK slow");
+      }
+      assertThat(cluster.readKey("/slow/1").body()).isEqualTo("{\"id\":1}");
+    } finally {
+      database.execute("DROP INDEX slow_index");
+    }
+  }
+
   @Test
   void tableThatLosesTheMappedNameIsUnpublished() throws Exception {
     database.execute(
@@ -127,9 +185,6 @@ class PostgresCopyIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The server converts EUC_JP, and fails on an undefined character",
-      withExceptions = AssertionError.class)
   void multibyteCharacterWithoutAUtf8FormRefusesOnlyItsKey(@TempDir Path directory)
       throws Exception {
     database.execute("CREATE DATABASE japanese ENCODING EUC_JP TEMPLATE template0");
@@ -168,7 +223,7 @@ class PostgresCopyIT {
       database.execute("ALTER TABLE parted ADD added int");
       TestDatabase.execute(writer, "BEGIN; UPDATE parted SET added = 1");
       cluster.nodes().getControl().resumeNode("origin-0");
-      awaitCopyThatWaitsForWriters("parted");
+      cluster.awaitCopyThatWaitsForWriters("parted");
       database.execute(
           """
           CREATE TABLE parted_2 (LIKE parted INCLUDING ALL);
@@ -198,19 +253,12 @@ class PostgresCopyIT {
         TestDatabase.execute(writer, "INSERT INTO " + table + " VALUES (2)");
       }
       cluster.nodes().getControl().resumeNode("origin-0");
-      busyTables.forEach(PostgresCopyIT::awaitCopyThatWaitsForWriters);
+      busyTables.forEach(cluster::awaitCopyThatWaitsForWriters);
       database.execute("ALTER TABLE idle DROP value");
       cluster.assertFresh("/idle/1", "{\"id\":1}");
       writer.commit();
     }
     busyTables.forEach(table -> cluster.assertFresh("/" + table + "/2", "{\"id\":2}"));
-  }
-
-  private static void awaitCopyThatWaitsForWriters(String table) {
-    String pattern = "(?s).*table " + table + " [^\n]*waiting for the open.*";
-    await()
-        .atMost(PostgresCluster.TIMEOUT)
-        .until(() -> cluster.nodes().readLog("origin-0").matches(pattern));
   }
 
   /** Starts a copy that waits for a lock, and returns its {@code application_name}. */

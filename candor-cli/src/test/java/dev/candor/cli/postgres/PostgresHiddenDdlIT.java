@@ -39,6 +39,15 @@ class PostgresHiddenDdlIT {
         CREATE INDEX ON indexed (value) WHERE id = find_draft_id();
         CREATE TABLE trades (id int PRIMARY KEY, value text) PARTITION BY LIST (id);
         CREATE TABLE trades_1 PARTITION OF trades FOR VALUES IN (1);
+        CREATE FUNCTION find_trade_id() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT min(id) FROM public.trades';
+        CREATE TABLE filtered (id int PRIMARY KEY, value text);
+        INSERT INTO filtered VALUES (1, 'first');
+        CREATE INDEX ON filtered (value) WHERE id = find_trade_id();
+        CREATE SCHEMA live;
+        CREATE SCHEMA next;
+        CREATE TABLE live.prices (id int PRIMARY KEY, value text, removed text);
+        INSERT INTO live.prices VALUES (1, 'table');
+        CREATE VIEW next.prices AS SELECT id, 'view' || pg_advisory_xact_lock_shared(1)::text AS value FROM live.prices;
         CREATE TABLE ranks (id int, value text);
         CREATE UNIQUE INDEX ranks_key ON ranks (id);
         CREATE TABLE scores (id int, value text) PARTITION BY RANGE (id);
@@ -57,6 +66,8 @@ class PostgresHiddenDdlIT {
             - {table: public.notes, key: '/notes/{id}', columns: [id, value]}
             - {table: public.trades, key: '/trades/{id}'}
             - {table: public.indexed, key: '/indexed/{id}'}
+            - {table: public.filtered, key: '/filtered/{id}'}
+            - {table: live.prices, key: '/prices/{id}'}
             - {table: public.ranks, key: '/ranks/{id}'}
             - {table: public.scores, key: '/scores/{id}'}
         """;
@@ -99,13 +110,29 @@ class PostgresHiddenDdlIT {
     }
     // The edge's lease from before the snapshot has ended by then.
     Thread.sleep(Duration.ofNanos(Promise.FRESHNESS_NANOS));
-    String body =
-        await()
-            .atMost(PostgresCluster.TIMEOUT)
-            .pollInterval(Duration.ofMillis(10))
-            .until(() -> cluster.readKey("/notes/1"), response -> response.statusCode() != 503)
-            .body();
-    assertThat(body).isEqualTo(expectedBody);
+    assertThat(awaitAnswer("/notes/1")).isEqualTo(expectedBody);
+  }
+
+  /** No lock on a table delays the renaming of its schema. The view waits for the holder. */
+  @Test
+  void schemasThatAreSwappedOnlyDuringACopyLeakNothing() throws Exception {
+    String swap =
+        "ALTER SCHEMA live RENAME TO swapped; ALTER SCHEMA next RENAME TO live; ALTER SCHEMA swapped RENAME TO next";
+    cluster.awaitBody("/prices/1", "{\"id\":1,\"value\":\"table\",\"removed\":null}");
+    try (Connection writer = database.openConnection();
+        Connection holder = database.openConnection()) {
+      try (var _ = pauseOrigin()) {
+        database.execute("ALTER TABLE live.prices DROP removed");
+        TestDatabase.execute(writer, "BEGIN; INSERT INTO live.prices VALUES (2)");
+      }
+      cluster.awaitCopyThatWaitsForWriters("live.prices");
+      TestDatabase.execute(holder, "SELECT pg_advisory_lock(1)");
+      database.execute(swap);
+      TestDatabase.execute(writer, "COMMIT");
+      awaitSession("wait_event = 'advisory'");
+      database.execute(swap);
+    }
+    assertThat(awaitAnswer("/prices/1")).isEqualTo(PostgresCluster.formatItem(1, "table"));
   }
 
   /** A replayed row has the command ID 0, like the rows of a transaction's first statement. */
@@ -143,9 +170,19 @@ class PostgresHiddenDdlIT {
   }
 
   /** The planner evaluates the index's predicate, and so locks a table that the copy omits. */
-  @Test
-  void tableWhoseIndexReadsAnotherTableIsServed() {
-    cluster.assertFresh("/indexed/1", PostgresCluster.formatItem(1, "first"));
+  @ParameterizedTest
+  @ValueSource(strings = {"/indexed/1", "/filtered/1"})
+  void tableWhoseIndexReadsAnotherTableIsServed(String key) {
+    cluster.assertFresh(key, PostgresCluster.formatItem(1, "first"));
+  }
+
+  /** Returns the body of the first answer that is no refusal. */
+  private static String awaitAnswer(String key) {
+    return await()
+        .atMost(PostgresCluster.TIMEOUT)
+        .pollInterval(Duration.ofMillis(10))
+        .until(() -> cluster.readKey(key), response -> response.statusCode() != 503)
+        .body();
   }
 
   private static AutoCloseable pauseOrigin() {

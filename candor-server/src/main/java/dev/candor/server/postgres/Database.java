@@ -127,6 +127,7 @@ public final class Database {
         throw new SQLException(
             "the URL leads to a connection pooler; connect to PostgreSQL directly");
       }
+      connection.loadRowEncoding();
       connection.execute(SESSION_SETTINGS + ";" + settings.apply(connection));
       ValueTruncator.install(connection, PGProperty.REPLICATION.isPresent(properties));
       return connection;

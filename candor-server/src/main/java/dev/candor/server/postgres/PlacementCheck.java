@@ -171,8 +171,7 @@ final class PlacementCheck {
       CopyLocks.markCopy(connection, database);
       CopyOut copy = RowCopier.startCopy(connection, schema, keyColumns, whereClause.apply(schema));
       for (byte[] line = copy.readFromCopy(); line != null; line = copy.readFromCopy()) {
-        String key =
-            mapper.findNewKey(Tuple.parseCopyLine(connection.getRowEncoding().toUtf8(line)));
+        String key = mapper.findNewKey(Tuple.parseCopyLine(line, connection.getRowEncoding()));
         if (key != null && !visitor.test(key)) {
           break;
         }

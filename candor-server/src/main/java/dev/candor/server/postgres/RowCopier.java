@@ -5,6 +5,7 @@ import dev.candor.core.origin.StoreSnapshot;
 import dev.candor.core.origin.StoreView;
 import dev.candor.core.origin.StoredRecord;
 import dev.candor.server.config.KeyTemplate;
+import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -12,8 +13,10 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.copy.CopyOut;
 
@@ -23,6 +26,19 @@ import org.postgresql.copy.CopyOut;
  */
 final class RowCopier implements ChangeSink {
   private static final Duration READ_TIMEOUT = Duration.ofMinutes(5);
+
+  /**
+   * No lock keeps a schema's name. If its row was updated after the snapshot, the query may have
+   * read another schema's relation with the table's name.
+   */
+  private static final String NAME_QUERY =
+      """
+      SELECT to_regclass(?) = c.oid AND (n.xmax = 0 OR NOT EXISTS (
+        SELECT FROM unnest(?::oid[]) locked
+        WHERE locked <> c.oid AND (pg_identify_object(c.tableoid, locked, 0)).name
+          = (pg_identify_object(c.tableoid, c.oid, 0)).name))
+      FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = ?::oid
+      """;
 
   private final SourceContext context;
   private final ShardWriter writer;
@@ -37,16 +53,20 @@ final class RowCopier implements ChangeSink {
   /**
    * Copies {@code table} as the open REPEATABLE READ transaction of {@code connection} sees it.
    * After a failure, {@link #unlockTable} makes the transaction usable again.
+   *
+   * @param isSpooled whether to release the table's lock before its rows are stored
    */
-  void copyTable(SqlConnection connection, TableSchema table, Consumer<String> progressListener)
+  void copyTable(
+      SqlConnection connection,
+      TableSchema table,
+      boolean isSpooled,
+      Consumer<String> progressListener)
       throws SQLException, InterruptedException {
     connection.execute("SAVEPOINT copy");
     CopyLocks.markCopy(connection, context.database());
     lockTable(connection, table);
     RowMapper mapper = new RowMapper(context.createMapperContext(), table, table.listColumnNames());
-    var progress =
-        new SnapshotProgress(
-            progressListener, table.getName(), estimateRowCount(connection, table));
+    long estimatedRowCount = estimateRowCount(connection, table);
     boolean mayShareKeys = !table.partitionColumns().isEmpty();
     String order =
         mayShareKeys
@@ -54,13 +74,24 @@ final class RowCopier implements ChangeSink {
                 + table.formatColumns(table.mapping().key().getVariables(), "::text COLLATE \"C\"")
             : "";
     flushChanges();
-    try (StoreSnapshot stored = writer.openSnapshot()) {
+    try (StoreSnapshot stored = writer.openSnapshot();
+        var lines =
+            new CopyReader(
+                startCopy(connection, table, table.listColumnNames(), order),
+                () -> {
+                  requireExpectedRelations(connection, table);
+                  unlockTable(connection);
+                })) {
+      if (isSpooled) {
+        progressListener.accept("spooling " + table.getName());
+        lines.spoolLines(context.node().origin().dataDir());
+      }
+      var progress = new SnapshotProgress(progressListener, table.getName(), estimatedRowCount);
       BitSet presentKeyIds = new BitSet();
       SharedKey rows = null;
-      CopyOut copy = startCopy(connection, table, table.listColumnNames(), order);
-      for (byte[] line = copy.readFromCopy(); line != null; line = copy.readFromCopy()) {
+      for (byte[] line = lines.readLine(); line != null; line = lines.readLine()) {
         progress.countRow();
-        Tuple row = Tuple.parseCopyLine(connection.getRowEncoding().toUtf8(line));
+        Tuple row = Tuple.parseCopyLine(line, connection.getRowEncoding());
         String key = mapper.findNewKey(row);
         if (key != null && !mayShareKeys) {
           addIfDifferent(mapper.createPut(key, row, null), stored, presentKeyIds);
@@ -73,15 +104,13 @@ final class RowCopier implements ChangeSink {
           try {
             rows.addRow(row, null);
           } catch (SourceException.CopyRequired e) {
-            while (copy.readFromCopy() != null) {
+            while (lines.readLine() != null) {
               // The connection accepts no other statement before the end of the COPY.
             }
             throw e;
           }
         }
       }
-      requireExpectedRelations(connection, table);
-      unlockTable(connection);
       if (rows != null) {
         addIfDifferent(rows.toChange(), stored, presentKeyIds);
       }
@@ -89,8 +118,10 @@ final class RowCopier implements ChangeSink {
           stored,
           new KeyTemplate(table.mapping().key()),
           (key, keyId) -> presentKeyIds.get(keyId) || MisplacedRows.isMarker(stored, key));
+      progress.reportCompletion();
+    } catch (IOException e) {
+      throw new SourceException.CopyRequired("its rows cannot be spooled: " + e);
     }
-    progress.reportCompletion();
   }
 
   static void unlockTable(SqlConnection connection) throws SQLException {
@@ -167,23 +198,27 @@ final class RowCopier implements ChangeSink {
 
   /**
    * A query resolves names and partitions in the current catalog, whatever its snapshot, and no
-   * signature shows a change that is reverted after it. Its locks name the partitions that it read,
-   * and keep the name from passing to another relation.
+   * signature shows a change that is reverted after it. The relations that it read stay locked, so
+   * they keep their names and parents. The planner also locks what an index predicate reads.
    */
   private static void requireExpectedRelations(SqlConnection connection, TableSchema table)
       throws SQLException {
-    if (connection.queryBoolean(
-        """
-        SELECT EXISTS (SELECT FROM unnest(?::oid[]) expected
-          FULL JOIN (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid()) locked ON relation = expected
-          WHERE CASE WHEN expected IS NOT NULL THEN relation IS NULL
-            ELSE pg_partition_root(relation) IS NOT NULL
-              AND NOT EXISTS (SELECT FROM pg_class WHERE oid = relation AND relkind IN ('i', 'I', 'p')) END)
-          OR to_regclass(?)::oid IS DISTINCT FROM ?::oid
-        """,
-        table.listRelationOids(),
-        table.getName(),
-        table.getOid())) {
+    Set<Long> lockedOids =
+        Set.copyOf(
+            connection.queryRows(
+                "SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND relation IS NOT NULL",
+                row -> row.getLong(1)));
+    Set<Long> expectedOids =
+        table.relations().stream().map(TableSchema.Relation::oid).collect(Collectors.toSet());
+    List<Long> currentOids =
+        connection.queryRows(
+            "SELECT relid::oid FROM pg_partition_tree(?::oid)",
+            row -> row.getLong(1),
+            table.getOid());
+    if (!lockedOids.containsAll(expectedOids)
+        || !currentOids.stream().filter(lockedOids::contains).allMatch(expectedOids::contains)
+        || !connection.queryBoolean(
+            NAME_QUERY, table.getName(), lockedOids.toArray(Long[]::new), table.getOid())) {
       throw new SourceException.CopyRequired("its name or its partitions changed during its copy");
     }
   }

@@ -55,6 +55,7 @@ record SnapshotCopier(SourceContext context, ShardWriter writer) {
         copier.copyTable(
             connection,
             table,
+            false,
             progress -> context.status().setState(SourceStatus.State.SNAPSHOT, progress));
         copiedTables.add(table);
       } catch (SQLException | SourceException.CopyRequired _) {

@@ -18,12 +18,10 @@ final class SqlConnection implements AutoCloseable {
   }
 
   private final Connection connection;
-  private final RowEncoding rowEncoding;
+  private volatile RowEncoding rowEncoding = RowEncoding.UTF8;
 
   SqlConnection(Connection connection) {
     this.connection = connection;
-    rowEncoding =
-        RowEncoding.forServer(String.valueOf(getDriverApi().getParameterStatus("server_encoding")));
   }
 
   void execute(String sql) throws SQLException {
@@ -64,6 +62,10 @@ final class SqlConnection implements AutoCloseable {
 
   int getMajorVersion() throws SQLException {
     return connection.getMetaData().getDatabaseMajorVersion();
+  }
+
+  void loadRowEncoding() throws SQLException {
+    rowEncoding = RowEncoding.queryEncoding(this);
   }
 
   RowEncoding getRowEncoding() {

@@ -46,6 +46,9 @@ final class TableCopy {
 
   private final List<String> writers = new ArrayList<>();
 
+  /** Whether the next attempt spools the rows, which shortens its lock but needs disk space. */
+  private boolean isSpooled;
+
   /** An attempt holds one of {@code permits}, which limits the connections. */
   TableCopy(SourceContext context, PostgresConfig.Table mapping, String cause, Semaphore permits) {
     this.context = context;
@@ -133,7 +136,14 @@ final class TableCopy {
       var writer =
           new ShardWriter(context.leader(), () -> isCancelled || context.authority().isRevoked());
       RowCopier copier = new RowCopier(context, writer);
-      copier.copyTable(opened, table, progress -> reportActivity(cause + "; " + progress));
+      try {
+        copier.copyTable(
+            opened, table, isSpooled, progress -> reportActivity(cause + "; " + progress));
+      } catch (SQLException | SourceException.CopyRequired e) {
+        // CopyLocks ends the connection of a copy that blocks the application.
+        isSpooled = e instanceof SQLException;
+        throw e;
+      }
       opened.execute("COMMIT");
       while (changes.replayChanges(copier) > ShardWriter.PART_BYTES) {
         reportActivity(cause + "; replaying its later changes");

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Tuple(List<byte @Nullable []> values, BitSet unchangedColumns) {
   /** Parses one line of COPY's text format, with its newline. */
-  static Tuple parseCopyLine(byte[] line) {
+  static Tuple parseCopyLine(byte[] line, RowEncoding encoding) {
     List<byte @Nullable []> values = new ArrayList<>();
     byte[] value = new byte[line.length];
     int length = 0;
@@ -24,7 +24,7 @@ record Tuple(List<byte @Nullable []> values, BitSet unchangedColumns) {
     while (input.hasRemaining()) {
       byte octet = input.get();
       if (octet == '\t' || octet == '\n') {
-        values.add(isNull ? null : Arrays.copyOf(value, length));
+        values.add(isNull ? null : encoding.toUtf8(Arrays.copyOf(value, length)));
         length = 0;
         isNull = false;
       } else if (octet == '\\') {

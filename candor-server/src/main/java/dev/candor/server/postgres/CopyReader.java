@@ -1,0 +1,71 @@
+package dev.candor.server.postgres;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.copy.CopyOut;
+
+/** The lines of a COPY, read as they are needed or ahead into a temporary file. */
+final class CopyReader implements Closeable {
+  /** Runs when the server has sent the last line. */
+  interface EndListener {
+    void onEnd() throws SQLException;
+  }
+
+  private final CopyOut copy;
+  private final EndListener endListener;
+  private @Nullable TransactionSpool spool;
+
+  CopyReader(CopyOut copy, EndListener endListener) {
+    this.copy = copy;
+    this.endListener = endListener;
+  }
+
+  /** Reads the whole COPY. Fails rather than take over half of the store's free space. */
+  void spoolLines(Path directory) throws SQLException, IOException {
+    long maxByteCount = Files.getFileStore(directory).getUsableSpace() / 2;
+    long byteCount = 0;
+    var lines = new TransactionSpool(directory);
+    spool = lines;
+    for (byte[] line = readFromServer(); line != null; line = readFromServer()) {
+      byteCount += 2 * Integer.BYTES + line.length;
+      if (byteCount > maxByteCount) {
+        throw new IOException("they exceed " + maxByteCount + " bytes, half of the free space");
+      }
+      lines.appendMessage(0, ByteBuffer.wrap(line));
+    }
+  }
+
+  /** Returns null at the end. */
+  byte @Nullable [] readLine() throws SQLException, IOException {
+    if (spool == null) {
+      return readFromServer();
+    }
+    ByteBuffer message = spool.readMessage();
+    if (message == null) {
+      return null;
+    }
+    byte[] line = new byte[message.remaining()];
+    message.get(line);
+    return line;
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (spool != null) {
+      spool.close();
+    }
+  }
+
+  private byte @Nullable [] readFromServer() throws SQLException {
+    byte[] line = copy.readFromCopy();
+    if (line == null) {
+      endListener.onEnd();
+    }
+    return line;
+  }
+}
