@@ -10,4 +10,7 @@
 
 **Test.** `OriginNodeTest.currentDiskServesAfterAnEmptyOneUnlessThatTookWrites`.
 
-**Cost.** None. After a start on a copy from over 32 epochs ago, the current directory still needs a restart of the witnesses or `accept-loss`: its chain cannot show that this epoch had no writes.
+**Cost.** None.
+
+**Open.** After a start on a copy from over 32 epochs ago, the current directory still needs a restart of the witnesses or `accept-loss`: its chain cannot show that this epoch had no writes.
+`currentDiskServesAfterOneFromBeforeItsChain` is expected to fail.

@@ -10,4 +10,6 @@
 
 **Test.** `OriginNodeTest.rollbackCountsTheWritesOfTheCurrentEpoch`.
 
+The same comparison took a placement update for a write, so disks that had never served needed `accept-loss`. It now also requires a later write tick; see `placementUpdateOfAnOldDiskIsNoLaterWrite`.
+
 **Cost.** None.

@@ -29,7 +29,7 @@ final class Leadership {
   private @Nullable Opened opened;
   private @Nullable EpochChain chain;
   private @Nullable Sequencer sequencer;
-  private long writeCount;
+  private ShardMetadata metadata = new ShardMetadata();
   private OriginStatus.@Nullable Rollback rollback;
   private long rollbackNanos = Stamps.NONE;
 
@@ -78,7 +78,7 @@ final class Leadership {
     if (opened instanceof Opened(EpochStart start, StoreSnapshot snapshot)) {
       opened = null;
       chain = start.chain();
-      writeCount = chain.links().getLast().startWriteCount();
+      metadata = start.metadata();
       checkPeerPositions(nowNanos);
       if (rollback == null) {
         sequencer = new Sequencer(context, storage, authority, start);
@@ -97,9 +97,9 @@ final class Leadership {
       rollbackNanos = nowNanos;
     }
     if (sequencer != null) {
-      writeCount = sequencer.getSeal(nowNanos).lineage().writeCount();
+      metadata = sequencer.getMetadata();
     }
-    rollback = chain == null ? null : peerPositions.findRollback(chain, writeCount);
+    rollback = chain == null ? null : peerPositions.findRollback(chain, metadata);
     updateRollbackProof(nowNanos);
     if (rollback != null) {
       closeSequencer();

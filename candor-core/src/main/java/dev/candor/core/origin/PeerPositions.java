@@ -42,9 +42,9 @@ final class PeerPositions {
   /**
    * Discards what {@code chain} covers, and returns the furthest remaining position, if any.
    *
-   * @param writeCount the store's writes, with those of the current epoch
+   * @param metadata the store's counters, with the writes of the current epoch
    */
-  OriginStatus.@Nullable Rollback findRollback(EpochChain chain, long writeCount) {
+  OriginStatus.@Nullable Rollback findRollback(EpochChain chain, ShardMetadata metadata) {
     furthestByEpoch.values().removeIf(seenPosition -> !chain.contradicts(seenPosition.position));
     if (furthestByEpoch.isEmpty()) {
       return null;
@@ -56,10 +56,11 @@ final class PeerPositions {
             .filter(link -> link.startTick() >= furthest.position.tick())
             .findFirst()
             .orElse(chain.links().getLast());
+    // A placement update raises only the count, and a write without changes only the tick.
+    boolean hasLaterWrites =
+        metadata.writeCount > divergence.startWriteCount()
+            && metadata.lastWriteTick > divergence.startTick();
     return new OriginStatus.Rollback(
-        furthest.peerName,
-        furthest.position,
-        divergence.startWriteCount(),
-        writeCount > divergence.startWriteCount());
+        furthest.peerName, furthest.position, divergence.startWriteCount(), hasLaterWrites);
   }
 }

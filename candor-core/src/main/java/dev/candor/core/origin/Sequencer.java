@@ -294,6 +294,11 @@ final class Sequencer {
     return new Seal(lineage, sealedTick, authority.getLeadershipStampNanos(nowNanos));
   }
 
+  /** Returns the counters after the last sealed commit. */
+  ShardMetadata getMetadata() {
+    return metadata;
+  }
+
   EpochChain getChain() {
     return chain;
   }

@@ -422,6 +422,45 @@ class OriginNodeTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The chain no longer has the epoch from which the old disk continued",
+      withExceptions = AssertionError.class)
+  void currentDiskServesAfterOneFromBeforeItsChain() {
+    isPartitioned = true;
+    isRefusing = true;
+    write(0);
+    MemoryStore currentDisk = storages[0].store;
+    MemoryStore oldDisk = currentDisk.createCopy();
+    for (int count = 0; count <= EpochChain.MAX_LINK_COUNT; count++) {
+      write(0);
+      restartWithClockOffset(currentDisk, 0);
+    }
+    restartWithClockOffset(oldDisk, 0);
+
+    restartWithSeenPosition(currentDisk, nodes[0].getStatus().position());
+
+    assertThat(nodes[0].getStatus().state()).isEqualTo(State.SERVING);
+  }
+
+  @Test
+  void placementUpdateOfAnOldDiskIsNoLaterWrite() {
+    isPartitioned = true;
+    isRefusing = true;
+    write(0);
+    MemoryStore oldDisk = storages[0].store.createCopy();
+    write(0);
+    Position seenPosition = nodes[0].getStatus().position();
+    for (String rules : List.of("earlier", "current")) {
+      oldDisk.apply(StoredPlacement.createUpdate(oldDisk.openSnapshot(), rules, List.of()));
+    }
+
+    for (int count = 0; count < 2; count++) {
+      restartWithSeenPosition(oldDisk, seenPosition);
+      assertThat(nodes[0].getStatus().rollback().hasLaterWrites()).isFalse();
+    }
+  }
+
+  @Test
   void successorOfARolledBackLeaderNeedsNoWitness() {
     isPartitioned = true;
     isRefusing = true;
