@@ -435,7 +435,8 @@ class OriginNodeTest {
       write(0);
       restartWithClockOffset(currentDisk, 0);
     }
-    restartWithClockOffset(oldDisk, 0);
+    // The ticks have followed the other shard's clock, which is 60 s ahead.
+    restartWithClockOffset(oldDisk, 120_000);
 
     restartWithSeenPosition(currentDisk, nodes[0].getStatus().position());
 
