@@ -17,6 +17,7 @@ The target: overload costs only the excess reads, refusals take at most 100 ms, 
 - **The round trip is subtracted,** with the lease's age as its estimate, which traces show to be too low (90 to 190 ms for 200 to 250). Otherwise a distant region would always count as overloaded.
 - **A slow onset.** A takeover or a storm makes every read late for some hundred milliseconds, and those reads must be served. Waiting even 0.8 s let a flood build a 2 s backlog, so a backlog that is large and still growing starts the limit after 0.2 s.
 - **The limit outlives the lateness.** CoDel leaves its dropping state at the first timely read, and a flood would then rebuild the queue. The limit ends after 1 s without a refusal.
+- **Once begun, the limit follows the standing delay.** Shrinking it in every late window [kept a restarted edge refusing](bugs/restarted-edge-refuses-as-overloaded.md).
 - **A high minimum.** The first version began after 0.8 s and went down to 256 keys, or to 32 when the edge's own threads were late. On a fleet at only 260 reads/s an edge, 0.6% to 1.1% of the reads then failed during a pause and a storm, with thousands refused as `overloaded`: lateness alone does not show that refusing helps. The limit now begins after 2 s, and a reserved rate passes above it. The table is from the first version.
 
 ## What a refusal costs

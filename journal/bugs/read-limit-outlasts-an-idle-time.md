@@ -6,8 +6,8 @@
 
 **Cause.** The limit grew by one step for each window in which a read finished, and not with time.
 
-**Fix.** It ends when a read finds the edge idle, and no window has ended for 1 s. Bursts that come more often can still [keep it](restarted-edge-refuses-as-overloaded.md).
+**Fix.** It ends when a read finds the edge idle, and no window has ended for 1 s. Bursts that came more often still kept it, so it now also [grows with time](restarted-edge-refuses-as-overloaded.md).
 
-**Test.** `ReadQueueTest.limitEndsWithTimeAlthoughOnlyBurstsFollowTheOverload`.
+**Tests.** `ReadQueueTest.limitEndsWithTimeAlthoughOnlyBurstsFollowTheOverload` and `limitEndsAlthoughBurstsOverlapALowLoad`.
 
-**Cost.** None.
+**Cost.** An overload after an idle second has to start the limit again, which [starved edges did too late](starved-edge-limits-reads-too-late.md).

@@ -13,16 +13,24 @@ of 20 s only halved the refusals.
 
 **Cost.** A mild overload is limited later, so misses can take 600 ms first.
 
-## A limit that has begun does not end (open)
+## A limit that had begun did not end
 
 **Symptom.** An edge without a warm-up reached the limit, and refused for 19 to 26 s. In a trace, one stall of 150 ms at 30,000 keys a second began it 28 s after the start.
 
 **Cause.** A backlog of 4,096 keys counted as a flood whatever the edge's rate. The limit then shrank while most reads waited over 10 ms, although the queue emptied in most
 windows, and no refusal shortens a wait for a processor.
 
-**Tried and undone.** A flood needed a backlog of 600 ms of work, the limit shrank only if no read was timely, and a latency that remained at the lowest limit did not count.
-An edge without a warm-up then refused nothing, in two runs. But a model that tested the change found that starved edges no longer shed load: with four edges on one core,
-tens of thousands of reads went unanswered for 10 s, against almost none before. An earlier onset did not cure that. The limiter cannot see the backlog in the sockets,
-and a steady local delay is its only sign of one.
+**Fix.** The limit follows the standing delay, as CoDel does. It shrinks while seven in eight reads exceed a target of 30 ms, and otherwise grows by a quarter in each window.
+A delay that remains at the lowest limit raises the target, up to 240 ms. The limit still shrinks while most reads wait 100 ms for the edge's threads, which is the only sign of a backlog in the sockets.
+A flood must grow for two windows, and hold 300 ms of work.
 
-**Tests.** In `ReadQueueTest`, expected to fail: `limitEndsAfterAnOverloadAlthoughASteadyDelayRemains`, `limitEndsAfterAnOverloadAlthoughThePathIsSlowerThanItsEstimate` and `shortStallUnderASteadyDelayIsNoFlood`.
+An earlier fix was undone because starved edges seemed to stop shedding load. That had [another cause](starved-edge-limits-reads-too-late.md).
+
+**Tests.** In `ReadQueueTest`: `limitEndsAfterAnOverloadAlthoughASteadyDelayRemains`, `limitEndsAfterAnOverloadAlthoughThePathIsSlowerThanItsEstimate`, `limitEndsAfterAnOverloadOfADistantShard` and `shortStallUnderASteadyDelayIsNoFlood`.
+
+**Cost.** A limited edge keeps a longer queue. `candor-bench/misses/measure.py overload --rate 30000` gave these medians of six rounds, on one core of a busy machine:
+
+| | Served of about 62,000 | Miss p50, ms | Refusal p99, ms | Hit p99, ms |
+| --- | --- | --- | --- | --- |
+| Before | 13,900 | 40 | 108 | 47 |
+| After | 24,100 | 107 | 323 | 72 |

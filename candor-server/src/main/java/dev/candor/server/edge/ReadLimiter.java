@@ -11,8 +11,11 @@ import java.util.concurrent.TimeUnit;
  * <p>The limit starts to act when late windows outnumber the others by {@link #ONSET_WINDOW_COUNT},
  * so a pause, a takeover or a burst refuses nothing. Most reads must also have been near their
  * timeout for half that time: an overload increases the delay until they are, and a JVM that only
- * waits for its processors does not. From then on it shrinks after each late window and grows after
- * each other one.
+ * waits for its processors does not.
+ *
+ * <p>From then on it follows the standing delay, as CoDel does: the delay that nearly all reads of
+ * a window have. The limit shrinks while that exceeds a target, and otherwise grows as fast. A
+ * delay that remains at the lowest limit has another cause than the reads, and raises the target.
  */
 final class ReadLimiter {
   static final int MAX_KEY_COUNT = 65_536;
@@ -22,10 +25,23 @@ final class ReadLimiter {
   /** A late read that takes longer than this is near its timeout. */
   private static final long CRITICAL_LATENCY_NANOS = ReadRequest.TIMEOUT_NANOS / 3;
 
-  /** A late backlog of this size that still grows is a flood, which needs no such confirmation. */
+  /**
+   * A late backlog of this size that still grows and takes half that time to finish is a flood,
+   * which needs no such confirmation.
+   */
   private static final int FLOOD_KEY_COUNT = 4_096;
 
+  /**
+   * A starved edge needs over 10 s to finish a flood. So after this many late windows, it also
+   * suffices that its threads are late and its backlog would time out.
+   */
+  private static final int STARVED_WINDOW_COUNT = 5;
+
   private static final int MIN_KEY_COUNT = 64;
+
+  private static final long MIN_TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+  private static final long MAX_TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(240);
+  private static final double GROWTH_FACTOR = 1.25;
 
   /**
    * A storm or a slow peer delays reads at any load, and refusing a few would not help. So this
@@ -56,13 +72,19 @@ final class ReadLimiter {
   private long nextReservedNanos = Long.MIN_VALUE;
   private int keyCount;
   private int previousKeyCount;
+
+  /** The highest recent rate of finished keys, so that one stall does not lower the estimate. */
+  private long peakKeysPerWindow;
+
   private int keyLimit = MAX_KEY_COUNT;
+  private long targetDelayNanos = MIN_TARGET_DELAY_NANOS;
   private long windowStartNanos = Stamps.NONE;
   private int finishedCount;
   private int finishedKeyCount;
 
   private int lateCount;
   private int locallyLateCount;
+  private int aboveTargetCount;
   private int severeCount;
   private int criticalCount;
   private int lateWindowCount;
@@ -89,7 +111,11 @@ final class ReadLimiter {
     return true;
   }
 
-  synchronized void release(int readKeyCount, Delay delay, long latencyNanos, long nowNanos) {
+  /**
+   * Ends a read. {@code delayNanos} is the part of its latency that an overload may have caused.
+   */
+  synchronized void release(
+      int readKeyCount, Delay delay, long delayNanos, long latencyNanos, long nowNanos) {
     if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
       endWindow(nowNanos);
     }
@@ -98,43 +124,42 @@ final class ReadLimiter {
     finishedKeyCount += readKeyCount;
     lateCount += delay == Delay.NONE ? 0 : 1;
     locallyLateCount += delay == Delay.LOCAL || delay == Delay.SEVERE ? 1 : 0;
+    aboveTargetCount += delayNanos > targetDelayNanos ? 1 : 0;
     criticalCount += latencyNanos > CRITICAL_LATENCY_NANOS ? 1 : 0;
     severeCount += delay == Delay.SEVERE || delay == Delay.TIMEOUT ? 1 : 0;
   }
 
   private void endWindow(long nowNanos) {
+    boolean isLocallyLate = 2 * locallyLateCount > finishedCount;
     // A slow owner delays only its own shards, and must not cause refusals for the others.
-    boolean isLate = 2 * locallyLateCount > finishedCount || 8 * lateCount > 7 * finishedCount;
+    boolean isLate = isLocallyLate || 8 * lateCount > 7 * finishedCount;
     // Only a finished read ends a window, so one can last as long as several.
     long elapsedWindowCount = (nowNanos - windowStartNanos) / WINDOW_NANOS;
     lateWindowCount = updateWindowCount(lateWindowCount, isLate, elapsedWindowCount);
-    criticalWindowCount =
-        updateWindowCount(
-            criticalWindowCount, isLate && 2 * criticalCount > finishedCount, elapsedWindowCount);
+    boolean isCritical = isLate && 2 * criticalCount > finishedCount;
+    criticalWindowCount = updateWindowCount(criticalWindowCount, isCritical, elapsedWindowCount);
     admittingWindowCount = Math.min(admittingWindowCount + 1, RELEASE_WINDOW_COUNT);
+    peakKeysPerWindow = Math.max(finishedKeyCount / elapsedWindowCount, peakKeysPerWindow * 3 / 4);
 
+    boolean isSevere = 2 * severeCount > finishedCount;
     if (keyLimit == MAX_KEY_COUNT) {
-      boolean isFlood =
-          isLate && lateWindowCount > 1 && keyCount > Math.max(FLOOD_KEY_COUNT, previousKeyCount);
-      if (isFlood
+      if ((isLate && isFlood(isLocallyLate))
           || (lateWindowCount == ONSET_WINDOW_COUNT
               && criticalWindowCount >= ONSET_WINDOW_COUNT / 2)) {
         // By Little's law, this many keys in progress take one window each.
         keyLimit =
             Math.clamp(finishedKeyCount / elapsedWindowCount, MIN_KEY_COUNT, MAX_KEY_COUNT - 1);
+        targetDelayNanos = MIN_TARGET_DELAY_NANOS;
         admittingWindowCount = 0;
       }
-    } else if (isLate) {
-      // Reads from before the last decrease say nothing about the present limit.
-      if (keyCount <= keyLimit + ReadRequest.MAX_KEY_COUNT) {
-        keyLimit = Math.max(MIN_KEY_COUNT, keyLimit - keyLimit / 4);
-      }
+    } else if (isSevere || isCritical || 8 * aboveTargetCount > 7 * finishedCount) {
+      decreaseLimit(isSevere || isCritical);
     } else if (admittingWindowCount == RELEASE_WINDOW_COUNT) {
       keyLimit = MAX_KEY_COUNT;
     } else {
-      keyLimit = Math.min(MAX_KEY_COUNT, keyLimit + keyLimit / 16);
+      increaseLimit(elapsedWindowCount);
     }
-    if (2 * severeCount > finishedCount && keyLimit < MAX_KEY_COUNT) {
+    if (isSevere && keyLimit < MAX_KEY_COUNT) {
       double factor = Math.pow(0.75, (double) elapsedWindowCount);
       reservedRate = Math.max(MIN_RESERVED_RATE, (int) (reservedRate * factor));
     } else if (!isLate) {
@@ -147,8 +172,48 @@ final class ReadLimiter {
 
     lateCount = 0;
     locallyLateCount = 0;
+    aboveTargetCount = 0;
     severeCount = 0;
     criticalCount = 0;
+  }
+
+  /** Returns whether the backlog grows, and is already more than the edge can finish in time. */
+  private boolean isFlood(boolean isLocallyLate) {
+    boolean isLarge =
+        lateWindowCount > 1
+            && previousKeyCount > FLOOD_KEY_COUNT
+            && backlogExceeds(peakKeysPerWindow, CRITICAL_LATENCY_NANOS / 2);
+    boolean isStarved =
+        isLocallyLate
+            && lateWindowCount >= STARVED_WINDOW_COUNT
+            && previousKeyCount > MAX_RESERVED_RATE
+            && backlogExceeds(peakKeysPerWindow, ReadRequest.TIMEOUT_NANOS);
+    return keyCount > previousKeyCount && (isLarge || isStarved);
+  }
+
+  private void decreaseLimit(boolean isStarved) {
+    // Reads from before the last decrease say nothing about the present limit. The reserve alone
+    // can keep up to a second of its rate in progress.
+    if (keyCount > Math.max(keyLimit + ReadRequest.MAX_KEY_COUNT, reservedRate)) {
+      return;
+    }
+    if (keyLimit == MIN_KEY_COUNT && !isStarved) {
+      targetDelayNanos = Math.min(MAX_TARGET_DELAY_NANOS, targetDelayNanos + targetDelayNanos / 4);
+    }
+    keyLimit = Math.max(MIN_KEY_COUNT, keyLimit - keyLimit / 4);
+  }
+
+  /** The fastest reads finish first, so they justify only a slow growth while most others wait. */
+  private void increaseLimit(long elapsedWindowCount) {
+    double factor =
+        backlogExceeds(finishedKeyCount, CRITICAL_LATENCY_NANOS)
+            ? 1 + 1.0 / 16
+            : Math.pow(GROWTH_FACTOR, (double) elapsedWindowCount);
+    keyLimit = (int) Math.min(MAX_KEY_COUNT, keyLimit * factor);
+  }
+
+  private boolean backlogExceeds(long keysPerWindow, long durationNanos) {
+    return keyCount > keysPerWindow * durationNanos / WINDOW_NANOS;
   }
 
   private static int updateWindowCount(int count, boolean isCounted, long elapsedWindowCount) {

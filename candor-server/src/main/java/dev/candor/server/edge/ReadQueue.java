@@ -111,37 +111,52 @@ final class ReadQueue {
     private void deliver(ReadResult result, long remoteNanos) {
       long nowNanos = clock.getAsLong();
       long localNanos = nowNanos - submittedNanos - remoteNanos;
+      long fillDelayNanos = computeFillDelayNanos(result, remoteNanos);
       limiter.release(
           request.keys().size(),
-          classifyDelay(result, localNanos, remoteNanos),
+          classifyDelay(result, localNanos, fillDelayNanos),
+          localNanos + fillDelayNanos,
           nowNanos - submittedNanos,
           nowNanos);
       callback.accept(result);
     }
 
-    private ReadLimiter.Delay classifyDelay(ReadResult result, long localNanos, long remoteNanos) {
+    private static ReadLimiter.Delay classifyDelay(
+        ReadResult result, long localNanos, long fillDelayNanos) {
       if (localNanos > ReadLimiter.WINDOW_NANOS) {
         return ReadLimiter.Delay.SEVERE;
       }
-      if (result instanceof ReadResult.Refused refused
-          && refused.cause() == ReadResult.Cause.TIMEOUT) {
+      if (isTimeout(result)) {
         return ReadLimiter.Delay.TIMEOUT;
       }
       if (localNanos > MAX_LOCAL_DELAY_NANOS) {
         return ReadLimiter.Delay.LOCAL;
       }
-      return isFillLate(result, remoteNanos) ? ReadLimiter.Delay.REMOTE : ReadLimiter.Delay.NONE;
+      return fillDelayNanos > MAX_REMOTE_DELAY_NANOS
+          ? ReadLimiter.Delay.REMOTE
+          : ReadLimiter.Delay.NONE;
     }
 
-    /** A wait for an unreachable shard or a client's unknown version is no sign of overload. */
-    private boolean isFillLate(ReadResult result, long remoteNanos) {
-      return remoteNanos > MAX_REMOTE_DELAY_NANOS
-          && result instanceof ReadResult.Served
-          && request.keys().stream()
-              .allMatch(
-                  key ->
-                      remoteNanos - MAX_REMOTE_DELAY_NANOS
-                          > backend.getRoundTripNanos(backend.getShard(key)));
+    /**
+     * Returns the wait beyond the round trip to the farthest shard. A wait for an unreachable shard
+     * or a client's unknown version is no sign of overload.
+     */
+    private long computeFillDelayNanos(ReadResult result, long remoteNanos) {
+      if (!(result instanceof ReadResult.Served)) {
+        return isTimeout(result) ? remoteNanos : 0;
+      }
+      long delayNanos = remoteNanos;
+      // Most reads end at the first key, which took less than its round trip.
+      for (int index = 0; index < request.keys().size() && delayNanos > 0; index++) {
+        int shard = backend.getShard(request.keys().get(index));
+        delayNanos = Math.min(delayNanos, remoteNanos - backend.getRoundTripNanos(shard));
+      }
+      return Math.max(0, delayNanos);
+    }
+
+    private static boolean isTimeout(ReadResult result) {
+      return result instanceof ReadResult.Refused refused
+          && refused.cause() == ReadResult.Cause.TIMEOUT;
     }
   }
 }

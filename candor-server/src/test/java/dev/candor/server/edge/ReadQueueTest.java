@@ -118,6 +118,38 @@ class ReadQueueTest implements ReadQueue.Backend {
     assertThat(maxLatencyNanos).isLessThan(400 * MILLISECOND);
   }
 
+  /** The HTTP thread delivers 250 answers a second, so each 1,000 reads in progress cost 4 s. */
+  @Test
+  void starvedEdgeIsLimitedBeforeItsBacklogIsAFlood() {
+    ArrayDeque<Runnable> deliveries = new ArrayDeque<>();
+    int maxBacklogCount = 0;
+    for (int step = 0; step < 5_000; step++) {
+      for (int read = 0; read < 3; read++) {
+        int deliveryCount = deliveries.size();
+        queue.submit(new ReadRequest(List.of("/a"), List.of()), deliveries::add, _ -> {});
+        if (deliveries.size() > deliveryCount) {
+          deliveries.removeLast().run();
+        }
+      }
+      countAdmitted(0, 1);
+      if (step % 4 == 0 && !deliveries.isEmpty()) {
+        deliveries.removeFirst().run();
+      }
+      maxBacklogCount = Math.max(maxBacklogCount, deliveries.size());
+    }
+
+    assertThat(maxBacklogCount).isLessThan(2_500);
+  }
+
+  @Test
+  void stallUnderASteadyDelayIsNoStarvation() {
+    for (int pause = 0; pause < 50; pause++) {
+      int periodMillis = pause == 40 ? 400 : 100;
+      threadFreeNanos = nowNanos + (periodMillis - 10) * MILLISECOND;
+      assertThat(countAdmitted(10, periodMillis)).isEqualTo(10 * periodMillis);
+    }
+  }
+
   @Test
   void starvedThreadRefusesNoReadAtALowLoad() {
     pathNanos = 500 * MILLISECOND;
@@ -134,9 +166,6 @@ class ReadQueueTest implements ReadQueue.Backend {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A limit that has begun lasts while reads wait over 10 ms, whatever the cause",
-      withExceptions = AssertionError.class)
   void limitEndsAfterAnOverloadAlthoughASteadyDelayRemains() {
     threadCostNanos = MILLISECOND / 2;
     countAdmitted(6, 8_000);
@@ -148,9 +177,6 @@ class ReadQueueTest implements ReadQueue.Backend {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A limit that has begun lasts while fills take 50 ms more than their estimate",
-      withExceptions = AssertionError.class)
   void limitEndsAfterAnOverloadAlthoughThePathIsSlowerThanItsEstimate() {
     pathNanos = 150 * MILLISECOND;
     ownerCostNanos = MILLISECOND / 2;
@@ -161,10 +187,20 @@ class ReadQueueTest implements ReadQueue.Backend {
     assertThat(countAdmitted(6, 5_000)).isEqualTo(30_000);
   }
 
+  /** The reserve alone keeps more keys in progress than the lowest limit allows. */
   @Test
-  @ExpectedToFail(
-      value = "A growing backlog of 4,096 keys counts as a flood, whatever the edge's rate",
-      withExceptions = AssertionError.class)
+  void limitEndsAfterAnOverloadOfADistantShard() {
+    pathNanos = 450 * MILLISECOND;
+    roundTripNanos = 350 * MILLISECOND;
+    ownerCostNanos = MILLISECOND / 2;
+    assertThat(countAdmitted(6, 8_000)).isLessThan(48_000);
+    ownerCostNanos = MILLISECOND / 100;
+    countAdmitted(6, 10_000);
+
+    assertThat(countAdmitted(6, 5_000)).isEqualTo(30_000);
+  }
+
+  @Test
   void shortStallUnderASteadyDelayIsNoFlood() {
     for (int pause = 0; pause < 50; pause++) {
       threadFreeNanos = nowNanos + (pause == 40 ? 190 : 90) * MILLISECOND;
@@ -173,7 +209,7 @@ class ReadQueueTest implements ReadQueue.Backend {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {2_000, 10_000})
+  @ValueSource(ints = {200, 700, 2_000, 10_000})
   void limitEndsWithTimeAlthoughOnlyBurstsFollowTheOverload(int periodMillis) {
     threadCostNanos = 4 * MILLISECOND;
     countAdmitted(1, 30_000);
@@ -185,6 +221,23 @@ class ReadQueueTest implements ReadQueue.Backend {
     }
 
     assertThat(countAdmitted(400, 1)).isEqualTo(400);
+  }
+
+  @Test
+  void limitEndsAlthoughBurstsOverlapALowLoad() {
+    threadCostNanos = 4 * MILLISECOND;
+    countAdmitted(1, 30_000);
+    threadCostNanos = MILLISECOND / 100;
+    pathNanos = 80 * MILLISECOND;
+    for (int burst = 0; burst < 14; burst++) {
+      countAdmitted(3_000, 1);
+      for (int read = 0; read < 14; read++) {
+        countAdmitted(0, 49);
+        countAdmitted(1, 1);
+      }
+    }
+
+    assertThat(countAdmitted(3_000, 1)).isEqualTo(3_000);
   }
 
   private int countAdmittedAroundPause() {
