@@ -135,6 +135,24 @@ class PostgresHiddenDdlIT {
     assertThat(awaitAnswer("/prices/1")).isEqualTo(PostgresCluster.formatItem(1, "table"));
   }
 
+  /** The rest of that transaction must not be served beside a 404 for the partition's row. */
+  @ParameterizedTest
+  @CsvSource({"3, DROP TABLE trades_3", "4, ALTER TABLE trades DETACH PARTITION trades_4"})
+  void partitionThatIsWrittenAndRemovedUnobservedWithholdsItsTable(int id, String removal)
+      throws Exception {
+    cluster.awaitBody("/trades/1", PostgresCluster.formatItem(1, "first"));
+    long copyCount = cluster.countCopies();
+    try (var _ = pauseOrigin()) {
+      database.execute(
+          "CREATE TABLE trades_%1$d PARTITION OF trades FOR VALUES IN (%1$d); INSERT INTO trades VALUES (%1$d)"
+              .formatted(id));
+      database.execute(removal + "; INSERT INTO indexed VALUES (" + id + ", 'last')");
+    }
+    cluster.assertFresh("/indexed/" + id, PostgresCluster.formatItem(id, "last"));
+    assertThat(cluster.countCopies()).isGreaterThan(copyCount);
+    cluster.assertFresh("/trades/" + id, null);
+  }
+
   /** A replayed row has the command ID 0, like the rows of a transaction's first statement. */
   @Test
   void partitionThatWasLoadedAndAttachedBeforeACrashIsCopied() throws Exception {

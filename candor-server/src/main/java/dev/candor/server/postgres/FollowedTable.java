@@ -100,6 +100,25 @@ final class FollowedTable {
     }
   }
 
+  boolean isServedFrom(long relationOid) {
+    return mapper != null && mapper.hasLeaf(relationOid);
+  }
+
+  /**
+   * Withholds the table if {@code removed} may have been its partition between two probes. The rest
+   * of the transaction would otherwise be served without that row.
+   */
+  void applyRemovedRelation(WalMessage.Relation removed, TransactionBuffer transaction) {
+    List<String> names = removed.columns().stream().map(WalMessage.Column::name).toList();
+    if (mapper != null
+        && mapper.getTable().relations().getFirst().isPartitioned()
+        && names.containsAll(mapper.getTable().listColumnNames())) {
+      withholdTable(
+          new SourceException.CopyRequired("a row may be from a partition that was removed"),
+          transaction);
+    }
+  }
+
   void applyTruncate(WalMessage.Truncate truncate, TransactionBuffer transaction)
       throws InterruptedException {
     ChangeBacklog backlog = copy == null ? null : copy.getBacklog();

@@ -81,6 +81,21 @@ record Publication(SqlConnection connection, Database database) {
     }
   }
 
+  /** Returns whether the relation exists, and is published itself or through a parent. */
+  boolean includesRelation(long oid) throws SQLException {
+    String isInSchema =
+        connection.getMajorVersion() > 14
+            ? "relnamespace IN (SELECT pnnspid FROM pg_publication_namespace WHERE pnpubid = p.oid)"
+            : "false";
+    return matches(
+        """
+        EXISTS (SELECT FROM pg_class c
+          WHERE c.oid IN (SELECT relid::oid FROM pg_partition_ancestors(%1$s::oid) UNION SELECT %1$s::oid)
+            AND (c.oid IN (SELECT prrelid FROM pg_publication_rel WHERE prpubid = p.oid) OR %2$s))
+        """
+            .formatted(oid, isInSchema));
+  }
+
   void addTable(TableSchema table) throws SQLException {
     connection.execute(formatAddition(table));
   }

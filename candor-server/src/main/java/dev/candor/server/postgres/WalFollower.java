@@ -3,9 +3,11 @@ package dev.candor.server.postgres;
 import dev.candor.core.lease.Stamps;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -42,6 +44,10 @@ final class WalFollower implements AutoCloseable {
   private final PendingFences pendingFences;
   private final MisplacedRows misplacedRows;
   private final List<FollowedTable> tables;
+
+  /** The relations of no served table that were looked up since the slot last advanced. */
+  private final Set<Long> checkedOids = new HashSet<>();
+
   private @Nullable XidSnapshot visibleXids;
   private long probeNanos;
   private long nextProbeNanos = System.nanoTime();
@@ -101,6 +107,7 @@ final class WalFollower implements AutoCloseable {
       boolean isConfirmDue = nowNanos - confirmedNanos >= CONFIRM_INTERVAL_NANOS;
       if (isConfirmDue) {
         confirmedNanos = nowNanos;
+        checkedOids.clear();
         publication.requireAllOperations();
         reader.confirmLsn(writer.getDurableLsn());
       }
@@ -184,6 +191,7 @@ final class WalFollower implements AutoCloseable {
       switch (message) {
         case WalMessage.RowChange change -> {
           WalMessage.Relation relation = reader.getRelation(change.relationOid());
+          checkRelation(relation, transaction);
           for (FollowedTable table : tables) {
             table.applyRowChange(relation, change, transaction);
           }
@@ -224,6 +232,15 @@ final class WalFollower implements AutoCloseable {
       context.authority().getDatabaseClock().recordUndatedCommit();
     }
     return completed;
+  }
+
+  private void checkRelation(WalMessage.Relation relation, TransactionBuffer transaction)
+      throws SQLException {
+    if (tables.stream().noneMatch(table -> table.isServedFrom(relation.oid()))
+        && checkedOids.add(relation.oid())
+        && !publication.includesRelation(relation.oid())) {
+      tables.forEach(table -> table.applyRemovedRelation(relation, transaction));
+    }
   }
 
   /**
