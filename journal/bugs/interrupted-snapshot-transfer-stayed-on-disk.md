@@ -11,3 +11,5 @@
 **Test.** `SnapshotTransfersTest`.
 
 **Cost.** None.
+
+A reboot during a transfer or its installation was run for the receiver, the sender, both followers and all replicas. Each time all rejoined, and the receiver held every write.

@@ -15,6 +15,7 @@
 The tag always differs from that of the restored store. If the lost history had a cold start of its own, and its ticks were also ahead of the clock, the two tags are equal once in 9,997 times.
 
 **That corner is open, and cannot be closed.** Both cold starts can have the same store, the same clock reading and no witness, so only chance can give them different versions. Released clients parse nine digits of index, which hold no more tags.
+A tag from the start tick's second was built, since it cannot repeat within 2.7 hours. With a clock behind the stored ticks, both starts then took the same tag in a case that random tags pass, so it was not kept.
 `OriginNodeTest.lostVersionIsRefusedAlthoughBothColdStartsDrewOneTag` forces it, and is expected to fail.
 
 **The list of cold starts has no bound,** because a dropped one would either serve its lost versions or refuse its saved ones. A chain above one datagram is fragmented or takes TCP.

@@ -11,3 +11,6 @@
 **Test.** `WorkerThreadTest.blockedSocketThreadIsAmongTheWatchedThreads` and `WatchdogTest.endsTheProcessWhileTheLogIsBlocked`.
 
 **Cost.** None.
+
+**A thread that a debugger stops.** The same check with `ptrace` passed only some of the time. If the thread is stopped in a system call, the process exits with 70. If it is stopped in compiled Java code, it never reaches the JVM's next safepoint, as `-XX:+SafepointTimeout` logs.
+That stops every Java thread, the watchdog too, so `/healthz` gets no answer and nothing is served. Each outcome showed in 2 of 2 forced runs. Only a supervisor outside the process can end it, as after `SIGSTOP`.
