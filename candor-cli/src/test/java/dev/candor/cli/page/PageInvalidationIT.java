@@ -11,6 +11,7 @@ import dev.candor.cli.LocalCluster;
 import dev.candor.client.Version;
 import dev.candor.core.page.PurgeKeys;
 import dev.candor.server.page.Tags;
+import java.net.URI;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -231,6 +232,45 @@ class PageInvalidationIT {
                 .get("/pages/shrinking", "If-None-Match", entityTag, "Candor-After", version)
                 .body())
         .isEqualTo(keptTag);
+  }
+
+  @Test
+  void readWithABodyIsNotConfirmedAfterAPurge() {
+    application.addPath(
+        "/pages/search",
+        (exchange, number) -> {
+          boolean isMatch =
+              "\"constant\"".equals(exchange.getRequestHeaders().getFirst("If-None-Match"));
+          send(
+              exchange,
+              isMatch ? 304 : 200,
+              isMatch ? "" : "render " + number,
+              "ETag",
+              "\"constant\"",
+              "Surrogate-Key",
+              "search");
+        });
+    URI url = pages.getUrl("/pages/search");
+    String entityTag = getField(cluster.send("GET", url, "query"), "ETag");
+    String version = pages.purgeTags("search");
+    assertThat(
+            cluster
+                .send("GET", url, "query", "If-None-Match", entityTag, "Candor-After", version)
+                .body())
+        .isEqualTo("render 2");
+  }
+
+  @Test
+  void locationWithUserInformationIsPurged() {
+    application.addCounter("/pages/located", "Cache-Control", "max-age=600");
+    application.addCounter(
+        "/pages/locating",
+        "Content-Location",
+        "http://user:secret@" + pages.getUrl("/").getAuthority() + "/pages/located");
+    assertThat(pages.get("/pages/located").body()).isEqualTo("1");
+    assertThat(cluster.send("POST", pages.getUrl("/pages/locating"), "").statusCode())
+        .isEqualTo(200);
+    assertThat(pages.get("/pages/located").body()).isEqualTo("2");
   }
 
   @Test

@@ -274,6 +274,10 @@ final class PassThrough implements UpstreamCall.Listener, Renderer {
       return;
     }
     HttpHeaders headers = head.headers();
+    if (PageFields.hasInputsOrTags(headers)) {
+      // The application would confirm its own tag after a write or purge that it does not cover.
+      PageTags.addRandomSuffix(headers);
+    }
     PageFields.prepareForClient(
         headers,
         PageFields.hasInputsOrTags(headers),

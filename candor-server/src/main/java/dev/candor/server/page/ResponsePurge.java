@@ -35,10 +35,10 @@ final class ResponsePurge {
   private static final long POLL_MILLIS = 2;
 
   /**
-   * The authority and path of a URI reference (RFC 3986, B). {@code URI} rejects many real ones.
+   * The host, port and path of a URI reference (RFC 3986, B). {@code URI} rejects many real ones.
    */
   private static final Pattern REFERENCE =
-      Pattern.compile("(?:[^:/?#]+:)?(?://([^/?#]*))?([^?#]*)");
+      Pattern.compile("(?:[^:/?#]+:)?(?://(?:[^/?#]*@)?([^/?#]*))?([^?#]*)");
 
   private final PageServices services;
   private final HttpExchange exchange;
