@@ -10,10 +10,9 @@ Found by the model that fixed [the same fault for reachable shards](input-shown-
 If an input was written during the render, each shard that was named since its start must have been received through the input's tick, and must not be the path's. Otherwise the render is repeated, and after 8 the read is refused.
 Refusing every page whose input changed would have broken "no coordinator" while a shard is merely down.
 
-An origin published a dependency only if it exceeded the earlier ones, so one on a tick that its shard had not reached could hide a later purge. It now omits only ticks that it has seen sealed.
+An origin published a dependency only if it exceeded the earlier ones, so one on a tick that its shard had not reached could hide a later purge. It now omits only ticks that it has seen sealed, and exact repeats. A model that tested this fix showed why those: a session repeats its last version of a dead shard forever, and an edge that started later refused every page with a busy input on that shard's paths.
 A slow body is not streamed early in this case, because the second read that allows it does not know when the render began.
 
-**Test.** `DependencyHistoryTest`, and in `PageOrderIT` `pageIsOrderedAfterThePurgeOfItsPathOnAnUnreachableShard`, `renderIsRepeatedIfItsInputFollowsAWriteOnTheUnreachableShardOfItsPath` and `pageWithABusyInputIsServedWithoutTheShardOfItsPath`.
+**Test.** `DependencyHistoryTest`, `PublishedDependenciesTest`, and in `PageOrderIT` `pageIsOrderedAfterThePurgeOfItsPathOnAnUnreachableShard`, `renderIsRepeatedIfItsInputFollowsAWriteOnTheUnreachableShardOfItsPath` and `pageWithABusyInputIsServedWithoutTheShardOfItsPath`.
 
 **Cost.** While writers keep depending on new writes of a shard that an edge cannot reach, that edge refuses the pages on that shard's paths whose inputs change during every render. It does not tell which shard's writes named it, so it also refuses some whose inputs are independent.
-A repeated dependency is published for up to a second instead of once.

@@ -8,10 +8,8 @@ import dev.candor.core.node.Network;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.Rendezvous;
 import dev.candor.core.node.StateMachine;
-import dev.candor.core.node.Topology;
 import dev.candor.core.repair.RepairMessage;
 import dev.candor.core.wire.Message;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -32,11 +30,7 @@ public final class Publisher implements StateMachine {
   private final Relay relay;
   private final Feed feed;
 
-  /**
-   * An edge applies a shard's ticks in order, so a dependency is published once an epoch. That
-   * covers only ticks that their shard is known to have sealed: any other may still get a write.
-   */
-  private final long[] publishedDependencyTicks = new long[Topology.MAX_SHARD_COUNT];
+  private final PublishedDependencies publishedDependencies;
 
   private boolean isLoading;
   private long stampNanos = Stamps.NONE;
@@ -48,6 +42,7 @@ public final class Publisher implements StateMachine {
     this.shard = shard;
     this.network = network;
     this.source = source;
+    this.publishedDependencies = new PublishedDependencies(source::getSeenTick);
     this.relay = new Relay(self, network, settings, shard, shard + 1);
     this.feed = relay.getFeed(shard);
   }
@@ -55,8 +50,7 @@ public final class Publisher implements StateMachine {
   /** Sends a sealed delta of the source's current epoch to every subscriber. */
   public void publish(Delta delta, long nowNanos) {
     refreshChain();
-    Dependencies increases =
-        delta.dependencies().extractIncreases(publishedDependencyTicks, source::getSeenTick);
+    Dependencies increases = publishedDependencies.extractNew(delta.dependencies());
     relay.appendDelta(
         delta.withDependencies(increases), /* isRelay= */ false, /* isBundled= */ false, nowNanos);
     stampNanos = delta.stampNanos();
@@ -123,7 +117,7 @@ public final class Publisher implements StateMachine {
     if (!Objects.equals(chain, feed.chain)) {
       feed.chain = chain;
       feed.clear();
-      Arrays.fill(publishedDependencyTicks, 0);
+      publishedDependencies.clear();
     }
   }
 

@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,23 +68,21 @@ public final class Dependencies {
     return of(ticksByShard);
   }
 
-  /**
-   * Returns the entries that exceed {@code ticksByShard}, and raises that vector to them, but not
-   * above {@code maxTickByShard}.
-   */
-  public Dependencies extractIncreases(long[] ticksByShard, IntToLongFunction maxTickByShard) {
-    int[] increases = new int[entries.length];
+  /** Selects entries. */
+  public interface EntryFilter {
+    boolean test(int shard, long tick);
+  }
+
+  /** Returns the entries that {@code filter} accepts. It is called once for each. */
+  public Dependencies filterEntries(EntryFilter filter) {
+    int[] kept = new int[entries.length];
     int entryCount = 0;
     for (int index = 0; index < entries.length; index++) {
-      if (getTick(index) > ticksByShard[getShard(index)]) {
-        ticksByShard[getShard(index)] =
-            Math.min(getTick(index), maxTickByShard.applyAsLong(getShard(index)));
-        increases[entryCount++] = entries[index];
+      if (filter.test(getShard(index), getTick(index))) {
+        kept[entryCount++] = entries[index];
       }
     }
-    return entryCount == 0
-        ? NONE
-        : new Dependencies(baseTick, Arrays.copyOf(increases, entryCount));
+    return entryCount == 0 ? NONE : new Dependencies(baseTick, Arrays.copyOf(kept, entryCount));
   }
 
   private static int packEntry(int shard, long lag) {

@@ -49,16 +49,6 @@ class DependencyHistoryTest {
     assertThat(history.findDependencyTick(0, 50)).isEqualTo(15);
   }
 
-  @Test
-  void originPublishesADependencyAgainUntilItsTickIsSealed() {
-    long[] publishedTicks = new long[1];
-    Dependencies future = Dependencies.of(new long[] {45});
-    Dependencies earlier = Dependencies.of(new long[] {25});
-    assertThat(future.extractIncreases(publishedTicks, _ -> 20)).isEqualTo(future);
-    assertThat(earlier.extractIncreases(publishedTicks, _ -> 30)).isEqualTo(earlier);
-    assertThat(earlier.extractIncreases(publishedTicks, _ -> 30)).isEqualTo(Dependencies.NONE);
-  }
-
   private void addDelta(int shard, long toTick, long... dependencyTicks) {
     ShardStream stream = state.getStream(shard);
     state.advance(
