@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The order of a page against purges and against the client's entity tags, on real processes. */
@@ -201,11 +200,12 @@ class PageOrderIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"kept", "added"})
-  void renewalShowsNoInputWithoutThePurgeInItsPast(String writtenInput) throws Exception {
-    String path = "/pages/renewal-" + writtenInput;
-    String keptKey = "/renewal/" + writtenInput + "/kept";
-    String writtenKey = "/renewal/" + writtenInput + "/" + writtenInput;
+  @CsvSource({"kept, 0", "added, 0", "kept, 300"})
+  void renewalShowsNoInputWithoutThePurgeInItsPast(String writtenInput, int lagMillis)
+      throws Exception {
+    String path = "/pages/renewal-" + writtenInput + "-" + lagMillis;
+    String keptKey = "/renewal" + path + "/kept";
+    String writtenKey = "/renewal" + path + "/" + writtenInput;
     AtomicInteger price = new AtomicInteger(1);
     pages.application.addPath(
         path,
@@ -213,7 +213,7 @@ class PageOrderIT {
           boolean isRenewal = exchange.getRequestHeaders().containsKey("If-None-Match");
           String inputs =
               isRenewal && price.compareAndSet(1, 2)
-                  ? readInputs(writtenKey, purgePathAndWrite(path, writtenKey))
+                  ? writeAheadOfFirstEdge(path, writtenKey, lagMillis)
                   : readInputs(keptKey, exchange.getRequestHeaders().getFirst("Candor-After"));
           send(
               exchange,
@@ -229,9 +229,13 @@ class PageOrderIT {
               "max-age=1");
         });
     await().until(() -> pages.get(path).statusCode() == 200);
-    HttpResponse<String> renewed =
-        await().until(() -> pages.get(path), page -> getField(page, "Balance").equals("2"));
-    assertThat(renewed.body()).isEqualTo("price 2");
+    try {
+      HttpResponse<String> renewed =
+          await().until(() -> pages.get(path), page -> getField(page, "Balance").equals("2"));
+      assertThat(renewed.body()).isEqualTo("price 2");
+    } finally {
+      pages.healLinks();
+    }
   }
 
   @Test
@@ -326,6 +330,24 @@ class PageOrderIT {
   private String purgePathAndWrite(String path, String key) {
     String purged = getField(pages.sendToOrigin("PURGE", path), "Candor-Version");
     return getField(cluster.put(key, "1", "Candor-After", purged), "Candor-Version");
+  }
+
+  /** Returns the inputs of the write at the last edge, while the first one's region lags. */
+  private String writeAheadOfFirstEdge(String path, String key, int lagMillis) {
+    var rule = new LinkRule(false, Duration.ofMillis(lagMillis), 0, 0);
+    for (var edge : pages.edges) {
+      if (edge.region().equals(pages.edges.getFirst().region())) {
+        for (var sender : cluster.getManifest().listNodes()) {
+          if (!sender.equals(edge)) {
+            cluster.getControl().shapeLink(sender.name(), edge.name(), rule);
+          }
+        }
+      }
+    }
+    String version = purgePathAndWrite(path, key);
+    return getField(
+        cluster.get(pages.edges.getLast(), "/_candor/snapshot?key=" + key, "Candor-After", version),
+        "Candor-Inputs");
   }
 
   private String readInputs(String key, String after) {

@@ -21,8 +21,8 @@ final class DeclaredInputs {
   private DeclaredInputs() {}
 
   /**
-   * Returns {@code kept}, and the declared inputs with other keys. The fields of a 304 can show its
-   * inputs beside the kept body, so {@code kept} counts as another snapshot.
+   * Returns {@code kept}, and the other declared inputs. The fields of a 304 can show its inputs
+   * beside the kept body, so {@code kept} counts as another snapshot.
    *
    * @param kept the dependencies of a page whose body a 304 has kept
    * @throws IllegalArgumentException if no snapshot of this cluster has such inputs
@@ -67,7 +67,7 @@ final class DeclaredInputs {
         if (input.version().shard() != services.topology().getShard(input.key())) {
           throw new IllegalArgumentException("no snapshot has the input " + input);
         }
-        if (!keptVersions.containsKey(input.key())) {
+        if (!input.version().equals(keptVersions.get(input.key()))) {
           parsed.add(new Dependency(input.key(), input.version(), input.afterTick(), joinedTick));
         }
       }
