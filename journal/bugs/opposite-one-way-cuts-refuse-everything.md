@@ -19,5 +19,8 @@ blocked a region's misses. Both now leave room for headers of 128 bytes (`largeV
 Every log pays for that: a segment carries 1,040 bytes instead of 1,168, which is 16% more datagrams for values of 150 bytes. Shrinking only a detour's segments
 would leave those that were cut before the fault stuck.
 
-**Open.** Purges use TCP, so POSTs to pages are refused unforwarded, and a restarted gateway gets no session. Either needs a TCP stream relayed in datagrams, which was not built.
-Host names of over about 50 characters can exceed the header's room. `purgesCrossOppositeOneWayCutsWithoutTcp` is expected to fail.
+**Purges.** They used only TCP, so POSTs to pages were refused unforwarded. A forwarded message now always takes a datagram, and the origin also confirms a relayed purge in one (`purgesCrossOppositeOneWayCutsWithoutTcp`).
+On real processes, a POST took 1.3 s in the region that cannot send to the origin.
+
+**Open.** A restarted gateway gets no session. That needs a TCP stream relayed in datagrams, which was not built.
+Host names of over about 50 characters can exceed the header's room.

@@ -140,7 +140,14 @@ final class PendingRead {
 
   /** Returns the refusal that names what the read is waiting for. */
   ReadResult createRefusal() {
-    return new ReadResult.Refused(cause, blockingShard);
+    // A reader drops an unknown version, so only a timeout in real time may report one.
+    boolean isTimeoutUnproven =
+        cause == ReadResult.Cause.UNKNOWN_VERSION
+            && state
+                .getStream(blockingShard)
+                .hasResumedSince(deadlineNanos - ReadRequest.TIMEOUT_NANOS);
+    return new ReadResult.Refused(
+        isTimeoutUnproven ? ReadResult.Cause.TIMEOUT : cause, blockingShard);
   }
 
   /** Returns the result, or null if the read must wait for a fill or for the streams. */

@@ -21,9 +21,10 @@ public record ForwardedMessage(Peer edge, Address origin, Message message) imple
     return Protocol.FORWARDED;
   }
 
+  /** No TCP connection crosses a one-way cut. */
   @Override
   public Lane lane() {
-    return message.lane();
+    return Lane.DATAGRAM;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.candor.core.origin;
 
 import dev.candor.client.Version;
+import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.Role;
@@ -8,6 +9,7 @@ import dev.candor.core.node.Topology;
 import dev.candor.core.page.PageMessage;
 import dev.candor.core.page.PageMessage.Intent;
 import dev.candor.core.page.PurgeKeys;
+import dev.candor.core.wire.Lane;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +33,7 @@ final class PurgeService {
 
   private static final class Schedule {
     long purgeNanos;
-    long deadlineNanos;
+    long deadlineNanos = Stamps.NONE;
 
     /** The timeout in the intent's record, or 0 if it may have none. */
     int storedTimeoutMillis;
@@ -46,6 +48,7 @@ final class PurgeService {
   private final LinkedHashMap<IntentKey, Schedule> intents = new LinkedHashMap<>();
   private long intentBytes;
   private long scanNanos = Stamps.NONE;
+  private long polledNanos = Stamps.NONE;
   private boolean isLoading;
   private boolean isLoaded;
   private boolean isWriting;
@@ -69,6 +72,14 @@ final class PurgeService {
         result -> {
           if (result instanceof WriteResult.Written(Version version)) {
             context.network().send(sender.address(), new PageMessage.Purged(message.id(), version));
+            if (message.relayCount() > 0) {
+              // The relay may be behind a one-way cut, which no TCP connection crosses.
+              context
+                  .network()
+                  .send(
+                      sender.address(),
+                      new PageMessage.Purged(message.id(), version, Lane.DATAGRAM));
+            }
           }
         };
     Intent intent = message.intent();
@@ -87,6 +98,12 @@ final class PurgeService {
 
   /** Purges the paths that are due, and returns the time by which it must run again. */
   long poll(long nowNanos) {
+    // A jump of the clock is no time that the application has had.
+    long pauseNanos = polledNanos == Stamps.NONE ? 0 : nowNanos - polledNanos;
+    polledNanos = nowNanos;
+    if (pauseNanos >= LeaseClock.JUMP_NANOS) {
+      intents.values().forEach(schedule -> schedule.deadlineNanos += pauseNanos);
+    }
     if (isLoaded && intents.isEmpty()) {
       return Long.MAX_VALUE;
     }
@@ -156,7 +173,9 @@ final class PurgeService {
     } else if (key.requestId() != Intent.LOST_RESPONSES_ID) {
       schedule.purgeNanos = nowNanos + PURGE_INTERVAL_NANOS;
     }
-    schedule.deadlineNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+    // After a jump of its own clock, an edge names too little remaining time.
+    schedule.deadlineNanos =
+        Math.max(schedule.deadlineNanos, nowNanos + TimeUnit.MILLISECONDS.toNanos(timeoutMillis));
     return schedule;
   }
 

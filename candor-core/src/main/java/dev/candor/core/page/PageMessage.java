@@ -161,9 +161,17 @@ public sealed interface PageMessage extends Message {
     }
   }
 
-  /** Confirms that a purge is durable, or that the shard's leader has taken an intent's phase. */
-  record Purged(long id, Version version) implements PageMessage {
+  /**
+   * Confirms that a purge or an intent's phase is durable.
+   *
+   * @param lane not encoded
+   */
+  record Purged(long id, Version version, Lane lane) implements PageMessage {
     private static final int TYPE = 5;
+
+    public Purged(long id, Version version) {
+      this(id, version, Lane.FILL);
+    }
 
     @Override
     public void encode(WireWriter writer) {

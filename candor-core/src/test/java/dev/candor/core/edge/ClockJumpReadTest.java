@@ -49,6 +49,15 @@ class ClockJumpReadTest {
   }
 
   @Test
+  void keyReadDoesNotCallItsVersionUnknown() {
+    List<Object> outcome = fixture.startRead(AFTER, EdgeFixture.PRICE);
+    fixture.advanceMillis(10);
+    jumpClock();
+    fixture.receiveDelta(0, 100, 110);
+    assertThat(outcome).containsExactly(ReadResult.Cause.TIMEOUT);
+  }
+
+  @Test
   void stampFromBeforeTheJumpDoesNotCoverThePastOfAnUnreachableVersion() {
     long arrivalNanos = fixture.nowNanos;
     jumpClock();

@@ -2,6 +2,7 @@ package dev.candor.core.origin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.QueuedNetwork;
@@ -55,6 +56,16 @@ class PurgeServiceTest {
     advanceMillis(TIMEOUT_MILLIS);
     assertThat(countPurges(1_000)).isZero();
     restartOrigin();
+    assertThat(countPurges(1_000)).isZero();
+  }
+
+  @Test
+  void jumpOfTheClockDoesNotEndAnIntent() {
+    sendIntent("/a", 7, Intent.Phase.BEGIN);
+    nowNanos += LeaseClock.JUMP_NANOS;
+    advanceMillis(1_000);
+    assertThat(countPurges(1_000)).isPositive();
+    advanceMillis(TIMEOUT_MILLIS);
     assertThat(countPurges(1_000)).isZero();
   }
 

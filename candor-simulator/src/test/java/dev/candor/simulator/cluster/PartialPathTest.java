@@ -33,7 +33,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Lasting faults of some links, which leave each reading edge a good path to the one origin. */
 class PartialPathTest {
@@ -101,9 +100,6 @@ class PartialPathTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A purge takes TCP, which needs both directions of one link",
-      withExceptions = AssertionError.class)
   void purgesCrossOppositeOneWayCutsWithoutTcp() {
     startCluster(0.2, 1, 3, 3);
     cutOppositeDirectionsAndTcp();
