@@ -97,7 +97,8 @@ public final class CausalState {
   /**
    * Returns a tick of {@code shard} that has every database commit that returned before one of
    * {@code versions} was committed on another shard. This needs no database's clock: a commit
-   * precedes its receipt, and a tick has every commit that returned before its stamp.
+   * precedes its receipt, and a tick has every commit that returned before its stamp. After a jump
+   * of the clock, only a stamp after the jump is known to be later than a receipt before it.
    *
    * @return 0 if there are no such commits; {@link Long#MAX_VALUE} until a stamp is late enough
    */
@@ -112,7 +113,8 @@ public final class CausalState {
     CommitTimeline timeline = streams[shard].timeline;
     return timeline == null || receivedNanos == Stamps.NONE
         ? 0
-        : timeline.stamps.findTickStampedAfter(receivedNanos);
+        : timeline.stamps.findTickStampedAfter(
+            Math.max(receivedNanos, streams[shard].resumedNanos));
   }
 
   /** Returns whether the store of the version's shard lacks it. Thread-safe. */

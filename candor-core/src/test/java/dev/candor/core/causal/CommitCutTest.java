@@ -2,12 +2,14 @@ package dev.candor.core.causal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.candor.client.Version;
 import dev.candor.core.delta.ClockOffset;
 import dev.candor.core.delta.CommitTimes;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.delta.Dependencies;
 import dev.candor.core.delta.KeySet;
 import dev.candor.core.delta.Lineage;
+import dev.candor.core.lease.LeaseClock;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -103,6 +105,34 @@ class CommitCutTest {
 
     assertThat(new CommitCut(state, new int[] {0, 1}).advanceSearch(getNowNanos()))
         .isEqualTo(CommitCut.Status.UNORDERED);
+  }
+
+  /** A stamp from before a jump is translated to the new time scale, and a receipt is not. */
+  @Test
+  void stampFromBeforeAClockJumpProvesNoCommitOrder() {
+    instant++;
+    receiveCommit(0, 1_025, Dependencies.NONE);
+    List<Version> versions = List.of(new Version(0, 1_025, 0));
+    instant += LeaseClock.JUMP_NANOS / INSTANT_NANOS;
+    state.getStream(1).recordResumption(getNowNanos());
+    var times = new CommitTimes(instant, ClockOffset.ZERO, List.of());
+    long stampNanos = getNowNanos() - 300_000_000;
+    receiver.acceptDelta(
+        new Delta(
+            1,
+            new Lineage(1, 1, 0),
+            1_000,
+            1_010,
+            KeySet.EMPTY,
+            Dependencies.NONE,
+            stampNanos,
+            times),
+        getNowNanos());
+    assertThat(state.findCommitOrderTick(1, versions)).isEqualTo(Long.MAX_VALUE);
+
+    instant++;
+    receiveCommit(1, 1_050, Dependencies.NONE);
+    assertThat(state.findCommitOrderTick(1, versions)).isEqualTo(1_050);
   }
 
   /** Receives one commit of the previous instant. */
