@@ -22,5 +22,5 @@ would leave those that were cut before the fault stuck.
 **Purges.** They used only TCP, so POSTs to pages were refused unforwarded. A forwarded message now always takes a datagram, and the origin also confirms a relayed purge in one (`purgesCrossOppositeOneWayCutsWithoutTcp`).
 On real processes, a POST took 1.3 s in the region that cannot send to the origin.
 
-**Open.** A restarted gateway gets no session. That needs a TCP stream relayed in datagrams, which was not built.
+**Open.** A restarted gateway gets no session. That needs a TCP stream relayed in datagrams, which was not built. `OneWayCutsIT.restartedGatewayServes` is expected to fail.
 Host names of over about 50 characters can exceed the header's room.
