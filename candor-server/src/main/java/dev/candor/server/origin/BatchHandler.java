@@ -247,7 +247,7 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
         };
     localShard
         .getHandoverGate()
-        .runWhenOpen(request.delivery().arrivalNanos(), parserThreads, write);
+        .runWhenOpen(request.delivery().arrivalNanos(), parserThreads, _ -> write.run());
     return outcome;
   }
 

@@ -98,7 +98,12 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
     this.source = source;
     problems = new ShardProblems(context.config(), source);
     subscriberRegions = new SubscriberRegions(context.transport()::send);
-    handoverGate = new HandoverGate(this::isLeaderAwaited, context.clock()::readNanos);
+    handoverGate =
+        new HandoverGate(
+            store::getLeaderIndex,
+            this::isLeaderMissing,
+            store::hasQuorum,
+            context.clock()::readNanos);
     status = node.getStatus();
   }
 
@@ -494,13 +499,13 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
   }
 
   /** Returns whether an election is running, or this replica has won it and does not yet serve. */
-  private boolean isLeaderAwaited() {
+  private boolean isLeaderMissing(int leaderIndex) {
     OriginStatus current = status;
     boolean isStarting =
-        isLeaderOf(getShard())
+        leaderIndex == context.config().origin().replica()
             && current.state() != OriginStatus.State.SERVING
             && current.rollback() == null;
-    return (isStarting || store.getLeaderIndex() == ShardStore.NO_LEADER) && store.hasQuorum();
+    return isStarting || leaderIndex == ShardStore.NO_LEADER;
   }
 
   /** Wakes each executor once per commit, so that its responses share system calls. */

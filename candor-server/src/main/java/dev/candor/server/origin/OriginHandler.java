@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -130,12 +131,12 @@ final class OriginHandler implements HttpHandler {
       redirect(exchange, context, localShard, shard, key);
       return;
     }
-    Runnable dispatch =
-        () -> {
-          if (localShard.isLeaderOf(shard)) {
+    IntConsumer dispatch =
+        leaderIndex -> {
+          if (leaderIndex == context.config().origin().replica()) {
             action.run();
           } else {
-            redirect(exchange, context, localShard, shard, key);
+            redirect(exchange, context, localShard, shard, leaderIndex, key);
           }
         };
     localShard
@@ -154,7 +155,16 @@ final class OriginHandler implements HttpHandler {
 
   static void redirect(
       HttpExchange exchange, NodeContext context, LocalShard localShard, int shard, String key) {
-    int leaderIndex = localShard.getLeaderIndex(shard);
+    redirect(exchange, context, localShard, shard, localShard.getLeaderIndex(shard), key);
+  }
+
+  private static void redirect(
+      HttpExchange exchange,
+      NodeContext context,
+      LocalShard localShard,
+      int shard,
+      int leaderIndex,
+      String key) {
     if (leaderIndex == ShardStore.NO_LEADER) {
       throw localShard.describeUnavailability().toException();
     }

@@ -35,6 +35,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -44,6 +45,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -197,7 +199,11 @@ class WatchLoopTest implements EdgeReader {
     setTimes(10_400, 10_400);
 
     // The group's snapshot stays fresh. On a slow machine, the pacing delay ends in time for it.
-    assertThat(readEvent(lines, "event: s")).containsAnyOf("event: stale", "id: 0:6:0");
+    assertThat(
+            CompletableFuture.supplyAsync(
+                () -> readEvent(lines, "event: s"), Thread::startVirtualThread))
+        .succeedsWithin(Duration.ofSeconds(15), InstanceOfAssertFactories.STRING)
+        .containsAnyOf("event: stale", "id: 0:6:0");
   }
 
   @Test
