@@ -14,6 +14,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class ConnectedStandbysTest {
   private static final StandbyIdentity FIRST = new StandbyIdentity("a", "10.0.0.1", "");
   private static final StandbyIdentity SECOND = new StandbyIdentity("b", "10.0.0.1", "");
+  private static final StandbyIdentity SLOTTED = new StandbyIdentity("a", "10.0.0.1", "slot");
   private static final Map<String, String> HOSTS = Map.of("host", "10.0.0.1:5432");
 
   private final ConnectedStandbys standbys = new ConnectedStandbys(List.of(), Map.of());
@@ -284,6 +285,182 @@ class ConnectedStandbysTest {
                     new StandbyIdentity("a", clientAddress, ""),
                     Set.of("db:5432", "127.0.0.1:5432")))
         .isEqualTo(isMatched);
+  }
+
+  /** The receiver and the client are at 127.0.0.1, and the primary at 127.0.0.1:5432. */
+  @ParameterizedTest
+  @CsvSource({
+    "localhost, 5432, '', true",
+    "localhost, 5432, slot, false",
+    "alias, 5433, '', false"
+  })
+  void loopbackReceiverIsMatchedOnlyByItsUpstreamAndSlot(
+      String senderHost, int senderPort, String clientSlotName, boolean isMatched) {
+    assertThat(
+            new WalReceiver(new StandbyIdentity("a", "127.0.0.1", ""), 5433, senderHost, senderPort)
+                .isSeenAs(
+                    new StandbyIdentity("a", "127.0.0.1", clientSlotName),
+                    Set.of("127.0.0.1:5432")))
+        .isEqualTo(isMatched);
+  }
+
+  /** A connection with the host's name moves from 10.0.0.1 to 10.0.0.2. */
+  @ParameterizedTest
+  @CsvSource({
+    "10.0.0.1, db, 10.0.0.2, db, true",
+    "10.0.0.3, unlisted, 10.0.0.2, db, false",
+    "10.0.0.3, unlisted, 10.0.0.3, unlisted, false"
+  })
+  void onlyAProvenHostRetiresItsFormerAddress(
+      String oldAddress, String oldUpstream, String address, String upstream, boolean isRetired) {
+    recordSenders(createSender(1, FIRST, 100, 100));
+    recordHost(new StandbyIdentity("a", oldAddress, ""), 5432, oldUpstream);
+    recordSenders(createSender(2, new StandbyIdentity("a", "10.0.0.2", ""), 200, 200));
+    recordHost(new StandbyIdentity("a", address, ""), 5432, upstream);
+
+    assertThat(standbys.findMissing(150, Map.of())).isEqualTo(isRetired ? null : FIRST);
+  }
+
+  @Test
+  void provenHostMayChangeItsSlotAndUpstream() {
+    var changed = new StandbyIdentity("a", "10.0.0.1", "new");
+    recordSenders(createSender(1, SLOTTED, 100, 100));
+    recordHost(SLOTTED, 5432, "db");
+    recordSenders(createSender(2, changed, 200, 200));
+    recordHost(changed, 5432, "proxy");
+
+    assertThat(standbys.getExpected()).containsExactly(changed);
+  }
+
+  @Test
+  void unprovenContainerWithoutASlotDoesNotRetireTheFirst() {
+    var second = new StandbyIdentity("b", "192.0.2.2", "");
+    recordSenders(createSender(1, SLOTTED, 100, 100), createSender(2, second, 100, 100));
+    recordHost(SLOTTED, 5432, "db");
+    recordSenders(createSender(1, SLOTTED, 200, 200), createSender(2, second, 200, 200));
+    recordHost(SECOND, 5432, "db");
+
+    assertThat(standbys.getExpected()).containsExactly(SLOTTED, second);
+  }
+
+  @Test
+  void hostBehindAProxyMayBeRenamedBesideAStandbyWithItsFormerName() {
+    recordSenders(createSender(1, FIRST, 100, 100), createSender(2, FIRST, 100, 100));
+    recordSenders(createSender(1, FIRST, 200, 200), createSender(2, FIRST, 200, 200));
+    recordHost(FIRST, 5432, "proxy");
+    recordSenders(createSender(1, FIRST, 300, 300), createSender(3, SECOND, 300, 300));
+    recordSenders(createSender(1, FIRST, 400, 400), createSender(3, SECOND, 400, 400));
+    recordHost(SECOND, 5432, "proxy");
+
+    assertThat(standbys.getExpected()).containsExactly(FIRST, SECOND);
+  }
+
+  @Test
+  void retiredConnectionThatAcknowledgesIsExpectedAgain() {
+    recordSenders(createSender(1, FIRST, 90, 90), createSender(2, SECOND, 90, 90));
+    recordHost(FIRST, 5432, "db");
+    recordHost(SECOND, 5432, "db");
+    recordSenders(createSender(1, FIRST, 200, 200), createSender(2, SECOND, 200, 200));
+
+    assertThat(standbys.getExpected()).containsExactly(SECOND, FIRST);
+  }
+
+  @Test
+  void connectionsOfOnePollAreOrderedByTheirStart() {
+    recordSenders(createSender(2, FIRST, 100, 100), createSender(1, FIRST, 90, 100));
+    recordSenders(createSender(2, FIRST, 200, 200), createSender(1, FIRST, 90, 200));
+
+    assertThat(standbys.getExpected()).containsExactly(FIRST);
+  }
+
+  @Test
+  void connectionKeepsTheSlotThatItReleasesAtItsEnd() {
+    recordSenders(createSender(1, SLOTTED, 100, 100));
+    recordSenders(createSender(1, FIRST, 200, 200));
+
+    assertThat(standbys.getExpected()).containsExactly(SLOTTED);
+  }
+
+  @Test
+  void connectionWithASlotDoesNotReplaceALiveOneWithout() {
+    recordSenders(createSender(1, FIRST, 100, 100), createSender(2, SLOTTED, 100, 100));
+
+    assertThat(standbys.getExpected()).containsExactly(FIRST, SLOTTED);
+  }
+
+  @Test
+  void hostDoesNotAnswerForAnIdentityThatWasReplacedAndHasReturned() {
+    recordSenders(createSender(1, FIRST, 100, 100));
+    recordHost(FIRST, 5432, "db");
+    recordSenders(createSender(2, SLOTTED, 200, 200));
+    recordSenders(createSender(3, FIRST, 300, 300));
+
+    assertThat(standbys.findMissing(350, HOSTS)).isEqualTo(FIRST);
+  }
+
+  @Test
+  void provenHostAnswersAgainOnceItHasItsNameBackEvenThroughAProxy() {
+    recordSenders(createSender(1, FIRST, 100, 100));
+    recordHost(FIRST, 5432, "db");
+    recordHost(SECOND, 5432, "db");
+    recordHost(FIRST, 5432, "proxy");
+
+    assertThat(standbys.findMissing(150, HOSTS)).isNull();
+  }
+
+  @Test
+  void hostWithTheNameOfTwoConnectionsIsMatchedWithNeither() {
+    recordSenders(
+        createSender(1, FIRST, 100, 100),
+        createSender(2, new StandbyIdentity("a", "10.0.0.2", ""), 100, 100));
+    recordHost(FIRST, 5432, "proxy");
+
+    assertThat(standbys.getStandbysByHost()).isEmpty();
+  }
+
+  /** With {@code hadOtherName}, the host had left its name before it took the ignored one. */
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void ignoredHostLeavesTheStandbyThatTakesItsFormerNameExpected(boolean hadOtherName) {
+    var ignored = new WalReceiver(new StandbyIdentity("ignored", "10.0.0.1", ""), 5432, "db", 6432);
+    recordSenders(createSender(1, FIRST, 100, 100));
+    recordHost(FIRST, 5432, "db");
+    if (hadOtherName) {
+      recordHost(SECOND, 5432, "unlisted");
+    } else {
+      standbys.recordIgnoredHost("host", ignored);
+    }
+    recordSenders(createSender(2, FIRST, 200, 200));
+    standbys.recordIgnoredHost("host", ignored);
+
+    assertThat(standbys.findMissing(250, HOSTS)).isEqualTo(FIRST);
+  }
+
+  @Test
+  void backupIsNeverExpected() {
+    recordSenders(createHiddenSender(1, true));
+
+    assertThat(standbys.getExpected()).isEmpty();
+  }
+
+  @Test
+  void backupDoesNotRetireADepartedHiddenConnectionWithItsName() {
+    recordSenders(createHiddenSender(1, false), createHiddenSender(2, false));
+    recordSenders(createHiddenSender(1, true));
+
+    assertThat(standbys.getExpected()).hasSize(1);
+  }
+
+  @Test
+  void backupDoesNotRetireAKnownStandbyWithItsName() {
+    recordSenders(createSender(1, FIRST, 100, 100));
+    var restored = new ConnectedStandbys(standbys.getExpected(), Map.of());
+    for (ConnectedStandbys session : List.of(standbys, restored)) {
+      session.recordSenders(List.of(createHiddenSender(2, false)));
+      session.recordSenders(List.of(createHiddenSender(2, true)));
+
+      assertThat(session.getExpected()).containsExactly(FIRST);
+    }
   }
 
   private static Sender createSender(
