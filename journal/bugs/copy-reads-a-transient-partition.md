@@ -12,7 +12,8 @@ they differ. It also requires that the name still leads to the table, and not to
 did already, and leaves a table with an altered column to a copy.
 
 A model that tested this fix found two gaps. No lock keeps a schema's name, so schemas that were swapped and swapped back left a view's rows. If the schema's
-catalog row has changed since the snapshot, no other locked relation may have the table's name now. And an index predicate that read a partitioned table failed every copy.
+catalog row has changed since the snapshot, no other locked relation may have the table's name now. A rolled-back change does not count;
+another model found that it refused a table with its partition's name for good. And an index predicate that read a partitioned table failed every copy.
 Only the table's own tree counts now; `pg_partition_tree` omits a partition that is being detached by the planner's rule.
 
 **Tests.** `PostgresCopyIT.partitionThatIsAttachedOnlyDuringACopyLeavesNoRow`, `PostgresHiddenDdlIT.namesThatAreSwappedOnlyDuringASnapshotLeakNothing`,

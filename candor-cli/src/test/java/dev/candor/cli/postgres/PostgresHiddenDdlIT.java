@@ -48,6 +48,10 @@ class PostgresHiddenDdlIT {
         CREATE TABLE live.prices (id int PRIMARY KEY, value text, removed text);
         INSERT INTO live.prices VALUES (1, 'table');
         CREATE VIEW next.prices AS SELECT id, 'view' || pg_advisory_xact_lock_shared(1)::text AS value FROM live.prices;
+        CREATE TABLE accounts (id int PRIMARY KEY, value text, removed text) PARTITION BY LIST (id);
+        CREATE SCHEMA europe;
+        CREATE TABLE europe.accounts PARTITION OF accounts DEFAULT;
+        INSERT INTO accounts VALUES (1, 'first');
         CREATE TABLE ranks (id int, value text);
         CREATE UNIQUE INDEX ranks_key ON ranks (id);
         CREATE TABLE scores (id int, value text) PARTITION BY RANGE (id);
@@ -68,6 +72,7 @@ class PostgresHiddenDdlIT {
             - {table: public.indexed, key: '/indexed/{id}'}
             - {table: public.filtered, key: '/filtered/{id}'}
             - {table: live.prices, key: '/prices/{id}'}
+            - {table: public.accounts, key: '/accounts/{id}'}
             - {table: public.ranks, key: '/ranks/{id}'}
             - {table: public.scores, key: '/scores/{id}'}
         """;
@@ -151,6 +156,14 @@ class PostgresHiddenDdlIT {
     cluster.assertFresh("/indexed/" + id, PostgresCluster.formatItem(id, "last"));
     assertThat(cluster.countCopies()).isGreaterThan(copyCount);
     cluster.assertFresh("/trades/" + id, null);
+  }
+
+  /** The schema's catalog row keeps the ID of the transaction that was rolled back. */
+  @Test
+  void tableWithTheNameOfItsPartitionIsCopiedAfterARolledBackGrant() throws Exception {
+    database.execute("BEGIN; GRANT USAGE ON SCHEMA public TO pg_monitor; ROLLBACK");
+    database.execute("ALTER TABLE accounts DROP removed");
+    cluster.assertFresh("/accounts/1", PostgresCluster.formatItem(1, "first"));
   }
 
   /** A replayed row has the command ID 0, like the rows of a transaction's first statement. */

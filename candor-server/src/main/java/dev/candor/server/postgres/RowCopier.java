@@ -33,12 +33,13 @@ final class RowCopier implements ChangeSink {
    */
   private static final String NAME_QUERY =
       """
-      SELECT to_regclass(?) = c.oid AND (n.xmax = 0 OR NOT EXISTS (
+      SELECT to_regclass(?) = c.oid AND CASE WHEN n.xmax = 0 THEN true WHEN $STATUS = 'committed' THEN NOT EXISTS (
         SELECT FROM unnest(?::oid[]) locked
         WHERE locked <> c.oid AND (pg_identify_object(c.tableoid, locked, 0)).name
-          = (pg_identify_object(c.tableoid, c.oid, 0)).name))
+          = (pg_identify_object(c.tableoid, c.oid, 0)).name) ELSE true END
       FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = ?::oid
-      """;
+      """
+          .replace("$STATUS", XidSnapshot.formatStatus("n.xmax::text::int8"));
 
   private final SourceContext context;
   private final ShardWriter writer;

@@ -22,13 +22,10 @@ import org.jspecify.annotations.Nullable;
 final class TransactionSpool implements Closeable {
   private static final int BUFFER_BYTES = 64 << 10;
 
-  /** Widens each 32-bit ID to the nearest 64-bit one. */
   private static final String ABORTED_QUERY =
-      """
-      SELECT xid FROM unnest(?::int8[]) xid,
-        (SELECT pg_snapshot_xmax(pg_current_snapshot())::text::int8 - 2147483648) range(lowest)
-      WHERE pg_xact_status((lowest + ((xid - lowest) & 4294967295))::text::xid8) = 'aborted'
-      """;
+      "SELECT xid FROM unnest(?::int8[]) xid WHERE "
+          + XidSnapshot.formatStatus("xid")
+          + " = 'aborted'";
 
   private final FileChannel file;
   private final DataOutputStream output;

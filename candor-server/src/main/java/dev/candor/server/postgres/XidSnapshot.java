@@ -11,6 +11,13 @@ import java.util.Set;
  */
 record XidSnapshot(int xmax, Set<Integer> runningXids) {
   /** Parses {@code XMIN:XMAX:XID,XID}. */
+  /** Returns SQL for the status of the 32-bit ID {@code xid}, widened to the nearest 64-bit one. */
+  static String formatStatus(String xid) {
+    return "pg_xact_status((SELECT lowest + (("
+        + xid
+        + " - lowest) & 4294967295) FROM (SELECT pg_snapshot_xmax(pg_current_snapshot())::text::int8 - 2147483648) range(lowest))::text::xid8)";
+  }
+
   static XidSnapshot parse(String text) {
     List<Integer> xids =
         Arrays.stream(text.split("[:,]")).map(xid -> (int) Long.parseLong(xid)).toList();
