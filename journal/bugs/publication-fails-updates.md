@@ -8,7 +8,14 @@
 
 **Fix.** Each copy unpublishes the tables that are no longer mapped.
 
-**Open.** The first two fail inside the application's transaction, before an origin can see the DDL. Preventing that needs an event trigger, and so a
-superuser, or `REPLICA IDENTITY FULL` on the user's tables.
+**Open.** The first two fail inside the application's transaction, before an origin can see the DDL. These were tried on version 15:
+
+| Attempt | Result |
+| --- | --- |
+| A statement trigger, which the table's owner may create | The UPDATE fails before the trigger runs. |
+| `publish_via_partition_root`, or `REPLICA IDENTITY FULL` on the parent | The new partition's own identity is checked, and it inherits none. |
+| An event trigger that sets `REPLICA IDENTITY FULL` | Both statements succeed. It needs a superuser, and leaves the table at `FULL` after the new key. The database's owner can then no longer restore a dump without an error. |
+
+The origin does not install that trigger: it would run in every DDL statement of the application, and most origins have no superuser.
 
 **Tests.** `PostgresCopyIT.tableThatLosesTheMappedNameIsUnpublished`; expected to fail: `PostgresCopyIT.migrationCanUpdateRowsBetweenTwoPrimaryKeys`.
