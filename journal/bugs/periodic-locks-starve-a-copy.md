@@ -6,8 +6,8 @@
 
 **Cause.** A copy held its lock while it stored the rows, and started again whenever it had blocked the job.
 
-**Fix.** After an attempt has lost its connection, the next one reads all rows into a temporary file, releases the table, and then stores them. The same
-table was served after 23 s.
+**Fix.** After an attempt has lost its connection, the next one reads all rows into a temporary file, ends its transaction, and then stores them. The same
+table was served after 23 s. A model that tested the first fix found that it kept the transaction open, so a paused origin blocked `CREATE INDEX CONCURRENTLY`.
 
 **Open.** A table that is locked more often than the server can send it, or whose rows exceed half of the free disk space, stays refused. Resuming by `ctid`
 needs a privilege on the whole table, and `OFFSET` relies on an order that no plan promises.

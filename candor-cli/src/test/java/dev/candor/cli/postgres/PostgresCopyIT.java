@@ -110,6 +110,11 @@ class PostgresCopyIT {
         .atMost(PostgresCluster.TIMEOUT.multipliedBy(3))
         .until(
             () -> {
+              // Without a timeout, such a transaction blocks CREATE INDEX CONCURRENTLY.
+              assertThat(
+                      database.queryText(
+                          "SELECT pid FROM pg_stat_activity WHERE state = 'idle in transaction' AND query ^@ 'ROLLBACK'"))
+                  .isNull();
               String log = cluster.nodes().readLog("origin-0");
               String added = log.substring(logOffset.getAndSet(log.length()));
               if (added.contains("copying public.contended")) {

@@ -56,11 +56,13 @@ final class RowCopier implements ChangeSink {
    * After a failure, {@link #unlockTable} makes the transaction usable again.
    *
    * @param isSpooled whether to release the table's lock before its rows are stored
+   * @param lockRelease runs after the last use of {@code connection}
    */
   void copyTable(
       SqlConnection connection,
       TableSchema table,
       boolean isSpooled,
+      CopyReader.EndListener lockRelease,
       Consumer<String> progressListener)
       throws SQLException, InterruptedException {
     connection.execute("SAVEPOINT copy");
@@ -81,7 +83,7 @@ final class RowCopier implements ChangeSink {
                 startCopy(connection, table, table.listColumnNames(), order),
                 () -> {
                   requireExpectedRelations(connection, table);
-                  unlockTable(connection);
+                  lockRelease.onEnd();
                 })) {
       if (isSpooled) {
         progressListener.accept("spooling " + table.getName());

@@ -56,6 +56,7 @@ record SnapshotCopier(SourceContext context, ShardWriter writer) {
             connection,
             table,
             false,
+            () -> RowCopier.unlockTable(connection),
             progress -> context.status().setState(SourceStatus.State.SNAPSHOT, progress));
         copiedTables.add(table);
       } catch (SQLException | SourceException.CopyRequired _) {

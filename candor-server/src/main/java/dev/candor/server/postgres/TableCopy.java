@@ -138,13 +138,16 @@ final class TableCopy {
       RowCopier copier = new RowCopier(context, writer);
       try {
         copier.copyTable(
-            opened, table, isSpooled, progress -> reportActivity(cause + "; " + progress));
+            opened,
+            table,
+            isSpooled,
+            () -> opened.execute("ROLLBACK"),
+            progress -> reportActivity(cause + "; " + progress));
       } catch (SQLException | SourceException.CopyRequired e) {
         // CopyLocks ends the connection of a copy that blocks the application.
         isSpooled = e instanceof SQLException;
         throw e;
       }
-      opened.execute("COMMIT");
       while (changes.replayChanges(copier) > ShardWriter.PART_BYTES) {
         reportActivity(cause + "; replaying its later changes");
       }

@@ -10,7 +10,6 @@ import java.util.Set;
  * @param xmax the first ID that had not completed
  */
 record XidSnapshot(int xmax, Set<Integer> runningXids) {
-  /** Parses {@code XMIN:XMAX:XID,XID}. */
   /** Returns SQL for the status of the 32-bit ID {@code xid}, widened to the nearest 64-bit one. */
   static String formatStatus(String xid) {
     return "pg_xact_status((SELECT lowest + (("
@@ -18,6 +17,7 @@ record XidSnapshot(int xmax, Set<Integer> runningXids) {
         + " - lowest) & 4294967295) FROM (SELECT pg_snapshot_xmax(pg_current_snapshot())::text::int8 - 2147483648) range(lowest))::text::xid8)";
   }
 
+  /** Parses {@code XMIN:XMAX:XID,XID}. */
   static XidSnapshot parse(String text) {
     List<Integer> xids =
         Arrays.stream(text.split("[:,]")).map(xid -> (int) Long.parseLong(xid)).toList();
