@@ -54,6 +54,18 @@ class MistakenStartTest {
   }
 
   @Test
+  void singleCopyWithoutWritesServesAgainAfterAStartAsALoneReplica() throws Exception {
+    nodes.startOrigin(0, "unwritten", singleSettings);
+    waitUntilAsserted(() -> assertThat(nodes.get(0, "/key").statusCode()).isEqualTo(404));
+    nodes.stopNode(0);
+    nodes.startOrigin(0, "unwritten", replicaSettings);
+    nodes.stopNode(0);
+
+    assertThatCode(() -> nodes.startOrigin(0, "unwritten", singleSettings))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
   void replicaThatHasFollowedALeaderIsNoSingleCopy() throws Exception {
     nodes.startOrigin(0, "own", replicaSettings);
     nodes.startOrigin(1, "second", replicaSettings);

@@ -359,8 +359,10 @@ final class ShardStateMachine extends BaseStateMachine implements CallHandler.Di
     store = openStore();
     try (StoreSnapshot view = getStore().openSnapshot()) {
       if (view.get(StoreKeys.forAppliedEntry()) == null) {
-        TermIndex position =
-            TermIndex.valueOf(FIRST_TERM, ShardMetadata.load(view).getWriteCount());
+        // A store that has served without writes still differs from an empty one.
+        long minIndex = view.get(StoreKeys.forEpochChain()) == null ? 0 : 1;
+        long index = Math.max(minIndex, ShardMetadata.load(view).getWriteCount());
+        TermIndex position = TermIndex.valueOf(FIRST_TERM, index);
         getStore().write(1, true, encodePosition(position));
       }
     }

@@ -20,8 +20,8 @@ public final class UnusedRaftLog {
   private UnusedRaftLog() {}
 
   /**
-   * Deletes the Raft directory if it holds only the first snapshot of a store with writes, and no
-   * later term. No other replica can then have that store, or a write that it lacks.
+   * Deletes the Raft directory if it holds only the first snapshot of a store that has served, and
+   * no later term. No other replica can then have that store, or a write that it lacks.
    */
   public static void deleteIfPresent(DataDirectory directory) throws IOException {
     Path raftDirectory = directory.resolve(DataDirectory.RAFT_DIRECTORY);
