@@ -11,3 +11,7 @@ The model that added [intents](edge-dies-before-its-purge.md) recorded this for 
 **Test.** `PurgeServiceTest` and `PurgeLossIT.pageIsPurgedAlthoughTheEdgeOfItsPostAndAllReplicasAreKilled`.
 
 **Cost.** One more write at the origin for each unsafe request, for which no client waits. The store has a new table, which earlier versions ignore.
+
+**Open.** A model that tested this fix showed a further cost. An old disk that holds an intent purges its path as soon as it serves. Those are writes, so a node that saw them refuses the current directory until `accept-loss`, as after any client's write or POST there.
+The old disk cannot tell itself from a current one, which must purge. Leaving those purges out of the write count was rejected: a rollback could then lose, undetected, a version that readers have seen.
+`PurgeServiceTest.currentDiskServesAfterAnOldOneWithAnIntent` is expected to fail.

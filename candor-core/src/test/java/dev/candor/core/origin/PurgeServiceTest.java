@@ -2,6 +2,8 @@ package dev.candor.core.origin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.candor.core.broadcast.BroadcastMessage;
+import dev.candor.core.causal.Position;
 import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
@@ -17,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PurgeServiceTest {
   private static final Peer ORIGIN =
@@ -24,7 +27,7 @@ class PurgeServiceTest {
   private static final Peer EDGE = new Peer("edge", Role.EDGE, "a", new Address("host", 2), 2);
   private static final int TIMEOUT_MILLIS = 3_000;
 
-  private final MemoryStore store = new MemoryStore();
+  private MemoryStore store = new MemoryStore();
   private final QueuedNetwork network = new QueuedNetwork();
   private final SplittableRandom random = new SplittableRandom(1);
   private ManualStorage storage;
@@ -77,6 +80,28 @@ class PurgeServiceTest {
         .hasSize(2);
     restartOrigin();
     assertThat(countPurges(1_000)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An old disk cannot know that its intent has ended, and its purges are writes",
+      withExceptions = AssertionError.class)
+  void currentDiskServesAfterAnOldOneWithAnIntent() {
+    sendIntent("/a", 7, Intent.Phase.BEGIN);
+    MemoryStore oldDisk = store.createCopy();
+    sendIntent("/a", 7, Intent.Phase.END);
+    MemoryStore currentDisk = store;
+    store = oldDisk;
+    restartOrigin();
+    advanceMillis(1_000);
+    Position seenPosition = node.getStatus().position();
+
+    store = currentDisk;
+    restartOrigin();
+    node.onMessage(
+        EDGE, new BroadcastMessage.SeenPosition(0, seenPosition, seenPosition.tick()), nowNanos);
+    advanceMillis(100);
+    assertThat(node.getStatus().state()).isEqualTo(OriginStatus.State.SERVING);
   }
 
   @Test
