@@ -11,6 +11,7 @@ If an input was written during the render, each shard that was named since its s
 Refusing every page whose input changed would have broken "no coordinator" while a shard is merely down.
 
 An origin published a dependency only if it exceeded the earlier ones, so one on a tick that its shard had not reached could hide a later purge. It now omits only ticks that it has seen sealed, and exact repeats. A model that tested this fix showed why those: a session repeats its last version of a dead shard forever, and an edge that started later refused every page with a busy input on that shard's paths.
+After 35 minutes every edge did, because such a dependency was rounded up to a new tick in each delta. It is now rounded only on the wire, which takes 4 more bytes of memory each.
 A slow body is not streamed early in this case, because the second read that allows it does not know when the render began.
 
 **Test.** `DependencyHistoryTest`, `PublishedDependenciesTest`, and in `PageOrderIT` `pageIsOrderedAfterThePurgeOfItsPathOnAnUnreachableShard`, `renderIsRepeatedIfItsInputFollowsAWriteOnTheUnreachableShardOfItsPath` and `pageWithABusyInputIsServedWithoutTheShardOfItsPath`.

@@ -88,7 +88,7 @@ public record Delta(
   public int estimateHeapBytes() {
     return 176
         + keyIds.estimateHeapBytes()
-        + Integer.BYTES * dependencies.size()
+        + Long.BYTES * dependencies.size()
         + (commitTimes == null ? 0 : 88 + 52 * commitTimes.spans().size());
   }
 }

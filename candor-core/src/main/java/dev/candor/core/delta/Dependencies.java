@@ -11,14 +11,16 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An immutable sparse vector: for some shards, the highest tick that a delta depends on. An entry
- * more than 35 minutes behind the highest is rounded up, which is safe.
+ * An immutable sparse vector: for some shards, the highest tick that a delta depends on. On the
+ * wire, an entry more than 35 minutes behind the delta is rounded up, which is safe. In memory it
+ * is exact, so that an origin recognizes one that it has published.
  */
 public final class Dependencies {
-  public static final Dependencies NONE = new Dependencies(0, new int[0]);
+  public static final Dependencies NONE = new Dependencies(0, new long[0]);
 
-  private static final int LAG_BITS = 21;
-  private static final int MAX_LAG = (1 << LAG_BITS) - 1;
+  private static final int LAG_BITS = 52;
+  private static final long MAX_LAG = (1L << LAG_BITS) - 1;
+  private static final int MAX_ENCODED_LAG = (1 << 21) - 1;
 
   /** On the wire, an entry's distance from the previous shard shares a varint with its lag. */
   private static final int SKIP_BITS = 4;
@@ -28,9 +30,9 @@ public final class Dependencies {
   private final long baseTick;
 
   /** In shard order: {@code shard << LAG_BITS | baseTick - tick}. */
-  private final int[] entries;
+  private final long[] entries;
 
-  private Dependencies(long baseTick, int[] entries) {
+  private Dependencies(long baseTick, long[] entries) {
     this.baseTick = baseTick;
     this.entries = entries;
   }
@@ -43,7 +45,7 @@ public final class Dependencies {
       highestTick = Math.max(highestTick, tick);
       entryCount += tick > 0 ? 1 : 0;
     }
-    int[] entries = new int[entryCount];
+    long[] entries = new long[entryCount];
     for (int shard = 0, index = 0; index < entryCount; shard++) {
       if (ticksByShard[shard] > 0) {
         entries[index++] = packEntry(shard, highestTick - ticksByShard[shard]);
@@ -75,7 +77,7 @@ public final class Dependencies {
 
   /** Returns the entries that {@code filter} accepts. It is called once for each. */
   public Dependencies filterEntries(EntryFilter filter) {
-    int[] kept = new int[entries.length];
+    long[] kept = new long[entries.length];
     int entryCount = 0;
     for (int index = 0; index < entries.length; index++) {
       if (filter.test(getShard(index), getTick(index))) {
@@ -85,12 +87,12 @@ public final class Dependencies {
     return entryCount == 0 ? NONE : new Dependencies(baseTick, Arrays.copyOf(kept, entryCount));
   }
 
-  private static int packEntry(int shard, long lag) {
-    return shard << LAG_BITS | Math.clamp(lag, 0, MAX_LAG);
+  private static long packEntry(int shard, long lag) {
+    return (long) shard << LAG_BITS | Math.clamp(lag, 0, MAX_LAG);
   }
 
   static Dependencies decode(WireReader reader, long toTick) {
-    int[] entries = new int[reader.readVarInt(Topology.MAX_SHARD_COUNT)];
+    long[] entries = new long[reader.readVarInt(Topology.MAX_SHARD_COUNT)];
     int shard = -1;
     for (int index = 0; index < entries.length; index++) {
       int code = reader.readVarInt(Integer.MAX_VALUE);
@@ -101,7 +103,7 @@ public final class Dependencies {
         throw new MalformedMessageException(
             "invalid dependency on shard " + shard + " at tick " + (toTick - lag));
       }
-      entries[index] = packEntry(shard, lag);
+      entries[index] = packEntry(shard, Math.min(lag, MAX_ENCODED_LAG));
     }
     return entries.length == 0 ? NONE : new Dependencies(toTick, entries);
   }
@@ -110,7 +112,7 @@ public final class Dependencies {
     writer.writeVarLong(entries.length);
     for (int index = 0; index < entries.length; index++) {
       int skip = getShard(index) - (index == 0 ? 0 : getShard(index - 1) + 1);
-      long lag = Math.clamp(toTick - getTick(index), 0, MAX_LAG);
+      long lag = Math.clamp(toTick - getTick(index), 0, MAX_ENCODED_LAG);
       writer.writeVarLong(lag << SKIP_BITS | Math.min(skip, MAX_INLINE_SKIP));
       if (skip >= MAX_INLINE_SKIP) {
         writer.writeVarLong(skip);
@@ -123,7 +125,7 @@ public final class Dependencies {
   }
 
   public int getShard(int index) {
-    return entries[index] >>> LAG_BITS;
+    return (int) (entries[index] >>> LAG_BITS);
   }
 
   public long getTick(int index) {

@@ -25,6 +25,15 @@ class PublishedDependenciesTest {
     assertThat(isPublished(25)).isTrue();
   }
 
+  @Test
+  void dependencyFarBehindTheOthersIsPublishedOnce() {
+    long hourTicks = 3_600_000;
+    assertThat(published.extractNew(Dependencies.of(new long[] {25, hourTicks})).size())
+        .isEqualTo(2);
+    assertThat(published.extractNew(Dependencies.of(new long[] {25, hourTicks + 10})))
+        .isEqualTo(Dependencies.of(new long[] {0, hourTicks + 10}));
+  }
+
   private boolean isPublished(long tick) {
     return published.extractNew(Dependencies.of(new long[] {tick})).size() == 1;
   }
