@@ -15,9 +15,20 @@ Found by a model that tested the clients, the example and the load balancers and
 - The count is on the edge's monotonic clock. It was on the lease clock, which jumps 7 s at a step of the wall clock, and clients then forgot the lease's age, as they did with a fast clock. A model that tested the watches found that independently: 1.48 s, now 0.87 s.
 - A watch that does not declare the check is paced at 32 KiB/s. A 4 KB value that changes 30 times a second then arrives at most 0.1 s after its replacement on a 512 kbit/s link behind nginx or HAProxy, where it took 15 s. A watcher that has skipped a snapshot gets `stale` when its own expires; a tester showed 1.2 s when it waited for its group's.
 
-**What has no fix.** A client that handles only `snapshot` and `stale` changes its display only when bytes arrive. A paused edge sends none, and no edge can recall or overtake bytes in a proxy, so no behaviour of the edge bounds the age. Pacing only moves the limit, to links below 256 kbit/s or larger snapshots; an edge whose lease is 500 ms old has no time left for it. The one acknowledgement that such a client gives is its reconnection, but ending the stream after each snapshot would show a warning between any two, and end clients that do not reconnect. Send buffers of 64 KiB in the load balancers left almost 6 s, and would limit every other response.
+**What has no fix.** A client that handles only `snapshot` and `stale` changes its display only when bytes arrive. Whatever an edge sends, the link can be cut or the edge paused just after a `snapshot` event, which then stays displayed. No edge can recall or overtake bytes in a proxy either, so no behaviour of the edge bounds the age, with any clocks. Pacing only moves the limit, to links below 256 kbit/s or larger snapshots; an edge whose lease is 500 ms old has no time left for it. The one acknowledgement that such a client gives is its reconnection, but ending the stream after each snapshot would show a warning between any two, and end clients that do not reconnect. Send buffers of 64 KiB in the load balancers left almost 6 s, and would limit every other response.
 
-A one-way stream also cannot tell a fast clock from a delay that grows at the same rate. The mesh's allowance of 18.2% would need a round trip every second, to the same edge, which is polling. With a clock that fast, the error is at most the connection's delay, since no heartbeat arrives before its `sent_at_ms`.
+**A fast clock at the edge.** The promises allow 8.3%, and the clients 0.1%. Take one run with a right clock and a constant delay, and another with a clock 8.3% fast and a delay that grows by 77 ms a second. A client receives the same bytes at the same times in both. It must show the first, so it shows the second, unless it adds 77 ms to the age for each second since its last round trip to that edge. A right client therefore needs such a round trip every few seconds.
+
+A request beside the stream does not provide it, because a load balancer may choose another edge, and ticks, which all edges share, can jump. That leaves a new stream. We tried an allowance of 7.7% and a new stream every 3 s in the Java client. The test passed, but healthy watches of an unchanged value failed, in 30 s on real processes:
+
+| Value, link and round trip | `onStale`, today and then | Bytes, today and then |
+| --- | --- | --- |
+| 100 B, 20 ms | 0, 0 | 9 KB, 15 KB |
+| 100 B, 500 ms | 0, 10 | 9 KB, 14 KB |
+| 200 KB, 1 Mbit/s, 100 ms | 0, 0 | 0.2 MB, 2.0 MB |
+| 1 MB, 2 Mbit/s, 100 ms | 0, 3 | 1.0 MB, 8.5 MB |
+
+Each renewal also took a new connection, which for 10,000 watchers would be 3,300 a second. We did not keep it. The wrong answer needs the fast clock together with a delay, and its error is at most that delay, since no heartbeat arrives before its `sent_at_ms`.
 
 **Test.** `WatchStateTest`, `WatchTest`, `EdgeWatchTest`, `WatchLoopTest`, `WatchScriptIT` and `BrowserClientIT.portfolioPageUpdatesAndTurnsStaleInAPartitionOrPause`. Expected to fail: `WatchLoopTest.clientThatChecksNoAgeGetsNoReplacedSnapshotFromABuffer` and `WatchStateTest.fastClockOfTheEdgeDoesNotHideAGrowingDelay`.
 
