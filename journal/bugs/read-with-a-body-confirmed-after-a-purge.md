@@ -7,6 +7,7 @@ Suspected by a model that tested pages and wrote none of the code.
 **Cause.** Only rendered pages had their `ETag` [tied to their purges](entity-tag-misses-purges.md). Requests that are passed through did not.
 
 **Fix.** Such a response with inputs or tags gets a random suffix on its tag. `If-Match` still works, since the edge removes suffixes there.
+An unquoted tag takes no suffix, as a model that tested this fix showed, and is removed, also from an unstored page.
 
 **Test.** `PageInvalidationIT.readWithABodyIsNotConfirmedAfterAPurge`.
 

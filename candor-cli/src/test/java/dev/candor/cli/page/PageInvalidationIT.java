@@ -234,23 +234,25 @@ class PageInvalidationIT {
         .isEqualTo(keptTag);
   }
 
-  @Test
-  void readWithABodyIsNotConfirmedAfterAPurge() {
+  @ParameterizedTest
+  @CsvSource({"quoted, \"constant\"", "unquoted, constant"})
+  void readWithABodyIsNotConfirmedAfterAPurge(String name, String applicationTag) {
+    String path = "/pages/search-" + name;
     application.addPath(
-        "/pages/search",
+        path,
         (exchange, number) -> {
           boolean isMatch =
-              "\"constant\"".equals(exchange.getRequestHeaders().getFirst("If-None-Match"));
+              applicationTag.equals(exchange.getRequestHeaders().getFirst("If-None-Match"));
           send(
               exchange,
               isMatch ? 304 : 200,
               isMatch ? "" : "render " + number,
               "ETag",
-              "\"constant\"",
+              applicationTag,
               "Surrogate-Key",
               "search");
         });
-    URI url = pages.getUrl("/pages/search");
+    URI url = pages.getUrl(path);
     String entityTag = getField(cluster.send("GET", url, "query"), "ETag");
     String version = pages.purgeTags("search");
     assertThat(

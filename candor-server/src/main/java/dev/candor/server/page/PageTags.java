@@ -50,12 +50,14 @@ final class PageTags {
             .distinct()
             .sorted()
             .collect(Collectors.joining("\n"));
-    addSuffix(response, HexFormat.of().toHexDigits(Hashing.komihash5_0().hashCharsToLong(keys)));
+    addSuffixOrRemoveTag(
+        response, HexFormat.of().toHexDigits(Hashing.komihash5_0().hashCharsToLong(keys)));
   }
 
   /** Makes the tag differ from every other, for a body whose purges this edge cannot tell. */
   static void addRandomSuffix(HttpHeaders response) {
-    addSuffix(response, HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong()));
+    addSuffixOrRemoveTag(
+        response, HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong()));
   }
 
   /**
@@ -89,9 +91,7 @@ final class PageTags {
   static void addVersions(HttpHeaders response, VersionVector versions) {
     StringBuilder suffix = new StringBuilder(VERSIONS);
     versions.versions().forEach(version -> suffix.append('_').append(version));
-    if (!addSuffix(response, suffix)) {
-      response.remove(HttpHeaderNames.ETAG);
-    }
+    addSuffixOrRemoveTag(response, suffix);
   }
 
   /** Returns the versions of this cluster's shards that the tags in If-None-Match name. */
@@ -120,6 +120,13 @@ final class PageTags {
       request.set(HttpHeaderNames.IF_NONE_MATCH, tags.replace(MARKER + GZIP + '"', "\""));
     }
     return request;
+  }
+
+  /** An unquoted tag takes no suffix, and without one it would validate an outdated page. */
+  private static void addSuffixOrRemoveTag(HttpHeaders response, CharSequence suffix) {
+    if (!addSuffix(response, suffix)) {
+      response.remove(HttpHeaderNames.ETAG);
+    }
   }
 
   private static boolean addSuffix(HttpHeaders response, CharSequence suffix) {
