@@ -21,12 +21,15 @@ of 20 s only halved the refusals.
 windows, and no refusal shortens a wait for a processor.
 
 **Fix.** The limit follows the standing delay, as CoDel does. It shrinks while seven in eight reads exceed a target of 30 ms, and otherwise grows by a quarter in each window.
-A delay that remains at the lowest limit raises the target, up to 240 ms. The limit still shrinks while most reads wait 100 ms for the edge's threads, which is the only sign of a backlog in the sockets.
+A delay that remains at the lowest limit raises the target until it has passed. The limit still shrinks while most reads wait 100 ms for the edge's threads, which is the only sign of a backlog in the sockets.
 A flood must grow for two windows, and hold 300 ms of work.
+
+The first form capped the target at 240 ms. A model that checked the changed tests found that an edge with slower fills then stayed at its reserve of 1,024 keys a second.
 
 An earlier fix was undone because starved edges seemed to stop shedding load. That had [another cause](starved-edge-limits-reads-too-late.md).
 
 **Tests.** In `ReadQueueTest`: `limitEndsAfterAnOverloadAlthoughASteadyDelayRemains`, `limitEndsAfterAnOverloadAlthoughThePathIsSlowerThanItsEstimate`, `limitEndsAfterAnOverloadOfADistantShard` and `shortStallUnderASteadyDelayIsNoFlood`.
+`overloadAfterASlowPathHasAShortQueueAgain` and `lastingOverloadOfASlowPathDoesNotRaiseItsLatencyToTheTimeout` bound the target.
 
 **Cost.** A limited edge keeps a longer queue. `candor-bench/misses/measure.py overload --rate 30000` gave these medians of six rounds, on one core of a busy machine:
 

@@ -15,7 +15,8 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>From then on it follows the standing delay, as CoDel does: the delay that nearly all reads of
  * a window have. The limit shrinks while that exceeds a target, and otherwise grows as fast. A
- * delay that remains at the lowest limit has another cause than the reads, and raises the target.
+ * delay that remains at the lowest limit has another cause than the reads, and raises the target
+ * until it has passed.
  */
 final class ReadLimiter {
   static final int MAX_KEY_COUNT = 65_536;
@@ -40,7 +41,6 @@ final class ReadLimiter {
   private static final int MIN_KEY_COUNT = 64;
 
   private static final long MIN_TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
-  private static final long MAX_TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(240);
   private static final double GROWTH_FACTOR = 1.25;
 
   /**
@@ -85,6 +85,7 @@ final class ReadLimiter {
   private int lateCount;
   private int locallyLateCount;
   private int aboveTargetCount;
+  private int belowHalfTargetCount;
   private int severeCount;
   private int criticalCount;
   private int lateWindowCount;
@@ -125,7 +126,8 @@ final class ReadLimiter {
     lateCount += delay == Delay.NONE ? 0 : 1;
     locallyLateCount += delay == Delay.LOCAL || delay == Delay.SEVERE ? 1 : 0;
     aboveTargetCount += delayNanos > targetDelayNanos ? 1 : 0;
-    criticalCount += latencyNanos > CRITICAL_LATENCY_NANOS ? 1 : 0;
+    belowHalfTargetCount += delayNanos < targetDelayNanos / 2 ? 1 : 0;
+    criticalCount += latencyNanos > CRITICAL_LATENCY_NANOS && delayNanos > targetDelayNanos ? 1 : 0;
     severeCount += delay == Delay.SEVERE || delay == Delay.TIMEOUT ? 1 : 0;
   }
 
@@ -149,15 +151,17 @@ final class ReadLimiter {
         // By Little's law, this many keys in progress take one window each.
         keyLimit =
             Math.clamp(finishedKeyCount / elapsedWindowCount, MIN_KEY_COUNT, MAX_KEY_COUNT - 1);
-        targetDelayNanos = MIN_TARGET_DELAY_NANOS;
         admittingWindowCount = 0;
       }
     } else if (isSevere || isCritical || 8 * aboveTargetCount > 7 * finishedCount) {
-      decreaseLimit(isSevere || isCritical);
+      decreaseLimit(isSevere);
     } else if (admittingWindowCount == RELEASE_WINDOW_COUNT) {
       keyLimit = MAX_KEY_COUNT;
     } else {
       increaseLimit(elapsedWindowCount);
+    }
+    if (2 * belowHalfTargetCount > finishedCount) {
+      targetDelayNanos = Math.max(MIN_TARGET_DELAY_NANOS, targetDelayNanos * 4 / 5);
     }
     if (isSevere && keyLimit < MAX_KEY_COUNT) {
       double factor = Math.pow(0.75, (double) elapsedWindowCount);
@@ -173,6 +177,7 @@ final class ReadLimiter {
     lateCount = 0;
     locallyLateCount = 0;
     aboveTargetCount = 0;
+    belowHalfTargetCount = 0;
     severeCount = 0;
     criticalCount = 0;
   }
@@ -182,7 +187,7 @@ final class ReadLimiter {
     boolean isLarge =
         lateWindowCount > 1
             && previousKeyCount > FLOOD_KEY_COUNT
-            && backlogExceeds(peakKeysPerWindow, CRITICAL_LATENCY_NANOS / 2);
+            && backlogExceeds(peakKeysPerWindow, CRITICAL_LATENCY_NANOS / 2 + targetDelayNanos);
     boolean isStarved =
         isLocallyLate
             && lateWindowCount >= STARVED_WINDOW_COUNT
@@ -191,14 +196,15 @@ final class ReadLimiter {
     return keyCount > previousKeyCount && (isLarge || isStarved);
   }
 
-  private void decreaseLimit(boolean isStarved) {
+  private void decreaseLimit(boolean isSevere) {
     // Reads from before the last decrease say nothing about the present limit. The reserve alone
     // can keep up to a second of its rate in progress.
     if (keyCount > Math.max(keyLimit + ReadRequest.MAX_KEY_COUNT, reservedRate)) {
       return;
     }
-    if (keyLimit == MIN_KEY_COUNT && !isStarved) {
-      targetDelayNanos = Math.min(MAX_TARGET_DELAY_NANOS, targetDelayNanos + targetDelayNanos / 4);
+    if (keyLimit == MIN_KEY_COUNT && !isSevere) {
+      targetDelayNanos =
+          Math.min(ReadRequest.TIMEOUT_NANOS, targetDelayNanos + targetDelayNanos / 4);
     }
     keyLimit = Math.max(MIN_KEY_COUNT, keyLimit - keyLimit / 4);
   }
@@ -206,7 +212,7 @@ final class ReadLimiter {
   /** The fastest reads finish first, so they justify only a slow growth while most others wait. */
   private void increaseLimit(long elapsedWindowCount) {
     double factor =
-        backlogExceeds(finishedKeyCount, CRITICAL_LATENCY_NANOS)
+        backlogExceeds(finishedKeyCount, CRITICAL_LATENCY_NANOS + targetDelayNanos)
             ? 1 + 1.0 / 16
             : Math.pow(GROWTH_FACTOR, (double) elapsedWindowCount);
     keyLimit = (int) Math.min(MAX_KEY_COUNT, keyLimit * factor);

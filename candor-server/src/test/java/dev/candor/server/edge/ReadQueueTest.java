@@ -176,9 +176,10 @@ class ReadQueueTest implements ReadQueue.Backend {
     assertAdmittedBetweenPauses();
   }
 
-  @Test
-  void limitEndsAfterAnOverloadAlthoughThePathIsSlowerThanItsEstimate() {
-    pathNanos = 150 * MILLISECOND;
+  @ParameterizedTest
+  @ValueSource(longs = {150, 450})
+  void limitEndsAfterAnOverloadAlthoughThePathIsSlowerThanItsEstimate(long pathMillis) {
+    pathNanos = pathMillis * MILLISECOND;
     ownerCostNanos = MILLISECOND / 2;
     assertThat(countAdmitted(6, 8_000)).isLessThan(48_000);
     ownerCostNanos = MILLISECOND / 100;
@@ -188,16 +189,40 @@ class ReadQueueTest implements ReadQueue.Backend {
   }
 
   /** The reserve alone keeps more keys in progress than the lowest limit allows. */
-  @Test
-  void limitEndsAfterAnOverloadOfADistantShard() {
-    pathNanos = 450 * MILLISECOND;
-    roundTripNanos = 350 * MILLISECOND;
+  @ParameterizedTest
+  @ValueSource(longs = {450, 650})
+  void limitEndsAfterAnOverloadOfADistantShard(long pathMillis) {
+    pathNanos = pathMillis * MILLISECOND;
+    roundTripNanos = (pathMillis - 100) * MILLISECOND;
     ownerCostNanos = MILLISECOND / 2;
     assertThat(countAdmitted(6, 8_000)).isLessThan(48_000);
     ownerCostNanos = MILLISECOND / 100;
     countAdmitted(6, 10_000);
 
     assertThat(countAdmitted(6, 5_000)).isEqualTo(30_000);
+  }
+
+  @Test
+  void overloadAfterASlowPathHasAShortQueueAgain() {
+    pathNanos = 450 * MILLISECOND;
+    ownerCostNanos = MILLISECOND / 2;
+    countAdmitted(6, 15_000);
+    pathNanos = 0;
+    countAdmitted(1, 5_000);
+    countAdmitted(6, 10_000);
+
+    assertThat(countAdmitted(6, 5_000)).isBetween(9_000, 10_200);
+    assertThat(maxLatencyNanos).isLessThan(200 * MILLISECOND);
+  }
+
+  @Test
+  void lastingOverloadOfASlowPathDoesNotRaiseItsLatencyToTheTimeout() {
+    pathNanos = 300 * MILLISECOND;
+    ownerCostNanos = MILLISECOND / 2;
+    countAdmitted(6, 120_000);
+
+    assertThat(countAdmitted(6, 20_000)).isGreaterThan(30_000);
+    assertThat(maxLatencyNanos).isLessThan(ReadRequest.TIMEOUT_NANOS * 2 / 3);
   }
 
   @Test
