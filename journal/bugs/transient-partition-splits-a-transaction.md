@@ -7,9 +7,13 @@ first transaction's other rows beside a 404 for the partition's row.
 
 **Cause.** No probe of the catalog saw the partition, so its changes belonged to no table and were ignored.
 
-**Fix.** A change of a relation that is no longer published withholds each partitioned table whose served columns it has, in the same write.
+**Fix.** The origin lists the published relations once a second. A change of a relation that is in no served table, and in no list from before that change,
+withholds each partitioned table whose served columns it has, in the same write. The first fix asked whether the relation was still published. A model that tested it
+moved the partition to another published table, and found that one query for each partition of a withheld table stalled the stream.
 
-**Test.** `PostgresHiddenDdlIT.partitionThatIsWrittenAndRemovedUnobservedWithholdsItsTable`.
+**Open.** The partition goes unnoticed if it stays published and was listed: it was published in another way before, or the session began after its move.
 
-**Cost.** The stream does not name a partition's parent. A relation that is removed right after a write also causes a copy of other partitioned tables with its columns.
-While a table is withheld, each of its written partitions costs one query a second.
+**Tests.** `PostgresHiddenDdlIT.partitionThatIsWrittenAndRemovedUnobservedWithholdsItsTable`; expected to fail: `publishedPartitionThatReturnsUnobservedWithholdsItsTransientParent`.
+
+**Cost.** One query a second. The stream does not name a partition's parent, so a relation that is written within about a second of its publication, and that no served
+table has, causes a copy of the partitioned tables with its columns.

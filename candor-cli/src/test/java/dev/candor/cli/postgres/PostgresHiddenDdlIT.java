@@ -16,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** DDL that leaves little trace in the catalog, for example because it was reverted or replayed. */
 class PostgresHiddenDdlIT {
@@ -52,6 +53,8 @@ class PostgresHiddenDdlIT {
         CREATE SCHEMA europe;
         CREATE TABLE europe.accounts PARTITION OF accounts DEFAULT;
         INSERT INTO accounts VALUES (1, 'first');
+        CREATE TABLE archive (LIKE trades INCLUDING ALL) PARTITION BY LIST (id);
+        CREATE TABLE archive_6 PARTITION OF archive FOR VALUES IN (6);
         CREATE TABLE ranks (id int, value text);
         CREATE UNIQUE INDEX ranks_key ON ranks (id);
         CREATE TABLE scores (id int, value text) PARTITION BY RANGE (id);
@@ -73,6 +76,7 @@ class PostgresHiddenDdlIT {
             - {table: public.filtered, key: '/filtered/{id}'}
             - {table: live.prices, key: '/prices/{id}'}
             - {table: public.accounts, key: '/accounts/{id}'}
+            - {table: public.archive, key: '/archive/{id}'}
             - {table: public.ranks, key: '/ranks/{id}'}
             - {table: public.scores, key: '/scores/{id}'}
         """;
@@ -142,20 +146,28 @@ class PostgresHiddenDdlIT {
 
   /** The rest of that transaction must not be served beside a 404 for the partition's row. */
   @ParameterizedTest
-  @CsvSource({"3, DROP TABLE trades_3", "4, ALTER TABLE trades DETACH PARTITION trades_4"})
+  @CsvSource({
+    "3, DROP TABLE trades_3",
+    "4, ALTER TABLE trades DETACH PARTITION trades_4",
+    "5, ALTER TABLE trades DETACH PARTITION trades_5; ALTER TABLE archive ATTACH PARTITION trades_5 FOR VALUES IN (5)"
+  })
   void partitionThatIsWrittenAndRemovedUnobservedWithholdsItsTable(int id, String removal)
       throws Exception {
-    cluster.awaitBody("/trades/1", PostgresCluster.formatItem(1, "first"));
-    long copyCount = cluster.countCopies();
-    try (var _ = pauseOrigin()) {
-      database.execute(
-          "CREATE TABLE trades_%1$d PARTITION OF trades FOR VALUES IN (%1$d); INSERT INTO trades VALUES (%1$d)"
-              .formatted(id));
-      database.execute(removal + "; INSERT INTO indexed VALUES (" + id + ", 'last')");
-    }
-    cluster.assertFresh("/indexed/" + id, PostgresCluster.formatItem(id, "last"));
-    assertThat(cluster.countCopies()).isGreaterThan(copyCount);
-    cluster.assertFresh("/trades/" + id, null);
+    assertTradesAreWithheld(
+        id,
+        "CREATE TABLE trades_%1$d PARTITION OF trades FOR VALUES IN (%1$d)".formatted(id),
+        removal);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The stream does not name the parent that a published partition had at a write",
+      withExceptions = AssertionError.class)
+  void publishedPartitionThatReturnsUnobservedWithholdsItsTransientParent() throws Exception {
+    String move =
+        "ALTER TABLE %s DETACH PARTITION archive_6; ALTER TABLE %s ATTACH PARTITION archive_6 FOR VALUES IN (6)";
+    assertTradesAreWithheld(
+        6, move.formatted("archive", "trades"), move.formatted("trades", "archive"));
   }
 
   /** The schema's catalog row keeps the ID of the transaction that was rolled back. */
@@ -214,6 +226,21 @@ class PostgresHiddenDdlIT {
         .pollInterval(Duration.ofMillis(10))
         .until(() -> cluster.readKey(key), response -> response.statusCode() != 503)
         .body();
+  }
+
+  /** Writes row {@code id} of {@code trades} to a partition that the origin never sees there. */
+  private static void assertTradesAreWithheld(int id, String addition, String removal)
+      throws Exception {
+    cluster.awaitBody("/trades/1", PostgresCluster.formatItem(1, "first"));
+    int logOffset = cluster.nodes().readLog("origin-0").length();
+    try (var _ = pauseOrigin()) {
+      database.execute(addition + "; INSERT INTO trades VALUES (" + id + ")");
+      database.execute(removal + "; INSERT INTO indexed VALUES (" + id + ", 'last')");
+    }
+    cluster.assertFresh("/indexed/" + id, PostgresCluster.formatItem(id, "last"));
+    cluster.assertFresh("/trades/" + id, null);
+    assertThat(cluster.nodes().readLog("origin-0").substring(logOffset))
+        .contains("table public.trades needs a copy");
   }
 
   private static AutoCloseable pauseOrigin() {

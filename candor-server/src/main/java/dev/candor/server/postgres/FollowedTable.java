@@ -109,10 +109,12 @@ final class FollowedTable {
    * of the transaction would otherwise be served without that row.
    */
   void applyRemovedRelation(WalMessage.Relation removed, TransactionBuffer transaction) {
-    List<String> names = removed.columns().stream().map(WalMessage.Column::name).toList();
     if (mapper != null
         && mapper.getTable().relations().getFirst().isPartitioned()
-        && names.containsAll(mapper.getTable().listColumnNames())) {
+        && removed.columns().stream()
+            .map(WalMessage.Column::name)
+            .toList()
+            .containsAll(mapper.getTable().listColumnNames())) {
       withholdTable(
           new SourceException.CopyRequired("a row may be from a partition that was removed"),
           transaction);

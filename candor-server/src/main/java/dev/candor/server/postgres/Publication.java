@@ -3,6 +3,7 @@ package dev.candor.server.postgres;
 import dev.candor.server.config.PostgresConfig;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -81,19 +82,25 @@ record Publication(SqlConnection connection, Database database) {
     }
   }
 
-  /** Returns whether the relation exists, and is published itself or through a parent. */
-  boolean includesRelation(long oid) throws SQLException {
-    String isInSchema =
+  /** Returns the relations that are published themselves, by their schema or through a parent. */
+  Set<Long> queryRelationOids() throws SQLException {
+    String schemaMembers =
         connection.getMajorVersion() > 14
-            ? "relnamespace IN (SELECT pnnspid FROM pg_publication_namespace WHERE pnpubid = p.oid)"
-            : "false";
-    return matches(
-        """
-        EXISTS (SELECT FROM pg_class c
-          WHERE c.oid IN (SELECT relid::oid FROM pg_partition_ancestors(%1$s::oid) UNION SELECT %1$s::oid)
-            AND (c.oid IN (SELECT prrelid FROM pg_publication_rel WHERE prpubid = p.oid) OR %2$s))
-        """
-            .formatted(oid, isInSchema));
+            ? "UNION SELECT c.oid FROM pg_publication_namespace JOIN pg_class c ON relnamespace = pnnspid WHERE pnpubid = p.oid AND relkind IN ('r', 'p')"
+            : "";
+    return Set.copyOf(
+        connection.queryRows(
+            """
+            WITH RECURSIVE tree(oid) AS (
+              SELECT prrelid FROM pg_publication p,
+                LATERAL (SELECT prrelid FROM pg_publication_rel WHERE prpubid = p.oid %s) members
+              WHERE pubname = ?
+              UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = tree.oid)
+            SELECT oid FROM tree
+            """
+                .formatted(schemaMembers),
+            row -> row.getLong(1),
+            getName()));
   }
 
   void addTable(TableSchema table) throws SQLException {

@@ -3,11 +3,9 @@ package dev.candor.server.postgres;
 import dev.candor.core.lease.Stamps;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -44,10 +42,7 @@ final class WalFollower implements AutoCloseable {
   private final PendingFences pendingFences;
   private final MisplacedRows misplacedRows;
   private final List<FollowedTable> tables;
-
-  /** The relations of no served table that were looked up since the slot last advanced. */
-  private final Set<Long> checkedOids = new HashSet<>();
-
+  private final PublishedRelations publishedRelations;
   private @Nullable XidSnapshot visibleXids;
   private long probeNanos;
   private long nextProbeNanos = System.nanoTime();
@@ -72,6 +67,7 @@ final class WalFollower implements AutoCloseable {
         new PendingFences(fences.standbys(), context.status(), context.clock().getAsLong());
     misplacedRows = new MisplacedRows(context);
     publication = new Publication(connection, context.database());
+    publishedRelations = new PublishedRelations(publication, context.clock());
     var copyPermits = new Semaphore(MAX_RUNNING_COPY_COUNT, true);
     tables =
         context.listTables().stream()
@@ -90,6 +86,7 @@ final class WalFollower implements AutoCloseable {
     for (FollowedTable table : tables) {
       table.resumeTable(start.tables().get(table.getKeyPattern()), transaction);
     }
+    publishedRelations.loadRelations();
     misplacedRows.startThread();
     Checkpoint stored = start;
     long confirmedNanos = Stamps.NONE;
@@ -107,7 +104,7 @@ final class WalFollower implements AutoCloseable {
       boolean isConfirmDue = nowNanos - confirmedNanos >= CONFIRM_INTERVAL_NANOS;
       if (isConfirmDue) {
         confirmedNanos = nowNanos;
-        checkedOids.clear();
+        publishedRelations.refreshRelations();
         publication.requireAllOperations();
         reader.confirmLsn(writer.getDurableLsn());
       }
@@ -191,10 +188,10 @@ final class WalFollower implements AutoCloseable {
       switch (message) {
         case WalMessage.RowChange change -> {
           WalMessage.Relation relation = reader.getRelation(change.relationOid());
-          checkRelation(relation, transaction);
           for (FollowedTable table : tables) {
             table.applyRowChange(relation, change, transaction);
           }
+          checkRelation(relation, transaction);
           context.status().recordRowChange();
         }
         case WalMessage.Truncate truncate -> {
@@ -218,6 +215,7 @@ final class WalFollower implements AutoCloseable {
                   Long.parseLong(logical.content()), commitLsn, transaction.getInstant()));
           completed = pendingFences.takeCompleted();
           transaction.setInstant(pendingFences.getProvenInstant());
+          publishedRelations.applyFence(pendingFences.getCompletedNanos());
           for (FollowedTable table : tables) {
             table.applyFence(pendingFences.getCompletedNanos(), transaction);
           }
@@ -234,11 +232,10 @@ final class WalFollower implements AutoCloseable {
     return completed;
   }
 
-  private void checkRelation(WalMessage.Relation relation, TransactionBuffer transaction)
-      throws SQLException {
-    if (tables.stream().noneMatch(table -> table.isServedFrom(relation.oid()))
-        && checkedOids.add(relation.oid())
-        && !publication.includesRelation(relation.oid())) {
+  /** A table that still serves {@code relation} after its change has proven that it had it then. */
+  private void checkRelation(WalMessage.Relation relation, TransactionBuffer transaction) {
+    if (!publishedRelations.containsRelation(relation.oid())
+        && tables.stream().noneMatch(table -> table.isServedFrom(relation.oid()))) {
       tables.forEach(table -> table.applyRemovedRelation(relation, transaction));
     }
   }
