@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -151,6 +152,18 @@ class PostgresFailoverIT {
                     assertThat(List.of("/items/5", "/items/6"))
                         .allSatisfy(
                             key -> assertThat(cluster.readKey(key).body()).contains("misplaced")));
+        // A connection's timeout at the first host for each row would exceed the test's timeout.
+        primary.sendSignal("STOP");
+        AtomicInteger id = new AtomicInteger(5);
+        await()
+            .atMost(PostgresCluster.TIMEOUT)
+            .until(
+                () -> {
+                  if (cluster.readKey("/items/" + id).body().contains("misplaced")) {
+                    even.execute("INSERT INTO items VALUES (" + id.addAndGet(2) + ")");
+                  }
+                  return id.get() > 35;
+                });
       }
     }
   }

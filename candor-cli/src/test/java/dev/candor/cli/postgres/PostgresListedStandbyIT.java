@@ -113,6 +113,20 @@ class PostgresListedStandbyIT {
     }
   }
 
+  /** No acknowledgement is expected of it, so only its silence stops the fences. */
+  @Test
+  void listedStandbyWithAnIgnoredNameMustAnswer() throws Exception {
+    try (var primary = new PostgresServer();
+        var standby = primary.createStandby()) {
+      Path config = prepareDatabase(directory, primary);
+      ignoreStandby(config, "standby");
+      try (var cluster = startCluster(config, List.of(standby))) {
+        standby.killServer();
+        cluster.assertRefusedAfterLease(KEY);
+      }
+    }
+  }
+
   /** An origin that cannot log in sees the same as one that is cut off from the standby. */
   @Test
   void listedStandbyThatDoesNotAnswerStopsTheFences() throws Exception {

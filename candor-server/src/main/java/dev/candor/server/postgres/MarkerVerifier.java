@@ -43,6 +43,7 @@ final class MarkerVerifier implements AutoCloseable {
   }
 
   private final SourceContext context;
+  private final PrimaryLocator locator;
   private final Consumer<PostgresConfig.Table> lossListener;
   private final Set<Holder> holders = ConcurrentHashMap.newKeySet();
   private final Set<PostgresConfig.Table> tablesWithMarkers = ConcurrentHashMap.newKeySet();
@@ -51,8 +52,10 @@ final class MarkerVerifier implements AutoCloseable {
       List.of(createThread(this::verifyDeletes), createThread(this::verifyMarkers));
 
   /** {@code lossListener} must request all keys of a table whose deletes were not verified. */
-  MarkerVerifier(SourceContext context, Consumer<PostgresConfig.Table> lossListener) {
+  MarkerVerifier(
+      SourceContext context, PrimaryLocator locator, Consumer<PostgresConfig.Table> lossListener) {
     this.context = context;
+    this.locator = locator;
     this.lossListener = lossListener;
     tablesWithMarkers.addAll(context.config().tables());
   }
@@ -144,9 +147,7 @@ final class MarkerVerifier implements AutoCloseable {
       try {
         Set<String> presentKeys =
             PlacementCheck.queryKeys(
-                PrimaryLocator.findDatabase(context.config(), holder.shard),
-                holder.table,
-                entry.getValue());
+                locator.findDatabase(holder.shard), holder.table, entry.getValue());
         String lines =
             entry.getValue().stream()
                 .filter(key -> presentKeys.contains(key) != isExpected)

@@ -52,6 +52,7 @@ public final class MisplacedRows implements AutoCloseable {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
 
   private final SourceContext context;
+  private final PrimaryLocator locator;
   private final int ownShard;
   private final ToIntFunction<String> placement;
   private final Thread thread;
@@ -71,7 +72,8 @@ public final class MisplacedRows implements AutoCloseable {
     ownShard = context.node().origin().shard();
     placement = context.node().toTopology()::getShard;
     thread = Thread.ofPlatform().name("postgres-placement").daemon().unstarted(this::runRounds);
-    verifier = new MarkerVerifier(context, tablesToRequest::add);
+    locator = new PrimaryLocator(context.config());
+    verifier = new MarkerVerifier(context, locator, tablesToRequest::add);
     context.config().tables().forEach(this::exchangeKeys);
   }
 
@@ -278,9 +280,7 @@ public final class MisplacedRows implements AutoCloseable {
       if (new TableMapping(context.config(), context.node().routes())
           .listTables(shard)
           .contains(table)) {
-        missingKeys.removeAll(
-            PlacementCheck.queryKeys(
-                PrimaryLocator.findDatabase(context.config(), shard), table, keys));
+        missingKeys.removeAll(PlacementCheck.queryKeys(locator.findDatabase(shard), table, keys));
       }
     } catch (SQLException e) {
       LOGGER.debug(
@@ -334,7 +334,7 @@ public final class MisplacedRows implements AutoCloseable {
       return;
     }
     try {
-      emitMessage(PrimaryLocator.findDatabase(context.config(), shard), context.config(), message);
+      emitMessage(locator.findDatabase(shard), context.config(), message);
     } catch (SQLException e) {
       failedShards.add(shard);
       LOGGER.warn("Cannot compare the placement of rows with shard {}: {}", shard, e.getMessage());

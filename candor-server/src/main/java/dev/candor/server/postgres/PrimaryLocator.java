@@ -2,13 +2,16 @@ package dev.candor.server.postgres;
 
 import dev.candor.server.config.PostgresConfig;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Finds the server that another shard's origin follows. The driver would take the URL's first
- * primary, which can be a former one that still runs.
+ * primary, which can be a former one that still runs. Thread-safe.
  */
 final class PrimaryLocator {
   /**
@@ -26,18 +29,29 @@ final class PrimaryLocator {
 
   private record Answer(PrimaryWatcher.Server server, boolean hasActiveSlot) {}
 
-  private PrimaryLocator() {}
+  private final PostgresConfig config;
+
+  /** Tried first, because a host that drops packets costs a timeout. */
+  private final Map<Integer, String> lastHostsByShard = new ConcurrentHashMap<>();
+
+  PrimaryLocator(PostgresConfig config) {
+    this.config = config;
+  }
 
   /**
    * Returns the database of {@code shard}, restricted to its present primary.
    *
    * @throws SQLException if every reachable primary may have been replaced
    */
-  static Database findDatabase(PostgresConfig config, int shard) throws SQLException {
+  Database findDatabase(int shard) throws SQLException {
     Database database = new Database(config, shard);
-    List<String> hosts = database.listHosts();
+    List<String> hosts = new ArrayList<>(database.listHosts());
     if (hosts.size() > 1) {
-      database.selectHosts(List.of(findHost(database, hosts)));
+      String lastHost = lastHostsByShard.get(shard);
+      hosts.sort(Comparator.comparing(host -> !host.equals(lastHost)));
+      String primaryHost = findHost(database, hosts);
+      lastHostsByShard.put(shard, primaryHost);
+      database.selectHosts(List.of(primaryHost));
     }
     return database;
   }
