@@ -17,3 +17,5 @@ A slow body is not streamed early in this case, because the second read that all
 **Test.** `DependencyHistoryTest`, `PublishedDependenciesTest`, and in `PageOrderIT` `pageIsOrderedAfterThePurgeOfItsPathOnAnUnreachableShard`, `renderIsRepeatedIfItsInputFollowsAWriteOnTheUnreachableShardOfItsPath` and `pageWithABusyInputIsServedWithoutTheShardOfItsPath`.
 
 **Cost.** While writers keep depending on new writes of a shard that an edge cannot reach, that edge refuses the pages on that shard's paths whose inputs change during every render. It does not tell which shard's writes named it, so it also refuses some whose inputs are independent.
+
+**Remaining case.** By reading, and not reproduced: a write may name a whole tick that the unreachable shard, whose ticks lag, has not reached. A later purge in exactly that tick then looks like a repeat of that invalid dependency. Publishing repeats closed this, and caused the refusals above.
