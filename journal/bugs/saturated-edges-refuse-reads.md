@@ -18,8 +18,24 @@ about 70%, and a busy process took the rest. Each case ran once, after a control
 | Overload delays hits and lapses leases | 14,000 reads a second | All served |
 | The same | 60,000 pipelined misses a second at one core | **Reproduced**: in some rounds refusals took seconds, with either version of the limiter |
 
-In the last case the backlog waits in the sockets, where the limiter cannot see it, and refusing alone takes most of the core. Timing each read from its arrival
-would start the limit sooner, at a cost to every hit. It was not built. `ReadQueueTest.backlogBeforeAdmissionStartsTheLimit` is expected to fail.
+In the last case the backlog waits in the sockets, where the limiter cannot see it. But the limit is on and refuses 99%, and refusing alone takes the core, so no limit can help. No hit was refused.
+At half that rate, refusals took about 50 ms. Timing each read from its arrival would start the limit sooner, but also for a healthy client that pipelines a bulk read, which TCP now only slows down.
+It was not built. `ReadQueueTest.backlogBeforeAdmissionStartsTheLimit` is expected to fail.
+
+## On saturated edges
+
+The same cluster got 8,000 reads a second on five cores, once for each case. The two edges then used about 90% of their core. In some cases two busy processes shared it.
+
+| Fault | Busy processes | Control | Result |
+| --- | --- | --- | --- |
+| Three storms of 300,000 keys | 0; 2 | All served | **Reproduced**: 29% and 30% refused |
+| Another region's partition of 15 s, and a storm at the heal | 0 | All served | Not reproduced: none refused |
+| The same | 2 | All served | **Reproduced**: none refused during the partition, and 23,120 in the rest of the run |
+| A partition of 90 s, with uniform writes | 2 | 7% refused | Not reproduced: 0 of 54,844 cases |
+| The leader is killed, and another paused | 2 | 35% refused | No result: the load generator was 3 s late |
+
+In the first storms the core was 100% busy, 96% of the refusals were `overloaded` and the rest timeouts, and none was for a lapsed lease. That fits a lack of CPU time for the misses that a storm causes.
+No other cause was found, and nothing was changed. No history has a violation of safety. The storms have no test, because they need a calibrated lack of CPU time.
 
 ## Lapses in a simulated region of 1,333 edges
 
