@@ -1,6 +1,6 @@
 # A step of an edge's wall clock could prove a false commit order
 
-**Found by** a model that tested clock faults and wrote none of the code, by reading. It was shown in a unit test, and not on real processes.
+**Found by** a model that tested clock faults and wrote none of the code, by reading. Another then showed it on real processes: 18 of 18 steps inverted the order before the fix, and 0 of 67 after it.
 
 **Symptom.** While the databases' clocks disagree, a snapshot or page could show a commit without an earlier one of a lagging shard.
 

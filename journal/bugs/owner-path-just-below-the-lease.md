@@ -11,3 +11,4 @@
 **Test.** `PartialPathTest.edgeWithARoundTripJustBelowTheLeaseReadsHotKeys`, which failed with 410 and 445 ms. The finder's script then served 456 of 456 reads.
 
 **Cost.** A region whose paths to the owner take 450 to 900 ms for 8 s now counts as split, so bodies can repeat there.
+That includes links that large values saturate. A model that tested the fix read values of 700 KB over 30 Mbit/s: 30 to 57 of 70 to 104 bodies repeated, against none before, and more reads were served.

@@ -25,6 +25,7 @@ A delay that remains at the lowest limit raises the target until it has passed. 
 A flood must grow for two windows, and hold 300 ms of work.
 
 The first form capped the target at 240 ms. A model that checked the changed tests found that an edge with slower fills then stayed at its reserve of 1,024 keys a second.
+Without the cap, it found that a slowly draining queue raised the target to the timeout. That no longer counts (`drainingQueueDoesNotRaiseTheTarget`).
 
 An earlier fix was undone because starved edges seemed to stop shedding load. That had [another cause](starved-edge-limits-reads-too-late.md).
 

@@ -202,7 +202,8 @@ final class ReadLimiter {
     if (keyCount > Math.max(keyLimit + ReadRequest.MAX_KEY_COUNT, reservedRate)) {
       return;
     }
-    if (keyLimit == MIN_KEY_COUNT && !isSevere) {
+    // The delay of a backlog that still drains will not remain.
+    if (keyLimit == MIN_KEY_COUNT && !isSevere && keyCount >= previousKeyCount) {
       targetDelayNanos =
           Math.min(ReadRequest.TIMEOUT_NANOS, targetDelayNanos + targetDelayNanos / 4);
     }

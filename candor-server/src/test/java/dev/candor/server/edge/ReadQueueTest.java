@@ -225,6 +225,17 @@ class ReadQueueTest implements ReadQueue.Backend {
     assertThat(maxLatencyNanos).isLessThan(ReadRequest.TIMEOUT_NANOS * 2 / 3);
   }
 
+  /** The owner finishes little more than the reserve admits, so its queue drains slowly. */
+  @ParameterizedTest
+  @ValueSource(longs = {750_000, 900_000})
+  void drainingQueueDoesNotRaiseTheTarget(long costNanos) {
+    ownerCostNanos = costNanos;
+    countAdmitted(6, 60_000);
+    countAdmitted(6, 20_000);
+
+    assertThat(maxLatencyNanos).isLessThan(200 * MILLISECOND);
+  }
+
   @Test
   void shortStallUnderASteadyDelayIsNoFlood() {
     for (int pause = 0; pause < 50; pause++) {
