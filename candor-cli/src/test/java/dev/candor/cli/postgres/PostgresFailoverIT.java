@@ -4,6 +4,7 @@ import static dev.candor.cli.postgres.StandbyFixtures.KEY;
 import static dev.candor.cli.postgres.StandbyFixtures.awaitProblem;
 import static dev.candor.cli.postgres.StandbyFixtures.awaitRow;
 import static dev.candor.cli.postgres.StandbyFixtures.disconnectStandby;
+import static dev.candor.cli.postgres.StandbyFixtures.ignoreStandby;
 import static dev.candor.cli.postgres.StandbyFixtures.listStandby;
 import static dev.candor.cli.postgres.StandbyFixtures.prepareDatabase;
 import static dev.candor.cli.postgres.StandbyFixtures.promoteAndUpdate;
@@ -30,11 +31,12 @@ class PostgresFailoverIT {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
 
-  @Test
-  void primaryThatLostItsSynchronousStandbyIsNotServed() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"other", "standby"})
+  void primaryThatLostItsSynchronousStandbyIsNotServed(String ignoredName) throws Exception {
     try (var primary = new PostgresServer("synchronous_standby_names = standby");
         var standby = primary.createStandby();
-        var cluster = startCluster(directory, primary)) {
+        var cluster = startClusterIgnoring(ignoredName, primary)) {
       promoteAndUpdate(standby);
       cluster.assertRefusedAfterLease(KEY);
       await()
@@ -60,6 +62,7 @@ class PostgresFailoverIT {
       standby.killServer();
       Thread.sleep(Duration.ofSeconds(2)); // A snapshot of the old primary would have ended.
       cluster.assertRefusedAfterLease(KEY);
+      awaitProblem(cluster, "no reachable host is a primary on timeline 2 or later");
     }
   }
 
@@ -189,13 +192,15 @@ class PostgresFailoverIT {
   }
 
   /** Such a commit is visible at once, like one whose wait the client has cancelled. */
-  @Test
-  void commitThatSkipsItsSynchronousStandbyIsServedOnlyOnceReplicated() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"other", "standby"})
+  void commitThatSkipsItsSynchronousStandbyIsServedOnlyOnceReplicated(String ignoredName)
+      throws Exception {
     try (var primary =
             new PostgresServer(
                 "synchronous_standby_names = standby", "client_min_messages = error");
         var standby = primary.createStandby();
-        var cluster = startCluster(directory, primary);
+        var cluster = startClusterIgnoring(ignoredName, primary);
         Connection writer = new TestDatabase(primary, "shard0").openConnection()) {
       standby.sendSignal("STOP");
       TestDatabase.execute(
@@ -216,5 +221,13 @@ class PostgresFailoverIT {
       standby.sendSignal("CONT");
       cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "unreplicated"));
     }
+  }
+
+  /** If the standby is ignored, only the fence's wait for it can stop the shard. */
+  private PostgresCluster startClusterIgnoring(String ignoredName, PostgresServer primary)
+      throws Exception {
+    Path config = prepareDatabase(directory, primary);
+    ignoreStandby(config, ignoredName);
+    return startCluster(config, List.of());
   }
 }
