@@ -8,8 +8,9 @@
 
 **Fix.** It takes the host on which that shard's origin has written a fence within 0.5 s. An origin that leaves a server exchanges all keys again over 1 s
 later, so nothing sent there is lost. Without such a host it takes the primary that no other host may replace; if a host is silent, that one needs an
-active slot. A model that tested this fix found that a first host that drops packets delayed each row by 5 s, as before, so the last host found is tried first. Only a
-session's first message, or one while that shard writes no fences, still waits for that timeout.
+active slot. A model that tested this fix found that a first host that drops packets delayed each row by 5 s, as before, so the last host found is tried first.
+
+**Open.** The first message after that host fell silent or a session began, and one while that shard writes no fences, still waits for the timeout. The row was 404 for 10 s.
 
 **Test.** `PostgresFailoverIT.misplacedRowsAreComparedWithTheSuccessorOfARunningPrimary`.
 

@@ -1,5 +1,7 @@
 package dev.candor.cli.postgres;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -40,9 +42,7 @@ class PostgresEncodingIT {
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
       throws Exception {
     try (var server = new PostgresServer()) {
-      new TestDatabase(server, "postgres")
-          .execute("CREATE DATABASE shard0 ENCODING " + encoding + " TEMPLATE template0");
-      var database = new TestDatabase(server, "shard0");
+      TestDatabase database = createDatabase(server, encoding);
       // The origin truncates the literal of row 3, and its UTF-8 form can be shorter.
       database.execute(
           SCHEMA
@@ -61,6 +61,34 @@ class PostgresEncodingIT {
         assertThat(cluster.countCopies()).isOne();
       }
     }
+  }
+
+  /** EUC_JP has U+2252 in the standard's rows and in a vendor's. */
+  @Test
+  @ExpectedToFail(
+      value = "Two codes with one Unicode form are distinct in the database, but give one key",
+      withExceptions = AssertionError.class)
+  void rowIsNotDeletedWithAnotherWhoseKeyHasTheSameUnicodeForm(@TempDir Path directory)
+      throws Exception {
+    try (var server = new PostgresServer()) {
+      TestDatabase database = createDatabase(server, "EUC_JP");
+      database.execute(
+          "CREATE TABLE items (id text PRIMARY KEY); INSERT INTO items VALUES (E'\\xa2\\xe2'), (E'\\xad\\xf0')");
+      Path config =
+          PostgresCluster.writeConfig(
+              directory, List.of(database), "postgres", "  tables: [{table: items, key: '/items/{id}'}]");
+      try (var cluster = PostgresCluster.start(config, 1, 1)) {
+        database.execute("DELETE FROM items WHERE id = E'\\xad\\xf0'; INSERT INTO items VALUES ('last')");
+        cluster.awaitBody("/items/last", "{\"id\":\"last\"}");
+        assertThat(cluster.readKey("/items/%E2%89%92").statusCode()).isNotEqualTo(404);
+      }
+    }
+  }
+
+  private static TestDatabase createDatabase(PostgresServer server, String encoding) throws Exception {
+    new TestDatabase(server, "postgres")
+        .execute("CREATE DATABASE shard0 ENCODING " + encoding + " TEMPLATE template0");
+    return new TestDatabase(server, "shard0");
   }
 
   private static void assertRows(PostgresCluster cluster, TestDatabase database, int idOffset)

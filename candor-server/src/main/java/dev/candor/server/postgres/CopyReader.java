@@ -16,6 +16,8 @@ final class CopyReader implements Closeable {
     void onEnd() throws SQLException;
   }
 
+  private static final long CHECK_INTERVAL_BYTES = 1 << 20;
+
   private final CopyOut copy;
   private final EndListener endListener;
   private @Nullable TransactionSpool spool;
@@ -25,16 +27,19 @@ final class CopyReader implements Closeable {
     this.endListener = endListener;
   }
 
-  /** Reads the whole COPY. Fails rather than take over half of the store's free space. */
+  /** Reads the whole COPY. Fails once the file exceeds the free space, which the store shares. */
   void spoolLines(Path directory) throws SQLException, IOException {
-    long maxByteCount = Files.getFileStore(directory).getUsableSpace() / 2;
+    long nextCheckBytes = 0;
     long byteCount = 0;
     var lines = new TransactionSpool(directory);
     spool = lines;
     for (byte[] line = readFromServer(); line != null; line = readFromServer()) {
       byteCount += 2 * Integer.BYTES + line.length;
-      if (byteCount > maxByteCount) {
-        throw new IOException("they exceed " + maxByteCount + " bytes, half of the free space");
+      if (byteCount >= nextCheckBytes) {
+        nextCheckBytes = byteCount + CHECK_INTERVAL_BYTES;
+        if (byteCount > Files.getFileStore(directory).getUsableSpace()) {
+          throw new IOException("their " + byteCount + " bytes exceed the remaining free space");
+        }
       }
       lines.appendMessage(0, ByteBuffer.wrap(line));
     }
