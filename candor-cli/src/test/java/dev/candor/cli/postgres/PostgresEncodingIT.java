@@ -1,15 +1,15 @@
 package dev.candor.cli.postgres;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The origin's own conversion of multibyte encodings, compared with the server's. */
 class PostgresEncodingIT {
@@ -76,16 +76,21 @@ class PostgresEncodingIT {
           "CREATE TABLE items (id text PRIMARY KEY); INSERT INTO items VALUES (E'\\xa2\\xe2'), (E'\\xad\\xf0')");
       Path config =
           PostgresCluster.writeConfig(
-              directory, List.of(database), "postgres", "  tables: [{table: items, key: '/items/{id}'}]");
+              directory,
+              List.of(database),
+              "postgres",
+              "  tables: [{table: items, key: '/items/{id}'}]");
       try (var cluster = PostgresCluster.start(config, 1, 1)) {
-        database.execute("DELETE FROM items WHERE id = E'\\xad\\xf0'; INSERT INTO items VALUES ('last')");
+        database.execute(
+            "DELETE FROM items WHERE id = E'\\xad\\xf0'; INSERT INTO items VALUES ('last')");
         cluster.awaitBody("/items/last", "{\"id\":\"last\"}");
         assertThat(cluster.readKey("/items/%E2%89%92").statusCode()).isNotEqualTo(404);
       }
     }
   }
 
-  private static TestDatabase createDatabase(PostgresServer server, String encoding) throws Exception {
+  private static TestDatabase createDatabase(PostgresServer server, String encoding)
+      throws Exception {
     new TestDatabase(server, "postgres")
         .execute("CREATE DATABASE shard0 ENCODING " + encoding + " TEMPLATE template0");
     return new TestDatabase(server, "shard0");

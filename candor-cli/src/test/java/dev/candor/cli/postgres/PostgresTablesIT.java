@@ -218,6 +218,25 @@ class PostgresTablesIT {
     assertThat(database.queryText(query)).isEqualTo(walSenderPid);
   }
 
+  /** Version 14 goes on streaming the changes of a detached partition. */
+  @Test
+  void partitionThatWasDetachedCausesNoCopyForEachWrite() throws Exception {
+    executeAsAdmin(
+        "CREATE TABLE trades_11 PARTITION OF trades FOR VALUES IN (11); INSERT INTO trades VALUES (11, 11, 'new')");
+    assertRow("trades", 11);
+    executeAsAdmin("ALTER TABLE trades DETACH PARTITION trades_11");
+    assertRow("trades", 11);
+    Thread.sleep(Duration.ofSeconds(3)); // The origin lists the published relations every second.
+    long copyCount = cluster.countCopies();
+    for (int count = 0; count < 4; count++) {
+      executeAsAdmin("UPDATE trades_11 SET note = 'detached'");
+      awaitFence();
+      executeAsAdmin("INSERT INTO trades VALUES (" + (110 + count) + ", 1, 'later')");
+      assertRow("trades", 110 + count);
+    }
+    assertThat(cluster.countCopies()).isLessThanOrEqualTo(copyCount + 1);
+  }
+
   @Test
   void columnsThatSwappedNamesInsideATransactionLeakNothing() throws Exception {
     String swap =

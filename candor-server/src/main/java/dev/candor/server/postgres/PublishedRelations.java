@@ -1,6 +1,7 @@
 package dev.candor.server.postgres;
 
 import java.sql.SQLException;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class PublishedRelations {
   private final Publication publication;
   private final LongSupplier clock;
+  private final Set<Long> unlistedOids = new HashSet<>();
   private Set<Long> confirmedOids = Set.of();
   private @Nullable Set<Long> pendingOids;
   private long queryNanos;
@@ -41,7 +43,11 @@ final class PublishedRelations {
     }
   }
 
-  boolean containsRelation(long oid) {
-    return confirmedOids.contains(oid);
+  /**
+   * Returns true for the first change of an unlisted relation. Version 14 goes on streaming a
+   * detached partition, whose every write would otherwise cause a copy.
+   */
+  boolean recordUnlisted(long oid) {
+    return !confirmedOids.contains(oid) && unlistedOids.add(oid);
   }
 }

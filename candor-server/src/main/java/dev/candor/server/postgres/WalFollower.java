@@ -234,8 +234,8 @@ final class WalFollower implements AutoCloseable {
 
   /** A table that still serves {@code relation} after its change has proven that it had it then. */
   private void checkRelation(WalMessage.Relation relation, TransactionBuffer transaction) {
-    if (!publishedRelations.containsRelation(relation.oid())
-        && tables.stream().noneMatch(table -> table.isServedFrom(relation.oid()))) {
+    if (tables.stream().noneMatch(table -> table.isServedFrom(relation.oid()))
+        && publishedRelations.recordUnlisted(relation.oid())) {
       tables.forEach(table -> table.applyRemovedRelation(relation, transaction));
     }
   }
