@@ -9,6 +9,8 @@
 **Fix.** After a 422, the shard's leader gets the whole batch. It splits that by each recent set of rules, and asks itself and the former shards which of those parts they recorded. It writes the other lines, under a derived key if it has recorded a part already.
 A record that matches no split is a reuse, and still gets 422. The store and the first attempt are unchanged. A fingerprint of the whole batch would have lost a write: during a rollout, a shard records the batch without a moving line.
 
+`Candor-Version` omits a former shard's version if that shard's own part failed; `BatchResponseTest` checks it.
+
 **Tests.** `StoredSettingsTest.partialBatchIsCompletedAfterAPlacementChange` and the four after it.
 
 **Cost.** A batch with a reused key is forwarded a second time, whole.

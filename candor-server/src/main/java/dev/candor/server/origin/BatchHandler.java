@@ -281,6 +281,8 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
         failed.addTick(response);
       }
     }
+    // A repeat can get the version of a key's former shard, whose own part may have failed.
+    versions.removeIf(version -> problems.containsKey(version.shard()));
     if (!versions.isEmpty()) {
       response.headers().set(CandorHeaders.VERSION, new VersionVector(versions).toString());
     }
