@@ -6,7 +6,7 @@
 
 **Cause.** The start as a replica created `raft/`, which a single copy refuses.
 
-**Fix.** A single copy deletes a `raft/` that holds only the first snapshot of a store that has served, and no later term. No leader has then existed for it. Any other replica's directory is still refused.
+**Fix.** A single copy deletes a `raft/` that holds at most the first snapshot of a store that has served, and no later term. No leader has then existed for it. Any other replica's directory is still refused.
 A store without writes now begins its log at index 1, so that it differs from an empty replica's.
 
 **Test.** `MistakenStartTest.singleCopyServesAgainAfterAStartAsALoneReplica`; `replicaThatHasFollowedALeaderIsNoSingleCopy` and `emptyReplicaIsNoSingleCopy` guard the other side.

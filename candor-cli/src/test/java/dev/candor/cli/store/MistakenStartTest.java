@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.candor.server.store.DataDirectory;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -15,6 +16,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A single copy starts once with wrong settings or a wrong directory, and then with its own. */
@@ -63,6 +66,15 @@ class MistakenStartTest {
 
     assertThatCode(() -> nodes.startOrigin(0, "unwritten", singleSettings))
         .doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"raft", "raft/group/current"})
+  void singleCopyServesAgainAfterAnInterruptedStartAsAReplica(String createdPath) throws Exception {
+    Files.createDirectories(root.resolve("own").resolve(createdPath));
+
+    assertThatCode(() -> nodes.startOrigin(0, "own", singleSettings)).doesNotThrowAnyException();
+    waitUntilAsserted(() -> assertThat(nodes.get(0, "/key").body()).isEqualTo("saved"));
   }
 
   @Test

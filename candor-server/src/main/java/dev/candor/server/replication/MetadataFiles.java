@@ -23,10 +23,11 @@ final class MetadataFiles {
 
   private MetadataFiles() {}
 
-  static boolean hasTerm(Path groupDirectory, long term) throws IOException {
+  static boolean hasElectionTerm(Path groupDirectory) throws IOException {
     Path file = groupDirectory.resolve("current/raft-meta");
     return Files.exists(file)
-        && Files.readAllLines(file, StandardCharsets.ISO_8859_1).contains("term=" + term);
+        && Files.readAllLines(file, StandardCharsets.ISO_8859_1).stream()
+            .anyMatch(line -> line.startsWith("term=") && !line.matches("term=[01]"));
   }
 
   static void repairFiles(DataDirectory directory, Path groupDirectory) throws IOException {

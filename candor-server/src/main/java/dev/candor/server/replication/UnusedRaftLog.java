@@ -20,8 +20,8 @@ public final class UnusedRaftLog {
   private UnusedRaftLog() {}
 
   /**
-   * Deletes the Raft directory if it holds only the first snapshot of a store that has served, and
-   * no later term. No other replica can then have that store, or a write that it lacks.
+   * Deletes the Raft directory if it holds at most the first snapshot of a store that has served,
+   * and no later term. No other replica can then have that store, or a write that it lacks.
    */
   public static void deleteIfPresent(DataDirectory directory) throws IOException {
     Path raftDirectory = directory.resolve(DataDirectory.RAFT_DIRECTORY);
@@ -30,15 +30,32 @@ public final class UnusedRaftLog {
     }
     List<Path> groups = listFiles(raftDirectory).stream().filter(Files::isDirectory).toList();
     TermIndex lastEntry = LogSegments.findLastEntry(raftDirectory).position();
-    if (groups.size() != 1
-        || lastEntry.getTerm() != ShardStateMachine.FIRST_TERM
-        || lastEntry.getIndex() == 0
-        || !MetadataFiles.hasTerm(groups.getFirst(), ShardStateMachine.FIRST_TERM)) {
+    if (groups.size() > 1
+        || lastEntry.getTerm() > ShardStateMachine.FIRST_TERM
+        || (!groups.isEmpty() && MetadataFiles.hasElectionTerm(groups.getFirst()))) {
       return;
     }
+    if (lastEntry.getTerm() == ShardStateMachine.FIRST_TERM) {
+      if (lastEntry.getIndex() == 0) {
+        return;
+      }
+      restoreStore(directory, groups.getFirst());
+    } else if (Files.notExists(directory.resolve(DataDirectory.STORE_DIRECTORY))) {
+      return;
+    }
+    Path discarded = directory.resolve(DataDirectory.RAFT_DIRECTORY + ".tmp");
+    FileUtils.deleteFully(discarded);
+    Files.move(raftDirectory, discarded, StandardCopyOption.ATOMIC_MOVE);
+    DataDirectory.sync(directory.getRoot());
+    FileUtils.deleteFully(discarded);
+    LOGGER.info("Deleted {}, in which no leader was ever elected", raftDirectory);
+  }
+
+  private static void restoreStore(DataDirectory directory, Path groupDirectory)
+      throws IOException {
     StoreFiles.loadLibrary(directory);
     // A replica rebuilds its store at each start, and does not sync it.
-    SnapshotDirectory snapshots = new SnapshotDirectory(groups.getFirst().resolve("sm"));
+    SnapshotDirectory snapshots = new SnapshotDirectory(groupDirectory.resolve("sm"));
     snapshots.refresh();
     Path store = directory.resolve(DataDirectory.STORE_DIRECTORY);
     snapshots.restoreLatest(store);
@@ -47,12 +64,6 @@ public final class UnusedRaftLog {
     }
     DataDirectory.sync(store);
     DataDirectory.sync(directory.getRoot());
-    Path discarded = directory.resolve(DataDirectory.RAFT_DIRECTORY + ".tmp");
-    FileUtils.deleteFully(discarded);
-    Files.move(raftDirectory, discarded, StandardCopyOption.ATOMIC_MOVE);
-    DataDirectory.sync(directory.getRoot());
-    FileUtils.deleteFully(discarded);
-    LOGGER.info("Deleted {}, in which no leader was ever elected", raftDirectory);
   }
 
   private static List<Path> listFiles(Path directory) throws IOException {
