@@ -133,7 +133,14 @@ final class RecoveryGate {
         reports.clear();
       }
     }
-    isAbandoned |= bounds == null && isUnknownToMajority(disk.lastEntry().getTerm());
+    long entryTerm = disk.lastEntry().getTerm();
+    isAbandoned =
+        bounds == null
+            && (isAbandoned
+                || isUnknownToMajority(entryTerm)
+                || isMissingFromRunningShard(entryTerm))
+            && reports.values().stream()
+                .noneMatch(peer -> peer.bounds().lastEntry().getTerm() > entryTerm);
     LogBounds proven = isCurrent || isAbandoned ? null : findBounds(disk);
     if (proven != null) {
       if (bounds == null && memory.getBounds() == null) {
@@ -161,7 +168,8 @@ final class RecoveryGate {
 
   /**
    * Returns whether the others have forgotten the election of this disk's last term, and continued
-   * without it. Its log would win the next election, so this run takes no part.
+   * without it. Its log would win the next election, so it takes no part until another log has a
+   * later term.
    */
   synchronized boolean isAbandoned() {
     return isAbandoned;
@@ -170,7 +178,8 @@ final class RecoveryGate {
   /** Must run before a vote in the term of {@code synced}, or one of its entries, is counted. */
   synchronized void rememberBounds(LogBounds synced) {
     LogBounds remembered = memory.getBounds();
-    if (remembered != null) {
+    // Nothing is counted before the recovery, and the disk may be another one.
+    if (remembered != null && bounds != null) {
       memory.setBounds(remembered.max(synced));
       memory.raiseSyncedEntry(synced.lastEntry());
     }
@@ -320,6 +329,23 @@ final class RecoveryGate {
             .filter(report -> report.state() != State.RECOVERING && report.bounds().term() < term)
             .count()
         >= majority;
+  }
+
+  /**
+   * A restarting peer takes its term from this replica's report, so only its entries count. A
+   * current one whose log lacks the whole jump to {@code term} has recovered without this disk. If
+   * a host remembers an entry of that term, the other disks are the old ones.
+   */
+  private boolean isMissingFromRunningShard(long term) {
+    List<ReplicaReport> earlier =
+        reports.values().stream()
+            .filter(report -> report.bounds().lastEntry().getTerm() < term - TERMS_PER_SECOND)
+            .toList();
+    return memory.getTerm() < term
+        && reports.values().stream()
+            .allMatch(report -> report.evidence().syncedEntry().getTerm() < term)
+        && earlier.size() >= majority
+        && earlier.stream().anyMatch(report -> report.state() == State.CURRENT);
   }
 
   private boolean hasAllReports() {

@@ -75,6 +75,33 @@ class AbandonedLogTest extends ReplicaCluster {
     assertThat(read(3)).hasSize(10);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void abandonedLogWithALaterTermWinsNothingBesideARunningLeader(boolean isRebooted)
+      throws Exception {
+    Path abandonedPath = abandonLogWithALaterTerm();
+    writeEntries(3, 5);
+    waitUntilApplied();
+    Replica returning = replicas.get(1);
+    Replica restarted = replicas.get(2);
+    returning.stop();
+    restarted.stop();
+    if (isRebooted) {
+      restarted.reboot();
+    }
+
+    returning.path = abandonedPath;
+    returning.start();
+    restarted.start();
+
+    await().atMost(TIMEOUT).until(() -> replicas.stream().anyMatch(AbandonedLogTest::isDiverged));
+    assertThat(replicas).filteredOn(AbandonedLogTest::isDiverged).containsExactly(returning);
+    returning.stop();
+    returning.path = root.resolve("empty");
+    returning.start();
+    assertThat(read(3)).hasSize(10);
+  }
+
   @Test
   @ExpectedToFail(
       value = "After a reboot of all hosts, only the terms order two logs",

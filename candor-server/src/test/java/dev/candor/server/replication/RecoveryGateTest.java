@@ -101,6 +101,35 @@ class RecoveryGateTest {
   }
 
   @Test
+  void rejectedCallDoesNotMakeTheMemoryCoverAnotherDisk() throws IOException {
+    Run leader = new Run(3, 1, "b", 2, 10);
+    new Run(3, 0, "a", 2, 10).probePeers(leader, new Run(3, 2, "c", 2, 10));
+    Run abandoned = new Run(3, 0, "a", 1L << 30, 50);
+
+    abandoned.gate.rememberBounds(abandoned.disk);
+
+    assertThat(abandoned.probePeers(leader)).isEqualTo(State.RECOVERING);
+  }
+
+  @Test
+  void onlyCurrentDiskRecoversIfAnotherHostRemembersItsTerm() throws IOException {
+    long term = 1L << 30;
+    Run first = new Run(3, 0, "a", term, 20);
+    new Run(3, 2, "c", term, 20).probePeers(first, new Run(3, 1, "b", term, 20));
+    Run remembering = new Run(3, 2, "c", term, 20);
+    remembering.probePeers(first, new Run(3, 1, "b", term, 20));
+    remembering.appendThrough(21);
+    remembering.disk = new LogBounds(2, TermIndex.valueOf(2, 10));
+    Run rebooted = new Run(3, 1, "rebooted", 2, 10);
+    assertThat(rebooted.probePeers(remembering, new Run(3, 0, "old", 2, 10)))
+        .isEqualTo(State.CURRENT);
+
+    Run current = new Run(3, 0, "restarted", term, 21);
+
+    assertThat(current.probePeers(rebooted, remembering)).isEqualTo(State.CURRENT);
+  }
+
+  @Test
   void volatileStateIsObsoleteOnceTheReplicaHasRunElsewhere() throws IOException {
     Run lagging = new Run(3, 1, "b", 2, 10);
     Run leader = new Run(3, 2, "c", 2, 10);
