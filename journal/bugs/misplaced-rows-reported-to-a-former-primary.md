@@ -12,6 +12,6 @@ active slot. A model that tested this fix found that a first host that drops pac
 
 **Open.** The first message after that host fell silent or a session began, and one while that shard writes no fences, still waits for the timeout. The row was 404 for 10 s.
 
-**Test.** `PostgresFailoverIT.misplacedRowsAreComparedWithTheSuccessorOfARunningPrimary`.
+**Test.** `PostgresFailoverIT.misplacedRowsAreComparedWithTheSuccessorOfARunningPrimary`; expected to fail: `firstMisplacedRowIsRefusedBesideASilentFormerPrimary`.
 
 **Cost.** If a URL has several hosts, each message and lookup opens at least one more connection. The fences' connection has its own `application_name`.

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A standby is promoted while the old primary keeps running. */
 class PostgresFailoverIT {
@@ -130,20 +131,8 @@ class PostgresFailoverIT {
     try (var other = new PostgresServer();
         var primary = new PostgresServer();
         var standby = primary.createStandby()) {
-      prepareDatabase(directory, primary);
       TestDatabase even = other.createDatabase("even");
-      even.execute(PostgresCluster.ITEM_SCHEMA);
-      Path config =
-          PostgresCluster.writeConfig(
-              directory,
-              List.of(even, new TestDatabase(primary, "shard0")),
-              "postgres",
-              PostgresCluster.ITEM_SETTINGS);
-      listStandby(config, standby);
-      try (var cluster = PostgresCluster.start(config, 2, 1)) {
-        cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "old"));
-        promoteAndUpdate(standby);
-        cluster.assertFresh(KEY, PostgresCluster.formatItem(1, "new"));
+      try (var cluster = startAndPromoteShardOne(even, primary, standby)) {
         even.execute("INSERT INTO items VALUES (5)");
         new TestDatabase(standby, "shard0").execute("INSERT INTO items VALUES (6)");
         // Markers are verified every 3 s.
@@ -229,5 +218,47 @@ class PostgresFailoverIT {
     Path config = prepareDatabase(directory, primary);
     ignoreStandby(config, ignoredName);
     return startCluster(config, List.of());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The first lookup after a promotion waits for the former primary's timeout",
+      withExceptions = AssertionError.class)
+  void firstMisplacedRowIsRefusedBesideASilentFormerPrimary() throws Exception {
+    try (var other = new PostgresServer();
+        var primary = new PostgresServer();
+        var standby = primary.createStandby()) {
+      TestDatabase even = other.createDatabase("even");
+      try (var cluster = startAndPromoteShardOne(even, primary, standby)) {
+        primary.sendSignal("STOP");
+        even.execute("INSERT INTO items VALUES (5)");
+        Thread.sleep(Duration.ofMillis(1100));
+        assertThat(cluster.readKey("/items/5").body()).contains("misplaced");
+      }
+    }
+  }
+
+  /** Starts shard 0 on {@code even} and shard 1 on {@code primary}, and promotes its standby. */
+  private PostgresCluster startAndPromoteShardOne(
+      TestDatabase even, PostgresServer primary, PostgresServer standby) throws Exception {
+    prepareDatabase(directory, primary);
+    even.execute(PostgresCluster.ITEM_SCHEMA);
+    Path config =
+        PostgresCluster.writeConfig(
+            directory,
+            List.of(even, new TestDatabase(primary, "shard0")),
+            "postgres",
+            PostgresCluster.ITEM_SETTINGS);
+    listStandby(config, standby);
+    var cluster = PostgresCluster.start(config, 2, 1);
+    try {
+      cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "old"));
+      promoteAndUpdate(standby);
+      cluster.assertFresh(KEY, PostgresCluster.formatItem(1, "new"));
+      return cluster;
+    } catch (Exception | AssertionError e) {
+      cluster.close();
+      throw e;
+    }
   }
 }
