@@ -9,3 +9,5 @@
 **Fix.** Each level has its own delimiter.
 
 **Tests.** `PostgresRowsIT.snapshotAndStreamEncodeRowsLikeRowToJson`.
+
+**Cost.** Columns of those types change from strings to arrays in served rows.

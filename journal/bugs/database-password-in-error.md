@@ -9,3 +9,5 @@
 **Fix.** Such values are not printed, and a URL with a misplaced `password=` is rejected.
 
 **Tests.** `PostgresCheckIT.malformedUrlIsRejectedWithoutItsPassword`, `PostgresCheckIT.nestedUrlIsRejectedWithoutItsPassword`.
+
+**Cost.** Such an error does not show the value that it rejects.

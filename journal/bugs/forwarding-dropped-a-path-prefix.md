@@ -9,3 +9,5 @@
 **Fix.** A node's URL keeps whatever precedes the request's target.
 
 **Test.** `PathPrefixTest`.
+
+**Cost.** None.

@@ -14,3 +14,5 @@ Two other designs were rejected by argument. A stamp cannot stand in for the tic
 **Limit.** If even the rename fails, as on a read-only file system, the [ticks stop](read-only-disk-stops-ticks.md), and such an edge refuses.
 
 **Tests.** `SequencerTest.fullDiskSealsOnlyReservedTicks`, `SingleCopyStoreTest.reservedTickSurvivesARestartAndNeverFalls`, `ResourceLimitsIT.ticksAdvanceDuringADiskErrorAndWritesResumeAfterIt`.
+
+**Cost.** While commits fail, a rename and a sync of the directory for each rise of the ceiling.

@@ -9,3 +9,5 @@
 **Fix.** Each start deletes them, and that of a killed restore.
 
 **Test.** `ResourceLimitsIT.startDeletesTheFilesOfAKilledBackup`.
+
+**Cost.** None.

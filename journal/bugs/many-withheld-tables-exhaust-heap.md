@@ -9,3 +9,5 @@
 **Fix.** A commit logs them once, and the fold keeps one entry for each ID.
 
 **Tests.** `RecordWriterTest.manyWithholdingsInvalidateEachIdOnce`.
+
+**Cost.** None.

@@ -9,3 +9,5 @@
 **Fix.** Such rows are all kept, and told apart by their bodies.
 
 **Tests.** `PostgresTablesIT.rowsWithANullPartitionColumnAreDistinct`.
+
+**Cost.** Such a key is refused while it has several rows.

@@ -9,3 +9,5 @@
 **Fix.** The scan looks keys up in their own database, and sends only the missing ones, at most about 10,000 a second.
 
 **Tests.** `PostgresShardsIT.scanDoesNotSendTheKeysOfAReferenceTable`.
+
+**Cost.** One lookup for each foreign key, and a scan marks at most about 10,000 misplaced rows a second.

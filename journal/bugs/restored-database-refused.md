@@ -9,3 +9,5 @@
 **Fix.** A WAL that ends before the stored transaction causes a snapshot.
 
 **Tests.** `PostgresRecoveryIT.restoreWhoseWalEndsBeforeTheStoredTransactionCausesASnapshot`.
+
+**Cost.** One snapshot after such a restore.

@@ -9,3 +9,5 @@
 **Fix.** A spooled description applies to its own transaction's rows, and replaces the session's only if it arrived later.
 
 **Tests.** `WalReaderTest`.
+
+**Cost.** None.

@@ -10,3 +10,5 @@
 promoted server wins, and the other is refused.
 
 **Tests.** `PostgresStoreIT.clusterIsRefusedBesideAnotherSlotOrAfterAnotherClustersFailover`.
+
+**Cost.** Each session looks up the slots, and may write the comment.

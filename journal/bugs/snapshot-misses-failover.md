@@ -9,3 +9,5 @@
 **Fix.** A watchdog checks the timeline and the connection every 250 ms.
 
 **Tests.** `PostgresFailoverIT.snapshotThatWaitsOnTheOldPrimaryFollowsAPromotion`.
+
+**Cost.** Four checks a second during a snapshot.

@@ -9,3 +9,5 @@
 **Fix.** The leader drops its inactive slot on each listed standby or earlier primary.
 
 **Tests.** `PostgresFailoverIT.promotedAsynchronousStandbyInTheUrlIsFollowed`.
+
+**Cost.** The leader also connects to those hosts.

@@ -12,3 +12,5 @@ rows.
 
 **Tests.** `PostgresTablesIT.renamedLabelIsNotConfusedWithALabelOfAnotherType`, `PostgresTablesIT.partitionThatWasEmptiedWhileDetachedLeavesNoRow`,
 `PostgresRowsIT.labelThatIsAddedAndRenamedDuringASnapshotIsCorrected`.
+
+**Cost.** One more check of each table in a snapshot, and a [copy](harmless-ddl-interrupts.md) if a partition is written right after its ATTACH.

@@ -11,3 +11,5 @@ only after a proven fence. A new session did not wait for that proof at first, a
 connector saw this in the code.
 
 **Tests.** `PostgresFailoverIT.oldPrimaryDoesNotVouchForTheOrderOfCommitsAfterAPromotion`.
+
+**Cost.** A copied table is served only after the next proven fence.
