@@ -31,16 +31,16 @@ final class ClockEvidence {
   private long stampNanos = Stamps.NONE;
   private long contradictedNanos = Stamps.NONE;
 
-  /** The stamp of the last report of a step. A new leader does not repeat it. */
+  /** The receipt of the last report of a step. A new leader does not repeat it. */
   private long steppedNanos = Stamps.NONE;
 
-  void addTimes(CommitTimes times, long deltaStampNanos) {
+  void addTimes(CommitTimes times, long deltaStampNanos, long nowNanos) {
     if (times.openInstant() != 0) {
       offset = times.clockOffset();
       instant = times.openInstant();
       stampNanos = Math.max(stampNanos, deltaStampNanos);
       steppedNanos =
-          offset.getExcessMicros(offset) > WALL_CLOCK_ERROR_MICROS ? stampNanos : steppedNanos;
+          offset.getExcessMicros(offset) > WALL_CLOCK_ERROR_MICROS ? nowNanos : steppedNanos;
     }
   }
 
@@ -49,6 +49,12 @@ final class ClockEvidence {
    */
   void recordContradiction(long nowNanos) {
     contradictedNanos = nowNanos;
+  }
+
+  /** Keeps the evidence from aging by {@code pauseNanos}, which may be a jump of the clock. */
+  void excludePause(long pauseNanos) {
+    contradictedNanos += pauseNanos;
+    steppedNanos += pauseNanos;
   }
 
   /**

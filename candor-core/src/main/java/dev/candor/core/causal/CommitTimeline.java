@@ -37,7 +37,7 @@ final class CommitTimeline {
       return;
     }
     openInstant = times.openInstant();
-    clock.addTimes(times, delta.stampNanos());
+    clock.addTimes(times, delta.stampNanos(), nowNanos);
     for (CommitTimes.Span span : times.spans()) {
       if (span.toTick() > Math.max(receivedTick, spans.getLast().toTick())) {
         spans.add(spans.getLast().sharesInstant(span) ? spans.removeLast().join(span) : span);

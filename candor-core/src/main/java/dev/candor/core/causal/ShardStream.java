@@ -82,6 +82,10 @@ public final class ShardStream {
 
   /** Records the end of a pause of this edge, which says nothing about the shard's reachability. */
   public void recordResumption(long nowNanos) {
+    CommitTimeline current = timeline;
+    if (current != null) {
+      current.clock.excludePause(nowNanos - Math.max(advancedNanos, resumedNanos));
+    }
     resumedNanos = nowNanos;
   }
 

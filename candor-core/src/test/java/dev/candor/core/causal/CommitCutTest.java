@@ -10,9 +10,12 @@ import dev.candor.core.delta.Dependencies;
 import dev.candor.core.delta.KeySet;
 import dev.candor.core.delta.Lineage;
 import dev.candor.core.lease.LeaseClock;
+import dev.candor.core.lease.Stamps;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A snapshot of shards 0 and 1, out of three whose databases have correct clocks. */
 class CommitCutTest {
@@ -107,32 +110,86 @@ class CommitCutTest {
         .isEqualTo(CommitCut.Status.UNORDERED);
   }
 
+  /** The jump takes no real time, so the misdated commit can still be hidden by a lease. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void clockJumpDoesNotEndTheReportOfAStep(boolean isReportedBeforeTheJump) {
+    var span = new CommitTimes.Span(1_024, 1_025, instant, instant);
+    var report = new CommitTimes(instant + 1, new ClockOffset(25_000, -25_000), List.of(span));
+    // The bounds of a distant database overlap both of the crossed ones.
+    var distantTimes = new CommitTimes(instant + 1, new ClockOffset(-30_000, 30_000), List.of());
+    if (isReportedBeforeTheJump) {
+      receiveDelta(0, 1, 1_025, Dependencies.NONE, report);
+      jumpClock();
+    } else {
+      jumpClock();
+      receiveStampedDelta(0, 1_025, Stamps.NONE, report);
+    }
+    // A repeat of an earlier tick renews the lease of shard 0, and its times are ignored.
+    long stampNanos = getNowNanos() - 300_000_000;
+    receiveStampedDelta(0, 1_000, stampNanos, report);
+    receiveStampedDelta(1, 1_025, stampNanos, distantTimes);
+
+    assertThat(state.getStream(0).isLeaseLive(getNowNanos())).isTrue();
+    assertThat(CommitCut.findProofTick(state, 1, List.of(new Version(0, 1_025, 0)), getNowNanos()))
+        .isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
+  void reportOfAStepEndsAfterAClockJumpAndIsNotRevivedByTheNext() {
+    var report = new CommitTimes(instant, new ClockOffset(25_000, -25_000), List.of());
+    receiveDelta(0, 1, 1_025, Dependencies.NONE, report);
+    jumpClock();
+    assertThat(searchCutAfterCommits(1_050)).isEqualTo(CommitCut.Status.UNORDERED);
+
+    instant += 2_000_000_000 / INSTANT_NANOS;
+    assertThat(searchCutAfterCommits(1_075)).isEqualTo(CommitCut.Status.FOUND);
+    jumpClock();
+    assertThat(searchCutAfterCommits(1_100)).isEqualTo(CommitCut.Status.FOUND);
+  }
+
   /** A stamp from before a jump is translated to the new time scale, and a receipt is not. */
   @Test
   void stampFromBeforeAClockJumpProvesNoCommitOrder() {
     instant++;
     receiveCommit(0, 1_025, Dependencies.NONE);
     List<Version> versions = List.of(new Version(0, 1_025, 0));
-    instant += LeaseClock.JUMP_NANOS / INSTANT_NANOS;
-    state.getStream(1).recordResumption(getNowNanos());
+    jumpClock();
     var times = new CommitTimes(instant, ClockOffset.ZERO, List.of());
-    long stampNanos = getNowNanos() - 300_000_000;
-    receiver.acceptDelta(
-        new Delta(
-            1,
-            new Lineage(1, 1, 0),
-            1_000,
-            1_010,
-            KeySet.EMPTY,
-            Dependencies.NONE,
-            stampNanos,
-            times),
-        getNowNanos());
+    receiveStampedDelta(1, 1_010, getNowNanos() - 300_000_000, times);
     assertThat(state.findCommitOrderTick(1, versions)).isEqualTo(Long.MAX_VALUE);
 
     instant++;
     receiveCommit(1, 1_050, Dependencies.NONE);
     assertThat(state.findCommitOrderTick(1, versions)).isEqualTo(1_050);
+  }
+
+  private void jumpClock() {
+    instant += LeaseClock.JUMP_NANOS / INSTANT_NANOS;
+    for (int shard = 0; shard < state.getShardCount(); shard++) {
+      state.getStream(shard).recordResumption(getNowNanos());
+    }
+  }
+
+  private CommitCut.Status searchCutAfterCommits(long tick) {
+    instant++;
+    receiveCommit(0, tick, Dependencies.NONE);
+    receiveCommit(1, tick, Dependencies.NONE);
+    return new CommitCut(state, new int[] {0, 1}).advanceSearch(getNowNanos());
+  }
+
+  private void receiveStampedDelta(int shard, long toTick, long stampNanos, CommitTimes times) {
+    receiver.acceptDelta(
+        new Delta(
+            shard,
+            new Lineage(1, 1, 0),
+            1_000,
+            toTick,
+            KeySet.EMPTY,
+            Dependencies.NONE,
+            stampNanos,
+            times),
+        getNowNanos());
   }
 
   /** Receives one commit of the previous instant. */
