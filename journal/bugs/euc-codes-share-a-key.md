@@ -6,7 +6,10 @@
 
 **Cause.** The unique constraint compares the codes, and the key has their UTF-8 form. That was so when the server converted rows, too.
 
-**Open.** No fix was tried, since it was found at the end of the work. A code that does not convert back to itself could make a key invalid. Values are converted before
-the origin knows which of them form the key, and refusing such a code in every column would refuse ordinary text.
+**Fix.** If two values of the encoding can have one UTF-8 form, a table with a text column in its key uses the `SharedKey` of partitioned tables. An INSERT
+that finds its key stored is a second row, and the key is refused as `duplicate_key` while it has several. A single row is served, whichever code it has.
+Nothing stored tells such rows apart, so the removal of one causes a copy. Declaring one code of each pair invalid was rejected: its rows would be 404.
 
-**Test.** Expected to fail: `PostgresEncodingIT.rowIsNotDeletedWithAnotherWhoseKeyHasTheSameUnicodeForm`.
+**Tests.** `PostgresEncodingIT.rowIsNotDeletedWithAnotherWhoseKeyHasTheSameUnicodeForm` and `ambiguousKeyIsRefusedOnlyWhileItHasSeveralRows`.
+
+**Cost.** Such a table is copied once after the upgrade, and each of its changed or copied rows needs one more read of the store.

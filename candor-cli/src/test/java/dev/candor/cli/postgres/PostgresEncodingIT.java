@@ -9,10 +9,12 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The origin's own conversion of multibyte encodings, compared with the server's. */
 class PostgresEncodingIT {
+  /** EUC_JP has U+2252 as A2E2 in the standard's rows, and as ADF0 in a vendor's. */
+  private static final String AMBIGUOUS_KEY = "/items/%E2%89%92";
+
   /** Row 1 has every character of the encoding that the server can convert. */
   private static final String SCHEMA =
       """
@@ -63,30 +65,69 @@ class PostgresEncodingIT {
     }
   }
 
-  /** EUC_JP has U+2252 in the standard's rows and in a vendor's. */
   @Test
-  @ExpectedToFail(
-      value = "Two codes with one Unicode form are distinct in the database, but give one key",
-      withExceptions = AssertionError.class)
   void rowIsNotDeletedWithAnotherWhoseKeyHasTheSameUnicodeForm(@TempDir Path directory)
       throws Exception {
     try (var server = new PostgresServer()) {
       TestDatabase database = createDatabase(server, "EUC_JP");
       database.execute(
           "CREATE TABLE items (id text PRIMARY KEY); INSERT INTO items VALUES (E'\\xa2\\xe2'), (E'\\xad\\xf0')");
-      Path config =
-          PostgresCluster.writeConfig(
-              directory,
-              List.of(database),
-              "postgres",
-              "  tables: [{table: items, key: '/items/{id}'}]");
-      try (var cluster = PostgresCluster.start(config, 1, 1)) {
+      try (var cluster = startWithTextKeys(directory, database)) {
         database.execute(
             "DELETE FROM items WHERE id = E'\\xad\\xf0'; INSERT INTO items VALUES ('last')");
         cluster.awaitBody("/items/last", "{\"id\":\"last\"}");
-        assertThat(cluster.readKey("/items/%E2%89%92").statusCode()).isNotEqualTo(404);
+        assertThat(cluster.readKey(AMBIGUOUS_KEY).body()).isEqualTo("{\"id\":\"≒\"}");
       }
     }
+  }
+
+  @Test
+  void ambiguousKeyIsRefusedOnlyWhileItHasSeveralRows(@TempDir Path directory) throws Exception {
+    try (var server = new PostgresServer()) {
+      TestDatabase database = createDatabase(server, "EUC_JP");
+      // The second row is between the other two, in the heap and in every sort order.
+      database.execute(
+          """
+          CREATE TABLE items (id text PRIMARY KEY, value int);
+          INSERT INTO items VALUES (E'\\xa2\\xe2', 1), (E'\\xa4\\xa2', 2), (E'\\xad\\xf0', 3)
+          """);
+      try (var cluster = startWithTextKeys(directory, database)) {
+        assertSharedKeyIsRefused(cluster, database, 4);
+        assertThat(cluster.countCopies()).isOne();
+
+        // This copy finds the key's marker in the store.
+        database.execute("ALTER TABLE items ALTER value TYPE int8");
+        assertSharedKeyIsRefused(cluster, database, 5);
+
+        database.execute("DELETE FROM items WHERE id = E'\\xa2\\xe2'");
+        cluster.assertFresh(AMBIGUOUS_KEY, "{\"id\":\"≒\",\"value\":5}");
+        long copyCount = cluster.countCopies();
+        database.execute("UPDATE items SET id = E'\\xa2\\xe2', value = 6 WHERE id = E'\\xad\\xf0'");
+        cluster.assertFresh(AMBIGUOUS_KEY, "{\"id\":\"≒\",\"value\":6}");
+        database.execute("INSERT INTO items VALUES (E'\\xad\\xf0', 7)");
+        assertSharedKeyIsRefused(cluster, database, 8);
+        assertThat(cluster.countCopies()).isEqualTo(copyCount);
+      }
+    }
+  }
+
+  private static void assertSharedKeyIsRefused(
+      PostgresCluster cluster, TestDatabase database, int newValue) throws Exception {
+    database.execute("UPDATE items SET value = " + newValue);
+    cluster.awaitBody("/items/%E3%81%82", "{\"id\":\"あ\",\"value\":" + newValue + "}");
+    assertThat(cluster.readKey(AMBIGUOUS_KEY).body()).contains("2 rows have this key");
+  }
+
+  private static PostgresCluster startWithTextKeys(Path directory, TestDatabase database)
+      throws Exception {
+    return PostgresCluster.start(
+        PostgresCluster.writeConfig(
+            directory,
+            List.of(database),
+            "postgres",
+            "  tables: [{table: items, key: '/items/{id}'}]"),
+        1,
+        1);
   }
 
   private static TestDatabase createDatabase(PostgresServer server, String encoding)

@@ -171,6 +171,11 @@ final class Catalog {
             keyColumns.toArray(String[]::new));
     String[] uniqueColumns =
         Stream.concat(keyColumns.stream(), partitionColumns.stream()).toArray(String[]::new);
+    boolean hasTextKey =
+        columns.stream()
+            .filter(column -> List.of(uniqueColumns).contains(column.name()))
+            .map(TableSchema.Column::format)
+            .anyMatch(format -> format == JsonFormat.STRING || format == JsonFormat.JSON);
     return new TableSchema(
         mapping,
         columns,
@@ -178,7 +183,8 @@ final class Catalog {
         readTypes(connection, columns),
         partitionColumns,
         connection.queryRows(UNIQUE_QUERY, row -> row.getLong(1), oid, uniqueColumns).getFirst(),
-        connection.queryText(PUBLICATION_QUERY, publication.database().getPublicationName(), oid));
+        connection.queryText(PUBLICATION_QUERY, publication.database().getPublicationName(), oid),
+        hasTextKey && connection.getRowEncoding().isAmbiguous());
   }
 
   private static TableSchema.Relation readRelation(ResultSet row) throws SQLException {

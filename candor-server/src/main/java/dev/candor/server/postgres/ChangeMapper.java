@@ -71,11 +71,14 @@ final class ChangeMapper {
         sink.recordForeignRow(table.mapping(), addedKey, true);
       }
     }
-    boolean mayShareKeys = !table.partitionColumns().isEmpty();
+    boolean mayShareKeys = table.mayShareKeys();
     Change previous = null;
     if (oldKey != null && mayShareKeys && !change.isInsert()) {
       var rows = new SharedKey(oldKey, mapper, sink.findContent(oldKey));
-      previous = rows.removeRow(Objects.requireNonNull(oldRow != null ? oldRow : newRow));
+      previous =
+          rows.removeRow(
+              Objects.requireNonNull(oldRow != null ? oldRow : newRow),
+              oldKey.equals(newKey) ? newRow : null);
       sink.addChange(rows.toChange());
     } else if (oldKey != null) {
       // The database is never asked: it may have a later version of the row already.

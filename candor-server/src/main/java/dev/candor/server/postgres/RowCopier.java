@@ -70,12 +70,12 @@ final class RowCopier implements ChangeSink {
     lockTable(connection, table);
     RowMapper mapper = new RowMapper(context.createMapperContext(), table, table.listColumnNames());
     long estimatedRowCount = estimateRowCount(connection, table);
-    boolean mayShareKeys = !table.partitionColumns().isEmpty();
+    boolean mayShareKeys = table.mayShareKeys();
     String order =
-        mayShareKeys
-            ? "ORDER BY "
-                + table.formatColumns(table.mapping().key().getVariables(), "::text COLLATE \"C\"")
-            : "";
+        table.partitionColumns().isEmpty()
+            ? ""
+            : "ORDER BY "
+                + table.formatColumns(table.mapping().key().getVariables(), "::text COLLATE \"C\"");
     flushChanges();
     try (StoreSnapshot stored = writer.openSnapshot();
         var lines =
@@ -103,7 +103,12 @@ final class RowCopier implements ChangeSink {
             addIfDifferent(rows.toChange(), stored, presentKeyIds);
             rows = null;
           }
-          rows = rows != null ? rows : new SharedKey(key, mapper, null);
+          if (rows == null) {
+            // No order makes the rows of an ambiguous key adjacent.
+            Change copied =
+                table.hasAmbiguousKeys() ? findCopiedContent(key, stored, presentKeyIds) : null;
+            rows = new SharedKey(key, mapper, copied);
+          }
           try {
             rows.addRow(row, null);
           } catch (SourceException.CopyRequired e) {
@@ -230,13 +235,23 @@ final class RowCopier implements ChangeSink {
     return (table.relations().getFirst().isPartitioned() ? "" : "ONLY ") + table.getName();
   }
 
+  /** Returns the content that an earlier row of this copy gave {@code key}, or null. */
+  private @Nullable Change findCopiedContent(String key, StoreView view, BitSet presentKeyIds)
+      throws InterruptedException {
+    StoredRecord stored = StoredRecord.find(view, key);
+    return stored == null || presentKeyIds.get(stored.keyId()) ? findContent(key) : null;
+  }
+
   private void addIfDifferent(Change put, StoreView view, BitSet presentKeyIds)
       throws InterruptedException {
     StoredRecord stored = StoredRecord.find(view, put.key());
+    // An earlier row of the key may have replaced what view has.
+    boolean isRepeated = stored != null && presentKeyIds.get(stored.keyId());
     if (stored != null) {
       presentKeyIds.set(stored.keyId());
     }
     if (stored == null
+        || isRepeated
         || !stored.content().contentType().equals(put.contentType())
         || !Arrays.equals(stored.content().body(), put.body())) {
       addChange(put);

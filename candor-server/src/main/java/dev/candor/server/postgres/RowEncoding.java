@@ -46,9 +46,20 @@ final class RowEncoding {
   /** The UTF-8 form of each character above ASCII; empty if nothing is converted. */
   private final Map<Integer, byte[]> sequencesByCode;
 
+  private final boolean isAmbiguous;
+
   private RowEncoding(String name, Map<Integer, byte[]> sequencesByCode) {
     this.name = name;
     this.sequencesByCode = sequencesByCode;
+    // A conversion is injective if each code starts with a code point that no other starts with.
+    isAmbiguous =
+        name.startsWith("EUC_")
+            && sequencesByCode.values().stream()
+                    .mapToInt(bytes -> new String(bytes, StandardCharsets.UTF_8).codePointAt(0))
+                    .filter(codePoint -> codePoint > Byte.MAX_VALUE)
+                    .distinct()
+                    .count()
+                < sequencesByCode.size();
   }
 
   static RowEncoding queryEncoding(SqlConnection connection) throws SQLException {
@@ -86,6 +97,11 @@ final class RowEncoding {
 
   String getName() {
     return name;
+  }
+
+  /** Returns whether two distinct values can have one UTF-8 form. */
+  boolean isAmbiguous() {
+    return isAmbiguous;
   }
 
   /** Converts one value. One that the {@link ValueTruncator} has cut stays over every limit. */

@@ -114,6 +114,10 @@ final class RowMapper {
         : new Change(key, CONTENT_TYPE, output.toByteArray());
   }
 
+  boolean hasAmbiguousKeys() {
+    return table.hasAmbiguousKeys();
+  }
+
   /** Returns the members of the partition columns, which distinguish the rows of one key. */
   String formatRowId(Tuple row) {
     output.clear();

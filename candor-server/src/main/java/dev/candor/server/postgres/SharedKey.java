@@ -11,9 +11,10 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows that have one key, in a table whose unique constraint also includes partition columns.
- * One row is stored as usual. Several are stored inside a marker, which refuses reads until SQL has
- * removed all but one: its reason, then each row's ID and body, separated by NUL.
+ * The rows that have one key, in a table whose unique constraint also includes partition columns,
+ * or distinguishes codes with one UTF-8 form. One row is stored as usual. Several are stored inside
+ * a marker, which refuses reads until SQL has removed all but one: its reason, then each row's ID
+ * and body, separated by NUL.
  */
 final class SharedKey {
   private static final int MAX_ROW_COUNT = 64;
@@ -46,12 +47,22 @@ final class SharedKey {
     return key;
   }
 
-  /** Returns the stored content of {@code row}. */
-  @Nullable Change removeRow(Tuple row) {
+  /**
+   * Returns the stored content of {@code row}.
+   *
+   * @param replacement the row that an UPDATE adds next under the same key, or null
+   */
+  @Nullable Change removeRow(Tuple row, @Nullable Tuple replacement) {
     String rowId = mapper.formatRowId(row);
     List<String> ids =
         rowsById.keySet().stream().filter(id -> id.stripTrailing().equals(rowId)).toList();
-    if (ids.size() > 1) {
+    if (ids.size() > 1 && mapper.hasAmbiguousKeys()) {
+      // No ID tells these rows apart. While their count stays, none is served, so any may be taken.
+      if (replacement == null || !mapper.formatRowId(replacement).equals(rowId)) {
+        throw new SourceException.CopyRequired(
+            "one of several rows whose keys have one UTF-8 form was removed");
+      }
+    } else if (ids.size() > 1) {
       // A nullable column is only in the replica identity FULL, so the WAL has the whole old row.
       byte[] body = mapper.createPut(key, row, null).body();
       ids =

@@ -14,6 +14,8 @@ import java.util.stream.Collectors;
  * @param uniqueOid the constraint or index within those columns and the key's; 0 if there is none
  * @param publicationState changes with the table's entry in the publication; empty unless all of
  *     its changes are published
+ * @param hasAmbiguousKeys whether values of those columns that the constraint distinguishes can
+ *     have one UTF-8 form
  */
 record TableSchema(
     PostgresConfig.Table mapping,
@@ -22,7 +24,8 @@ record TableSchema(
     Types types,
     List<String> partitionColumns,
     long uniqueOid,
-    String publicationState) {
+    String publicationState,
+    boolean hasAmbiguousKeys) {
 
   /**
    * A column. In an array, {@code format} applies to the elements.
@@ -92,6 +95,11 @@ record TableSchema(
 
   String getName() {
     return relations.getFirst().name();
+  }
+
+  /** Returns whether several rows can have one key, so that each needs a {@link SharedKey}. */
+  boolean mayShareKeys() {
+    return hasAmbiguousKeys || !partitionColumns.isEmpty();
   }
 
   /** Returns the relations that hold rows. */

@@ -48,7 +48,8 @@ record TableSignature(
     return new TableSignature(
         computeHash(
             List.of(
-                placement,
+                // Rows that were stored without a check for ambiguous keys need a copy.
+                table.hasAmbiguousKeys() ? placement + " ambiguous" : placement,
                 table.getOid(),
                 table.uniqueOid(),
                 table.partitionColumns(),
