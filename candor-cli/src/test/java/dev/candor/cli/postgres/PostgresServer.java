@@ -153,6 +153,11 @@ final class PostgresServer implements AutoCloseable {
     return directory.resolve("data");
   }
 
+  /** Returns the directory in which the server looks for compiled locales. */
+  Path getLocaleDirectory() {
+    return directory;
+  }
+
   TestDatabase createDatabase(String name) throws SQLException {
     new TestDatabase(this, "postgres").execute("CREATE DATABASE " + name);
     return new TestDatabase(this, name);
@@ -169,8 +174,10 @@ final class PostgresServer implements AutoCloseable {
             () -> {
               // A start fails while a killed process is still attached to the shared memory.
               if (process == null || !process.isAlive()) {
+                var builder = new ProcessBuilder(createCommand("postgres"));
+                builder.environment().put("LOCPATH", getLocaleDirectory().toString());
                 process =
-                    new ProcessBuilder(createCommand("postgres"))
+                    builder
                         .directory(directory.toFile())
                         .redirectErrorStream(true)
                         .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.core.Oid;
 
 /** Reads {@link TableSchema}s from the system catalogs. No query locks an application's table. */
 final class Catalog {
@@ -104,7 +105,7 @@ final class Catalog {
           UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0
           UNION ALL SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)
         ) parts(part) WHERE part <> 0)
-      SELECT oid FROM used WHERE oid >= ?::oid ORDER BY oid
+      SELECT oid FROM used ORDER BY oid
       """;
 
   /**
@@ -130,8 +131,8 @@ final class Catalog {
 
   /** Returns whether a column's text changes when another object is renamed. */
   static boolean hasObjectNames(SqlConnection connection, TableSchema table) throws SQLException {
-    long[] typeOids = table.columns().stream().mapToLong(TableSchema.Column::typeOid).toArray();
-    return connection.queryRows(TYPES_QUERY, row -> (int) row.getLong(1), typeOids, 0L).stream()
+    return queryTypeOids(connection, table.columns()).stream()
+        .map(Long::intValue)
         .anyMatch(OBJECT_NAME_TYPE_OIDS::contains);
   }
 
@@ -213,12 +214,8 @@ final class Catalog {
 
   private static TableSchema.Types readTypes(
       SqlConnection connection, List<TableSchema.Column> columns) throws SQLException {
-    List<Long> oids =
-        connection.queryRows(
-            TYPES_QUERY,
-            row -> row.getLong(1),
-            columns.stream().mapToLong(TableSchema.Column::typeOid).toArray(),
-            FIRST_USER_OID);
+    List<Long> allOids = queryTypeOids(connection, columns);
+    List<Long> oids = allOids.stream().filter(oid -> oid >= FIRST_USER_OID).toList();
     Object oidArray = oids.toArray(Long[]::new);
     return new TableSchema.Types(
         oids,
@@ -230,6 +227,15 @@ final class Catalog {
             oidArray),
         connection.queryText(
             "SELECT ARRAY(SELECT a.xmin FROM pg_type t JOIN pg_attribute a ON attrelid = typrelid WHERE t.oid = ANY (?::oid[]) ORDER BY t.oid, attnum)::text",
-            oidArray));
+            oidArray),
+        allOids.contains((long) Oid.MONEY) ? connection.queryText("SHOW lc_monetary") : "");
+  }
+
+  private static List<Long> queryTypeOids(
+      SqlConnection connection, List<TableSchema.Column> columns) throws SQLException {
+    return connection.queryRows(
+        TYPES_QUERY,
+        row -> row.getLong(1),
+        (Object) columns.stream().mapToLong(TableSchema.Column::typeOid).toArray());
   }
 }

@@ -27,6 +27,7 @@ public final class Database {
         'idle_in_transaction_session_timeout', 'idle_session_timeout', 'transaction_timeout');
       SET default_transaction_isolation = 'read committed'; SET wal_sender_timeout = '30s';
       SET plan_cache_mode = force_generic_plan; SET logical_decoding_work_mem = '1MB';
+      SET quote_all_identifiers = off;
       SELECT set_config('candor.first_xid', pg_snapshot_xmax(pg_current_snapshot())::text, false)
       """;
 
@@ -35,6 +36,9 @@ public final class Database {
   private final String url;
   private final String publicationName;
   private volatile String selectedUrl;
+
+  /** The statement that sets {@code lc_monetary} as of the last control connection, or empty. */
+  private volatile String localeSetting = "";
 
   public Database(PostgresConfig config, int shard) {
     url = addTlsDefault(config.shards().get(shard));
@@ -65,7 +69,26 @@ public final class Database {
 
   SqlConnection openConnection() throws SQLException {
     // The server must abandon a lock wait before the client abandons the connection.
-    return openConnection(selectedUrl, new Properties(), _ -> "SET lock_timeout = '3s'");
+    return openConnection(
+        selectedUrl, new Properties(), _ -> localeSetting + "SET lock_timeout = '3s'");
+  }
+
+  /**
+   * Opens a session's first connection. It and the later ones keep the present default of {@code
+   * lc_monetary}. No constant can replace that, since it defines the scale of {@code money}.
+   */
+  SqlConnection openControlConnection() throws SQLException {
+    localeSetting = "";
+    SqlConnection connection = openConnection();
+    try {
+      localeSetting =
+          connection.queryText(
+              "SELECT format('SET lc_monetary = %L;', set_config('lc_monetary', current_setting('lc_monetary'), false))");
+      return connection;
+    } catch (SQLException e) {
+      connection.close();
+      throw e;
+    }
   }
 
   SqlConnection openReplicationConnection() throws SQLException {
@@ -77,7 +100,9 @@ public final class Database {
         selectedUrl,
         properties,
         opened ->
-            "SET lock_timeout = 0; SET client_encoding = " + opened.getRowEncoding().getName());
+            localeSetting
+                + "SET lock_timeout = 0; SET client_encoding = "
+                + opened.getRowEncoding().getName());
   }
 
   /** The driver's default, {@code prefer}, accepts any certificate and falls back to plain text. */

@@ -51,7 +51,7 @@ final class SourceSession {
   void followDatabase(@Nullable String snapshotReason) throws SQLException, InterruptedException {
     Database database = context.database();
     context.primaries().selectPrimary(stored == null ? 0 : stored.source().timeline());
-    try (SqlConnection control = addConnection(database.openConnection())) {
+    try (SqlConnection control = addConnection(database.openControlConnection())) {
       ReplicationSlot slot =
           new ReplicationSlot(
               control, database, context.clusterId().getAsLong(), context.historyId().getAsLong());

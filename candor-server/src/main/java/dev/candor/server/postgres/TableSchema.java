@@ -48,8 +48,10 @@ record TableSchema(
    * The columns' types, and the types that those are built from.
    *
    * @param compositeState changes when a composite type among them is altered
+   * @param monetaryLocale {@code lc_monetary} if {@code money} is among them, or else empty
    */
-  record Types(List<Long> oids, List<EnumLabel> labels, String compositeState) {}
+  record Types(
+      List<Long> oids, List<EnumLabel> labels, String compositeState, String monetaryLocale) {}
 
   record EnumLabel(long oid, long xmin, String text, long typeOid) {}
 

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * served row, or hidden a change, without a message in the WAL. Catalog rows count with their
  * {@code xmin}, so a change that was reverted is detected too.
  *
- * @param shapeHash covers the mapping, the served columns' names and types, and the publication
+ * @param shapeHash covers the mapping, the served columns' names and types, their conversion to
+ *     text, and the publication
  * @param columnsHash covers every alteration of a served column, such as SET DEFAULT. Only one that
  *     also changes {@code fileNode} can have changed values
  * @param confirmed the state at a fence. A row that follows that fence in the WAL may have been
@@ -48,8 +49,7 @@ record TableSignature(
     return new TableSignature(
         computeHash(
             List.of(
-                // Rows that were stored without a check for ambiguous keys need a copy.
-                table.hasAmbiguousKeys() ? placement + " ambiguous" : placement,
+                placement + describeConversion(table),
                 table.getOid(),
                 table.uniqueOid(),
                 table.partitionColumns(),
@@ -68,7 +68,7 @@ record TableSignature(
   /** Returns why stored rows may differ from {@code table}, or null. It ignores new partitions. */
   @Nullable String findDifference(TableSchema table, TableSignature current) {
     if (shapeHash != current.shapeHash) {
-      return "its columns, key, mapping or publication changed";
+      return "its columns, key, text format, mapping or publication changed";
     } else if (columnsHash != current.columnsHash && fileNode != current.fileNode) {
       return "a served column was rewritten";
     } else if (!partitions.isUnchangedIn(describePartitions(table))) {
@@ -111,6 +111,11 @@ record TableSignature(
         }) {
       writer.writeLong(field);
     }
+  }
+
+  /** Empty for most tables, whose stored signatures from before these fields thus stay valid. */
+  private static String describeConversion(TableSchema table) {
+    return (table.hasAmbiguousKeys() ? " ambiguous " : "") + table.types().monetaryLocale();
   }
 
   private static NavigableMap<Long, String> describePartitions(TableSchema table) {
