@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -55,6 +56,9 @@ class PostgresHiddenDdlIT {
         INSERT INTO accounts VALUES (1, 'first');
         CREATE TABLE archive (LIKE trades INCLUDING ALL) PARTITION BY LIST (id);
         CREATE TABLE archive_6 PARTITION OF archive FOR VALUES IN (6);
+        CREATE TABLE archive_7 PARTITION OF archive FOR VALUES IN (7, 8) PARTITION BY LIST (id);
+        CREATE TABLE archive_7_all PARTITION OF archive_7 DEFAULT;
+        CREATE TABLE spare (LIKE trades INCLUDING ALL);
         CREATE TABLE ranks (id int, value text);
         CREATE UNIQUE INDEX ranks_key ON ranks (id);
         CREATE TABLE scores (id int, value text) PARTITION BY RANGE (id);
@@ -77,6 +81,7 @@ class PostgresHiddenDdlIT {
             - {table: live.prices, key: '/prices/{id}'}
             - {table: public.accounts, key: '/accounts/{id}'}
             - {table: public.archive, key: '/archive/{id}'}
+            - {table: public.spare, key: '/spare/{id}'}
             - {table: public.ranks, key: '/ranks/{id}'}
             - {table: public.scores, key: '/scores/{id}'}
         """;
@@ -159,15 +164,106 @@ class PostgresHiddenDdlIT {
         removal);
   }
 
+  /** In the last case the session begins after the move. */
+  @ParameterizedTest
+  @CsvSource({"6, archive_6, false", "7, archive_7, false", "6, archive_6, true"})
+  void publishedPartitionThatReturnsUnobservedWithholdsItsTransientParent(
+      int id, String partition, boolean endsSession) throws Exception {
+    String move =
+        "ALTER TABLE %%s DETACH PARTITION %1$s; ALTER TABLE %%s ATTACH PARTITION %1$s FOR VALUES IN (%2$d)"
+            .formatted(partition, id);
+    database.execute("DELETE FROM archive; DELETE FROM indexed WHERE id = " + id);
+    cluster.assertFresh("/indexed/" + id, null);
+    assertTradesAreWithheld(
+        id,
+        move.formatted("archive", "trades"),
+        move.formatted("trades", "archive")
+            + (endsSession
+                ? "; SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots"
+                : ""));
+  }
+
+  @Test
+  void mappedTableThatIsAPartitionUnobservedWithholdsItsTransientParent() throws Exception {
+    assertTradesAreWithheld(
+        9,
+        "ALTER TABLE trades ATTACH PARTITION spare FOR VALUES IN (9)",
+        "ALTER TABLE trades DETACH PARTITION spare");
+    cluster.assertFresh("/spare/9", "{\"id\":9,\"value\":null}");
+  }
+
+  @Test
+  void partitionThatIsAttachedTwiceUnobservedWithholdsItsTableTwice() throws Exception {
+    database.execute("CREATE TABLE trades_10 (LIKE trades INCLUDING ALL)");
+    for (int id = 10; id <= 11; id++) {
+      assertTradesAreWithheld(
+          id,
+          "ALTER TABLE trades ATTACH PARTITION trades_10 FOR VALUES IN (10, 11)",
+          "ALTER TABLE trades DETACH PARTITION trades_10");
+    }
+  }
+
+  /**
+   * The fence that would end the copy is between the partition's row and its removal. The planner
+   * evaluates the statistics' expression once it has listed the partitions.
+   */
+  @Test
+  void partitionThatIsWrittenDuringACopyAndRemovedUnobservedRestartsIt() throws Exception {
+    awaitTables();
+    database.execute(
+        """
+        CREATE FUNCTION block_copy() RETURNS int IMMUTABLE LANGUAGE sql
+          AS $$ SELECT count(pg_advisory_xact_lock_shared(2)) WHERE current_query() ^@ 'COPY' $$;
+        CREATE STATISTICS blocking ON (id + block_copy()) FROM trades_1;
+        CREATE TABLE trades_12 (LIKE trades INCLUDING ALL)
+        """);
+    String senderPid = database.queryText("SELECT active_pid FROM pg_replication_slots");
+    int logOffset;
+    try (Connection holder = database.openConnection()) {
+      TestDatabase.execute(holder, "SELECT pg_advisory_lock(2)");
+      database.execute("VACUUM FULL trades_1");
+      awaitSession("wait_event = 'advisory'");
+      logOffset = cluster.nodes().readLog("origin-0").length();
+      try (var _ = pauseProcess(senderPid)) {
+        database.execute(
+            "ALTER TABLE trades ATTACH PARTITION trades_12 FOR VALUES IN (12); INSERT INTO trades VALUES (12)");
+        TestDatabase.execute(holder, "SELECT pg_advisory_unlock(2)");
+        Thread.sleep(Duration.ofMillis(500)); // The copy ends, and fences follow.
+        database.execute(
+            "ALTER TABLE trades DETACH PARTITION trades_12; DROP STATISTICS blocking; INSERT INTO indexed VALUES (12, 'last')");
+      }
+    }
+    assertTradesWereWithheld(12, logOffset);
+  }
+
+  @Test
+  void changesOfTablesWithTheSameColumnsCauseNoCopy() throws Exception {
+    awaitTables();
+    long copyCount = cluster.countCopies();
+    try (var _ = pauseOrigin()) {
+      database.execute(
+          "CREATE TABLE archive_13 PARTITION OF archive FOR VALUES IN (13); INSERT INTO archive VALUES (13, 'new')");
+      database.execute("TRUNCATE spare; INSERT INTO spare VALUES (13, 'new'); DELETE FROM spare");
+      database.execute("INSERT INTO indexed VALUES (13, 'last')");
+    }
+    cluster.assertFresh("/indexed/13", PostgresCluster.formatItem(13, "last"));
+    assertThat(cluster.countCopies()).isEqualTo(copyCount);
+  }
+
   @Test
   @ExpectedToFail(
-      value = "The stream does not name the parent that a published partition had at a write",
+      value = "A partition that is attached and dropped leaves no trace in the stream or catalog",
       withExceptions = AssertionError.class)
-  void publishedPartitionThatReturnsUnobservedWithholdsItsTransientParent() throws Exception {
-    String move =
-        "ALTER TABLE %s DETACH PARTITION archive_6; ALTER TABLE %s ATTACH PARTITION archive_6 FOR VALUES IN (6)";
-    assertTradesAreWithheld(
-        6, move.formatted("archive", "trades"), move.formatted("trades", "archive"));
+  void loadedPartitionThatIsAttachedAndDroppedUnobservedWithholdsItsTable() throws Exception {
+    database.execute(
+        "CREATE TABLE trades_14 (LIKE trades INCLUDING ALL); INSERT INTO trades_14 VALUES (14)");
+    int logOffset = awaitTables();
+    try (var _ = pauseOrigin()) {
+      database.execute(
+          "ALTER TABLE trades ATTACH PARTITION trades_14 FOR VALUES IN (14); INSERT INTO indexed VALUES (-14)");
+      database.execute("DROP TABLE trades_14; INSERT INTO indexed VALUES (14, 'last')");
+    }
+    assertTradesWereWithheld(14, logOffset);
   }
 
   /** The schema's catalog row keeps the ID of the transaction that was rolled back. */
@@ -231,16 +327,36 @@ class PostgresHiddenDdlIT {
   /** Writes row {@code id} of {@code trades} to a partition that the origin never sees there. */
   private static void assertTradesAreWithheld(int id, String addition, String removal)
       throws Exception {
-    cluster.awaitBody("/trades/1", PostgresCluster.formatItem(1, "first"));
-    int logOffset = cluster.nodes().readLog("origin-0").length();
+    int logOffset = awaitTables();
     try (var _ = pauseOrigin()) {
       database.execute(addition + "; INSERT INTO trades VALUES (" + id + ")");
       database.execute(removal + "; INSERT INTO indexed VALUES (" + id + ", 'last')");
     }
+    assertTradesWereWithheld(id, logOffset);
+  }
+
+  private static void assertTradesWereWithheld(int id, int logOffset) throws Exception {
     cluster.assertFresh("/indexed/" + id, PostgresCluster.formatItem(id, "last"));
     cluster.assertFresh("/trades/" + id, null);
     assertThat(cluster.nodes().readLog("origin-0").substring(logOffset))
         .contains("table public.trades needs a copy");
+  }
+
+  /** Waits until earlier changes and their copies are stored, and returns the log's length. */
+  private static int awaitTables() throws Exception {
+    String value = UUID.randomUUID().toString();
+    database.execute(
+        "INSERT INTO indexed VALUES (0) ON CONFLICT DO NOTHING; UPDATE indexed SET value = '%s' WHERE id = 0"
+            .formatted(value));
+    cluster.awaitBody("/indexed/0", PostgresCluster.formatItem(0, value));
+    List.of("/trades/0", "/archive/0", "/accounts/0", "/spare/0")
+        .forEach(key -> cluster.awaitBody(key, null));
+    return cluster.nodes().readLog("origin-0").length();
+  }
+
+  private static AutoCloseable pauseProcess(String pid) throws Exception {
+    assertThat(new ProcessBuilder("kill", "-STOP", pid).start().waitFor()).isZero();
+    return () -> new ProcessBuilder("kill", "-CONT", pid).start().waitFor();
   }
 
   private static AutoCloseable pauseOrigin() {

@@ -28,10 +28,16 @@ final class Catalog {
       """;
 
   /**
-   * ATTACH PARTITION updates every column's row, so one that has the command ID of the system
-   * columns' rows proves that the relation was created as a partition. WAL replay resets command
+   * ATTACH and DETACH PARTITION update every column's row, so a row {@code a} that has the command
+   * ID of a {@code system} column's row proves that neither has happened. WAL replay resets command
    * IDs, so that holds only for a transaction that began after this connection.
    */
+  static final String IS_ORIGINAL_COLUMN =
+      """
+      system.attnum = -1 AND a.xmin = system.xmin AND a.cmin = system.cmin AND a.xmax = 0 AND system.xmax = 0
+        AND age(a.xmin) <= age(current_setting('candor.first_xid')::xid8::xid)
+      """;
+
   private static final String RELATIONS_QUERY =
       """
       WITH RECURSIVE parameters(name, generated) AS (VALUES (?::text, ?::text)), tree(oid, depth, attach_xmin) AS (
@@ -43,9 +49,7 @@ final class Catalog {
       SELECT c.oid, format('%I.%I', nspname, relname), relkind, relpersistence = 'p', relfilenode, attach_xmin,
         relfilenode IN (0, c.oid) AND EXISTS (
           SELECT FROM pg_attribute a JOIN pg_attribute system USING (attrelid)
-          WHERE attrelid = c.oid AND system.attnum = -1 AND a.attinhcount > 0
-            AND a.xmin = system.xmin AND a.cmin = system.cmin AND a.xmax = 0 AND system.xmax = 0
-            AND age(a.xmin) <= age(current_setting('candor.first_xid')::xid8::xid)),
+          WHERE attrelid = c.oid AND a.attinhcount > 0 AND $IS_ORIGINAL),
         ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0
           AND NOT attisdropped AND attgenerated::text IN ('', generated) ORDER BY attnum),
         coalesce(names, '{}'), is_generated AND current_setting('server_version_num')::int >= 180000
@@ -60,7 +64,8 @@ final class Catalog {
           ) identity(names, is_generated)
       ORDER BY depth, c.oid
       """
-          .replace("$TABLE_OID", TABLE_OID);
+          .replace("$TABLE_OID", TABLE_OID)
+          .replace("$IS_ORIGINAL", IS_ORIGINAL_COLUMN);
 
   private static final String PARTITION_COLUMNS_QUERY =
       """

@@ -105,16 +105,28 @@ final class FollowedTable {
   }
 
   /**
-   * Withholds the table if {@code removed} may have been its partition between two probes. The rest
-   * of the transaction would otherwise be served without that row.
+   * Withholds the table, or restarts its copy, if {@code relation} may have been its partition
+   * between two probes. The rest of the transaction would otherwise be served without that row.
+   *
+   * @param owners see {@link PartitionAncestry#mayHaveBelonged}
    */
-  void applyRemovedRelation(WalMessage.Relation removed, TransactionBuffer transaction) {
-    if (mapper != null
-        && mapper.getTable().relations().getFirst().isPartitioned()
-        && removed.columns().stream()
+  void checkAncestry(
+      WalMessage.Relation relation,
+      PartitionAncestry ancestry,
+      List<ChangeMapper> owners,
+      TransactionBuffer transaction)
+      throws SQLException {
+    ChangeBacklog backlog = copy == null ? null : copy.getBacklog();
+    // A copy without a backlog takes its snapshot later, and ends at a fence after that.
+    ChangeMapper current = backlog == null ? mapper : backlog.getMapper();
+    if (current != null
+        && !current.hasLeaf(relation.oid())
+        && current.getTable().relations().getFirst().isPartitioned()
+        && relation.columns().stream()
             .map(WalMessage.Column::name)
             .toList()
-            .containsAll(mapper.getTable().listColumnNames())) {
+            .containsAll(current.getTable().listColumnNames())
+        && ancestry.mayHaveBelonged(relation.oid(), current.getTable(), owners)) {
       withholdTable(
           new SourceException.CopyRequired("a row may be from a partition that was removed"),
           transaction);

@@ -3,7 +3,6 @@ package dev.candor.server.postgres;
 import dev.candor.server.config.PostgresConfig;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -80,27 +79,6 @@ record Publication(SqlConnection connection, Database database) {
     if (!hasAllOperations()) {
       throw new SourceException("publication " + getName() + " was dropped or omits changes");
     }
-  }
-
-  /** Returns the relations that are published themselves, by their schema or through a parent. */
-  Set<Long> queryRelationOids() throws SQLException {
-    String schemaMembers =
-        connection.getMajorVersion() > 14
-            ? "UNION SELECT c.oid FROM pg_publication_namespace JOIN pg_class c ON relnamespace = pnnspid WHERE pnpubid = p.oid AND relkind IN ('r', 'p')"
-            : "";
-    return Set.copyOf(
-        connection.queryRows(
-            """
-            WITH RECURSIVE tree(oid) AS (
-              SELECT prrelid FROM pg_publication p,
-                LATERAL (SELECT prrelid FROM pg_publication_rel WHERE prpubid = p.oid %s) members
-              WHERE pubname = ?
-              UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = tree.oid)
-            SELECT oid FROM tree
-            """
-                .formatted(schemaMembers),
-            row -> row.getLong(1),
-            getName()));
   }
 
   void addTable(TableSchema table) throws SQLException {

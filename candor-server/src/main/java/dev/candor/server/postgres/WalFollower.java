@@ -42,7 +42,7 @@ final class WalFollower implements AutoCloseable {
   private final PendingFences pendingFences;
   private final MisplacedRows misplacedRows;
   private final List<FollowedTable> tables;
-  private final PublishedRelations publishedRelations;
+  private final PartitionAncestry ancestry;
   private @Nullable XidSnapshot visibleXids;
   private long probeNanos;
   private long nextProbeNanos = System.nanoTime();
@@ -67,7 +67,7 @@ final class WalFollower implements AutoCloseable {
         new PendingFences(fences.standbys(), context.status(), context.clock().getAsLong());
     misplacedRows = new MisplacedRows(context);
     publication = new Publication(connection, context.database());
-    publishedRelations = new PublishedRelations(publication, context.clock());
+    ancestry = new PartitionAncestry(connection, context.clock());
     var copyPermits = new Semaphore(MAX_RUNNING_COPY_COUNT, true);
     tables =
         context.listTables().stream()
@@ -86,7 +86,7 @@ final class WalFollower implements AutoCloseable {
     for (FollowedTable table : tables) {
       table.resumeTable(start.tables().get(table.getKeyPattern()), transaction);
     }
-    publishedRelations.loadRelations();
+    ancestry.loadHorizon(fences.slotName());
     misplacedRows.startThread();
     Checkpoint stored = start;
     long confirmedNanos = Stamps.NONE;
@@ -104,7 +104,6 @@ final class WalFollower implements AutoCloseable {
       boolean isConfirmDue = nowNanos - confirmedNanos >= CONFIRM_INTERVAL_NANOS;
       if (isConfirmDue) {
         confirmedNanos = nowNanos;
-        publishedRelations.refreshRelations();
         publication.requireAllOperations();
         reader.confirmLsn(writer.getDurableLsn());
       }
@@ -158,6 +157,7 @@ final class WalFollower implements AutoCloseable {
         served.get(index).checkHash(state.hashes().get(index), transaction);
       }
       visibleXids = state.snapshot();
+      ancestry.applyProbe(visibleXids);
       probeNanos = context.clock().getAsLong();
       nextProbeNanos = System.nanoTime() + PROBE_PAUSE_NANOS;
     }
@@ -194,6 +194,7 @@ final class WalFollower implements AutoCloseable {
           checkRelation(relation, transaction);
           context.status().recordRowChange();
         }
+        case WalMessage.Relation relation -> ancestry.applyDescription(relation);
         case WalMessage.Truncate truncate -> {
           for (FollowedTable table : tables) {
             table.applyTruncate(truncate, transaction);
@@ -215,7 +216,7 @@ final class WalFollower implements AutoCloseable {
                   Long.parseLong(logical.content()), commitLsn, transaction.getInstant()));
           completed = pendingFences.takeCompleted();
           transaction.setInstant(pendingFences.getProvenInstant());
-          publishedRelations.applyFence(pendingFences.getCompletedNanos());
+          ancestry.applyFence(pendingFences.getCompletedNanos());
           for (FollowedTable table : tables) {
             table.applyFence(pendingFences.getCompletedNanos(), transaction);
           }
@@ -233,10 +234,17 @@ final class WalFollower implements AutoCloseable {
   }
 
   /** A table that still serves {@code relation} after its change has proven that it had it then. */
-  private void checkRelation(WalMessage.Relation relation, TransactionBuffer transaction) {
-    if (tables.stream().noneMatch(table -> table.isServedFrom(relation.oid()))
-        && publishedRelations.recordUnlisted(relation.oid())) {
-      tables.forEach(table -> table.applyRemovedRelation(relation, transaction));
+  private void checkRelation(WalMessage.Relation relation, TransactionBuffer transaction)
+      throws SQLException {
+    if (ancestry.recordChange(relation)) {
+      List<ChangeMapper> owners =
+          tables.stream()
+              .filter(table -> table.isServedFrom(relation.oid()))
+              .map(FollowedTable::getMapper)
+              .toList();
+      for (FollowedTable table : tables) {
+        table.checkAncestry(relation, ancestry, owners, transaction);
+      }
     }
   }
 
