@@ -10,6 +10,9 @@
 that finds its key stored is a second row, and the key is refused as `duplicate_key` while it has several. A single row is served, whichever code it has.
 Nothing stored tells such rows apart, so the removal of one causes a copy. Declaring one code of each pair invalid was rejected: its rows would be 404.
 
-**Tests.** `PostgresEncodingIT.rowIsNotDeletedWithAnotherWhoseKeyHasTheSameUnicodeForm` and `ambiguousKeyIsRefusedOnlyWhileItHasSeveralRows`.
+The lookup that verifies a misplaced row's marker matched only one of the codes, and removed the marker of the other. It now scans such a table before it removes one.
+
+**Tests.** `PostgresEncodingIT.rowIsNotDeletedWithAnotherWhoseKeyHasTheSameUnicodeForm` and `ambiguousKeyIsRefusedOnlyWhileItHasSeveralRows`,
+`PostgresMisplacedRowsIT.markersOfEitherEucCodeSurviveTheirVerification`.
 
 **Cost.** Such a table is copied once after the upgrade, and each of its changed or copied rows needs one more read of the store.

@@ -8,10 +8,11 @@
 
 **Fix.** It takes the host on which that shard's origin has written a fence within 0.5 s. An origin that leaves a server exchanges all keys again over 1 s
 later, so nothing sent there is lost. Without such a host it takes the primary that no other host may replace; if a host is silent, that one needs an
-active slot. A model that tested this fix found that a first host that drops packets delayed each row by 5 s, as before, so the last host found is tried first.
+active slot.
 
-**Open.** The first message after that host fell silent or a session began, and one while that shard writes no fences, still waits for the timeout. The row was 404 for 10 s.
+A model that tested this fix found that a host that drops packets left a row at 404 for 10 s. Trying the last host first still delayed the first message. All hosts are now
+asked at once, and the others again every 100 ms while one is silent; the first with a recent fence is taken.
 
-**Test.** `PostgresFailoverIT.misplacedRowsAreComparedWithTheSuccessorOfARunningPrimary`; expected to fail: `firstMisplacedRowIsRefusedBesideASilentFormerPrimary`.
+**Tests.** `PostgresFailoverIT.misplacedRowsAreComparedWithTheSuccessorOfARunningPrimary` and `firstMisplacedRowIsRefusedBesideASilentFormerPrimary`.
 
-**Cost.** If a URL has several hosts, each message and lookup opens at least one more connection. The fences' connection has its own `application_name`.
+**Cost.** If a URL has several hosts, each message and lookup opens one more connection to each. The fences' connection has its own `application_name`.

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A standby is promoted while the old primary keeps running. */
 class PostgresFailoverIT {
@@ -221,9 +220,6 @@ class PostgresFailoverIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The first lookup after a promotion waits for the former primary's timeout",
-      withExceptions = AssertionError.class)
   void firstMisplacedRowIsRefusedBesideASilentFormerPrimary() throws Exception {
     try (var other = new PostgresServer();
         var primary = new PostgresServer();

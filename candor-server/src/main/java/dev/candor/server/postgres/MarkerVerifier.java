@@ -145,9 +145,11 @@ final class MarkerVerifier implements AutoCloseable {
     for (Map.Entry<Holder, List<String>> entry : keysByHolder.entrySet()) {
       Holder holder = entry.getKey();
       try {
+        Database database = locator.findDatabase(holder.shard);
         Set<String> presentKeys =
-            PlacementCheck.queryKeys(
-                locator.findDatabase(holder.shard), holder.table, entry.getValue());
+            isExpected
+                ? PlacementCheck.verifyKeys(database, holder.table, entry.getValue())
+                : PlacementCheck.queryKeys(database, holder.table, entry.getValue());
         String lines =
             entry.getValue().stream()
                 .filter(key -> presentKeys.contains(key) != isExpected)

@@ -13,15 +13,14 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.ToIntFunction;
 import java.util.regex.Matcher;
@@ -45,10 +44,7 @@ public final class MisplacedRows implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(MisplacedRows.class);
   private static final String REASON_PREFIX = "it is misplaced in the database of shard ";
   private static final Pattern REASON_PATTERN = Pattern.compile(REASON_PREFIX + "([0-9]{1,4})");
-  private static final int MAX_PENDING_COUNT = 65_536;
-  private static final int MAX_MESSAGE_LENGTH = 32 << 10;
   private static final int SCAN_BATCH_SIZE = 1_024;
-  private static final Duration SEND_INTERVAL = Duration.ofMillis(100);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
 
   private final SourceContext context;
@@ -57,14 +53,15 @@ public final class MisplacedRows implements AutoCloseable {
   private final ToIntFunction<String> placement;
   private final Thread thread;
   private final MarkerVerifier verifier;
-  private final BlockingQueue<String> pendingLines = new LinkedBlockingQueue<>(MAX_PENDING_COUNT);
+  private final Map<Integer, MessageSender> sendersByShard = new HashMap<>();
   private final Set<PostgresConfig.Table> tablesToScan = ConcurrentHashMap.newKeySet();
   private final Set<PostgresConfig.Table> tablesToRequest = ConcurrentHashMap.newKeySet();
   private final Set<PostgresConfig.Table> tablesWithForeignRows = ConcurrentHashMap.newKeySet();
 
-  /** The state of one round, confined to {@link #thread}. */
-  private final Map<Integer, StringBuilder> messagesByShard = new HashMap<>();
+  /** The tables that are scanned again within {@link #RETRY_DELAY}. */
+  private final Set<PostgresConfig.Table> tablesToRetry = ConcurrentHashMap.newKeySet();
 
+  /** The shards that a scan of this round could not reach; confined to {@link #thread}. */
   private final Set<Integer> failedShards = new HashSet<>();
 
   MisplacedRows(SourceContext context) {
@@ -74,6 +71,12 @@ public final class MisplacedRows implements AutoCloseable {
     thread = Thread.ofPlatform().name("postgres-placement").daemon().unstarted(this::runRounds);
     locator = new PrimaryLocator(context.config());
     verifier = new MarkerVerifier(context, locator, tablesToRequest::add);
+    IntStream.range(0, context.config().shards().size())
+        .filter(shard -> shard != ownShard)
+        .forEach(
+            shard ->
+                sendersByShard.put(
+                    shard, new MessageSender(context, locator, shard, this::scheduleRetry)));
     context.config().tables().forEach(this::exchangeKeys);
   }
 
@@ -140,6 +143,7 @@ public final class MisplacedRows implements AutoCloseable {
   void startThread() {
     if (context.config().shards().size() > 1) {
       thread.start();
+      sendersByShard.values().forEach(MessageSender::startThread);
       verifier.startThreads();
     }
   }
@@ -164,7 +168,8 @@ public final class MisplacedRows implements AutoCloseable {
   /** Records that this database has gained or lost the row of another shard's {@code key}. */
   void recordRow(PostgresConfig.Table table, String key, boolean isPresent) {
     tablesWithForeignRows.add(table);
-    if (!pendingLines.offer((isPresent ? "+" : "-") + key)) {
+    if (!getSender(placement.applyAsInt(key)).offerLine((isPresent ? "+" : "-") + key)
+        && !tablesToRetry.contains(table)) {
       tablesToScan.add(table);
     }
   }
@@ -211,25 +216,27 @@ public final class MisplacedRows implements AutoCloseable {
   @Override
   public void close() {
     thread.interrupt();
+    sendersByShard.values().forEach(MessageSender::stopThread);
     verifier.close();
   }
 
   private void runRounds() {
     long nextPollNanos = System.nanoTime();
+    long nextRetryNanos = System.nanoTime();
     try {
       while (true) {
-        boolean isComplete = true;
         failedShards.clear();
         // Another shard whose database is down scans its tables when its origin reconnects.
         for (PostgresConfig.Table table : takeAll(tablesToRequest)) {
-          IntStream.range(0, context.config().shards().size())
-              .filter(shard -> shard != ownShard)
-              .forEach(shard -> appendLine(shard, "?" + table.key()));
+          sendersByShard.values().forEach(sender -> sender.addRequest("?" + table.key()));
+        }
+        boolean isRetryDue = System.nanoTime() >= nextRetryNanos;
+        if (isRetryDue) {
+          tablesToScan.addAll(takeAll(tablesToRetry));
         }
         for (PostgresConfig.Table table : takeAll(tablesToScan)) {
           if (!scanTable(table)) {
-            isComplete = false;
-            tablesToScan.add(table);
+            tablesToRetry.add(table);
           }
         }
         long startNanos = System.nanoTime();
@@ -237,11 +244,13 @@ public final class MisplacedRows implements AutoCloseable {
           listUnfollowedTables().forEach(this::scanTable);
           nextPollNanos = System.nanoTime() + MarkerVerifier.computePause(startNanos).toNanos();
         }
-        sendPendingLines();
         if (!failedShards.isEmpty()) {
-          isComplete &= !tablesToScan.addAll(tablesWithForeignRows);
+          scheduleRetry();
         }
-        Thread.sleep(isComplete ? SEND_INTERVAL : RETRY_DELAY);
+        if (isRetryDue) {
+          nextRetryNanos = System.nanoTime() + RETRY_DELAY.toNanos();
+        }
+        Thread.sleep(MessageSender.SEND_INTERVAL);
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
@@ -257,11 +266,12 @@ public final class MisplacedRows implements AutoCloseable {
         .toList();
   }
 
-  private void sendPendingLines() {
-    List<String> lines = new ArrayList<>();
-    pendingLines.drainTo(lines);
-    lines.forEach(line -> appendLine(placement.applyAsInt(line.substring(1)), line));
-    List.copyOf(messagesByShard.keySet()).forEach(this::sendMessage);
+  private void scheduleRetry() {
+    tablesToRetry.addAll(tablesWithForeignRows);
+  }
+
+  private MessageSender getSender(int shard) {
+    return Objects.requireNonNull(sendersByShard.get(shard));
   }
 
   /**
@@ -269,12 +279,10 @@ public final class MisplacedRows implements AutoCloseable {
    * of a reference table would delay that shard's fences.
    */
   private void sendScannedKeys(PostgresConfig.Table table, int shard, List<String> keys) {
-    if (keys.isEmpty() || failedShards.contains(shard)) {
+    // After any one key, the shard verifies its deletes, which the lookup may precede.
+    if (keys.isEmpty() || !reportKeys(shard, keys.subList(0, 1))) {
       return;
     }
-    // After any one key, the shard verifies its deletes, which the lookup may precede.
-    appendLine(shard, "+" + keys.getFirst());
-    sendPendingLines();
     Set<String> missingKeys = new HashSet<>(keys);
     try {
       if (new TableMapping(context.config(), context.node().routes())
@@ -286,8 +294,9 @@ public final class MisplacedRows implements AutoCloseable {
       LOGGER.debug(
           "Cannot look up rows of {} in shard {}: {}", table.table(), shard, e.getMessage());
     }
-    missingKeys.forEach(key -> appendLine(shard, "+" + key));
-    LockSupport.parkNanos(SEND_INTERVAL.toNanos() * missingKeys.size() / SCAN_BATCH_SIZE);
+    var _ = reportKeys(shard, missingKeys);
+    LockSupport.parkNanos(
+        MessageSender.SEND_INTERVAL.toNanos() * missingKeys.size() / SCAN_BATCH_SIZE);
   }
 
   /** Returns false if the scan must be repeated. The copy of a missing table requests its own. */
@@ -320,25 +329,13 @@ public final class MisplacedRows implements AutoCloseable {
     }
   }
 
-  private void appendLine(int shard, String line) {
-    StringBuilder message =
-        messagesByShard.computeIfAbsent(shard, _ -> new StringBuilder().append(ownShard));
-    if (message.append('\n').append(line).length() >= MAX_MESSAGE_LENGTH) {
-      sendMessage(shard);
-    }
-  }
-
-  private void sendMessage(int shard) {
-    String message = String.valueOf(messagesByShard.remove(shard));
-    if (failedShards.contains(shard) || thread.isInterrupted()) {
-      return;
-    }
-    try {
-      emitMessage(locator.findDatabase(shard), context.config(), message);
-    } catch (SQLException e) {
+  /** Returns false if this or an earlier report of the round has failed. */
+  private boolean reportKeys(int shard, Collection<String> keys) {
+    if (!failedShards.contains(shard)
+        && !getSender(shard).sendLines(keys.stream().map(key -> "+" + key).toList())) {
       failedShards.add(shard);
-      LOGGER.warn("Cannot compare the placement of rows with shard {}: {}", shard, e.getMessage());
     }
+    return !failedShards.contains(shard);
   }
 
   private static String formatPrefix(PostgresConfig config) {

@@ -198,6 +198,30 @@ final class PlacementCheck {
     return presentKeys;
   }
 
+  /**
+   * Like {@link #queryKeys}, but proves each absence. A literal matches only one of the codes that
+   * have its UTF-8 form, so a table with ambiguous keys is scanned for the others.
+   */
+  static Set<String> verifyKeys(Database database, PostgresConfig.Table table, List<String> keys)
+      throws SQLException {
+    Set<String> presentKeys = queryKeys(database, table, keys);
+    Set<String> missingKeys = new HashSet<>(keys);
+    missingKeys.removeAll(presentKeys);
+    if (!missingKeys.isEmpty()) {
+      scanKeys(
+          database,
+          table,
+          schema -> schema.hasAmbiguousKeys() ? "" : "WHERE false",
+          key -> {
+            if (missingKeys.remove(key)) {
+              presentKeys.add(key);
+            }
+            return !missingKeys.isEmpty();
+          });
+    }
+    return presentKeys;
+  }
+
   /** Returns untyped literals, so that the index applies. COPY takes no parameters. */
   private static String formatRow(PostgresConfig.Table table, String key) {
     String[] templateSegments = table.key().toString().split("/", -1);

@@ -2,12 +2,19 @@ package dev.candor.server.postgres;
 
 import dev.candor.server.config.PostgresConfig;
 import java.sql.SQLException;
-import java.util.ArrayList;
-import java.util.Comparator;
+import java.time.Duration;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the server that another shard's origin follows. The driver would take the URL's first
@@ -27,12 +34,22 @@ final class PrimaryLocator {
   private static final String ACTIVE_SLOT_QUERY =
       "SELECT active FROM pg_replication_slots WHERE database = current_database() AND starts_with(slot_name, ?)";
 
-  private record Answer(PrimaryWatcher.Server server, boolean hasActiveSlot) {}
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  private record Address(int shard, String host) {}
+
+  /** {@code server} is null after a {@code failure}, and if the host has a recent fence. */
+  private record Answer(
+      String host,
+      boolean hasRecentFence,
+      PrimaryWatcher.@Nullable Server server,
+      boolean hasActiveSlot,
+      @Nullable String failure) {}
 
   private final PostgresConfig config;
 
-  /** Tried first, because a host that drops packets costs a timeout. */
-  private final Map<Integer, String> lastHostsByShard = new ConcurrentHashMap<>();
+  /** Callers share a pending probe, so that a silent host has only one connection attempt. */
+  private final Map<Address, CompletableFuture<Answer>> probesByAddress = new ConcurrentHashMap<>();
 
   PrimaryLocator(PostgresConfig config) {
     this.config = config;
@@ -45,41 +62,80 @@ final class PrimaryLocator {
    */
   Database findDatabase(int shard) throws SQLException {
     Database database = new Database(config, shard);
-    List<String> hosts = new ArrayList<>(database.listHosts());
-    if (hosts.size() > 1) {
-      String lastHost = lastHostsByShard.get(shard);
-      hosts.sort(Comparator.comparing(host -> !host.equals(lastHost)));
-      String primaryHost = findHost(database, hosts);
-      lastHostsByShard.put(shard, primaryHost);
-      database.selectHosts(List.of(primaryHost));
+    if (database.listHosts().size() > 1) {
+      try {
+        database.selectHosts(List.of(findHost(shard, database)));
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new SQLException("the search for the primary was interrupted", e);
+      }
     }
     return database;
   }
 
-  private static String findHost(Database database, List<String> hosts) throws SQLException {
+  /** Asks all hosts at once, and waits for a silent one only while no other has a recent fence. */
+  private String findHost(int shard, Database database) throws SQLException, InterruptedException {
+    List<String> hosts = database.listHosts();
+    BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
+    Consumer<String> requestAnswer =
+        host -> {
+          var _ = startProbe(new Address(shard, host), database).thenAccept(answers::add);
+        };
+    hosts.forEach(requestAnswer);
     Map<String, Answer> answersByHost = new LinkedHashMap<>();
-    StringBuilder failures = new StringBuilder();
-    for (String host : hosts) {
-      try (SqlConnection connection = database.openHostConnection(host)) {
-        if (connection.queryBoolean(RECENT_FENCE_QUERY, FenceWriter.formatName(database))) {
-          return host;
-        }
-        answersByHost.put(
-            host,
-            new Answer(
-                PrimaryWatcher.Server.query(connection),
-                connection.queryBoolean(ACTIVE_SLOT_QUERY, database.getPublicationName() + "_")));
-      } catch (SQLException e) {
-        failures.append("; ").append(host).append(": ").append(e.getMessage());
+    while (answersByHost.size() < hosts.size()) {
+      Answer answer = answers.poll(POLL_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+      if (answer == null) {
+        // The shard's origin may begin to write fences meanwhile.
+        answersByHost.keySet().forEach(requestAnswer);
+      } else if (answer.hasRecentFence) {
+        return answer.host;
+      } else {
+        answersByHost.put(answer.host, answer);
       }
     }
-    for (Map.Entry<String, Answer> entry : answersByHost.entrySet()) {
-      Answer answer = entry.getValue();
-      if (answer.server.isPrimary()
+    return selectPrimary(answersByHost.values());
+  }
+
+  private CompletableFuture<Answer> startProbe(Address address, Database database) {
+    return probesByAddress.compute(
+        address,
+        (_, probe) ->
+            probe != null && !probe.isDone()
+                ? probe
+                : CompletableFuture.supplyAsync(
+                    () -> queryHost(database, address.host), Thread::startVirtualThread));
+  }
+
+  private static Answer queryHost(Database database, String host) {
+    try (SqlConnection connection = database.openHostConnection(host)) {
+      return connection.queryBoolean(RECENT_FENCE_QUERY, FenceWriter.formatName(database))
+          ? new Answer(host, true, null, true, null)
+          : new Answer(
+              host,
+              false,
+              PrimaryWatcher.Server.query(connection),
+              connection.queryBoolean(ACTIVE_SLOT_QUERY, database.getPublicationName() + "_"),
+              null);
+    } catch (SQLException | RuntimeException e) {
+      return new Answer(host, false, null, false, SourceSession.describeFailure(e));
+    }
+  }
+
+  private static String selectPrimary(Collection<Answer> answers) throws SQLException {
+    String failures =
+        answers.stream()
+            .filter(answer -> answer.failure != null)
+            .map(answer -> "; " + answer.host + ": " + answer.failure)
+            .collect(Collectors.joining());
+    for (Answer answer : answers) {
+      PrimaryWatcher.Server server = answer.server;
+      if (server != null
+          && server.isPrimary()
           && (failures.isEmpty() || answer.hasActiveSlot)
-          && answersByHost.values().stream()
-              .noneMatch(other -> other.server.mayReplace(answer.server))) {
-        return entry.getKey();
+          && answers.stream()
+              .noneMatch(other -> other.server != null && other.server.mayReplace(server))) {
+        return answer.host;
       }
     }
     throw new SQLException("no host is known to be the present primary" + failures);

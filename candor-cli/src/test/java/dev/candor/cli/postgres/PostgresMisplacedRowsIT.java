@@ -1,0 +1,105 @@
+package dev.candor.cli.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Faults and encodings that must not leave a misplaced row at 404. */
+class PostgresMisplacedRowsIT {
+  /** Below the 5 s after which a connection attempt fails. */
+  private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(4);
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  @Test
+  void silentDatabaseOfAThirdShardDelaysNoReport() throws Exception {
+    try (var server = new PostgresServer();
+        var silent = new PostgresServer()) {
+      TestDatabase first = server.createDatabase("first");
+      try (var cluster =
+          startItemCluster(
+              first, silent.createDatabase("second"), server.createDatabase("third"))) {
+        silent.sendSignal("STOP");
+        first.execute("INSERT INTO items VALUES (1), (2)");
+        awaitMisplacement(cluster, "/items/2", REPORT_TIMEOUT);
+        first.execute("INSERT INTO items VALUES (5)");
+        awaitMisplacement(cluster, "/items/5", REPORT_TIMEOUT);
+      }
+    }
+  }
+
+  @Test
+  void failedReportIsRepeatedWhenItsShardReturns() throws Exception {
+    try (var server = new PostgresServer();
+        var stopped = new PostgresServer()) {
+      TestDatabase even = server.createDatabase("even");
+      try (var cluster = startItemCluster(even, stopped.createDatabase("odd"))) {
+        stopped.killServer();
+        even.execute("INSERT INTO items VALUES (1)");
+        await()
+            .atMost(PostgresCluster.TIMEOUT)
+            .until(() -> cluster.nodes().readLog("origin-0").contains("Cannot compare"));
+        cluster.assertRefusedAfterLease("/items/3");
+        stopped.startServer();
+        cluster.awaitBody("/items/3", null);
+        awaitMisplacement(cluster, "/items/1", REPORT_TIMEOUT);
+      }
+    }
+  }
+
+  /** A literal of U+2252 matches only one of its two codes. */
+  @Test
+  void markersOfEitherEucCodeSurviveTheirVerification() throws Exception {
+    try (var server = new PostgresServer()) {
+      List<TestDatabase> databases =
+          List.of(new TestDatabase(server, "even"), new TestDatabase(server, "odd"));
+      for (TestDatabase database : databases) {
+        new TestDatabase(server, "postgres")
+            .execute("CREATE DATABASE " + database.name() + " ENCODING EUC_JP TEMPLATE template0");
+        database.execute("CREATE TABLE items (id int, name text, PRIMARY KEY (id, name))");
+      }
+      String settings = PostgresCluster.ITEM_SETTINGS.replace("{id}", "{id}/{name}");
+      try (var cluster =
+          PostgresCluster.start(
+              PostgresCluster.writeConfig(directory, databases, "postgres", settings), 2, 1)) {
+        databases
+            .getFirst()
+            .execute("INSERT INTO items VALUES (1, E'\\xa2\\xe2'), (3, E'\\xad\\xf0')");
+        awaitMisplacement(cluster, "/items/3/%E2%89%92", PostgresCluster.TIMEOUT);
+        // Only a verification removes the marker of a row that never existed.
+        databases
+            .getLast()
+            .execute(
+                "SELECT pg_logical_emit_message(true, 'candor.rows.main', E'0\\n+/items/5/x'); INSERT INTO items VALUES (7, 'x')");
+        cluster.awaitBody("/items/7/x", "{\"id\":7,\"name\":\"x\"}");
+        cluster.awaitBody("/items/5/x", null);
+        assertThat(cluster.readKey("/items/1/%E2%89%92").body()).contains("misplaced");
+        assertThat(cluster.readKey("/items/3/%E2%89%92").body()).contains("misplaced");
+      }
+    }
+  }
+
+  private PostgresCluster startItemCluster(TestDatabase... databases) throws Exception {
+    for (TestDatabase database : databases) {
+      database.execute(PostgresCluster.ITEM_SCHEMA);
+    }
+    return PostgresCluster.start(
+        PostgresCluster.writeConfig(
+            directory, List.of(databases), "postgres", PostgresCluster.ITEM_SETTINGS),
+        databases.length,
+        1);
+  }
+
+  private static void awaitMisplacement(PostgresCluster cluster, String key, Duration timeout) {
+    await()
+        .atMost(timeout)
+        .untilAsserted(() -> assertThat(cluster.readKey(key).body()).contains("misplaced"));
+  }
+}
