@@ -15,6 +15,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An origin starts on an old or foreign directory after every node has stopped. */
@@ -49,6 +51,27 @@ class UnwitnessedDirectoryTest {
     nodes.stopNode(0);
     nodes.startOrigin(0, "current", settings);
     waitUntilAsserted(() -> assertThat(nodes.get(0, KEY).body()).isEqualTo("new"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4})
+  void anotherShardRevealsAnOldDirectoryAfterAllOriginsMoved(int nodeIndex) throws Exception {
+    nodes.startOrigin(1, "witness", formatTwoShards());
+    writeAfterACopy(formatTwoShards());
+    nodes.waitUntilWitnessed("witness", 2);
+    nodes.rebootHosts();
+    // With the node index 4, this is a start with wrong settings, which must do no harm.
+    nodes.startOrigin(3, "witness", formatTwoShards(2));
+    nodes.rebootHosts();
+
+    nodes.startOrigin(nodeIndex + 1, "witness", formatTwoShards(nodeIndex));
+    nodes.startOrigin(nodeIndex, "copy", formatTwoShards(nodeIndex));
+
+    waitUntilAsserted(() -> assertThat(nodes.get(nodeIndex, KEY).body()).contains("rolled_back"));
+    nodes.rebootHosts();
+    nodes.startOrigin(nodeIndex + 1, "witness", formatTwoShards(nodeIndex));
+    nodes.startOrigin(nodeIndex, "copy", formatTwoShards(nodeIndex));
+    waitUntilAsserted(() -> assertThat(nodes.get(nodeIndex, KEY).body()).contains("rolled_back"));
   }
 
   @Test
@@ -158,8 +181,13 @@ class UnwitnessedDirectoryTest {
   }
 
   private String formatTwoShards() {
+    return formatTwoShards(0);
+  }
+
+  private String formatTwoShards(int firstNodeIndex) {
     return "shards: [%s, %s]\nroutes: [{path: /**, access: public, placement: {shard: 0}}]"
-        .formatted(nodes.formatAddresses(0), nodes.formatAddresses(1));
+        .formatted(
+            nodes.formatAddresses(firstNodeIndex), nodes.formatAddresses(firstNodeIndex + 1));
   }
 
   private void writeAfterACopy(String settings) throws IOException {

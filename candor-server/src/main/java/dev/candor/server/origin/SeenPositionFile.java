@@ -19,6 +19,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,7 +42,10 @@ final class SeenPositionFile implements AutoCloseable {
           Thread.ofPlatform().name("seen-positions").daemon().factory());
   private List<Lineage> savedLineages;
 
-  /** Passes the stored positions to {@code node}. Must precede the start of {@code transport}. */
+  /**
+   * Passes the stored positions to {@code node}. Must precede the start of {@code transport}, and
+   * any save of {@code identity} after {@link StoreIdentity#bindOrigins}.
+   */
   SeenPositionFile(
       DataDirectory directory, StoreIdentity identity, OriginNode node, MeshTransport transport)
       throws IOException {
@@ -51,9 +56,15 @@ final class SeenPositionFile implements AutoCloseable {
     Path file = directory.resolve(FILE_NAME);
     List<String> lines =
         Files.exists(file) ? Files.readAllLines(file, StandardCharsets.ISO_8859_1) : List.of();
-    if (lines.size() == 2 && lines.getFirst().equals(computeChecksum(lines.getLast()))) {
+    long loadedId = identity.getLoadedClusterId();
+    if (lines.size() == 2
+        && List.of(lines.getFirst().split(" ", -1))
+            .contains(computeChecksum(loadedId, lines.getLast()))) {
       node.restoreSeenPositions(
           new WireReader(HexFormat.of().parseHex(lines.getLast())).readList(Position::decode));
+      if (getClusterId() != loadedId) {
+        writeContent(lines.getLast());
+      }
     }
     savedLineages = listLineages(node.listSeenPositions());
     var _ =
@@ -77,8 +88,7 @@ final class SeenPositionFile implements AutoCloseable {
       if (getClusterId() != 0 && !listLineages(positions).equals(savedLineages)) {
         WireWriter writer = new WireWriter();
         writer.writeList(positions, Position::encode);
-        String content = HexFormat.of().formatHex(writer.toByteArray());
-        directory.writeFile(FILE_NAME, computeChecksum(content) + "\n" + content + "\n");
+        writeContent(HexFormat.of().formatHex(writer.toByteArray()));
         savedLineages = listLineages(positions);
       }
     } catch (InterruptedException e) {
@@ -88,9 +98,20 @@ final class SeenPositionFile implements AutoCloseable {
     }
   }
 
+  /** After a move of the cluster, the next start may load its former ID or its derived one. */
+  private void writeContent(String content) throws IOException {
+    String checksums =
+        LongStream.of(identity.getLoadedClusterId(), getClusterId())
+            .filter(clusterId -> clusterId != 0)
+            .distinct()
+            .mapToObj(clusterId -> computeChecksum(clusterId, content))
+            .collect(Collectors.joining(" "));
+    directory.writeFile(FILE_NAME, checksums + "\n" + content + "\n");
+  }
+
   /** The cluster ID is its seed, since another cluster's positions would stop intact shards. */
-  private String computeChecksum(String content) {
-    return Long.toHexString(Hashing.komihash5_0(getClusterId()).hashCharsToLong(content));
+  private static String computeChecksum(long clusterId, String content) {
+    return Long.toHexString(Hashing.komihash5_0(clusterId).hashCharsToLong(content));
   }
 
   private long getClusterId() {

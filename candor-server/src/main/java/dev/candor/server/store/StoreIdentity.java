@@ -50,6 +50,7 @@ public final class StoreIdentity {
   }
 
   private final DataDirectory directory;
+  private final long loadedClusterId;
   private volatile Map<String, String> properties;
   private boolean hasUnsavedOrigins;
   private volatile boolean isPossiblyForeign;
@@ -70,6 +71,7 @@ public final class StoreIdentity {
         throw new IOException(file + " has an invalid " + field.getName(), e);
       }
     }
+    loadedClusterId = getId(Field.CLUSTER_ID);
   }
 
   /** Records the shard in a new directory, and compares it in an existing one. */
@@ -193,6 +195,11 @@ public final class StoreIdentity {
 
   public static long createId() {
     return new SecureRandom().nextLong(1, Long.MAX_VALUE);
+  }
+
+  /** Returns the cluster ID that the file held before {@link #bindOrigins}, or 0. */
+  public long getLoadedClusterId() {
+    return loadedClusterId;
   }
 
   /** Returns 0 if {@code field} is absent. */
