@@ -9,3 +9,5 @@
 **Fix.** [Identity](../../docs/identity.md#changing-a-placement) has the steps. The code is unchanged.
 
 **Test.** `StoredSettingsTest.backupWithAKeyThatMovedLaterServesOnceThatIsDeleted` follows them.
+
+**Cost.** Such a restore stops the other shards until the key is deleted, and can need `accept-loss` twice.
