@@ -15,12 +15,25 @@ A rejected vote request also copied the disk's term into the memory, after which
 
 **Tests.** `AbandonedLogTest.abandonedLogWithALaterTermDisturbsNoRunningShard` and `abandonedLogWithALaterTermWinsNothingBesideARunningLeader`.
 
-**Cost.** With that second restart, the shard can stop until the returning replica gets its current directory or an empty one.
+**Cost.** With that second restart, the shard can stop until the returning replica gets its current directory or an empty one; `RecoveryGateTest.rebootedReplicaFollowsItsLeaderBesideAnAbandonedDirectory` is expected to fail.
 
-## If all others restart with it (open)
+## If all others restart with it: its snapshot
 
-Replicas that have not recovered prove nothing: two old disks beside the current one report the same earlier terms, and there the later term must win. Only the branch point tells the cases apart, and a purged log no longer has it.
-No rule on today's reports can fix that. Left to try: a replica compares its position with the epoch chain in a received snapshot before it installs that.
-A running edge or another shard reports the loss as a rollback.
+Replicas that have not recovered prove nothing: two old disks beside the current one report the same earlier terms, and there the later term must win. So the abandoned log wins the election.
+Its appends were refused, but its snapshot replaced the other directories, and an acknowledged write was 404 on all three.
 
-**Test.** `AbandonedLogTest.abandonedLogWithALaterTermLosesTheElectionAfterAPowerLoss`, which is expected to fail.
+**Fix.** A follower lets Ratis store the last chunk of a snapshot as if more followed, and compares the received epoch chain with its own store (`StoredHistory`). If the chain lacks the follower's last epoch or some of its writes,
+the follower deletes the transfer, refuses that leader, and says so in `/status`. This also keeps the files of a current directory that returns after the others continued from older disks.
+
+**Test.** `AbandonedLogTest.snapshotOfAnAbandonedLogReplacesNoAcknowledgedWrite` and `StoredHistoryTest`.
+
+**Cost.** The shard has no service until the returning replica gets its current directory or an empty one. A diverged follower is no longer repaired by a snapshot, even if its own epochs had no writes. Each received snapshot is opened once more.
+
+## What remains (open)
+
+The abandoned log still wins the election. Both histories hold acknowledged writes, and nothing on the disks says which one the operator wants, so the outage stays.
+
+A chain also proves nothing if the abandoned history accepted a loss, or had 32 further epochs, at ticks above the follower's. A follower that was merely stopped meanwhile has the same inputs, and must install that snapshot.
+After a power loss, a follower also compares without its last two entries, which it cannot know to be committed. A running edge or another shard reports such a loss as a rollback.
+
+**Tests,** expected to fail: `AbandonedLogTest.abandonedLogWithALaterTermLosesTheElectionAfterAPowerLoss` and `StoredHistoryTest.forkIsFoundBeyondTheOtherChain`.

@@ -27,6 +27,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.awaitility.core.ThrowingRunnable;
 
 /** Whole nodes in this JVM, each with its own settings. A node index selects a loopback address. */
@@ -168,12 +169,15 @@ public final class Deployment implements AutoCloseable {
 
   /** Waits until the origin in {@code directoryName} has stored that many writes of shard 0. */
   void waitUntilWitnessed(String directoryName, long writeCount) {
+    waitUntilWitnessed(directoryName, 0, position -> position.lineage().writeCount() >= writeCount);
+  }
+
+  void waitUntilWitnessed(String directoryName, int shard, Predicate<Position> condition) {
     Path file = root.resolve(directoryName).resolve("seen-positions");
     waitUntilAsserted(
         () -> {
           var reader = new WireReader(HexFormat.of().parseHex(Files.readAllLines(file).getLast()));
-          assertThat(reader.readList(Position::decode).getFirst().lineage().writeCount())
-              .isGreaterThanOrEqualTo(writeCount);
+          assertThat(reader.readList(Position::decode).get(shard)).matches(condition);
         });
   }
 

@@ -4,6 +4,8 @@ import static dev.candor.cli.store.Deployment.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.cli.Candor;
+import dev.candor.client.Version;
+import dev.candor.core.causal.EpochChain;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -24,15 +26,23 @@ class LateWitnessTest {
 
   @ParameterizedTest
   @CsvSource({
-    "false, false, current value",
-    "true, false, none holds entry",
-    "true, true, none holds entry"
+    "false, false, false, current value",
+    "true, false, false, none holds entry",
+    "true, true, false, none holds entry",
+    "false, false, true, current value",
+    "true, true, true, none holds entry"
   })
   void hostsRememberTheCopiesOnlyIfThoseTookAWrite(
-      boolean hasWrite, boolean isRebooted, String expectedText) throws Exception {
+      boolean hasWrite, boolean isRebooted, boolean isWitnessAhead, String expectedText)
+      throws Exception {
     try (Deployment nodes = new Deployment(root, memoryRoot)) {
       String settings =
-          "shards: [%s, %s]\nroutes: [{path: /**, access: public, placement: {shard: 0}}]"
+          """
+          shards: [%s, %s]
+          routes:
+            - {path: /other, access: public, placement: {shard: 1}}
+            - {path: /**, access: public, placement: {shard: 0}}
+          """
               .formatted(nodes.formatAddresses(0, 1, 2), nodes.formatAddresses(WITNESS));
       nodes.startOrigin(WITNESS, "witness", settings);
       startReplicas(nodes, "current", settings);
@@ -45,6 +55,9 @@ class LateWitnessTest {
                 "cp", "-R", root + "/current-" + replica, root + "/copy-" + replica));
       }
       startReplicas(nodes, "current", settings);
+      if (isWitnessAhead) {
+        advanceTicks(nodes, settings);
+      }
       writeValue(nodes, "current value");
       nodes.waitUntilWitnessed("witness", 2);
       nodes.rebootHosts();
@@ -70,6 +83,30 @@ class LateWitnessTest {
 
       waitUntilAsserted(() -> assertThat(nodes.get(0, KEY).body()).contains(expectedText));
     }
+  }
+
+  /** Accepts a loss on the witness's shard, so that the ticks of both shards jump by years. */
+  private void advanceTicks(Deployment nodes, String settings) throws IOException {
+    nodes.stopNode(WITNESS);
+    Candor.run(new ProcessBuilder("cp", "-R", root + "/witness", root + "/lost-witness"));
+    nodes.startOrigin(WITNESS, "lost-witness", settings);
+    waitUntilAsserted(
+        () -> assertThat(nodes.put(WITNESS, "/other", "lost").statusCode()).isEqualTo(204));
+    for (int replica : REPLICAS) {
+      nodes.waitUntilWitnessed(
+          "current-" + replica, 1, position -> position.lineage().writeCount() > 0);
+    }
+    nodes.stopNode(WITNESS);
+    nodes.startOrigin(WITNESS, "witness", settings);
+    waitUntilAsserted(() -> assertThat(nodes.acceptLoss(WITNESS).statusCode()).isEqualTo(200));
+    long minTick = System.currentTimeMillis() + EpochChain.LOSS_JUMP_TICKS / 2;
+    waitUntilAsserted(
+        () -> {
+          var version = nodes.put(0, KEY, "later value").headers().firstValue("Candor-Version");
+          assertThat(version.map(text -> Version.parse(text).tick()).orElse(0L))
+              .isGreaterThan(minTick);
+        });
+    nodes.waitUntilWitnessed("witness", 0, position -> position.tick() > minTick);
   }
 
   private static void waitUntilRolledBack(Deployment nodes) {

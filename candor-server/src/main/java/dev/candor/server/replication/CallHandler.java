@@ -1,6 +1,7 @@
 package dev.candor.server.replication;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntSupplier;
@@ -10,6 +11,8 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChunkProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -28,6 +31,8 @@ import org.apache.ratis.server.protocol.TermIndex;
  *   <li>An append succeeds only if the term is unchanged after its entries are synced.
  *   <li>An append succeeds only if its entries are synced. Ratis also confirms those that are
  *       merely cached, as after a failed write.
+ *   <li>No snapshot replaces commits that it does not continue. Ratis compares only indexes, which
+ *       suffices unless a majority has returned to older disks.
  *   <li>Every vote, for this replica too, passes the {@link RecoveryGate}.
  * </ul>
  */
@@ -44,6 +49,9 @@ final class CallHandler implements ReplicaLinks.Handler {
 
     /** Returns whether another entry than {@code entry} is committed at its index. */
     boolean contradictsCommitted(TermIndex entry);
+
+    /** Returns whether the received {@code checkpoint} provably lacks an applied commit. */
+    boolean contradictsSnapshot(Path checkpoint) throws IOException;
   }
 
   private final RecoveryGate gate;
@@ -54,6 +62,9 @@ final class CallHandler implements ReplicaLinks.Handler {
   private final SnapshotTransfers transfers;
   private final Lock callLock = new ReentrantLock(true);
   private volatile boolean isDiverged;
+
+  /** The term of the last leader whose snapshot was refused. It need not send another. */
+  private long refusedTerm;
 
   CallHandler(
       RecoveryGate gate,
@@ -75,6 +86,9 @@ final class CallHandler implements ReplicaLinks.Handler {
     if (gate.isAbandoned()) {
       throw new IOException("the replica's log has a term that the others have abandoned");
     }
+    if (!gate.hasCheckedMemory()) {
+      throw new IOException("the replica is replaying its log");
+    }
     if (type == RaftTransport.PROBE) {
       ReplicaProbe probe = ReplicaProbe.decode(payload);
       electionTimer.recordView(probe.leaderView());
@@ -91,7 +105,7 @@ final class CallHandler implements ReplicaLinks.Handler {
     }
   }
 
-  /** Returns whether the leader's last append contradicted an entry that is committed here. */
+  /** Returns whether the leader's last call contradicted an entry that is committed here. */
   boolean isDiverged() {
     return isDiverged;
   }
@@ -122,15 +136,8 @@ final class CallHandler implements ReplicaLinks.Handler {
       }
       case RaftTransport.APPEND ->
           handleAppend(server, AppendEntriesRequestProto.parseFrom(payload)).toByteArray();
-      case RaftTransport.SNAPSHOT -> {
-        InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(payload);
-        checkLeader(request.getLeaderTerm());
-        InstallSnapshotReplyProto reply = server.installSnapshot(request);
-        if (reply.getServerReply().getSuccess()) {
-          transfers.recordChunk(request.getSnapshotChunk());
-        }
-        yield reply.toByteArray();
-      }
+      case RaftTransport.SNAPSHOT ->
+          handleSnapshot(server, InstallSnapshotRequestProto.parseFrom(payload)).toByteArray();
       case RaftTransport.ELECT ->
           server
               .startLeaderElection(StartLeaderElectionRequestProto.parseFrom(payload))
@@ -146,6 +153,32 @@ final class CallHandler implements ReplicaLinks.Handler {
     }
     RequestVoteReplyProto reply = server.requestVote(request);
     return !reply.getServerReply().getSuccess() || castVote(request) ? reply : rejectVote(request);
+  }
+
+  /** Splits the last chunk, so that Ratis stores its data before it replaces any file. */
+  private InstallSnapshotReplyProto handleSnapshot(
+      RaftServerProtocol server, InstallSnapshotRequestProto request) throws IOException {
+    checkLeader(request.getLeaderTerm());
+    SnapshotChunkProto chunk = request.getSnapshotChunk();
+    InstallSnapshotReplyProto reply =
+        server.installSnapshot(
+            request.toBuilder().setSnapshotChunk(chunk.toBuilder().setDone(false)).build());
+    if (reply.getResult() != InstallSnapshotResult.SUCCESS) {
+      return reply;
+    }
+    transfers.recordChunk(chunk);
+    if (!chunk.getDone()) {
+      return reply;
+    }
+    isDiverged = disk.contradictsSnapshot(transfers.resolveCheckpoint(chunk));
+    if (isDiverged) {
+      refusedTerm = request.getLeaderTerm();
+      transfers.deleteAll();
+      throw new IOException("the replica has commits that its leader's snapshot lacks");
+    }
+    SnapshotChunkProto.Builder emptyChunk =
+        chunk.toBuilder().clearFileChunks().setRequestIndex(chunk.getRequestIndex() + 1);
+    return server.installSnapshot(request.toBuilder().setSnapshotChunk(emptyChunk).build());
   }
 
   private AppendEntriesReplyProto handleAppend(
@@ -165,9 +198,10 @@ final class CallHandler implements ReplicaLinks.Handler {
       term = disk.getBounds().term();
       if (request.getLeaderTerm() == term) {
         isDiverged =
-            reply.getResult() == AppendResult.INCONSISTENCY
-                && request.hasPreviousLog()
-                && disk.contradictsCommitted(TermIndex.valueOf(request.getPreviousLog()));
+            term == refusedTerm
+                || (reply.getResult() == AppendResult.INCONSISTENCY
+                    && request.hasPreviousLog()
+                    && disk.contradictsCommitted(TermIndex.valueOf(request.getPreviousLog())));
         if (isDiverged) {
           throw new IOException("the replica has committed other entries than its leader");
         }

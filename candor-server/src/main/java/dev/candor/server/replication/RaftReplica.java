@@ -3,6 +3,7 @@ package dev.candor.server.replication;
 import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.origin.StampAuthority;
 import dev.candor.core.origin.StoreSnapshot;
+import dev.candor.core.origin.StoredHistory;
 import dev.candor.server.store.CommitLog;
 import dev.candor.server.store.DamagedStoreException;
 import dev.candor.server.store.DataDirectory;
@@ -110,6 +111,7 @@ final class RaftReplica implements AutoCloseable {
     try {
       server.start();
       replayLog(stateMachine);
+      gate.checkMemory(stateMachine.loadHistory());
     } catch (IOException | RuntimeException e) {
       server.close();
       stateMachine.close();
@@ -239,6 +241,10 @@ final class RaftReplica implements AutoCloseable {
     if (!isCaughtUp && gate.isReachedBy(stateMachine.getLastAppliedTermIndex())) {
       isCaughtUp = true;
       LOGGER.info("Caught up at log index {}", stateMachine.getLastAppliedTermIndex().getIndex());
+    }
+    StoredHistory history = isCaughtUp && gate.isRolledBack() ? stateMachine.loadHistory() : null;
+    if (history != null) {
+      gate.recordLastWrite(history.findLastWrite());
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.candor.server.replication;
 
+import dev.candor.core.causal.Position;
+import dev.candor.core.origin.StoredHistory;
 import dev.candor.server.store.ShardStore;
 import java.time.Instant;
 import java.util.HashMap;
@@ -56,6 +58,7 @@ final class RecoveryGate {
   private LogBounds lastDisk = new LogBounds(0, LogBounds.NO_ENTRY);
   private boolean isCurrent;
   private boolean isAbandoned;
+  private boolean hasCheckedMemory;
   private boolean isLeaving;
   private long votedTerm;
   private int votedIndex;
@@ -65,6 +68,35 @@ final class RecoveryGate {
   RecoveryGate(int replicaCount, VolatileReplicaState memory) {
     this.majority = replicaCount / 2 + 1;
     this.memory = memory;
+    hasCheckedMemory = !memory.isDiscardable();
+  }
+
+  /**
+   * Discards the memory of a rolled-back store if this replica now runs on one that has all of its
+   * writes. Those may precede the memory, which then has no other record of them.
+   *
+   * @param history the store's history after the replay of its log, or null if it is empty
+   */
+  synchronized void checkMemory(@Nullable StoredHistory history) {
+    Position lastWrite = memory.getLastWrite();
+    boolean hasAllWrites =
+        history != null && lastWrite.isKnown() && history.mayHavePassed(lastWrite);
+    if (!hasCheckedMemory && (hasAllWrites || memory.getBounds() == null)) {
+      memory.discardState();
+    }
+    hasCheckedMemory = true;
+  }
+
+  /** Returns false while {@link #checkMemory} may still discard what a report would name. */
+  synchronized boolean hasCheckedMemory() {
+    return hasCheckedMemory;
+  }
+
+  /** Records the position that {@link #checkMemory} needs at the next start. */
+  synchronized void recordLastWrite(Position lastWrite) {
+    if (memory.isRolledBack()) {
+      memory.setLastWrite(lastWrite);
+    }
   }
 
   synchronized ReplicaProbe createProbe(int ownIndex, LeaderView leaderView) {

@@ -5,6 +5,8 @@ import dev.candor.core.origin.ShardMetadata;
 import dev.candor.core.origin.StandbyKeyIndex;
 import dev.candor.core.origin.StoreKeys;
 import dev.candor.core.origin.StoreSnapshot;
+import dev.candor.core.origin.StoreView;
+import dev.candor.core.origin.StoredHistory;
 import dev.candor.server.config.NodeConfig;
 import dev.candor.server.store.DamagedStoreException;
 import dev.candor.server.store.DataDirectory;
@@ -306,6 +308,23 @@ final class ShardStateMachine extends BaseStateMachine implements CallHandler.Di
     TermIndex committed =
         entry.getIndex() <= log.getLastCommittedIndex() ? log.getTermIndex(entry.getIndex()) : null;
     return committed != null && !committed.equals(entry);
+  }
+
+  @Override
+  public synchronized boolean contradictsSnapshot(Path checkpoint) throws IOException {
+    StoreView received = StoreFiles.readKeys(checkpoint, StoredHistory.listKeys());
+    try (StoreSnapshot view = getStore().openSnapshot()) {
+      return !StoredHistory.mayPrecede(view, received);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  /** Returns the history of the applied entries, or null if no epoch has begun. */
+  synchronized @Nullable StoredHistory loadHistory() {
+    try (StoreSnapshot view = getStore().openSnapshot()) {
+      return StoredHistory.load(view);
+    }
   }
 
   private LogBounds createBounds(@Nullable TermIndex logEntry) {

@@ -50,6 +50,10 @@ final class SnapshotDirectory {
         : null;
   }
 
+  static String formatName(TermIndex position) {
+    return position.getTerm() + "_" + position.getIndex();
+  }
+
   /** Finds the latest snapshot on the disk, and deletes the others. */
   void refresh() throws IOException {
     NavigableMap<TermIndex, Path> directories = new TreeMap<>();
@@ -128,7 +132,7 @@ final class SnapshotDirectory {
   }
 
   private Path resolveDirectory(TermIndex position) {
-    return root.resolve(position.getTerm() + "_" + position.getIndex());
+    return root.resolve(formatName(position));
   }
 
   /** Omits the checksum files that Ratis adds to a received snapshot. */

@@ -5,6 +5,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChunkProto;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.FileUtils;
 
 /**
@@ -30,8 +31,13 @@ final class SnapshotTransfers {
   void recordChunk(SnapshotChunkProto chunk) throws IOException {
     lastSnapshotIndex = chunk.getTermIndex().getIndex();
     deleteChildren(
-        Files.createDirectories(temporaryDirectory),
-        path -> !path.endsWith("snapshot-" + chunk.getRequestId()));
+        Files.createDirectories(temporaryDirectory), path -> !path.equals(resolveTransfer(chunk)));
+  }
+
+  /** Returns the directory in which Ratis assembles the checkpoint of {@code chunk}. */
+  Path resolveCheckpoint(SnapshotChunkProto chunk) {
+    return resolveTransfer(chunk)
+        .resolve(SnapshotDirectory.formatName(TermIndex.valueOf(chunk.getTermIndex())));
   }
 
   /** Deletes the last transfer if {@code commitIndex} has reached its snapshot. */
@@ -40,6 +46,10 @@ final class SnapshotTransfers {
       lastSnapshotIndex = Long.MAX_VALUE;
       deleteAll();
     }
+  }
+
+  private Path resolveTransfer(SnapshotChunkProto chunk) {
+    return temporaryDirectory.resolve("snapshot-" + chunk.getRequestId());
   }
 
   private static void deleteChildren(Path directory, DirectoryStream.Filter<Path> filter)

@@ -1,5 +1,7 @@
 package dev.candor.server.replication;
 
+import dev.candor.core.causal.Position;
+import dev.candor.core.delta.Lineage;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -42,17 +44,21 @@ final class VolatileReplicaState {
   private static final int MIN_ELECTION_TERM_SLOT = HISTORY_SLOT + 5;
   private static final int MIN_LEADER_TERM_SLOT = HISTORY_SLOT + 6;
   private static final int NO_WRITES_SLOT = HISTORY_SLOT + 7;
-  private static final int SLOT_COUNT = NO_WRITES_SLOT + 1;
+  private static final int WRITE_INCARNATION_SLOT = HISTORY_SLOT + 8;
+  private static final int WRITE_EPOCH_SLOT = HISTORY_SLOT + 9;
+  private static final int WRITE_COUNT_SLOT = HISTORY_SLOT + 10;
+  private static final int WRITE_TICK_SLOT = HISTORY_SLOT + 11;
+  private static final int SLOT_COUNT = WRITE_TICK_SLOT + 1;
 
   private final MemorySegment segment;
 
   private VolatileReplicaState(MemorySegment segment) {
     this.segment = segment;
-    if (getId() == 0 || (isRolledBack() && getSlot(NO_WRITES_SLOT) != 0)) {
-      replaceId();
-      clearAcceptedLossTerm();
+    if (getId() == 0) {
+      discardState();
+    } else if (getSlot(NO_WRITES_SLOT) == 0) {
+      setRolledBack(false);
     }
-    setRolledBack(false);
   }
 
   /**
@@ -102,6 +108,13 @@ final class VolatileReplicaState {
     setSlot(ID_SLOT, 0);
     clearBounds();
     setSlot(ID_SLOT, new SecureRandom().nextLong() | 1);
+  }
+
+  /** Forgets what the earlier runs stored, as a reboot does. */
+  void discardState() {
+    replaceId();
+    clearAcceptedLossTerm();
+    setRolledBack(false);
   }
 
   /** Returns the term of the bounds, or 0 if there are none. */
@@ -179,12 +192,38 @@ final class VolatileReplicaState {
   }
 
   /**
-   * Makes the next start discard the bounds, as a reboot does, unless they cover a {@link
-   * #recordWrite}. They would keep the current directories, whose terms are lower, from electing a
-   * leader.
+   * Lets the next start discard the bounds, unless they cover a {@link #recordWrite}. They would
+   * keep the current directories, whose terms are lower, from electing a leader.
    */
   void setRolledBack(boolean isRolledBack) {
     setSlot(ROLLED_BACK_SLOT, isRolledBack ? 1 : 0);
+    if (!isRolledBack) {
+      setSlot(WRITE_TICK_SLOT, 0);
+    }
+  }
+
+  /** Returns the last write of the rolled-back store; its position may be unknown. */
+  Position getLastWrite() {
+    return new Position(
+        new Lineage(
+            getSlot(WRITE_INCARNATION_SLOT), getSlot(WRITE_EPOCH_SLOT), getSlot(WRITE_COUNT_SLOT)),
+        getSlot(WRITE_TICK_SLOT));
+  }
+
+  /** A crash in between leaves an unknown position. */
+  void setLastWrite(Position position) {
+    if (!position.equals(getLastWrite())) {
+      setSlot(WRITE_TICK_SLOT, 0);
+      setSlot(WRITE_INCARNATION_SLOT, position.lineage().incarnation());
+      setSlot(WRITE_EPOCH_SLOT, position.lineage().epoch());
+      setSlot(WRITE_COUNT_SLOT, position.lineage().writeCount());
+      setSlot(WRITE_TICK_SLOT, position.tick());
+    }
+  }
+
+  /** Returns whether the bounds are of a rolled-back store, and cover no {@link #recordWrite}. */
+  boolean isDiscardable() {
+    return isRolledBack() && getSlot(NO_WRITES_SLOT) != 0;
   }
 
   /** Records that the bounds cover a client's write, which this replica may have acknowledged. */

@@ -1,5 +1,8 @@
 package dev.candor.server.store;
 
+import dev.candor.core.origin.MemoryStore;
+import dev.candor.core.origin.Mutations;
+import dev.candor.core.origin.StoreView;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -8,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -28,10 +32,24 @@ public final class StoreFiles {
 
   /** Reads one key of a complete checkpoint, without changing any file. */
   public static byte @Nullable [] readKey(Path checkpoint, byte[] key) throws IOException {
+    return readKeys(checkpoint, List.of(key)).get(key);
+  }
+
+  /** Returns a view in memory that holds only {@code keys} of a complete checkpoint. */
+  public static StoreView readKeys(Path checkpoint, List<byte[]> keys) throws IOException {
     try (Options options = new Options();
         RocksDB database = openReadOnly(checkpoint, options)) {
       requireAllTables(database, checkpoint);
-      return database.get(key);
+      Mutations mutations = new Mutations();
+      for (byte[] key : keys) {
+        byte[] value = database.get(key);
+        if (value != null) {
+          mutations.put(key, value);
+        }
+      }
+      MemoryStore store = new MemoryStore();
+      store.apply(mutations);
+      return store.openSnapshot();
     } catch (RocksDBException e) {
       throw convertFailure(checkpoint, e);
     }

@@ -3,10 +3,16 @@ package dev.candor.server.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.candor.core.causal.EpochChain;
+import dev.candor.core.origin.Mutations;
+import dev.candor.core.origin.StoreKeys;
+import dev.candor.core.wire.WireWriter;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -103,6 +109,35 @@ class AbandonedLogTest extends ReplicaCluster {
   }
 
   @Test
+  void snapshotOfAnAbandonedLogReplacesNoAcknowledgedWrite() throws Exception {
+    beginEpochs(1);
+    Path abandonedPath = abandonLogWithALaterTerm(this::purgeLogInAnotherEpoch);
+    beginEpochs(1, 3);
+    writeEntries(3, 5);
+    waitUntilApplied();
+    rebootAll();
+    Replica returning = replicas.get(1);
+
+    returning.path = abandonedPath;
+    for (Replica replica : replicas) {
+      replica.start();
+    }
+
+    await()
+        .atMost(TIMEOUT)
+        .failFast(() -> replicas.stream().anyMatch(replica -> replica.log != null))
+        .until(() -> isDiverged(replicas.get(0)) && isDiverged(replicas.get(2)));
+    returning.stop();
+    returning.path = root.resolve("empty");
+    returning.start();
+    assertThat(read(3)).hasSize(10);
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> replicas.stream().allMatch(replica -> replica.store.isCurrent()));
+    assertThat(replicas).noneMatch(AbandonedLogTest::isDiverged);
+  }
+
+  @Test
   @ExpectedToFail(
       value = "After a reboot of all hosts, only the terms order two logs",
       withExceptions = AssertionError.class)
@@ -157,6 +192,10 @@ class AbandonedLogTest extends ReplicaCluster {
    * earlier copies. Returns the abandoned directory of replica 1.
    */
   private Path abandonLogWithALaterTerm() throws Exception {
+    return abandonLogWithALaterTerm(() -> writeEntries(2, 30));
+  }
+
+  private Path abandonLogWithALaterTerm(Runnable abandonedWrites) throws Exception {
     snapshotEntries = 4_096;
     write(1, 10);
     waitUntilApplied();
@@ -170,7 +209,7 @@ class AbandonedLogTest extends ReplicaCluster {
       }
       replica.start();
     }
-    writeEntries(2, 30);
+    abandonedWrites.run();
     waitUntilApplied();
     rebootAll();
     Path abandonedPath = replicas.get(1).path;
@@ -180,6 +219,35 @@ class AbandonedLogTest extends ReplicaCluster {
     }
     replicas.forEach(this::waitUntilCaughtUp);
     return abandonedPath;
+  }
+
+  /** Ratis purges only closed segments, and closes one at each restart. */
+  private void purgeLogInAnotherEpoch() {
+    beginEpochs(1, 2);
+    writeEntries(2, 60);
+    snapshotEntries = 16;
+    try {
+      for (Replica replica : replicas) {
+        replica.stop();
+        replica.start();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    writeEntries(2, 200);
+    snapshotEntries = 4_096;
+  }
+
+  /** Stores a chain of {@code epochs}, as each leader of an origin does first. */
+  private void beginEpochs(long... epochs) {
+    WireWriter writer = new WireWriter();
+    new EpochChain(
+            1,
+            Arrays.stream(epochs).mapToObj(epoch -> new EpochChain.Link(epoch, epoch, 0)).toList())
+        .encode(writer);
+    Mutations mutations = new Mutations();
+    mutations.put(StoreKeys.forEpochChain(), writer.toByteArray());
+    commit(mutations);
   }
 
   private void rebootAll() throws IOException {

@@ -80,6 +80,11 @@ class CallHandlerTest {
     }
 
     @Override
+    public boolean contradictsSnapshot(Path checkpoint) {
+      return false;
+    }
+
+    @Override
     public LogBounds getBounds() {
       return new LogBounds(term, TermIndex.valueOf(TERM, lastIndex));
     }

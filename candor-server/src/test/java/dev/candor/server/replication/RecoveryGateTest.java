@@ -12,6 +12,7 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecoveryGateTest {
   @TempDir Path directory;
@@ -127,6 +128,18 @@ class RecoveryGateTest {
     Run current = new Run(3, 0, "restarted", term, 21);
 
     assertThat(current.probePeers(rebooted, remembering)).isEqualTo(State.CURRENT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A rebooted replica needs both reports, and cannot tell which log is the current one",
+      withExceptions = AssertionError.class)
+  void rebootedReplicaFollowsItsLeaderBesideAnAbandonedDirectory() throws IOException {
+    Run leader = startGroup(3)[0];
+    Run abandoned = new Run(3, 1, "host-1", 1L << 30, 50);
+    Run rebooted = new Run(3, 2, "rebooted", 2, 10);
+
+    assertThat(rebooted.probePeers(leader, abandoned)).isEqualTo(State.CURRENT);
   }
 
   @Test

@@ -181,6 +181,10 @@ abstract class ReplicaCluster {
 
   /** Returns the leader that acknowledged the write. */
   Replica write(int key, byte[] value) {
+    return commit(createPut(key, value));
+  }
+
+  Replica commit(Mutations mutations) {
     return await()
         .atMost(TIMEOUT)
         .pollInterval(Duration.ofMillis(1))
@@ -188,7 +192,7 @@ abstract class ReplicaCluster {
             () -> {
               for (Replica replica : replicas) {
                 CommitLog log = replica.log;
-                if (log != null && log.append(createPut(key, value))) {
+                if (log != null && log.append(mutations)) {
                   return replica;
                 }
               }
