@@ -275,6 +275,18 @@ class PageInvalidationIT {
     assertThat(pages.get("/pages/located").body()).isEqualTo("2");
   }
 
+  @ParameterizedTest
+  @CsvSource({"dotted, 127.0.0.1., 2", "foreign, other.example, 1"})
+  void locationIsPurgedIfItHasTheHostOfTheRequest(String name, String host, String expectedBody) {
+    String path = "/pages/host-" + name;
+    application.addCounter(path, "Cache-Control", "max-age=600");
+    application.addCounter("/pages/edit-" + name, "Location", "http://" + host + path);
+    assertThat(pages.get(path).body()).isEqualTo("1");
+    assertThat(cluster.send("POST", pages.getUrl("/pages/edit-" + name), "").statusCode())
+        .isEqualTo(200);
+    assertThat(pages.get(path).body()).isEqualTo(expectedBody);
+  }
+
   @Test
   void rangeOfATaggedPageIsResumedOnlyUntilItsPurge() {
     application.addPath(

@@ -142,8 +142,8 @@ final class ResponsePurge {
             reference.group(2).getBytes(StandardCharsets.ISO_8859_1), StandardCharsets.UTF_8);
     if (authority == null
         ? path.isEmpty()
-        : !removePort(authority)
-            .equalsIgnoreCase(removePort(exchange.getHeaders().get(HttpHeaderNames.HOST, "")))) {
+        : !Authorities.hasSameHost(
+            authority, exchange.getHeaders().get(HttpHeaderNames.HOST, ""))) {
       return;
     }
     String directory =
@@ -156,10 +156,6 @@ final class ResponsePurge {
     } catch (InvalidKeyException e) {
       // No page is stored at a malformed path.
     }
-  }
-
-  private static String removePort(String authority) {
-    return authority.replaceFirst(":[0-9]*$", "");
   }
 
   private boolean isReceived(Version version) {

@@ -1,0 +1,14 @@
+# A `Location` in another spelling of the request's host was not purged
+
+Found by two models that tested pages and wrote none of the code.
+
+**Symptom.** A POST to `shop.example` was answered with `Location: https://shop.example./cart`, or the reverse. The old cart stayed until it expired.
+
+**Cause.** The two hosts were compared as text, apart from case and port.
+
+**Fix.** Both are normalized first: a final dot, percent-encoding, internationalized names and the forms of an IPv6 address.
+The other comparisons of hosts stay exact, because a mismatch there is safe. In a cache key it costs a render, and a purge covers all hosts. In the checks of local senders, origins and certificates it is a refusal, and `name.` must not pass as the single label `name`, since it can be a public domain.
+
+**Test.** `AuthoritiesTest` and `PageInvalidationIT.locationIsPurgedIfItHasTheHostOfTheRequest`.
+
+**Cost.** None.
