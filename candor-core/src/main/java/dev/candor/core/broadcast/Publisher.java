@@ -23,6 +23,7 @@ public final class Publisher implements StateMachine {
   private static final long REFERRAL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long LOAD_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final int REFERRAL_COUNT = 3;
+  private static final int QUERIED_GATEWAY_COUNT = 3;
 
   private final int shard;
   private final Network network;
@@ -66,6 +67,8 @@ public final class Publisher implements StateMachine {
     if (message instanceof BroadcastMessage.SeenPosition seenPosition
         && seenPosition.shard() == shard) {
       source.onSeenPosition(sender, seenPosition.position(), seenPosition.highestTick(), nowNanos);
+    } else if (message instanceof BroadcastMessage.PositionAnswer answer) {
+      publishedDependencies.recordSealedTick(answer.shard(), answer.position().tick());
     } else if (message instanceof RepairMessage.Probe probe) {
       if (feed.chain != null && Stamps.isFresh(stampNanos, nowNanos)) {
         network.send(
@@ -91,6 +94,7 @@ public final class Publisher implements StateMachine {
     if (feed.chain != null && nowNanos >= nextReferralNanos) {
       nextReferralNanos = nowNanos + REFERRAL_INTERVAL_NANOS;
       sendReferrals(nowNanos);
+      queryUnconfirmedShards(nowNanos);
     }
     // The previous backfill is sent before the next load can replace it.
     relay.poll(nowNanos);
@@ -121,10 +125,26 @@ public final class Publisher implements StateMachine {
     }
   }
 
+  private List<Peer> listGateways() {
+    return relay.getSubscribers().stream().map(subscriber -> subscriber.peer).toList();
+  }
+
+  /**
+   * A session repeats its last version of a dead shard, whose last ticks only edges have seen.
+   * Unconfirmed, each repeat would be published, and an edge that starts later would take it for a
+   * new write.
+   */
+  private void queryUnconfirmedShards(long nowNanos) {
+    for (int otherShard : publishedDependencies.listUnconfirmedShards(feed.log.getHeadTick())) {
+      for (Peer gateway : Rendezvous.selectTop(listGateways(), nowNanos, QUERIED_GATEWAY_COUNT)) {
+        network.send(gateway.address(), new BroadcastMessage.PositionQuery(otherShard, 0));
+      }
+    }
+  }
+
   /** Gives each gateway a changing sample of the gateways of other regions. */
   private void sendReferrals(long nowNanos) {
-    List<Peer> gateways =
-        relay.getSubscribers().stream().map(subscriber -> subscriber.peer).toList();
+    List<Peer> gateways = listGateways();
     for (Peer gateway : gateways) {
       List<Peer> others =
           gateways.stream().filter(other -> !other.region().equals(gateway.region())).toList();
