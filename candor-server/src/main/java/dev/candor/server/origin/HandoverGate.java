@@ -81,6 +81,13 @@ final class HandoverGate {
         .execute(() -> runWhenOpen(arrivalNanos, executor, action));
   }
 
+  /** Ends the loss of a quorum that no request has seen return. Must be called regularly. */
+  void pollQuorum() {
+    if (quorumLossNanos != Stamps.NONE && hasQuorum.getAsBoolean()) {
+      quorumLossNanos = Stamps.NONE;
+    }
+  }
+
   void onWriteStarted() {
     pendingCount.incrementAndGet();
   }

@@ -468,6 +468,7 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
     }
     flushResponses();
     updateStatus();
+    handoverGate.pollQuorum();
     chain = node.getDeltaSource().getChain();
     nextTick = node.getNextTick(nowNanos);
     store.setFitness(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntSupplier;
@@ -37,6 +38,25 @@ class HandoverGateTest {
     nowMillis.addAndGet(300);
     assertThat(first).succeedsWithin(TIMEOUT).isEqualTo(NO_LEADER);
     assertThat(submitRequest(gate)).isCompletedWithValue(NO_LEADER);
+  }
+
+  @Test
+  void quorumThatReturnedWithoutARequestRestartsTheTimeout() {
+    AtomicBoolean hasQuorum = new AtomicBoolean();
+    HandoverGate gate =
+        new HandoverGate(
+            leaderIndex::get, index -> index == NO_LEADER, hasQuorum::get, this::readNanos);
+    CompletableFuture<Integer> first = submitRequest(gate);
+    nowMillis.addAndGet(300);
+    assertThat(first).succeedsWithin(TIMEOUT).isEqualTo(NO_LEADER);
+    hasQuorum.set(true);
+    gate.pollQuorum();
+    hasQuorum.set(false);
+
+    CompletableFuture<Integer> second = submitRequest(gate);
+    leaderIndex.set(1);
+
+    assertThat(second).succeedsWithin(TIMEOUT).isEqualTo(1);
   }
 
   @Test
