@@ -161,6 +161,10 @@ final class FormerOwnerCheck {
     // A jump of the clock is no elapsed time.
     remainingNanos -= (nowNanos - lastPollNanos) % LeaseClock.JUMP_NANOS;
     lastPollNanos = nowNanos;
+    if (!context.transport().getAdmission().getShardsByOriginWithOtherRules().isEmpty()) {
+      // Such an origin still splits batches by the former rules.
+      remainingNanos = PlacementChange.RETENTION_NANOS;
+    }
     for (Waiter waiter : List.copyOf(waitersByQueryId.values())) {
       if (nowNanos - waiter.startNanos > TIMEOUT_NANOS) {
         completeWaiter(waiter, new WriteResult.Refused(Cause.PLACEMENT_CHANGING));
