@@ -133,7 +133,8 @@ final class RecoveryGate {
           memory.getPeerId(probe.senderIndex()),
           isLeaving,
           fitness,
-          leaderView);
+          leaderView,
+          memory.getSyncedEntry().getTerm() < memory.getMinElectionTerm());
     }
   }
 
@@ -237,8 +238,8 @@ final class RecoveryGate {
   }
 
   /**
-   * Returns the last synced entry if a majority has lost entries that no log holds, so that no
-   * leader can be elected; otherwise null.
+   * Returns the last synced entry if a majority, or each holder of the longest log, has lost
+   * entries that no log holds, so that no leader can be elected; otherwise null.
    */
   synchronized @Nullable TermIndex findLostEntry() {
     LogBounds longest = combineReports(lastDisk);
@@ -249,7 +250,10 @@ final class RecoveryGate {
             .filter(entry -> entry.compareTo(longest.lastEntry()) > 0)
             .sorted()
             .toList();
-    return hasAllReports() && lostEntries.size() >= majority ? lostEntries.getLast() : null;
+    return hasAllReports()
+            && (lostEntries.size() >= majority || isLongestLogIncomplete(longest.lastEntry()))
+        ? lostEntries.getLast()
+        : null;
   }
 
   /** Makes every replica give up the result of {@link #findLostEntry}. False if there is none. */
@@ -365,8 +369,9 @@ final class RecoveryGate {
 
   /**
    * A restarting peer takes its term from this replica's report, so only its entries count. A
-   * current one whose log lacks the whole jump to {@code term} has recovered without this disk. If
-   * a host remembers an entry of that term, the other disks are the old ones.
+   * current one whose log lacks the whole jump to {@code term} has recovered without this disk,
+   * unless it still awaits a leader and so may have missed that jump. If a host remembers an entry
+   * of that term, the other disks are the old ones.
    */
   private boolean isMissingFromRunningShard(long term) {
     List<ReplicaReport> earlier =
@@ -377,7 +382,35 @@ final class RecoveryGate {
         && reports.values().stream()
             .allMatch(report -> report.evidence().syncedEntry().getTerm() < term)
         && earlier.size() >= majority
-        && earlier.stream().anyMatch(report -> report.state() == State.CURRENT);
+        && earlier.stream()
+            .anyMatch(report -> report.state() == State.CURRENT && !report.awaitsFirstLeader());
+  }
+
+  /**
+   * Returns whether each replica whose log ends with {@code longestEntry} has synced a later one.
+   * It then does not vote for itself, and those that catch up vote for no shorter log.
+   */
+  private boolean isLongestLogIncomplete(TermIndex longestEntry) {
+    record Member(State state, TermIndex lastEntry, TermIndex syncedEntry) {}
+    List<Member> members =
+        Stream.concat(
+                Stream.of(new Member(getState(), lastDisk.lastEntry(), memory.getSyncedEntry())),
+                reports.values().stream()
+                    .map(
+                        peer ->
+                            new Member(
+                                peer.state(),
+                                peer.bounds().lastEntry(),
+                                peer.evidence().syncedEntry())))
+            .toList();
+    return members.stream().noneMatch(member -> member.state == State.RECOVERING)
+        && members.stream().filter(member -> member.state == State.CURRENT).count() < majority
+        && members.stream()
+            .filter(member -> member.lastEntry.equals(longestEntry))
+            .allMatch(
+                member ->
+                    member.state == State.CATCHING_UP
+                        && member.syncedEntry.compareTo(longestEntry) > 0);
   }
 
   private boolean hasAllReports() {

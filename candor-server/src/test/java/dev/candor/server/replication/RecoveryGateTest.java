@@ -124,6 +124,7 @@ class RecoveryGateTest {
     Run rebooted = new Run(3, 1, "rebooted", 2, 10);
     assertThat(rebooted.probePeers(remembering, new Run(3, 0, "old", 2, 10)))
         .isEqualTo(State.CURRENT);
+    rebooted.gate.recordLeader(2);
 
     Run current = new Run(3, 0, "restarted", term, 21);
 
@@ -140,6 +141,58 @@ class RecoveryGateTest {
     Run rebooted = new Run(3, 2, "rebooted", 2, 10);
 
     assertThat(rebooted.probePeers(leader, abandoned)).isEqualTo(State.CURRENT);
+  }
+
+  @Test
+  void onlyCurrentDiskRecoversBesideAReplicaThatMissedTheFirstElection() throws IOException {
+    Run lagging = startGroup(3)[2];
+
+    assertThat(restartOnlyCurrentDisk(lagging)).isEqualTo(State.CURRENT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The reports are the same as if the shard had continued without that disk",
+      withExceptions = AssertionError.class)
+  void onlyCurrentDiskRecoversBesideAReplicaThatMissedALaterElection() throws IOException {
+    Run lagging = startGroup(3)[2];
+    lagging.gate.recordLeader(2);
+
+    assertThat(restartOnlyCurrentDisk(lagging)).isEqualTo(State.CURRENT);
+  }
+
+  /** The two others took writes after a jump of the term, and rebooted; one lost its disk. */
+  private State restartOnlyCurrentDisk(Run lagging) throws IOException {
+    Run intact = new Run(3, 0, "rebooted", 1L << 30, 20);
+    return intact.probePeers(lagging, new Run(3, 1, "emptied", 1, 0));
+  }
+
+  @Test
+  void lossIsReportedIfOnlyTheHostOfTheLongestLogRemembersIt() throws IOException {
+    startGroup(3)[0].appendThrough(30);
+    Run[] runs = {
+      new Run(3, 0, "host-0", 2, 20), new Run(3, 1, "b", 2, 10), new Run(3, 2, "c", 2, 10)
+    };
+    probeAllPeers(runs);
+    probeAllPeers(runs);
+
+    assertThat(runs).allMatch(run -> TermIndex.valueOf(2, 30).equals(run.gate.findLostEntry()));
+    assertThat(runs[1].gate.acceptLoss()).isTrue();
+    probeAllPeers(runs);
+    probeAllPeers(runs);
+    assertThat(runs[0].gate.getState()).isEqualTo(State.CURRENT);
+    assertThat(runs).allMatch(run -> run.gate.findLostEntry() == null);
+  }
+
+  @Test
+  void longestLogWithoutItsEndIsNoLossBesideACurrentMajority() throws IOException {
+    Run[] runs = startGroup(3);
+    runs[0].appendThrough(12);
+    runs[0] = new Run(3, 0, "host-0", 2, 11);
+
+    probeAllPeers(runs);
+
+    assertThat(runs).allMatch(run -> run.gate.findLostEntry() == null);
   }
 
   @Test
@@ -245,11 +298,15 @@ class RecoveryGateTest {
     for (int index = 0; index < replicaCount; index++) {
       runs[index] = new Run(replicaCount, index, "host-" + index, 2, 10);
     }
+    probeAllPeers(runs);
+    runs[0].gate.recordLeadership(2);
+    return runs;
+  }
+
+  private static void probeAllPeers(Run[] runs) {
     for (Run run : runs) {
       run.probePeers(
           Arrays.stream(runs).filter(peer -> peer.index != run.index).toArray(Run[]::new));
     }
-    runs[0].gate.recordLeadership(2);
-    return runs;
   }
 }
