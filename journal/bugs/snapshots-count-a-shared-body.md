@@ -7,7 +7,7 @@
 **Cause.** `PendingRead` added an entry's weight for each read, although they shared it. The budget fell from 256 MiB to 1/8 of the heap, so that
 snapshots cannot exhaust a small one.
 
-**Fix.** `EntryBudget` counts an entry once, until the last read releases it. Watches of different sets of keys still have an event each, which counts among the port's held bodies: at 512 MiB, 50 with a value of 600 KB stayed fresh, and 200 got `stale` at its changes.
+**Fix.** `EntryBudget` counts an entry once, until the last read releases it.
 
 **Tests.** `ConcurrentSnapshotsTest.snapshotsOfOneLargeValueAreAllServed`.
 

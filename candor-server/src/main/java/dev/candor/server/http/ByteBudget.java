@@ -1,5 +1,6 @@
 package dev.candor.server.http;
 
+import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -40,6 +41,17 @@ final class ByteBudget {
     return array.length <= HttpExchange.SLICE_BYTES
         ? tryReserve(array.length)
         : holderCounts.compute(array, (_, count) -> addHolder(array, count)) != null;
+  }
+
+  /** Calls {@link #tryRetain} for each array, and retains all or none. */
+  boolean tryRetainAll(byte[][] arrays) {
+    for (int index = 0; index < arrays.length; index++) {
+      if (!tryRetain(arrays[index])) {
+        Arrays.stream(arrays, 0, index).forEach(this::releaseArray);
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Undoes one {@link #tryRetain}. */

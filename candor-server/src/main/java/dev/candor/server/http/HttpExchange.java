@@ -23,6 +23,7 @@ import io.netty.handler.codec.http2.Http2StreamChannel;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -362,16 +363,19 @@ public final class HttpExchange {
    * As {@link #writeChunk}, for bytes that responses share. Returns null at the port's limit. The
    * caller must write nothing else until the future completes.
    */
-  public @Nullable ChannelFuture writeSharedChunk(byte[] chunk) {
-    if (chunk.length <= UNCOUNTED_BYTES) {
-      return writeChunk(Unpooled.wrappedBuffer(chunk));
+  public @Nullable ChannelFuture writeSharedChunk(byte[]... parts) {
+    ByteBuf chunk = Unpooled.wrappedBuffer(parts);
+    if (chunk.readableBytes() <= UNCOUNTED_BYTES) {
+      return writeChunk(chunk);
     }
     ByteBudget budget = connection.getServer().getBufferBudget();
-    return budget.tryRetain(chunk)
-        ? writer
-            .writeSlices(Unpooled.wrappedBuffer(chunk))
-            .addListener(_ -> budget.releaseArray(chunk))
-        : null;
+    if (!budget.tryRetainAll(parts)) {
+      chunk.release();
+      return null;
+    }
+    return writer
+        .writeSlices(chunk)
+        .addListener(_ -> Arrays.stream(parts).forEach(budget::releaseArray));
   }
 
   public void endResponse() {

@@ -1,16 +1,21 @@
 package dev.candor.server.edge.http;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.candor.core.fill.Value;
+import dev.candor.server.http.HttpExchange;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The JSON of a snapshot, encoded one bounded chunk at a time. The whole document can reach
@@ -21,6 +26,10 @@ final class SnapshotBody implements Iterator<ByteBuf> {
 
   /** A multiple of 3, so that Base64 slices concatenate without padding. */
   private static final int VALUE_SLICE_BYTES = 3 << 10;
+
+  /** The JSON text of each large body, by identity, for as long as an event holds it. */
+  private static final Cache<byte[], byte[]> TEXTS_BY_BODY =
+      Caffeine.newBuilder().weakKeys().weakValues().build();
 
   private final List<String> keys;
   private final List<Value> values;
@@ -54,13 +63,60 @@ final class SnapshotBody implements Iterator<ByteBuf> {
         writeValueSlice(chunk, value.body());
       }
       if (valueOffset == value.getBodyLength()) {
-        entryIndex++;
-        valueOffset = 0;
-        ByteBufUtil.writeAscii(chunk, value.body() == null ? "}" : "\"}");
-        ByteBufUtil.writeAscii(chunk, hasNext() ? "," : "]}");
+        writeEntryEnd(chunk, value);
       }
     }
     return chunk;
+  }
+
+  /**
+   * Returns the whole document between {@code prefix} and {@code suffix}, or null if that exceeds
+   * {@code maxBytes}. Each large body is a part of its own, which all documents with it share.
+   */
+  byte @Nullable [][] encodeParts(String prefix, String suffix, int maxBytes) {
+    List<byte[]> parts = new ArrayList<>();
+    int partByteCount = 0;
+    ByteBuf text = Unpooled.buffer();
+    ByteBufUtil.writeAscii(text, prefix);
+    while (hasNext()) {
+      Value value = values.get(entryIndex);
+      byte[] body = value.body();
+      writeEntryStart(text, value);
+      if (body != null && body.length > HttpExchange.SLICE_BYTES) {
+        parts.add(ByteBufUtil.getBytes(text));
+        parts.add(TEXTS_BY_BODY.get(body, this::encodeValue));
+        partByteCount += text.readableBytes() + parts.getLast().length;
+        text.clear();
+      } else if (body != null) {
+        writeValue(text, body);
+      }
+      writeEntryEnd(text, value);
+      if (partByteCount + text.readableBytes() > maxBytes) {
+        return null;
+      }
+    }
+    ByteBufUtil.writeAscii(text, suffix);
+    parts.add(ByteBufUtil.getBytes(text));
+    return parts.toArray(byte[][]::new);
+  }
+
+  private byte[] encodeValue(byte[] body) {
+    ByteBuf text = Unpooled.buffer(body.length);
+    writeValue(text, body);
+    return ByteBufUtil.getBytes(text);
+  }
+
+  private void writeValue(ByteBuf chunk, byte[] body) {
+    while (valueOffset < body.length) {
+      writeValueSlice(chunk, body);
+    }
+  }
+
+  private void writeEntryEnd(ByteBuf chunk, Value value) {
+    entryIndex++;
+    valueOffset = 0;
+    ByteBufUtil.writeAscii(chunk, value.body() == null ? "}" : "\"}");
+    ByteBufUtil.writeAscii(chunk, hasNext() ? "," : "]}");
   }
 
   private void writeEntryStart(ByteBuf chunk, Value value) {

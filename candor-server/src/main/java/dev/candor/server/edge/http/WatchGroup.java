@@ -9,9 +9,6 @@ import dev.candor.core.read.ReadRequest;
 import dev.candor.core.read.ReadResult;
 import dev.candor.server.http.Problem;
 import dev.candor.server.http.ProblemException;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -205,7 +202,7 @@ final class WatchGroup {
             .toList();
     if (!receivers.isEmpty()) {
       try {
-        byte[] event = encodeSnapshot(values);
+        byte[][] event = encodeSnapshot(values);
         receivers.forEach(watcher -> watcher.sendSnapshot(versions, event, stampNanos));
       } catch (ProblemException e) {
         receivers.forEach(watcher -> watcher.endWatch(e.getProblem()));
@@ -213,20 +210,20 @@ final class WatchGroup {
     }
   }
 
-  private byte[] encodeSnapshot(List<Value> values) {
-    ByteBuf event = Unpooled.buffer();
-    ByteBufUtil.writeAscii(
-        event, "event: snapshot\nid: " + new VersionVector(versions) + "\ndata: ");
-    for (SnapshotBody body = new SnapshotBody(request.keys(), values); body.hasNext(); ) {
-      if (event.writeBytes(body.next()).readableBytes() > MAX_EVENT_BYTES) {
-        throw Problem.createBadRequest(
-                "event_too_large",
-                "the snapshot exceeds the limit of " + MAX_EVENT_BYTES + " bytes for a watch")
-            .toException();
-      }
+  private byte[][] encodeSnapshot(List<Value> values) {
+    byte[][] event =
+        new SnapshotBody(request.keys(), values)
+            .encodeParts(
+                "event: snapshot\nid: " + new VersionVector(versions) + "\ndata: ",
+                "\n\n",
+                MAX_EVENT_BYTES);
+    if (event == null) {
+      throw Problem.createBadRequest(
+              "event_too_large",
+              "the snapshot exceeds the limit of " + MAX_EVENT_BYTES + " bytes for a watch")
+          .toException();
     }
-    ByteBufUtil.writeAscii(event, "\n\n");
-    return ByteBufUtil.getBytes(event);
+    return event;
   }
 
   /** Of the time that the stamp has left, two thirds are for the client's round trip. */

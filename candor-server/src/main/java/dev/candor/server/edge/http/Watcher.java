@@ -10,6 +10,7 @@ import dev.candor.server.http.ProblemException;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Future;
@@ -92,7 +93,7 @@ final class Watcher {
     return isNeeded && canTakeSnapshot();
   }
 
-  void sendSnapshot(List<Version> versions, byte[] event, long stampNanos) {
+  void sendSnapshot(List<Version> versions, byte[][] event, long stampNanos) {
     if (!checkToken()) {
       return;
     }
@@ -108,7 +109,7 @@ final class Watcher {
       trackWrite(written);
       sendText(formatHeartbeat(versions, stampNanos));
       if (isPaced) {
-        delayNextSnapshot(event.length, stampNanos);
+        delayNextSnapshot(Arrays.stream(event).mapToInt(part -> part.length).sum(), stampNanos);
       }
     }
   }

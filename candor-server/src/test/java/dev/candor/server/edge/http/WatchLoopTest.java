@@ -57,6 +57,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class WatchLoopTest implements EdgeReader {
   private static final Version LOST_VERSION = new Version(0, 0, 1);
   private static final Version FUTURE_VERSION = new Version(0, 9_000, 0);
+  private static final byte[] SHARED_BODY = "é\"".repeat(700_000).getBytes(StandardCharsets.UTF_8);
 
   @AutoClose private final TestServers servers = new TestServers();
 
@@ -104,7 +105,10 @@ class WatchLoopTest implements EdgeReader {
     if (answeredReadCount.get() >= maxReadCount.get()) {
       return;
     }
-    byte[] body = "x".repeat(200_000).getBytes(StandardCharsets.UTF_8);
+    byte[] body =
+        request.keys().getFirst().startsWith("/shared")
+            ? SHARED_BODY
+            : "x".repeat(200_000).getBytes(StandardCharsets.UTF_8);
     ReadResult result =
         request.after().contains(LOST_VERSION)
             ? new ReadResult.Refused(ReadResult.Cause.LOST_VERSION, 0)
@@ -259,6 +263,27 @@ class WatchLoopTest implements EdgeReader {
     }
     await().until(() -> futureReadCount.get() == 256);
     assertSnapshotArrives();
+  }
+
+  @Test
+  void eventsOfDifferentGroupsCountASharedBodyOnce() throws Exception {
+    setTimes(10_000, 9_600);
+    Duration timeout = Duration.ofMinutes(1);
+    server =
+        servers.startServer(
+            new HttpOptions(64, 4L * SHARED_BODY.length, timeout, timeout, null),
+            new WatchHandler(source, AccessControl.OPEN, _ -> {}));
+    // These clients do not read, so their events stay held.
+    for (int index = 0; index < 8; index++) {
+      RawClient client = servers.connectClient(server);
+      client.sendText(formatHead("GET /_candor/watch?key=/shared" + index));
+      assertThat(client.readHead().status()).isEqualTo(200);
+    }
+    await().until(() -> answeredReadCount.get() >= 8);
+    assertThat(readEvent(openWatch("/shared", ""), "event: "))
+        .isEqualTo(
+            "event: snapshot|id: 0:5:0|data: {\"entries\":[{\"key\":\"/shared\",\"version\":\"0:5:0\",\"value\":\"%s\"}]}",
+            "é\\\"".repeat(700_000));
   }
 
   @Test
