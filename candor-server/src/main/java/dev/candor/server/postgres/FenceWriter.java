@@ -4,6 +4,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.postgresql.util.PSQLWarning;
 
@@ -26,6 +27,9 @@ record FenceWriter(
     int senderPid) {
   /** Limits the fences that version requests cause. */
   private static final Duration MIN_INTERVAL = Duration.ofMillis(5);
+
+  /** The server releases the slot before the stream reports why. That cause must not be lost. */
+  private static final Duration STREAM_ERROR_TIMEOUT = Duration.ofSeconds(2);
 
   private static final String QUERY =
       """
@@ -66,13 +70,14 @@ record FenceWriter(
           TimeUnit.MICROSECONDS.convert(
               standbys.hasStandbys() ? PrimaryWatcher.limitPollInterval(interval) : interval);
       long sentMicros = clock.readLocalMicros();
-      long databaseMicros =
-          connection
-              .queryRows(query, this::recordResult, prefix, Long.toString(startNanos), senderPid)
-              .stream()
-              .findFirst()
-              .orElseThrow(
-                  () -> new SourceException("the server ended the replication connection"));
+      List<Long> results =
+          connection.queryRows(
+              query, this::recordResult, prefix, Long.toString(startNanos), senderPid);
+      if (results.isEmpty()) {
+        Thread.sleep(STREAM_ERROR_TIMEOUT);
+        throw new SourceException("the server ended the replication connection");
+      }
+      long databaseMicros = results.getFirst();
       clock.recordSample(sentMicros, databaseMicros);
       if (startNanos >= nextLockPollNanos) {
         nextLockPollNanos = startNanos + CopyLocks.POLL_INTERVAL.toNanos();

@@ -24,6 +24,12 @@ import org.postgresql.replication.PGReplicationStream;
 final class WalReader implements AutoCloseable {
   private static final long STATUS_INTERVAL_BYTES = 8 << 20;
 
+  /**
+   * SQLSTATE prefixes of errors that a resumed stream would meet again, as for a row whose text
+   * exceeds 1 GB: invalid data, no memory, an exceeded limit, and internal errors.
+   */
+  private static final List<String> UNDECODABLE_STATES = List.of("22", "53200", "54", "XX");
+
   /** {@code arrivalIndex} counts the Relation messages that the server had sent before. */
   private record Description(WalMessage.Relation relation, long arrivalIndex) {}
 
@@ -182,7 +188,16 @@ final class WalReader implements AutoCloseable {
   }
 
   private ByteBuffer readBuffer() throws SQLException {
-    ByteBuffer buffer = stream.read();
+    ByteBuffer buffer;
+    try {
+      buffer = stream.read();
+    } catch (SQLException e) {
+      if (UNDECODABLE_STATES.stream().anyMatch(String.valueOf(e.getSQLState())::startsWith)) {
+        throw new SourceException.SnapshotRequired(
+            "the server cannot decode a change: " + SourceSession.describeFailure(e));
+      }
+      throw e;
+    }
     if (buffer == null) {
       throw new SourceException("the server ended the replication stream");
     }
