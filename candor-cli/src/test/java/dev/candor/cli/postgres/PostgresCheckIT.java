@@ -104,6 +104,32 @@ class PostgresCheckIT {
     }
   }
 
+  /** An access method with its own handler stands for one of an extension. */
+  @Test
+  void partitionOfAnotherAccessMethodIsRefused() throws Exception {
+    try (PostgresServer server = new PostgresServer()) {
+      TestDatabase database = server.createDatabase("shard0");
+      database.execute(
+          """
+          CREATE FUNCTION columnar_handler(internal) RETURNS table_am_handler LANGUAGE internal AS 'heap_tableam_handler';
+          CREATE ACCESS METHOD columnar TYPE TABLE HANDLER columnar_handler;
+          CREATE ACCESS METHOD renamed_heap TYPE TABLE HANDLER heap_tableam_handler;
+          CREATE TABLE items (id int PRIMARY KEY, value text) PARTITION BY LIST (id);
+          CREATE TABLE items_1 PARTITION OF items FOR VALUES IN (1) USING renamed_heap;
+          CREATE TABLE items_2 PARTITION OF items FOR VALUES IN (2) USING columnar
+          """);
+      Path config =
+          PostgresCluster.writeConfig(
+              directory, List.of(database), "postgres", PostgresCluster.ITEM_SETTINGS);
+      JsonNode report = runFailingCheck(config);
+      List<String> causes = report.findValuesAsText("cause");
+      assertThat(causes).containsOnlyOnce("access_method");
+      database.execute(report.findValuesAsText("fix").get(causes.indexOf("access_method")));
+      Candor.Result result = Candor.run("postgres", "check", "--config", config);
+      assertThat(result.exitCode()).as(result.toString()).isZero();
+    }
+  }
+
   /** Needs the program that the property {@code postgres.pgbouncer} names. */
   @Test
   @EnabledIfSystemProperty(named = "postgres.pgbouncer", matches = ".+")

@@ -4,6 +4,7 @@ import dev.candor.server.config.PostgresConfig;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -13,6 +14,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds what one mapped table lacks. An error stops only that table. */
 final class TableCheck {
+  /** The handler of the extension pg_tde returns the heap's routines. */
+  private static final String ACCESS_METHOD_QUERY =
+      """
+      SELECT format('%s.%I', relnamespace::regnamespace, relname), amname
+      FROM pg_class c JOIN pg_am a ON a.oid = relam JOIN pg_proc p ON p.oid = amhandler
+      WHERE c.oid IN (SELECT unnest(?::oid[])) AND relkind = 'r'
+        AND proname NOT IN ('heap_tableam_handler', 'pg_tdeam_handler')
+      ORDER BY c.oid
+      """;
+
   private final SqlConnection connection;
   private final Publication publication;
   private final List<Finding> findings = new ArrayList<>();
@@ -89,6 +100,22 @@ final class TableCheck {
             "ALTER TABLE " + leaf.name() + " SET LOGGED;");
       }
     }
+    connection
+        .queryRows(
+            ACCESS_METHOD_QUERY,
+            row -> Map.entry(row.getString(1), row.getString(2)),
+            (Object) table.listRelationOids())
+        .forEach(
+            leaf ->
+                addError(
+                    "access_method",
+                    leaf.getKey()
+                        + " uses the access method "
+                        + leaf.getValue()
+                        + ", whose rows logical decoding may omit",
+                    "ALTER TABLE "
+                        + leaf.getKey()
+                        + " SET ACCESS METHOD heap; -- on version 14, recreate it"));
     for (String child :
         connection.queryRows(
             "SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_inherits JOIN pg_class ON oid = inhrelid WHERE inhparent = ?::oid AND NOT relispartition",
