@@ -270,7 +270,28 @@ class PostgresHiddenDdlIT {
   @Test
   void tableWithTheNameOfItsPartitionIsCopiedAfterARolledBackGrant() throws Exception {
     database.execute("BEGIN; GRANT USAGE ON SCHEMA public TO pg_monitor; ROLLBACK");
-    database.execute("ALTER TABLE accounts DROP removed");
+    database.execute("ALTER TABLE accounts DROP IF EXISTS removed");
+    database.execute("VACUUM FULL europe.accounts");
+    awaitTables();
+    cluster.assertFresh("/accounts/1", PostgresCluster.formatItem(1, "first"));
+  }
+
+  /** The {@code xmax} of the schema's catalog row is a multixact ID, or that of a mere locker. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void tableWithTheNameOfItsPartitionIsCopiedAfterALockOfItsSchemasRow(int lockerCount)
+      throws Exception {
+    String lock = "SELECT FROM pg_namespace WHERE nspname = 'public' FOR SHARE";
+    try (Connection holder = database.openConnection()) {
+      TestDatabase.execute(holder, "BEGIN; " + lock);
+      if (lockerCount > 1) {
+        database.execute(lock);
+      }
+      TestDatabase.execute(holder, "COMMIT");
+    }
+    database.execute("ALTER TABLE accounts DROP IF EXISTS removed");
+    database.execute("VACUUM FULL europe.accounts");
+    awaitTables();
     cluster.assertFresh("/accounts/1", PostgresCluster.formatItem(1, "first"));
   }
 

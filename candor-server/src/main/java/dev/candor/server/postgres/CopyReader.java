@@ -3,7 +3,6 @@ package dev.candor.server.postgres;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +13,11 @@ final class CopyReader implements Closeable {
   /** Runs when the server has sent the last line. */
   interface EndListener {
     void onEnd() throws SQLException;
+  }
+
+  /** Measures the file system of the spool. */
+  interface FreeSpace {
+    long queryBytes() throws IOException;
   }
 
   private static final long CHECK_INTERVAL_BYTES = 1 << 20;
@@ -28,7 +32,7 @@ final class CopyReader implements Closeable {
   }
 
   /** Reads the whole COPY. Fails once the file exceeds the free space, which the store shares. */
-  void spoolLines(Path directory) throws SQLException, IOException {
+  void spoolLines(Path directory, FreeSpace freeSpace) throws SQLException, IOException {
     long nextCheckBytes = 0;
     long byteCount = 0;
     var lines = new TransactionSpool(directory);
@@ -37,7 +41,7 @@ final class CopyReader implements Closeable {
       byteCount += 2 * Integer.BYTES + line.length;
       if (byteCount >= nextCheckBytes) {
         nextCheckBytes = byteCount + CHECK_INTERVAL_BYTES;
-        if (byteCount > Files.getFileStore(directory).getUsableSpace()) {
+        if (byteCount > freeSpace.queryBytes()) {
           throw new IOException("their " + byteCount + " bytes exceed the remaining free space");
         }
       }

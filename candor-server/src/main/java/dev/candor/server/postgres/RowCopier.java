@@ -6,6 +6,8 @@ import dev.candor.core.origin.StoreView;
 import dev.candor.core.origin.StoredRecord;
 import dev.candor.server.config.KeyTemplate;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -29,17 +31,17 @@ final class RowCopier implements ChangeSink {
 
   /**
    * No lock keeps a schema's name. If its row was updated after the snapshot, the query may have
-   * read another schema's relation with the table's name.
+   * read another schema's relation with the table's name. {@code currtid2} finds the row's latest
+   * committed version; {@code xmax} can also be a locker's or a multixact's ID.
    */
   private static final String NAME_QUERY =
       """
-      SELECT to_regclass(?) = c.oid AND CASE WHEN n.xmax = 0 THEN true WHEN $STATUS = 'committed' THEN NOT EXISTS (
+      SELECT to_regclass(?) = c.oid AND (currtid2('pg_catalog.pg_namespace', n.ctid) = n.ctid OR NOT EXISTS (
         SELECT FROM unnest(?::oid[]) locked
         WHERE locked <> c.oid AND (pg_identify_object(c.tableoid, locked, 0)).name
-          = (pg_identify_object(c.tableoid, c.oid, 0)).name) ELSE true END
+          = (pg_identify_object(c.tableoid, c.oid, 0)).name))
       FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = ?::oid
-      """
-          .replace("$STATUS", XidSnapshot.formatStatus("n.xmax::text::int8"));
+      """;
 
   private final SourceContext context;
   private final ShardWriter writer;
@@ -87,7 +89,8 @@ final class RowCopier implements ChangeSink {
                 })) {
       if (isSpooled) {
         progressListener.accept("spooling " + table.getName());
-        lines.spoolLines(context.node().origin().dataDir());
+        Path directory = context.node().origin().dataDir();
+        lines.spoolLines(directory, Files.getFileStore(directory)::getUsableSpace);
       }
       var progress = new SnapshotProgress(progressListener, table.getName(), estimatedRowCount);
       BitSet presentKeyIds = new BitSet();
