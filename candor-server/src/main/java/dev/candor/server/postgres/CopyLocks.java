@@ -21,12 +21,10 @@ final class CopyLocks {
 
   private CopyLocks() {}
 
-  /** Must precede the lock. The timeouts end the copy of an origin that is paused or cut off. */
+  /** Must precede the lock. The timeout ends the copy of an origin that is paused or cut off. */
   static void markCopy(SqlConnection connection, Database database) throws SQLException {
     connection.execute(
-        "SET tcp_user_timeout = '30s'; SET idle_in_transaction_session_timeout = '30s'; SET application_name = '"
-            + formatName(database)
-            + "'");
+        "SET tcp_user_timeout = '30s'; SET application_name = '" + formatName(database) + "'");
   }
 
   /** Ends the connections of blocking copies, also those of other origins. */

@@ -15,8 +15,9 @@ import org.postgresql.PGProperty;
 public final class Database {
   /**
    * Makes COPY and pgoutput print equal text whatever the role's defaults are. No timeout may end a
-   * long copy; those that are set by name do not exist in every version. No recovery has replayed a
-   * transaction from {@code candor.first_xid} on, since it would have ended the connection.
+   * long copy, except that of a paused or lost origin; those that are set by name do not exist in
+   * every version. No recovery has replayed a transaction from {@code candor.first_xid} on, since
+   * it would have ended the connection.
    */
   private static final String SESSION_SETTINGS =
       """
@@ -24,7 +25,8 @@ public final class Database {
       SET extra_float_digits = 3; SET synchronous_commit = on; SET row_security = off;
       SET default_transaction_read_only = off; SET jit = off; SET client_min_messages = warning;
       SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN ('statement_timeout',
-        'idle_in_transaction_session_timeout', 'idle_session_timeout', 'transaction_timeout');
+        'idle_session_timeout', 'transaction_timeout');
+      SET idle_in_transaction_session_timeout = '30s';
       SET default_transaction_isolation = 'read committed'; SET wal_sender_timeout = '30s';
       SET plan_cache_mode = force_generic_plan; SET logical_decoding_work_mem = '1MB';
       SET quote_all_identifiers = off;

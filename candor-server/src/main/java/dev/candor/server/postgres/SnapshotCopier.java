@@ -19,17 +19,12 @@ record SnapshotCopier(SourceContext context, ShardWriter writer) {
    * Returns the signatures of the tables that were copied. A {@link TableCopy} repeats each of the
    * others, and reports its problem.
    *
+   * @param connection has imported the snapshot
    * @param checkpoint has no transaction; the keys of its unmapped patterns are deleted
    */
   Map<String, TableSignature> copyTables(
-      SqlConnection connection,
-      String snapshotName,
-      List<TableSchema> tables,
-      Checkpoint checkpoint)
+      SqlConnection connection, List<TableSchema> tables, Checkpoint checkpoint)
       throws SQLException, InterruptedException {
-    connection.beginSnapshot();
-    connection.execute(
-        "SET TRANSACTION SNAPSHOT '" + connection.getDriverApi().escapeLiteral(snapshotName) + "'");
     writer.writeChanges(List.of(), List.of(), checkpoint);
     RowCopier copier = new RowCopier(context, writer);
     List<PathPattern> completePatterns = new ArrayList<>();

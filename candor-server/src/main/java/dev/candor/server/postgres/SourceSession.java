@@ -74,7 +74,9 @@ final class SourceSession {
               new SnapshotWatchdog(context, control, source.timeline(), this::abortSession);
           try {
             ReplicationSlotInfo created = slot.recreateSlot(replication);
-            start = takeSnapshot(Objects.requireNonNull(created.getSnapshotName()), tables, source);
+            start =
+                takeSnapshot(
+                    replication, Objects.requireNonNull(created.getSnapshotName()), tables, source);
             startLsn = created.getConsistentPoint().asLong();
           } finally {
             watchdog.stopThread();
@@ -200,7 +202,10 @@ final class SourceSession {
   }
 
   private Checkpoint takeSnapshot(
-      String snapshotName, List<TableSchema> tables, Checkpoint.Source source)
+      SqlConnection replication,
+      String snapshotName,
+      List<TableSchema> tables,
+      Checkpoint.Source source)
       throws SQLException, InterruptedException {
     StandbyMonitor.Members members =
         stored == null ? StandbyMonitor.Members.NONE : stored.members();
@@ -215,12 +220,19 @@ final class SourceSession {
         stored == null
             ? patterns
             : Stream.concat(patterns.stream(), stored.keyPatterns().stream()).distinct().toList();
-    try (SqlConnection connection = addConnection(context.database().openConnection())) {
+    try (SqlConnection connection = addConnection(context.database().openConnection());
+        var _ = new TransactionHeartbeat(connection)) {
+      connection.beginSnapshot();
+      connection.execute(
+          "SET TRANSACTION SNAPSHOT '"
+              + connection.getDriverApi().escapeLiteral(snapshotName)
+              + "'");
+      // Any command ends the exporting transaction, which would otherwise time out.
+      replication.execute("IDENTIFY_SYSTEM");
       Map<String, TableSignature> signatures =
           new SnapshotCopier(context, writer)
               .copyTables(
                   connection,
-                  snapshotName,
                   tables,
                   new Checkpoint(
                       source,
