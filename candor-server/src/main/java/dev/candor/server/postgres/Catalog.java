@@ -3,7 +3,9 @@ package dev.candor.server.postgres;
 import dev.candor.server.config.PostgresConfig;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -222,18 +224,27 @@ final class Catalog {
     List<Long> allOids = queryTypeOids(connection, columns);
     List<Long> oids = allOids.stream().filter(oid -> oid >= FIRST_USER_OID).toList();
     Object oidArray = oids.toArray(Long[]::new);
-    return new TableSchema.Types(
-        oids,
+    List<TableSchema.EnumLabel> labels =
         connection.queryRows(
             "SELECT oid, xmin::text, enumlabel, enumtypid FROM pg_enum WHERE enumtypid = ANY (?::oid[]) ORDER BY oid",
             row ->
                 new TableSchema.EnumLabel(
                     row.getLong(1), row.getLong(2), row.getString(3), row.getLong(4)),
-            oidArray),
+            oidArray);
+    Map<Long, List<Long>> nestedOidsByUserType = new HashMap<>();
+    for (TableSchema.Column column : columns) {
+      if (!labels.isEmpty() && column.userTypeOid() != 0) {
+        nestedOidsByUserType.put(column.userTypeOid(), queryTypeOids(connection, List.of(column)));
+      }
+    }
+    return new TableSchema.Types(
+        oids,
+        labels,
         connection.queryText(
             "SELECT ARRAY(SELECT a.xmin FROM pg_type t JOIN pg_attribute a ON attrelid = typrelid WHERE t.oid = ANY (?::oid[]) ORDER BY t.oid, attnum)::text",
             oidArray),
-        allOids.contains((long) Oid.MONEY) ? connection.queryText("SHOW lc_monetary") : "");
+        allOids.contains((long) Oid.MONEY) ? connection.queryText("SHOW lc_monetary") : "",
+        nestedOidsByUserType);
   }
 
   private static List<Long> queryTypeOids(

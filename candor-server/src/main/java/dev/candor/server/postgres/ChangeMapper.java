@@ -1,6 +1,11 @@
 package dev.candor.server.postgres;
 
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import dev.candor.core.origin.Change;
+import dev.candor.core.wire.WireWriter;
+import dev.candor.server.admin.Json;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.HashMap;
@@ -16,7 +21,10 @@ import java.util.stream.Collectors;
  */
 final class ChangeMapper {
   private record Layout(
-      WalMessage.Relation relation, RowMapper mapper, Map<Integer, Set<String>> labelsByIndex) {}
+      WalMessage.Relation relation, RowMapper mapper, List<LabelCheck> labelChecks) {}
+
+  /** The {@code labels} that {@code column} may contain at {@code index} of a tuple. */
+  private record LabelCheck(int index, TableSchema.Column column, Set<String> labels) {}
 
   private final RowMapper.Context context;
   private final TableSchema table;
@@ -57,7 +65,7 @@ final class ChangeMapper {
       if (oldRow != null) {
         newRow.fillUnchanged(oldRow);
       }
-      requireConfirmedLabels(newRow, layout.labelsByIndex);
+      requireConfirmedLabels(newRow, layout.labelChecks);
     }
     String newKey = newRow == null ? null : mapper.findNewKey(newRow);
     String oldKey = oldRow == null ? newKey : mapper.findOldKey(oldRow);
@@ -100,22 +108,51 @@ final class ChangeMapper {
   }
 
   /** A label that was added since the confirmed state may have had another name in between. */
-  private static void requireConfirmedLabels(Tuple row, Map<Integer, Set<String>> labelsByIndex) {
-    labelsByIndex.forEach(
-        (index, labels) -> {
-          byte[] text = row.values().get(index);
-          if (text != null && !labels.contains(new String(text, StandardCharsets.UTF_8))) {
-            throw new SourceException.CopyRequired("a row may have an enum label that was renamed");
-          }
-        });
+  private static void requireConfirmedLabels(Tuple row, List<LabelCheck> checks) {
+    for (LabelCheck check : checks) {
+      byte[] text = row.values().get(check.index);
+      if (text != null && !hasOnlyLabels(text, check)) {
+        throw new SourceException.CopyRequired("a row may have an enum label that was renamed");
+      }
+    }
+  }
+
+  /** Returns whether {@code text} is one of the labels, or an array of them. */
+  private static boolean hasOnlyLabels(byte[] text, LabelCheck check) {
+    if (text.length > RowMapper.MAX_ARRAY_LITERAL_BYTES) {
+      return false; // It may be truncated.
+    }
+    var json = new WireWriter();
+    JsonFormat.STRING.writeColumn(text, check.column.delimiters(), json);
+    try (JsonParser parser =
+        Json.MAPPER.createParser(new String(json.toByteArray(), StandardCharsets.UTF_8))) {
+      while (parser.nextToken() != null) {
+        if (parser.hasToken(JsonToken.VALUE_STRING) && !check.labels.contains(parser.getText())) {
+          return false;
+        }
+      }
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** Returns whether a type within that of {@code column} has a label that is not confirmed. */
+  private boolean hasNewLabels(TableSchema.Column column) {
+    List<Long> typeOids =
+        table.types().nestedOidsByUserType().getOrDefault(column.userTypeOid(), List.of());
+    return table.types().labels().stream()
+        .anyMatch(
+            label ->
+                label.oid() > signature.confirmed().maxLabelOid()
+                    && typeOids.contains(label.typeOid()));
   }
 
   /** Returns the values of {@code column} that no other label of its type can have had as name. */
   private Set<String> listUnambiguousLabels(TableSchema.Column column) {
     List<TableSchema.EnumLabel> labels =
         table.types().labels().stream()
-            .filter(
-                label -> label.typeOid() == column.userTypeOid() && column.delimiters().isEmpty())
+            .filter(label -> label.typeOid() == column.userTypeOid())
             .toList();
     long maxOid = signature.confirmed().maxLabelOid();
     long addedCount = labels.stream().filter(label -> label.oid() > maxOid).count();
@@ -157,14 +194,15 @@ final class ChangeMapper {
     if (!isUnchanged) {
       throw new SourceException.CopyRequired("a row has other columns or another replica identity");
     }
-    boolean hasNewLabels = signature.labels().maxOid() != signature.confirmed().maxLabelOid();
     return new Layout(
         relation,
         new RowMapper(context, table, names),
         table.columns().stream()
-            .filter(column -> hasNewLabels && column.userTypeOid() != 0)
-            .collect(
-                Collectors.toMap(
-                    column -> names.indexOf(column.name()), this::listUnambiguousLabels)));
+            .filter(this::hasNewLabels)
+            .map(
+                column ->
+                    new LabelCheck(
+                        names.indexOf(column.name()), column, listUnambiguousLabels(column)))
+            .toList());
   }
 }

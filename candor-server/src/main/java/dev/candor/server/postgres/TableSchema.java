@@ -2,6 +2,7 @@ package dev.candor.server.postgres;
 
 import dev.candor.server.config.PostgresConfig;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 
 /**
@@ -49,9 +50,15 @@ record TableSchema(
    *
    * @param compositeState changes when a composite type among them is altered
    * @param monetaryLocale {@code lc_monetary} if {@code money} is among them, or else empty
+   * @param nestedOidsByUserType for each {@link Column#userTypeOid}, itself and the types that it
+   *     is built from; empty if there are no {@code labels}
    */
   record Types(
-      List<Long> oids, List<EnumLabel> labels, String compositeState, String monetaryLocale) {}
+      List<Long> oids,
+      List<EnumLabel> labels,
+      String compositeState,
+      String monetaryLocale,
+      Map<Long, List<Long>> nestedOidsByUserType) {}
 
   record EnumLabel(long oid, long xmin, String text, long typeOid) {}
 
