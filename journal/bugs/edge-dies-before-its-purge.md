@@ -21,6 +21,16 @@ To be right in the first run, every edge must therefore stop caching every page 
 An edge that is cut off from any one shard can never rule one out, unless each unsafe request is stored at all shards, which refuses all of them while one is missing. So a fix must give up either "no coordinator" or one render per change, and lets any client whose POST times out turn off the cache in all regions.
 A refusal does not help, since it would have to cover the same pages. The client of such a request gets no acknowledgement, and its repeat purges them.
 
+**Attempt.** Every page got one more path key, common to the application, and every unsafe request a second intent on that key, which only a lost response left to purge. The test below then passed. It was dropped for what it did on real processes:
+
+| Event | Without it | With it |
+| --- | --- | --- |
+| One anonymous POST that the application does not answer | 400 of 400 reads of other pages are hits | 0 of 400, in another region, until the response timeout |
+| An edge is killed during one POST | 300 of 300 | 0 of 300 |
+| The shard of the common key is down | The other shard's pages are hits, and their POSTs succeed | 0 of 40 hits, and the POST gets 503 |
+
+Purging only after an edge's death would remove the first row, but leave the page stale after the other losses, and the last row would still break "no coordinator".
+
 Pages with declared inputs are not affected. An application can also purge at an origin, and repeat that until it gets 204.
 
 **Test.** `UpstreamCallTest`, `PageOrderIT.purgesAfterALostResponseDoNotRejectASlowRenderWithABusyInput` and `PurgeLossIT`, whose `pageInLocationIsPurgedAlthoughTheEdgeOfItsPostIsKilled` is expected to fail.
