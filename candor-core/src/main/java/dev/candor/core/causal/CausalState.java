@@ -164,6 +164,9 @@ public final class CausalState {
     }
     if (hasNewTicks) {
       dependencies.addDelta(delta, previousTick == 0, nowNanos);
+      if (!stream.isLeaseLive(nowNanos) && (previousTick == 0 || delta.keyIds().size() > 0)) {
+        stream.lapsedChangeNanos = nowNanos;
+      }
     }
     stream.advancedNanos = nowNanos;
     stream.publishReceived(tick, stampNanos);

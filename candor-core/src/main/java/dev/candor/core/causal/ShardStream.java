@@ -35,6 +35,10 @@ public final class ShardStream {
   volatile long resumedNanos = Stamps.NONE;
   long highestTick;
   long advancedNanos = Stamps.NONE;
+
+  /** When the stream was joined, or last got changes while its lease was not live. */
+  long lapsedChangeNanos = Stamps.NONE;
+
   private volatile @Nullable EpochChain chain;
 
   // The chain's current epoch and the seen position are primitives: following a reference misses
@@ -103,6 +107,15 @@ public final class ShardStream {
    */
   public boolean hasDatabase() {
     return timeline != null;
+  }
+
+  /**
+   * Returns whether a delta that arrived at or after {@code sinceNanos} may have rows of a copy of
+   * the shard's database. A copy splits transactions and omits their dependencies. It begins once
+   * all leases have expired, so only ticks that are fresh after such a delta cover their past.
+   */
+  public boolean mayHaveCopiedRows(long sinceNanos) {
+    return hasDatabase() && lapsedChangeNanos >= sinceNanos;
   }
 
   /** Returns whether deltas still arrive from an origin that follows a database. */

@@ -2,6 +2,7 @@ package dev.candor.core.page;
 
 import dev.candor.core.causal.CausalState;
 import java.util.Arrays;
+import java.util.function.LongPredicate;
 
 /**
  * For each shard, the tick at or after which a read's page must have been current. A page's
@@ -14,6 +15,8 @@ final class RequiredTicks {
   private final SealedTicks minimum;
   private final long lapsedMinTick;
   private final long[] ticks;
+  private final long createdNanos;
+  private RequiredTicks latest = this;
 
   /**
    * Notes the ticks, which are at least those of the edge that sent {@code minimum}.
@@ -24,6 +27,7 @@ final class RequiredTicks {
     this.lapsedMinTick = lapsedMinTick;
     this.state = state;
     this.minimum = minimum;
+    createdNanos = nowNanos;
     ticks = new long[state.getShardCount()];
     Arrays.setAll(
         ticks, shard -> state.getStream(shard).isLeaseLive(nowNanos) ? computeTick(shard) : LAPSED);
@@ -35,6 +39,17 @@ final class RequiredTicks {
       ticks[shard] = Math.max(lapsedMinTick, computeTick(shard));
     }
     return ticks[shard];
+  }
+
+  /**
+   * Returns the ticks that were noted last, after noting new ones if {@code isOutdatedSince} holds
+   * for the time of those. They are kept, so that a later render can reach them.
+   */
+  RequiredTicks updateLatest(LongPredicate isOutdatedSince, long nowNanos) {
+    if (isOutdatedSince.test(latest.createdNanos)) {
+      latest = new RequiredTicks(state, minimum, lapsedMinTick, nowNanos);
+    }
+    return latest;
   }
 
   private long computeTick(int shard) {

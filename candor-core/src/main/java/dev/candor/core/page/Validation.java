@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -142,7 +143,7 @@ final class Validation {
           } else if (cause == ReadResult.Cause.SHARD_UNREACHABLE) {
             return Verdict.SUPERSEDED;
           }
-        } else if (raisePastTicks()) {
+        } else if (raisePastTicks(nowNanos)) {
           return advance(nowNanos);
         }
       }
@@ -234,7 +235,8 @@ final class Validation {
    * Makes a page that joins snapshots and purges consistent, or returns false if that needs a later
    * stamp. The past of an applied version is below both its own tick and the applied vector.
    */
-  private boolean raisePastTicks() {
+  private boolean raisePastTicks(long nowNanos) {
+    RequiredTicks afterCopies = required.updateLatest(this::mayFollowCopiedRows, nowNanos);
     Map<Long, List<Version>> versionsByJoinedTick = new HashMap<>();
     long[] pastTicks = new long[lookups.size()];
     for (int index = 0; index < pastTicks.length; index++) {
@@ -254,6 +256,9 @@ final class Validation {
         blockingShard = lookup.shard;
         return false;
       }
+      if (joinedTick > 0) {
+        pastTicks[index] = Math.max(pastTicks[index], afterCopies.getTick(lookup.shard));
+      }
     }
     for (int index = 0; index < pastTicks.length; index++) {
       Lookup lookup = lookups.get(index);
@@ -264,6 +269,20 @@ final class Validation {
     }
     hasPastTicks = true;
     return true;
+  }
+
+  /**
+   * Returns whether an input's past may hold rows of a database's copy that arrived at or after
+   * {@code sinceNanos}. Neither ticks nor dependencies bound the past of those.
+   */
+  private boolean mayFollowCopiedRows(long sinceNanos) {
+    return IntStream.range(0, state.getShardCount())
+        .filter(shard -> state.getStream(shard).mayHaveCopiedRows(sinceNanos))
+        .anyMatch(
+            shard ->
+                state.getDependencies().hasNewDependency(shard, sinceNanos)
+                    || lookups.stream()
+                        .anyMatch(lookup -> lookup.isInput() && lookup.shard == shard));
   }
 
   /** Returns an upper bound on {@code shard} of the past of the inputs up to {@code joinedTick}. */
@@ -282,6 +301,11 @@ final class Validation {
   private boolean isBlockedByUnseenPast(long nowNanos) {
     if (ignoredPath == null || ignoredPath.dependency.joinedTick() == 0) {
       return false;
+    }
+    if (mayFollowCopiedRows(renderNanos)) {
+      blockingShard = ignoredPath.shard;
+      cause = ReadResult.Cause.SHARD_UNREACHABLE;
+      return true;
     }
     boolean isBlocked = false;
     for (int shard = 0; shard < state.getShardCount(); shard++) {

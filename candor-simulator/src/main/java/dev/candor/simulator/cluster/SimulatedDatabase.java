@@ -35,6 +35,7 @@ public final class SimulatedDatabase {
   private final List<Commit> log = new ArrayList<>();
   private long clockOffsetNanos;
   private ClockOffset measuredOffset = ClockOffset.ZERO;
+  private boolean isStamping = true;
 
   SimulatedDatabase(Scheduler scheduler, SimulatedDisk disk, long decodingNanos) {
     this.scheduler = scheduler;
@@ -60,6 +61,11 @@ public final class SimulatedDatabase {
   /** Sets the offset that the origin measures between this clock and its own. */
   public void setMeasuredOffset(ClockOffset offset) {
     measuredOffset = offset;
+  }
+
+  /** Sets whether deltas renew leases, which they do not while a source copies its database. */
+  public void setStamping(boolean isStamping) {
+    this.isStamping = isStamping;
   }
 
   /** Follows the log until {@code host} is killed, and returns the authority of that term. */
@@ -101,7 +107,9 @@ public final class SimulatedDatabase {
 
     @Override
     public long getStampNanos(long nowNanos) {
-      return Math.min(completedFence.startNanos, leadership.getStampNanos(nowNanos));
+      return isStamping
+          ? Math.min(completedFence.startNanos, leadership.getStampNanos(nowNanos))
+          : Stamps.NONE;
     }
 
     @Override
