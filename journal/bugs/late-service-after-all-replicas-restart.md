@@ -13,6 +13,18 @@
 | 9 | 4 | 16.4 s | 16.9 s | 65 s | 96% |
 | 9 | 1 | 61.0 s | 69.6 s | 69 s | 99% |
 
+**A trace under load.** Three replicas shared three cores of a busy machine with three edges and a load generator. The edge served again after 8.7 s in one run, and 17.5 s in another:
+
+| Step | Fast run, s | Slow run, s |
+| --- | --- | --- |
+| The start commands, the JVMs, RocksDB and Ratis, until a majority has loaded its snapshot | 5.9 | 10.5 |
+| The replay of up to 820 entries, until a majority has ended it | 1.7 | 5.8 |
+| The recovery gate and the election | 0.4 | 0.8 |
+| The leader's start | 0.8 | 0.3 |
+| Until the edge serves | under 0.1 | under 0.1 |
+
+The cores of the slow run were sampled for its first 14 s, and were idle for 0.2% of that time. By then each replica had used about 9 s of processor time. In the first 8 s, half of it went to the compilers and 40% to the main thread.
+
 **No fix yet.** The delay is 6 to 8 s of processor time a replica, divided by the cores. No timeout or retry leaves them idle, so only a faster start would help. The JVM flags that were tried gain little, or cost steady-state speed.
 
 **Tests.** `MassRestartIT` has two, which are expected to fail. One restarts nine replicas on one core, and reads every shard after 10 s. The other pauses each replica of one shard after the 1.1 s of processor time that nine replicas on one core get in 10 s, so neither load nor core count decides it. It also checks that the shard serves once they resume.

@@ -35,7 +35,23 @@ The same cluster got 8,000 reads a second on five cores, once for each case. The
 | The leader is killed, and another paused | 2 | 35% refused | No result: the load generator was 3 s late |
 
 In the first storms the core was 100% busy, 96% of the refusals were `overloaded` and the rest timeouts, and none was for a lapsed lease. That fits a lack of CPU time for the misses that a storm causes.
-No other cause was found, and nothing was changed. No history has a violation of safety. The storms have no test, because they need a calibrated lack of CPU time.
+No other cause was found, and nothing was changed. No history has a violation of safety.
+
+`WriteStormReadTest.starvedEdgesServeDuringAStorm` is expected to fail. Its simulated edges are 20 times slower than the default, and serve 39% of their reads in a storm.
+Two controls serve every read, without the storm and without the slowdown. The simulator has no limiter and one thread an edge, so its refusals are lapses and timeouts.
+
+## A leader's loss beside an edge with CPU steal
+
+One edge had two cores of its own, and the fleet's 260 reads a second. Four other cores ran three edges, two shards of three replicas, and the load generator with 1,000 writes a second.
+The cluster was warm, with TLS and a round trip of 100 ms. `SIGSTOP` took 56% of the edge's time, in pauses of exponential length. One leader was killed, and 30 s later one was paused. Each case ran once.
+
+| Mean pause | Control without a leader's loss | Violations of convergence |
+| --- | --- | --- |
+| None | All 72,813 reads served | 0 of 26,063 cases |
+| 30 ms | All 72,354 served | 0 of 28,243 |
+| 300 ms | All 72,565 served | 0 of 25,558 |
+
+**Not reproduced.** The fleet's edges also followed 64 shards with 250,000 writes a second, which six cores cannot generate.
 
 ## Lapses in a simulated region of 1,333 edges
 

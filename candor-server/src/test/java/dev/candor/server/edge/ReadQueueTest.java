@@ -309,6 +309,37 @@ class ReadQueueTest implements ReadQueue.Backend {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The reads need more processor time than the compilers leave",
+      withExceptions = AssertionError.class)
+  void coldEdgeOnSharedProcessorsAdmitsItsLoadAfterTenSeconds() {
+    countAdmittedWhileCompiling(0, 10);
+
+    assertThat(countAdmittedWhileCompiling(10, 25)).isEqualTo(15 * 250);
+  }
+
+  @Test
+  void coldEdgeOnSharedProcessorsAdmitsItsLoadOnceItHasCompiled() {
+    countAdmittedWhileCompiling(0, 30);
+
+    assertThat(countAdmittedWhileCompiling(30, 45)).isEqualTo(15 * 250);
+  }
+
+  /**
+   * Submits 250 reads a second. The time of each, with the wait for a processor, falls from 8 ms to
+   * 2 ms in 30 s (journal/bugs/cold-cluster-refuses-as-overloaded.md).
+   */
+  private int countAdmittedWhileCompiling(int startSecond, int endSecond) {
+    int admittedCount = 0;
+    for (int millis = 1_000 * startSecond; millis < 1_000 * endSecond; millis += 4) {
+      threadCostNanos = Math.max(2 * MILLISECOND, 8 * MILLISECOND - millis * MILLISECOND / 5_000);
+      admittedCount += countAdmitted(1, 1);
+      countAdmitted(0, 3);
+    }
+    return admittedCount;
+  }
+
+  @Test
   void stalledThreadHoldsBoundedQueue() {
     threadFreeNanos = Long.MAX_VALUE;
     assertThat(countAdmitted(100, 1_000)).isEqualTo(ReadLimiter.MAX_KEY_COUNT);
