@@ -50,14 +50,14 @@ class WriteStormReadTest {
   void edgesWithSpareProcessorTimeServeDuringAStorm() {
     writeAllKeys();
 
-    assertThat(countServedReads()).isEqualTo(edges.size() * KEY_COUNT);
+    assertThat(countServedReads()).isEqualTo(2L * KEY_COUNT);
   }
 
   @Test
   void starvedEdgesServeWithoutAStorm() {
     edges.forEach(edge -> edge.getHost().setSlowdown(STARVED_SLOWDOWN));
 
-    assertThat(countServedReads()).isEqualTo(edges.size() * KEY_COUNT);
+    assertThat(countServedReads()).isEqualTo(2L * KEY_COUNT);
   }
 
   @Test
@@ -68,7 +68,7 @@ class WriteStormReadTest {
     edges.forEach(edge -> edge.getHost().setSlowdown(STARVED_SLOWDOWN));
     writeAllKeys();
 
-    assertThat(countServedReads()).isEqualTo(edges.size() * KEY_COUNT);
+    assertThat(countServedReads()).isEqualTo(2L * KEY_COUNT);
   }
 
   private void writeAllKeys() {
