@@ -12,6 +12,6 @@ table was served after 23 s. A model that tested the first fix found that it kep
 **Open.** A table that is locked more often than the server can send it, or whose rows exceed half of the free disk space, stays refused. Resuming by `ctid`
 needs a privilege on the whole table, and `OFFSET` relies on an order that no plan promises.
 
-**Tests.** `PostgresCopyIT.tableThatIsLockedDuringEveryCopyIsServed`; expected to fail: `PostgresCopyIT.tableThatIsLockedDuringEveryReadIsServed`.
+**Tests.** `PostgresCopyIT.tableThatIsLockedDuringEveryCopyIsServed` and `CopyReaderTest.concurrentSpoolsLeaveSpaceForTheStore`; expected to fail: `PostgresCopyIT.tableThatIsLockedDuringEveryReadIsServed`.
 
 **Cost.** Disk space for the table's text during such an attempt.

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a snapshot replaces the stream, and what it holds in the database. */
 class PostgresSnapshotIT {
@@ -46,6 +47,26 @@ class PostgresSnapshotIT {
         "INSERT INTO items SELECT 2, 'large', jsonb_agg(1e131071) FROM generate_series(1, 9000)");
     cluster.assertFresh("/items/2", PostgresCluster.formatItem(2, "large"));
     assertThat(cluster.getCounter("snapshots")).isEqualTo(2);
+  }
+
+  /** The server prints a listed column for COPY too. */
+  @Test
+  @ExpectedToFail(
+      value = "COPY fails at a row whose text exceeds 1 GB",
+      withExceptions = AssertionError.class)
+  void rowThatTheServerCannotCopyRefusesOnlyItsKey() throws Exception {
+    database.execute(
+        """
+        ALTER TABLE items ALTER value TYPE jsonb USING to_jsonb(value);
+        INSERT INTO items SELECT 2, jsonb_agg(1e131071) FROM generate_series(1, 9000)
+        """);
+    await()
+        .atMost(PostgresCluster.TIMEOUT)
+        .until(
+            () ->
+                cluster.getCounter("snapshots") > 1
+                    && cluster.readKey("/items/2").body().contains("row_withheld"));
+    assertThat(cluster.readKey("/items/1").statusCode()).isEqualTo(200);
   }
 
   /** An open snapshot keeps VACUUM from removing rows, and blocks CREATE INDEX CONCURRENTLY. */
