@@ -3,6 +3,8 @@ package dev.candor.cli.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.candor.cli.cluster.ClusterManifest;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.time.Duration;
@@ -12,6 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How the stream resumes after a restart or a reconnect. */
@@ -47,6 +51,41 @@ class PostgresHandoverIT {
           cluster.assertFresh(KEY, PostgresCluster.formatItem(1, Integer.toString(round)));
         }
         assertThat(cluster.getCounter("snapshots")).isOne();
+      }
+    }
+  }
+
+  /** Only the leader keeps the role that the server then rejects. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leaderThatAloneCannotReachTheDatabaseHandsOver(
+      boolean hasSeveralHosts, @TempDir Path directory) throws Exception {
+    try (PostgresServer server = new PostgresServer()) {
+      TestDatabase source = server.createDatabase("unreachable");
+      source.execute(
+          PostgresCluster.ITEM_SCHEMA
+              + "INSERT INTO items VALUES (1, 'old'); CREATE ROLE rejected LOGIN SUPERUSER");
+      Path config =
+          PostgresCluster.writeConfig(
+              directory, List.of(source), "rejected", PostgresCluster.ITEM_SETTINGS);
+      if (hasSeveralHosts) {
+        Files.writeString(
+            config,
+            Files.readString(config).replace("//", "//localhost:" + server.getPort() + ","));
+      }
+      try (PostgresCluster cluster = PostgresCluster.start(config, 1, 1, "--replicas=3")) {
+        String leaderName = cluster.awaitLeader(0).name();
+        Files.writeString(config, Files.readString(config).replace("=rejected", "=postgres"));
+        for (ClusterManifest.Node origin : cluster.nodes().getOrigins()) {
+          if (!origin.name().equals(leaderName)) {
+            cluster.nodes().getControl().killNode(origin.name());
+            cluster.nodes().getControl().startNode(origin.name());
+          }
+        }
+        source.execute("ALTER ROLE rejected NOLOGIN");
+        source.execute(
+            "SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_activity WHERE usename = 'rejected'; UPDATE items SET value = 'new'");
+        cluster.assertFresh(KEY, PostgresCluster.formatItem(1, "new"));
       }
     }
   }

@@ -473,7 +473,7 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
     nextTick = node.getNextTick(nowNanos);
     store.setFitness(
         hasSettingsConflict || context.transport().getAdmission().getConflict() != null,
-        subscriberRegions.countRegions(nowNanos));
+        source == null || source.reachesPrimary() ? subscriberRegions.countRegions(nowNanos) : 0);
     return deadlineNanos;
   }
 

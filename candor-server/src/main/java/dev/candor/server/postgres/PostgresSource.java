@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,10 +31,14 @@ import org.slf4j.LoggerFactory;
 public final class PostgresSource implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PostgresSource.class);
 
+  /** The time without an answer of the primary after which a replica counts as cut from it. */
+  private static final long ANSWER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private final NodeConfig node;
   private final PostgresConfig config;
   private final Database database;
   private final PrimaryWatcher primaries;
+  private final @Nullable DatabaseProbe probe;
   private final LongSupplier clock;
   private final LongSupplier clusterId;
   private final LongSupplier historyId;
@@ -53,6 +58,8 @@ public final class PostgresSource implements AutoCloseable {
     this.historyId = historyId;
     clock = leaseClock::readNanos;
     primaries = new PrimaryWatcher(database, config.fenceInterval(), clock);
+    boolean isReplicated = node.shards().get(node.origin().shard()).size() > 1;
+    probe = isReplicated && !primaries.hasHosts() ? new DatabaseProbe(database, clock) : null;
     status = new SourceStatus(database, clock, metrics);
     GaugeWithCallback.builder()
         .name("candor_postgres_fence_age_seconds")
@@ -176,6 +183,15 @@ public final class PostgresSource implements AutoCloseable {
         && !Stamps.isFresh(loop.getAuthority().getStampNanos(nowNanos), nowNanos);
   }
 
+  /** Returns whether a primary answers this replica, in any role. */
+  public boolean reachesPrimary() {
+    SessionLoop loop = findActiveLoop();
+    long nowNanos = clock.getAsLong();
+    long answerNanos = probe != null ? probe.getAnswerNanos() : primaries.getPrimaryAnswerNanos();
+    return answerNanos > nowNanos - ANSWER_TIMEOUT_NANOS
+        || (loop != null && Stamps.isFresh(loop.getAuthority().getStampNanos(nowNanos), nowNanos));
+  }
+
   public Problem describeUnavailability() {
     return Problem.createRefusal(
         "postgres_unavailable",
@@ -194,6 +210,7 @@ public final class PostgresSource implements AutoCloseable {
   @Override
   public void close() {
     primaries.close();
+    Optional.ofNullable(probe).ifPresent(DatabaseProbe::close);
     stopLeading();
   }
 

@@ -1,5 +1,6 @@
 package dev.candor.server.postgres;
 
+import dev.candor.core.lease.Stamps;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -117,6 +118,14 @@ final class PrimaryWatcher implements AutoCloseable {
 
   boolean hasHosts() {
     return !hosts.isEmpty();
+  }
+
+  /** Returns when a primary last answered, or {@link Stamps#NONE}. */
+  long getPrimaryAnswerNanos() {
+    return lastAnswersByHost.values().stream()
+        .filter(answer -> answer.server.isPrimary())
+        .mapToLong(Answer::sentNanos)
+        .reduce(Stamps.NONE, Math::max);
   }
 
   /** Makes later connections go to the primary. The store has rows of {@code storedTimeline}. */

@@ -76,7 +76,10 @@ final class LeaderHandover {
           switch (ownFitness) {
             case LeaderFitness.IN_CONFLICT -> "this replica is in conflict";
             case LeaderFitness.DISK_BLOCKED -> "the disk has stalled";
-            default -> "more regions reach a follower";
+            default ->
+                group.config().postgres() == null
+                    ? "more regions reach a follower"
+                    : "this replica reaches no region or no PostgreSQL primary";
           });
       return ownFitness < 0 ? Decision.HAND_OVER_IMMEDIATELY : Decision.HAND_OVER_BETWEEN_WRITES;
     }
