@@ -65,10 +65,15 @@ final class PartitionAncestry {
 
   /** The server decodes no change with a catalog from before the slot's {@code catalog_xmin}. */
   void loadHorizon(String slotName) throws SQLException {
-    horizonXid =
-        Integer.parseUnsignedInt(
-            connection.queryText(
-                "SELECT catalog_xmin FROM pg_replication_slots WHERE slot_name = ?", slotName));
+    List<Long> xids =
+        connection.queryRows(
+            "SELECT catalog_xmin FROM pg_replication_slots WHERE slot_name = ? AND catalog_xmin IS NOT NULL",
+            row -> row.getLong(1),
+            slotName);
+    if (xids.isEmpty()) {
+      throw new SourceException("the slot " + slotName + " was dropped or invalidated");
+    }
+    horizonXid = xids.getFirst().intValue();
   }
 
   void applyProbe(XidSnapshot snapshot) {
