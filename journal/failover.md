@@ -43,7 +43,8 @@ snapshots, which delete old log segments.
 `RollingRestartIT` failed twice on overloaded machines, with 3 s or more of refusals. The successor was too slow to win its
 election, the departing leader won the next one, and then exited as leader. It now stays, for up to 5 s, until another
 replica leads, and repeats the transfer if it is re-elected. We did not forbid its candidacy, because its re-election took
-0.4 s and restored service, while the other two needed 2.6 s. The test then passed once on two shared cores; no test forces the re-election.
+0.4 s and restored service, while the other two needed 2.6 s. The test then passed once on two shared cores.
+`LeaderHandoverTest.departingLeaderThatWinsItsOwnHandoverTransfersAgain` forces the re-election, and fails without the wait or without the repeat.
 
 ## Losing a whole machine
 

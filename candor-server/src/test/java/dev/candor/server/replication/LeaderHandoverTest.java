@@ -4,9 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.candor.core.origin.StoreSnapshot;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.CodeInjectionForTesting;
+import org.apache.ratis.util.ProtoUtils;
+import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -83,6 +90,65 @@ class LeaderHandoverTest extends ReplicaCluster {
     } finally {
       CodeInjectionForTesting.remove(injectionPoint);
       released.complete(true);
+    }
+  }
+
+  /** The successor's election deposes the leader, but gets no vote until that one leads again. */
+  @Test
+  void departingLeaderThatWinsItsOwnHandoverTransfersAgain() {
+    Replica leader = write(1, 10);
+    waitUntilApplied();
+    RaftServer.Division division =
+        FieldSupport.extraction()
+            .fieldValue("replica.division", RaftServer.Division.class, leader.store);
+    long firstTerm = division.getInfo().getCurrentTerm();
+    AtomicBoolean wasReelected = new AtomicBoolean();
+    String injectionPoint = "RaftServerImpl.requestVote";
+    CodeInjectionForTesting.put(
+        injectionPoint,
+        (_, candidateId, _) -> {
+          if (!wasReelected.get() && !candidateId.equals(division.getId())) {
+            throw new IllegalStateException("The test drops the vote requests of " + candidateId);
+          }
+          return true;
+        });
+    try {
+      CompletableFuture<Boolean> hadSuccessorAtReturn =
+          CompletableFuture.supplyAsync(
+              () -> {
+                leader.store.transferLeadership();
+                RaftPeerId leaderId = division.getInfo().getLeaderId();
+                return wasReelected.get() && leaderId != null && !leaderId.equals(division.getId());
+              },
+              Thread::startVirtualThread);
+      await()
+          .atMost(TIMEOUT)
+          .pollInterval(Duration.ofMillis(10))
+          .until(
+              () -> {
+                startElectionIfFollower(division);
+                return division.getInfo().getCurrentTerm() > firstTerm
+                    && division.getInfo().isLeader();
+              });
+      wasReelected.set(true);
+
+      assertThat(hadSuccessorAtReturn).succeedsWithin(TIMEOUT).isEqualTo(true);
+    } finally {
+      CodeInjectionForTesting.remove(injectionPoint);
+    }
+  }
+
+  private static void startElectionIfFollower(RaftServer.Division division) throws IOException {
+    if (division.getInfo().isFollower()) {
+      StartLeaderElectionRequestProto.Builder request =
+          StartLeaderElectionRequestProto.newBuilder()
+              .setLeaderLastEntry(division.getRaftLog().getLastEntryTermIndex().toProto());
+      request
+          .getServerRequestBuilder()
+          .setRequestorId(division.getId().toByteString())
+          .setReplyId(division.getId().toByteString())
+          .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(division.getGroup().getGroupId()));
+      var _ = division.getRaftServer().startLeaderElection(request.build());
     }
   }
 
