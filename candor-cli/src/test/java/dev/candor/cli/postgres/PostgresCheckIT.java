@@ -41,6 +41,7 @@ class PostgresCheckIT {
       database.execute(
           """
           CREATE ROLE candor LOGIN;
+          REVOKE SELECT ON pg_proc FROM PUBLIC;
           CREATE UNLOGGED TABLE items (id int, value text);
           ALTER TABLE items ENABLE ROW LEVEL SECURITY;
           INSERT INTO items VALUES (1, 'first')

@@ -14,13 +14,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds what one mapped table lacks. An error stops only that table. */
 final class TableCheck {
-  /** The handler of the extension pg_tde returns the heap's routines. */
+  /** The handler of pg_tde returns the heap's routines. The role may lack access to pg_proc. */
   private static final String ACCESS_METHOD_QUERY =
       """
       SELECT format('%s.%I', relnamespace::regnamespace, relname), amname
-      FROM pg_class c JOIN pg_am a ON a.oid = relam JOIN pg_proc p ON p.oid = amhandler
+      FROM pg_class c JOIN pg_am a ON a.oid = relam
       WHERE c.oid IN (SELECT unnest(?::oid[])) AND relkind = 'r'
-        AND proname NOT IN ('heap_tableam_handler', 'pg_tdeam_handler')
+        AND amhandler::text !~ '(^|[.])(heap_tableam_handler|pg_tdeam_handler)$'
       ORDER BY c.oid
       """;
 
