@@ -33,9 +33,11 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** SIGHUP, the access log and the latency histogram of an edge process. */
+@Timeout(120)
 class ReloadAndLogIT {
   private static final String TRACE_ID = "4bf92f3577b34da6a3ce929d0e0e4736";
 
