@@ -88,6 +88,10 @@ final class Leadership {
       }
     }
     updateRollbackProof(nowNanos);
+    if (isRollbackProven && isOnlyTickAhead()) {
+      scheduleEpoch();
+      return nowNanos;
+    }
     return sequencer == null ? Long.MAX_VALUE : sequencer.poll(nowNanos);
   }
 
@@ -115,11 +119,8 @@ final class Leadership {
     if (rollback == null || !isRollbackProven) {
       return false;
     }
-    isRollbackProven = false;
     lostPosition = rollback.seenPosition();
-    rollback = null;
-    chain = null;
-    isEpochDue = true;
+    scheduleEpoch();
     return true;
   }
 
@@ -129,6 +130,28 @@ final class Leadership {
       opened.snapshot.close();
     }
     closeSequencer();
+  }
+
+  private void scheduleEpoch() {
+    isRollbackProven = false;
+    rollback = null;
+    chain = null;
+    isEpochDue = true;
+  }
+
+  /**
+   * Returns whether the reported position has no lost write, but a tick above this epoch's start.
+   * The clock has followed that tick, so the next epoch begins above it, as after a restart.
+   */
+  private boolean isOnlyTickAhead() {
+    if (rollback == null || chain == null) {
+      return false;
+    }
+    Position seen = rollback.seenPosition();
+    long startTick = chain.links().getLast().startTick();
+    return seen.tick() > startTick
+        && !lostPosition.isKnown()
+        && !chain.contradicts(new Position(seen.lineage(), startTick));
   }
 
   private void updateRollbackProof(long nowNanos) {

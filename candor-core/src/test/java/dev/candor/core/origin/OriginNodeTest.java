@@ -443,6 +443,35 @@ class OriginNodeTest {
     assertThat(nodes[0].getStatus().state()).isEqualTo(State.SERVING);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, SERVING", "1, ROLLED_BACK"})
+  void lateWitnessOfAnOldDiskWithLaterTicksStopsTheShardOnlyAfterAWrite(
+      int writeCount, State expectedState) {
+    isPartitioned = true;
+    isRefusing = true;
+    write(0);
+    MemoryStore currentDisk = storages[0].store;
+    MemoryStore oldDisk = currentDisk.createCopy();
+    write(0);
+    restartWithClockOffset(oldDisk, 600_000);
+    for (int count = 0; count < writeCount; count++) {
+      write(0);
+    }
+    Position seenPosition = nodes[0].getStatus().position();
+    restartWithClockOffset(currentDisk, 0);
+    write(0);
+
+    reportSeenPosition(seenPosition);
+    advanceMillis(200);
+
+    assertThat(nodes[0].getStatus().state()).isEqualTo(expectedState);
+    if (expectedState == State.SERVING) {
+      EpochChain chain = nodes[0].getDeltaSource().getChain();
+      assertThat(chain.hasDropped(seenPosition)).isTrue();
+      assertThat(chain.incarnation()).isEqualTo(seenPosition.lineage().incarnation());
+    }
+  }
+
   @Test
   void placementUpdateOfAnOldDiskIsNoLaterWrite() {
     isPartitioned = true;
