@@ -491,6 +491,27 @@ class OriginNodeTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The position is the same as after a client's write on the old disk",
+      withExceptions = AssertionError.class)
+  void currentDiskServesAfterAnOldOneThatStoredANewPlacement() {
+    isPartitioned = true;
+    isRefusing = true;
+    write(0);
+    MemoryStore currentDisk = storages[0].store;
+    MemoryStore oldDisk = currentDisk.createCopy();
+    write(0);
+    for (String rules : List.of("earlier", "current")) {
+      oldDisk.apply(StoredPlacement.createUpdate(oldDisk.openSnapshot(), rules, List.of()));
+    }
+    restartWithClockOffset(oldDisk, 0);
+
+    restartWithSeenPosition(currentDisk, nodes[0].getStatus().position());
+
+    assertThat(nodes[0].getStatus().state()).isEqualTo(State.SERVING);
+  }
+
+  @Test
   void successorOfARolledBackLeaderNeedsNoWitness() {
     isPartitioned = true;
     isRefusing = true;
