@@ -33,6 +33,8 @@ the follower deletes the transfer, refuses that leader, and says so in `/status`
 
 The abandoned log still wins the election. Both histories hold acknowledged writes, and nothing on the disks says which one the operator wants, so the outage stays.
 
+If the other members of its majority are abandoned or empty too, it also serves: their disks are the same as if the remaining replica had run on an old copy. That replica keeps its files.
+
 A chain also proves nothing if the abandoned history accepted a loss, or had 32 further epochs, at ticks above the follower's. A follower that was merely stopped meanwhile has the same inputs, and must install that snapshot.
 After a power loss, a follower also compares without its last two entries, which it cannot know to be committed. A running edge or another shard reports such a loss as a rollback.
 

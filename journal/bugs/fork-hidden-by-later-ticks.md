@@ -9,6 +9,8 @@ Back on their current directories they served without that write, and without `a
 
 **Fix.** The current directory can. While its shard is rolled back, each replica keeps the epoch and count of its last write in its tmpfs file. The next start discards that memory only if the chain of its directory has this position.
 
-**Test.** `LateWitnessTest.hostsRememberTheCopiesOnlyIfThoseTookAWrite` with a witness that is ahead, and `StoredHistoryTest`.
+A model that attacked this fix rebooted the hosts into the fast clock, so the current directories also had the later Raft term, and reached every remembered bound. The start now raises its bounds beyond such a log.
+
+**Test.** `RecoveryGateTest.laterTermHidesNoWriteOfARolledBackStore`, `LateWitnessTest.hostsRememberTheCopiesOnlyIfThoseTookAWrite` with a witness that is ahead, and `StoredHistoryTest`.
 
 **Cost.** That start answers no replica until it has replayed its log. The memory is also kept on an empty directory, or if the replica stopped before it had caught up with the rolled-back leader; if most replicas keep it, the shard needs `accept-loss`.

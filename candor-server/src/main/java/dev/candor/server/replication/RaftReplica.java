@@ -111,7 +111,7 @@ final class RaftReplica implements AutoCloseable {
     try {
       server.start();
       replayLog(stateMachine);
-      gate.checkMemory(stateMachine.loadHistory());
+      gate.checkMemory(stateMachine.loadHistory(), stateMachine.getBounds());
     } catch (IOException | RuntimeException e) {
       server.close();
       stateMachine.close();

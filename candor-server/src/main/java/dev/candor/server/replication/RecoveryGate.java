@@ -68,26 +68,42 @@ final class RecoveryGate {
   RecoveryGate(int replicaCount, VolatileReplicaState memory) {
     this.majority = replicaCount / 2 + 1;
     this.memory = memory;
-    hasCheckedMemory = !memory.isDiscardable();
+    hasCheckedMemory = !memory.isRolledBack();
   }
 
   /**
    * Discards the memory of a rolled-back store if this replica now runs on one that has all of its
-   * writes. Those may precede the memory, which then has no other record of them.
+   * writes. Those may precede the memory, which then has no other record of them. If the store
+   * lacks one but has a later term, the bounds are raised beyond its log, so that {@link
+   * #findLostEntry} reports the loss.
    *
    * @param history the store's history after the replay of its log, or null if it is empty
    */
-  synchronized void checkMemory(@Nullable StoredHistory history) {
+  synchronized void checkMemory(@Nullable StoredHistory history, LogBounds disk) {
+    if (hasCheckedMemory) {
+      return;
+    }
+    hasCheckedMemory = true;
     Position lastWrite = memory.getLastWrite();
     boolean hasAllWrites =
         history != null && lastWrite.isKnown() && history.mayHavePassed(lastWrite);
-    if (!hasCheckedMemory && (hasAllWrites || memory.getBounds() == null)) {
+    boolean hasBounds = memory.getBounds() != null;
+    if (memory.isDiscardable() && (hasAllWrites || !hasBounds)) {
       memory.discardState();
+      return;
     }
-    hasCheckedMemory = true;
+    if (hasBounds
+        && lastWrite.isKnown()
+        && !hasAllWrites
+        && disk.lastEntry().getTerm() > memory.getTerm()) {
+      TermIndex missingEntry = TermIndex.valueOf(disk.term() + 1, disk.lastEntry().getIndex() + 1);
+      memory.setBounds(new LogBounds(missingEntry.getTerm(), missingEntry));
+      memory.raiseSyncedEntry(missingEntry);
+    }
+    memory.setRolledBack(memory.isDiscardable());
   }
 
-  /** Returns false while {@link #checkMemory} may still discard what a report would name. */
+  /** Returns false while {@link #checkMemory} may still change what a report would name. */
   synchronized boolean hasCheckedMemory() {
     return hasCheckedMemory;
   }

@@ -56,8 +56,6 @@ final class VolatileReplicaState {
     this.segment = segment;
     if (getId() == 0) {
       discardState();
-    } else if (getSlot(NO_WRITES_SLOT) == 0) {
-      setRolledBack(false);
     }
   }
 

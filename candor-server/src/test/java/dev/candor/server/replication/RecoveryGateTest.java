@@ -2,7 +2,12 @@ package dev.candor.server.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.candor.core.causal.EpochChain;
+import dev.candor.core.causal.Position;
+import dev.candor.core.delta.Lineage;
+import dev.candor.core.origin.StoredHistory;
 import dev.candor.server.replication.RecoveryGate.State;
+import dev.candor.server.store.ShardStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +17,8 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecoveryGateTest {
@@ -182,6 +189,33 @@ class RecoveryGateTest {
     probeAllPeers(runs);
     assertThat(runs[0].gate.getState()).isEqualTo(State.CURRENT);
     assertThat(runs).allMatch(run -> run.gate.findLostEntry() == null);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false, false", "2, false, true", "2, true, true"})
+  void laterTermHidesNoWriteOfARolledBackStore(
+      long lastWriteEpoch, boolean isWriteRemembered, boolean isLoss) throws IOException {
+    Run[] runs = startGroup(3);
+    var history =
+        new StoredHistory(new EpochChain(1, List.of(new EpochChain.Link(1, 10, 0))), 5, 50);
+    for (Run run : runs) {
+      run.appendThrough(11);
+      if (isWriteRemembered) {
+        run.gate.recordWrite();
+      }
+      run.gate.setServiceState(ShardStore.ServiceState.ROLLED_BACK);
+      run.gate.recordLastWrite(new Position(new Lineage(1, lastWriteEpoch, 3), 30));
+      Run restarted = new Run(3, run.index, "host-" + run.index, 1L << 30, 20 + run.index);
+      restarted.gate.checkMemory(history, restarted.disk);
+      runs[run.index] = restarted;
+    }
+    probeAllPeers(runs);
+
+    assertThat(runs[0].gate.acceptLoss()).isEqualTo(isLoss);
+    assertThat(runs[2].gate.getState()).isEqualTo(isLoss ? State.CATCHING_UP : State.CURRENT);
+    probeAllPeers(runs);
+    probeAllPeers(runs);
+    assertThat(runs[2].gate.getState()).isEqualTo(State.CURRENT);
   }
 
   @Test
