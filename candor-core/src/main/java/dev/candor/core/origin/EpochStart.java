@@ -90,6 +90,8 @@ record EpochStart(EpochChain chain, ShardMetadata metadata, Delta firstDelta) {
     if (hasNewPlacement) {
       // The update is this epoch's first write. In its predecessor, it would replace a lost one.
       metadata.writeCount++;
+      // The update's own tick follows the store's ceiling, which edges have passed after a restore.
+      StoredPlacement.invalidateAbsentKeys(startTick, mutations);
     }
     if (plan.isColdStart || coldStarts.isEmpty()) {
       addColdStart(coldStarts, links.getLast());

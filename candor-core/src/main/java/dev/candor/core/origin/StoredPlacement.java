@@ -42,9 +42,7 @@ public record StoredPlacement(
       ShardMetadata metadata = ShardMetadata.load(view);
       tick = ++metadata.ceilingTick;
       metadata.save(mutations);
-      ByteBuffer absentIds = ByteBuffer.allocate(StoreKeys.FIRST_KEY_ID * Integer.BYTES);
-      IntStream.range(0, StoreKeys.FIRST_KEY_ID).forEach(absentIds::putInt);
-      mutations.put(StoreKeys.forChangeLog(tick), absentIds.array());
+      invalidateAbsentKeys(tick, mutations);
       long changeTick = replaced.rules.equals(rules) ? replaced.tick : tick;
       new PlacementChange(replaced.listRecentRules(), changeTick).save(mutations);
     }
@@ -54,6 +52,13 @@ public record StoredPlacement(
     writer.writeVarLong(tick);
     mutations.put(StoreKeys.forPlacement(), writer);
     return mutations;
+  }
+
+  /** Logs a change of every absent key in {@code tick}, which must have no other change. */
+  static void invalidateAbsentKeys(long tick, Mutations mutations) {
+    ByteBuffer absentIds = ByteBuffer.allocate(StoreKeys.FIRST_KEY_ID * Integer.BYTES);
+    IntStream.range(0, StoreKeys.FIRST_KEY_ID).forEach(absentIds::putInt);
+    mutations.put(StoreKeys.forChangeLog(tick), absentIds.array());
   }
 
   private List<String> listRecentRules() {

@@ -43,7 +43,7 @@ public final class UnusedRaftLog {
     } else if (Files.notExists(directory.resolve(DataDirectory.STORE_DIRECTORY))) {
       return;
     }
-    Path discarded = directory.resolve(DataDirectory.RAFT_DIRECTORY + ".tmp");
+    Path discarded = directory.resolve(DataDirectory.DISCARDED_RAFT_DIRECTORY);
     FileUtils.deleteFully(discarded);
     Files.move(raftDirectory, discarded, StandardCopyOption.ATOMIC_MOVE);
     DataDirectory.sync(directory.getRoot());

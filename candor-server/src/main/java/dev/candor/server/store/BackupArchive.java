@@ -42,10 +42,25 @@ public final class BackupArchive {
 
   private BackupArchive() {}
 
-  /** Deletes the copies of the store that a killed backup or restore has left. */
+  /** Deletes the copies of the store that a killed process has left. */
   public static void deleteTemporaryFiles(DataDirectory directory) throws IOException {
-    for (String name : List.of(CHECKPOINT_DIRECTORY, SOURCE_DIRECTORY, STAGING_DIRECTORY)) {
+    for (String name :
+        List.of(
+            CHECKPOINT_DIRECTORY,
+            SOURCE_DIRECTORY,
+            STAGING_DIRECTORY,
+            DataDirectory.DISCARDED_RAFT_DIRECTORY)) {
       FileUtils.deleteFully(directory.resolve(name));
+    }
+  }
+
+  /** Throws if a killed restore has left no store, so that the shard would start empty. */
+  static void requireCompleteRestore(DataDirectory directory) throws IOException {
+    if (!directory.hasStore() && Files.exists(directory.resolve(STAGING_DIRECTORY))) {
+      throw new IOException(
+          "the data directory "
+              + directory.getRoot()
+              + " holds an interrupted restore; run 'candor store restore' again, or empty the directory");
     }
   }
 

@@ -13,6 +13,7 @@ public final class DataDirectory implements AutoCloseable {
   public static final String IDENTITY_FILE = "shard.properties";
   public static final String STORE_DIRECTORY = "store";
   public static final String RAFT_DIRECTORY = "raft";
+  public static final String DISCARDED_RAFT_DIRECTORY = "raft.tmp";
 
   private final Path root;
   private final FileChannel lockChannel;

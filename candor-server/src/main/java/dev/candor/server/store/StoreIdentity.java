@@ -77,6 +77,7 @@ public final class StoreIdentity {
   /** Records the shard in a new directory, and compares it in an existing one. */
   public static StoreIdentity open(DataDirectory directory, int shard, int shardCount)
       throws IOException {
+    BackupArchive.requireCompleteRestore(directory);
     StoreIdentity identity =
         new StoreIdentity(directory, directory.resolve(DataDirectory.IDENTITY_FILE));
     Map<String, String> expected = new TreeMap<>();
