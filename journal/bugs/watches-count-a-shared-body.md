@@ -9,6 +9,8 @@
 **Fix.** An event is a list of arrays. The JSON text of a value over 64 KiB is encoded once and is a part of every event that has it, and the port counts an array once.
 The same run has no `stale` event.
 
-**Test.** `WatchLoopTest.eventsOfDifferentGroupsCountASharedBodyOnce`.
+A model that read this fix found that the event's small parts then counted once for each watcher of the same keys. All parts now count once.
+
+**Tests.** `WatchLoopTest.eventsOfDifferentGroupsCountASharedBodyOnce` and `ResponseBudgetTest.smallPartsOfALargeSharedChunkCountOnce`.
 
 **Cost.** None.

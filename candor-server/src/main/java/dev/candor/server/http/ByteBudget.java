@@ -14,7 +14,7 @@ final class ByteBudget {
   private final long maxBytes;
   private final AtomicLong reservedBytes = new AtomicLong();
 
-  /** The number of holders of each large array. Arrays compare by identity. */
+  /** The number of holders of each shared array. Arrays compare by identity. */
   private final Map<Object, Integer> holderCounts = new ConcurrentHashMap<>();
 
   ByteBudget(long maxBytes) {
@@ -40,27 +40,35 @@ final class ByteBudget {
   boolean tryRetain(byte[] array) {
     return array.length <= HttpExchange.SLICE_BYTES
         ? tryReserve(array.length)
-        : holderCounts.compute(array, (_, count) -> addHolder(array, count)) != null;
+        : tryRetainShared(array);
   }
 
-  /** Calls {@link #tryRetain} for each array, and retains all or none. */
-  boolean tryRetainAll(byte[][] arrays) {
-    for (int index = 0; index < arrays.length; index++) {
-      if (!tryRetain(arrays[index])) {
-        Arrays.stream(arrays, 0, index).forEach(this::releaseArray);
+  /** Undoes one {@link #tryRetain}. */
+  void releaseArray(byte[] array) {
+    if (array.length <= HttpExchange.SLICE_BYTES) {
+      release(array.length);
+    } else {
+      releaseShared(array);
+    }
+  }
+
+  /** Retains all parts of one body, or none. Each of several counts once, whatever its size. */
+  boolean tryRetainAll(byte[][] parts) {
+    if (parts.length == 1) {
+      return tryRetain(parts[0]);
+    }
+    for (int index = 0; index < parts.length; index++) {
+      if (!tryRetainShared(parts[index])) {
+        Arrays.stream(parts, 0, index).forEach(this::releaseShared);
         return false;
       }
     }
     return true;
   }
 
-  /** Undoes one {@link #tryRetain}. */
-  void releaseArray(byte[] array) {
-    if (array.length <= HttpExchange.SLICE_BYTES
-        || holderCounts.computeIfPresent(array, (_, count) -> count == 1 ? null : count - 1)
-            == null) {
-      release(computeHeapBytes(array));
-    }
+  /** Undoes one {@link #tryRetainAll}. */
+  void releaseAll(byte[][] parts) {
+    Arrays.stream(parts).forEach(parts.length == 1 ? this::releaseArray : this::releaseShared);
   }
 
   /** Reserves for an optimization, which leaves half of the budget to work that would fail. */
@@ -83,6 +91,16 @@ final class ByteBudget {
   void release(int byteCount) {
     if (byteCount > 0) {
       reservedBytes.addAndGet(-byteCount);
+    }
+  }
+
+  private boolean tryRetainShared(byte[] array) {
+    return holderCounts.compute(array, (_, count) -> addHolder(array, count)) != null;
+  }
+
+  private void releaseShared(byte[] array) {
+    if (holderCounts.computeIfPresent(array, (_, count) -> count == 1 ? null : count - 1) == null) {
+      release(computeHeapBytes(array));
     }
   }
 

@@ -23,7 +23,6 @@ import io.netty.handler.codec.http2.Http2StreamChannel;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -373,9 +372,7 @@ public final class HttpExchange {
       chunk.release();
       return null;
     }
-    return writer
-        .writeSlices(chunk)
-        .addListener(_ -> Arrays.stream(parts).forEach(budget::releaseArray));
+    return writer.writeSlices(chunk).addListener(_ -> budget.releaseAll(parts));
   }
 
   public void endResponse() {

@@ -43,6 +43,21 @@ class ResponseBudgetTest {
     assertThat(memory.usedDirectMemory() - initialBytes).isLessThan(chunk.length);
   }
 
+  @Test
+  void smallPartsOfALargeSharedChunkCountOnce() {
+    byte[][] parts = {new byte[60_000], new byte[300_000], new byte[10]};
+    var budget = new ByteBudget(400_000);
+    for (int index = 0; index < 10; index++) {
+      assertThat(budget.tryRetainAll(parts)).isTrue();
+    }
+    assertThat(budget.tryRetainAll(new byte[][] {new byte[30_000], new byte[300_000]})).isFalse();
+    for (int index = 0; index < 10; index++) {
+      budget.releaseAll(parts);
+    }
+    assertThat(budget.tryReserve(400_000)).isTrue();
+    assertThat(budget.tryReserve(1)).isFalse();
+  }
+
   private HttpServer startServer(int maxBufferedBytes, HttpHandler handler) {
     Duration timeout = Duration.ofMinutes(1);
     return servers.startServer(
