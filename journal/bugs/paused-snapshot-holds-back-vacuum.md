@@ -7,7 +7,8 @@
 **Cause.** The timeout was set inside each table's savepoint, and ended with it. The transaction that exported the snapshot had none.
 
 **Fix.** Every connection has `idle_in_transaction_session_timeout`. The exporting transaction ends at the import, and a heartbeat keeps the importing one open while the origin scans its store.
+A model that tested this fix found that the heartbeat ended if it met a failed transaction, as after a lock timeout.
 
-**Test.** `PostgresSnapshotIT.snapshotOfAPausedOriginIsReleased`.
+**Test.** `PostgresSnapshotIT.snapshotOfAPausedOriginIsReleased`, `TransactionHeartbeatTest`.
 
 **Cost.** A snapshot starts again after a pause of over 30 s.

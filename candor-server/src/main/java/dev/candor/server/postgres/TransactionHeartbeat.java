@@ -2,6 +2,7 @@ package dev.candor.server.postgres;
 
 import java.sql.SQLException;
 import java.time.Duration;
+import org.postgresql.util.PSQLState;
 
 /**
  * Keeps the server from ending a transaction as idle while the origin scans its store. The driver
@@ -22,8 +23,7 @@ final class TransactionHeartbeat implements AutoCloseable {
                   try {
                     while (true) {
                       Thread.sleep(INTERVAL);
-                      // The server accepts an empty query even in a failed transaction.
-                      connection.execute("");
+                      sendHeartbeat(connection);
                     }
                   } catch (SQLException | InterruptedException _) {
                     // The connection's owner meets the same failure, or has finished.
@@ -34,5 +34,16 @@ final class TransactionHeartbeat implements AutoCloseable {
   @Override
   public void close() {
     thread.interrupt();
+  }
+
+  /** The transaction is in a failed state between a table's error and its rollback. */
+  private static void sendHeartbeat(SqlConnection connection) throws SQLException {
+    try {
+      connection.execute("");
+    } catch (SQLException e) {
+      if (!PSQLState.IN_FAILED_SQL_TRANSACTION.getState().equals(e.getSQLState())) {
+        throw e;
+      }
+    }
   }
 }
