@@ -7,9 +7,10 @@ one, logs nothing for logical decoding.
 
 **Cause.** The check assumed that the WAL describes the rows of every logged table.
 
-**Fix.** A table or partition whose access method has another handler than the heap's or pg_tde's fails the check.
+**Fix.** A table or partition whose access method has another handler than the heap's or pg_tde's fails the check. A model that tested the first fix found that it read `pg_proc`,
+which a database may revoke from the role.
 
-**Test.** `PostgresCheckIT.partitionOfAnotherAccessMethodIsRefused`.
+**Test.** `PostgresCheckIT.partitionOfAnotherAccessMethodIsRefused`, and without `pg_proc` `printedStatementsPrepareADatabaseForAnUnprivilegedRole`.
 
 **Cost.** An access method with its own decoding is refused too. pg_tde was not run; its handler returns the heap's routines. A table that takes another access method and returns to the heap
 between two probes is not copied.

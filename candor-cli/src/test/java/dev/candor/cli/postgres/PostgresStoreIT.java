@@ -211,6 +211,25 @@ class PostgresStoreIT {
   }
 
   @Test
+  void transactionBufferAsLargeAsTheHeapEndsNoOrigin(@TempDir Path directory) throws Exception {
+    try (PostgresServer server = new PostgresServer()) {
+      TestDatabase source = server.createDatabase("buffered");
+      source.execute(PostgresCluster.ITEM_SCHEMA);
+      Path config =
+          PostgresCluster.writeConfig(
+              directory,
+              List.of(source),
+              "postgres",
+              "  transaction_buffer: 256MiB\n" + PostgresCluster.ITEM_SETTINGS);
+      try (PostgresCluster cluster = PostgresCluster.start(config, 1, 1, "--origin-heap=256MiB")) {
+        source.execute("INSERT INTO items SELECT generate_series(1, 2400), repeat('x', 100000)");
+        cluster.assertFresh("/items/2400", PostgresCluster.formatItem(2400, "x".repeat(100_000)));
+        assertThat(cluster.getCounter("split_transactions")).isOne();
+      }
+    }
+  }
+
+  @Test
   void emptySingleCopyIsRefilledOnceTheLossIsAccepted(@TempDir Path directory) throws Exception {
     try (PostgresServer server = new PostgresServer()) {
       TestDatabase source = server.createDatabase("refilled");
