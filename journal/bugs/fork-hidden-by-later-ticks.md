@@ -11,6 +11,8 @@ Back on their current directories they served without that write, and without `a
 
 A model that attacked this fix rebooted the hosts into the fast clock, so the current directories also had the later Raft term, and reached every remembered bound. The start now raises its bounds beyond such a log.
 
+It also found a regression: the barrier with which a PostgreSQL session begins passed for a write, so the current directories needed `accept-loss` although nobody had written. An epoch now counts only if its write count rose too; see `StoredHistoryTest.commitWithoutChangedKeysIsNoLastWrite`.
+
 **Test.** `RecoveryGateTest.laterTermHidesNoWriteOfARolledBackStore`, `LateWitnessTest.hostsRememberTheCopiesOnlyIfThoseTookAWrite` with a witness that is ahead, and `StoredHistoryTest`.
 
 **Cost.** That start answers no replica until it has replayed its log. The memory is also kept on an empty directory, or if the replica stopped before it had caught up with the rolled-back leader; if most replicas keep it, the shard needs `accept-loss`.

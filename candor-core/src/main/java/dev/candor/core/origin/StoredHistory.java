@@ -27,13 +27,16 @@ public record StoredHistory(EpochChain chain, long writeCount, long lastWriteTic
         EpochChain.decodeStored(encodedChain), metadata.writeCount, metadata.lastWriteTick);
   }
 
-  /** Returns the end of the last write's epoch, or the start of the chain if that is later. */
+  /** Returns the last epoch with writes and its final count, or else the start of the chain. */
   public Position findLastWrite() {
     long endWriteCount = writeCount;
+    long endWriteTick = lastWriteTick;
     for (EpochChain.Link link : chain.links().reversed()) {
-      if (link.startTick() < lastWriteTick) {
-        return createPosition(link, endWriteCount, lastWriteTick);
+      // A placement update raises only the count, and a write without changes only the tick.
+      if (endWriteCount > link.startWriteCount() && endWriteTick > link.startTick()) {
+        return createPosition(link, endWriteCount, link.startTick());
       }
+      endWriteTick = link.inheritedTick();
       endWriteCount = link.startWriteCount();
     }
     EpochChain.Link oldest = chain.links().getFirst();

@@ -96,6 +96,25 @@ class StoredHistoryTest {
     assertThat(mayPrecede(copy, store)).isFalse();
   }
 
+  /** A barrier of the PostgreSQL source raises only the tick, and a placement only the count. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitWithoutChangedKeysIsNoLastWrite(boolean isBarrier) {
+    write(store);
+    for (int count = 0; count < 2; count++) {
+      beginEpoch(copy, NOW_TICK, 0);
+      ShardMetadata metadata = ShardMetadata.load(copy.openSnapshot());
+      if (isBarrier) {
+        metadata.lastWriteTick = ++metadata.ceilingTick;
+      } else {
+        metadata.writeCount++;
+      }
+      saveMetadata(copy, metadata);
+
+      assertThat(holdsLastWrite(store, copy)).isTrue();
+    }
+  }
+
   private static boolean mayPrecede(MemoryStore earlier, MemoryStore later) {
     return StoredHistory.mayPrecede(earlier.openSnapshot(), later.openSnapshot());
   }
@@ -121,9 +140,13 @@ class StoredHistoryTest {
     ShardMetadata metadata = ShardMetadata.load(target.openSnapshot());
     metadata.writeCount++;
     metadata.lastWriteTick = ++metadata.ceilingTick;
+    saveMetadata(target, metadata);
+    return metadata.lastWriteTick;
+  }
+
+  private static void saveMetadata(MemoryStore target, ShardMetadata metadata) {
     Mutations mutations = new Mutations();
     metadata.save(mutations);
     target.apply(mutations);
-    return metadata.lastWriteTick;
   }
 }
