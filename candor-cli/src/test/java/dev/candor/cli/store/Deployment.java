@@ -156,6 +156,17 @@ public final class Deployment implements AutoCloseable {
             .method(method, HttpRequest.BodyPublishers.ofString(body)));
   }
 
+  /** Purges exactly {@code purgeKey}, as an origin that forwards a purge to {@code shard} does. */
+  HttpResponse<String> forwardPurge(
+      int nodeIndex, int shard, String purgeKey, String idempotencyKey)
+      throws IOException, InterruptedException {
+    return send(
+        createRequest(nodeIndex, Ports.HTTP_OFFSET, "/_candor/purge")
+            .header("Candor-Shard", Integer.toString(shard))
+            .header("Idempotency-Key", idempotencyKey)
+            .POST(HttpRequest.BodyPublishers.ofString(purgeKey)));
+  }
+
   HttpResponse<String> getAdmin(int nodeIndex, String path)
       throws IOException, InterruptedException {
     return send(createRequest(nodeIndex, Ports.ADMIN_OFFSET, path));
