@@ -35,7 +35,8 @@ The abandoned log still wins the election. Both histories hold acknowledged writ
 
 If the other members of its majority are abandoned or empty too, it also serves: their disks are the same as if the remaining replica had run on an old copy. That replica keeps its files.
 
-A chain also proves nothing if the abandoned history accepted a loss, or had 32 further epochs, at ticks above the follower's. A follower that was merely stopped meanwhile has the same inputs, and must install that snapshot.
+A chain also proves nothing if the abandoned history accepted a loss, or had 32 further epochs at ticks above the follower's. A follower that was merely stopped meanwhile has the same inputs, and must install that snapshot.
+The first version compared the tick of the acceptance too. A model showed that a healthy follower, stopped across a second `accept-loss`, then refused its leader's snapshot, so that was removed; see `StoredHistoryTest.copyPrecedesAnAcceptedLossWhoseTickLacksTheDowntime`.
 After a power loss, a follower also compares without its last two entries, which it cannot know to be committed. A running edge or another shard reports such a loss as a rollback.
 
 **Tests,** expected to fail: `AbandonedLogTest.abandonedLogWithALaterTermLosesTheElectionAfterAPowerLoss` and `StoredHistoryTest.forkIsFoundBeyondTheOtherChain`.

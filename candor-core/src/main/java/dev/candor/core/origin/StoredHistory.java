@@ -71,7 +71,11 @@ public record StoredHistory(EpochChain chain, long writeCount, long lastWriteTic
             isUndone ? last.startWriteCount() : history.writeCount,
             Math.max(last.startTick(), history.lastWriteTick));
     StoredHistory later = load(laterStore);
-    return later != null && later.mayHavePassed(position);
+    // An accepted loss clears the chain, and its tick may precede an ancestor's with the same
+    // jumps.
+    return later != null
+        && (later.chain.incarnation() > history.chain.incarnation()
+            || later.mayHavePassed(position));
   }
 
   private Position createPosition(EpochChain.Link link, long count, long tick) {

@@ -115,6 +115,18 @@ class StoredHistoryTest {
     }
   }
 
+  @Test
+  void copyPrecedesAnAcceptedLossWhoseTickLacksTheDowntime() {
+    beginEpoch(store, NOW_TICK + DAY_TICKS, 0);
+    copy = store.createCopy();
+    long witnessTick = NOW_TICK + EpochChain.LOSS_JUMP_TICKS;
+    beginEpoch(store, witnessTick, 0);
+
+    beginEpoch(store, witnessTick, 1);
+
+    assertThat(mayPrecede(copy, store)).isTrue();
+  }
+
   private static boolean mayPrecede(MemoryStore earlier, MemoryStore later) {
     return StoredHistory.mayPrecede(earlier.openSnapshot(), later.openSnapshot());
   }
