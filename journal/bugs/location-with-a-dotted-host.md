@@ -7,8 +7,11 @@ Found by two models that tested pages and wrote none of the code.
 **Cause.** The two hosts were compared as text, apart from case and port.
 
 **Fix.** Both are normalized first: a final dot, percent-encoding, internationalized names and the forms of an IPv6 address.
+A host that cannot be normalized is compared as text. A model that tested this fix showed that a label of over 1,000 non-ASCII characters threw instead, which dropped the response's purges.
 The other comparisons of hosts stay exact, because a mismatch there is safe. In a cache key it costs a render, and a purge covers all hosts. In the checks of local senders, origins and certificates it is a refusal, and `name.` must not pass as the single label `name`, since it can be a public domain.
 
 **Test.** `AuthoritiesTest` and `PageInvalidationIT.locationIsPurgedIfItHasTheHostOfTheRequest`.
 
 **Cost.** None.
+
+**Limit.** The JDK implements IDNA 2003, so a raw `ß` or final sigma in a `Location` does not match the IDNA 2008 form in `Host`. The ASCII form, which RFC 3986 requires, does.

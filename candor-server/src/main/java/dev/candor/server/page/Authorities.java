@@ -28,8 +28,8 @@ final class Authorities {
     String text = new String(host.getBytes(StandardCharsets.ISO_8859_1), StandardCharsets.UTF_8);
     try {
       return IDN.toASCII(URLDecoder.decode(text, StandardCharsets.UTF_8), IDN.ALLOW_UNASSIGNED);
-    } catch (IllegalArgumentException e) {
-      // A malformed host has no other spelling.
+    } catch (RuntimeException e) {
+      // A malformed host has no other spelling. For an overlong label, IDN throws no subclass.
       return host;
     }
   }

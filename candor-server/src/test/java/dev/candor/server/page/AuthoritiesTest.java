@@ -2,10 +2,18 @@ package dev.candor.server.page;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class AuthoritiesTest {
+  @Test
+  void overlongLabelIsComparedAsText() {
+    String host = "%C3%A9".repeat(1_001);
+    assertThat(Authorities.hasSameHost(host, host)).isTrue();
+    assertThat(Authorities.hasSameHost(host, "shop.example")).isFalse();
+  }
+
   @ParameterizedTest
   @CsvSource({
     "shop.example, shop.example., true",
