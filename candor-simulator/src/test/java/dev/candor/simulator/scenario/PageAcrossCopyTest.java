@@ -144,6 +144,37 @@ class PageAcrossCopyTest {
     assertThat(results).singleElement().isInstanceOf(PageResult.Served.class);
   }
 
+  @Test
+  void shardWithoutALeaseDoesNotRejectABusyJoinedPageOfAnother() {
+    String rate = findKey("/rates/", 1);
+    deleteKeys(List.of(rate), List.of());
+    deleteKeys(List.of(total), List.of());
+    database.setStamping(false);
+    scheduler.runFor(2 * SECOND);
+    startRead();
+    Version rateVersion = readVersion(rate);
+    Version totalVersion = readVersion(total);
+    deleteKeys(List.of(price), List.of());
+    deleteKeys(List.of(rate), List.of(versions.get(price)));
+    finishRender(
+        List.of(
+            new Dependency(rate, rateVersion, 0, totalVersion.tick()),
+            new Dependency(total, totalVersion, 0, rateVersion.tick())));
+    assertThat(results).singleElement().isInstanceOf(PageResult.Served.class);
+  }
+
+  @Test
+  void writeThatDependsOnARowIsNotShownWithoutAnEarlierPurgeBeforeTheLeaseReturns() {
+    startRead();
+    purgePath();
+    database.setStamping(false);
+    scheduler.runFor(1_100 * MILLISECOND);
+    commitRow(balance);
+    deleteKeys(List.of(total), List.of(versions.get(balance)));
+    finishRender(listWithPath(total));
+    assertRenderIsRepeated();
+  }
+
   private void assertRenderIsRepeated() {
     assertThat(results).isEmpty();
     assertThat(renderCount).isEqualTo(2);
