@@ -74,18 +74,43 @@ class PostgresHandoverIT {
             Files.readString(config).replace("//", "//localhost:" + server.getPort() + ","));
       }
       try (PostgresCluster cluster = PostgresCluster.start(config, 1, 1, "--replicas=3")) {
-        String leaderName = cluster.awaitLeader(0).name();
-        Files.writeString(config, Files.readString(config).replace("=rejected", "=postgres"));
-        for (ClusterManifest.Node origin : cluster.nodes().getOrigins()) {
-          if (!origin.name().equals(leaderName)) {
-            cluster.nodes().getControl().killNode(origin.name());
-            cluster.nodes().getControl().startNode(origin.name());
-          }
-        }
+        restartFollowersAsPostgres(cluster, config);
         source.execute("ALTER ROLE rejected NOLOGIN");
         source.execute(
             "SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_activity WHERE usename = 'rejected'; UPDATE items SET value = 'new'");
         cluster.assertFresh(KEY, PostgresCluster.formatItem(1, "new"));
+      }
+    }
+  }
+
+  /** For all that the leader knows, the standby that rejects its role was promoted. */
+  @Test
+  @ExpectedToFail(
+      value = "Only a silent primary lowers the fitness of a replica",
+      withExceptions = AssertionError.class)
+  void leaderThatAloneCannotReachAListedStandbyHandsOver(@TempDir Path directory) throws Exception {
+    try (PostgresServer server = new PostgresServer()) {
+      TestDatabase source = server.createDatabase("unreachable");
+      source.execute(
+          PostgresCluster.ITEM_SCHEMA
+              + "INSERT INTO items VALUES (1, 'old'); CREATE ROLE rejected LOGIN SUPERUSER");
+      try (PostgresServer standby = server.createStandby()) {
+        Path config =
+            PostgresCluster.writeConfig(
+                directory, List.of(source), "rejected", PostgresCluster.ITEM_SETTINGS);
+        Files.writeString(
+            config,
+            Files.readString(config).replace("//", "//127.0.0.1:" + standby.getPort() + ","));
+        try (PostgresCluster cluster = PostgresCluster.start(config, 1, 1, "--replicas=3")) {
+          restartFollowersAsPostgres(cluster, config);
+          Path rules = standby.getDataDirectory().resolve("pg_hba.conf");
+          Files.writeString(rules, "host all rejected all reject\n" + Files.readString(rules));
+          standby.killServer();
+          standby.startServer();
+          source.execute("UPDATE items SET value = 'new'");
+          Thread.sleep(Duration.ofSeconds(10));
+          assertThat(cluster.readKey(KEY).body()).isEqualTo(PostgresCluster.formatItem(1, "new"));
+        }
       }
     }
   }
@@ -122,6 +147,19 @@ class PostgresHandoverIT {
                 });
         stop.join();
         assertThat(statuses).containsOnly(200);
+      }
+    }
+  }
+
+  /** Leaves only the leader with the role {@code rejected}. */
+  private static void restartFollowersAsPostgres(PostgresCluster cluster, Path config)
+      throws Exception {
+    String leaderName = cluster.awaitLeader(0).name();
+    Files.writeString(config, Files.readString(config).replace("=rejected", "=postgres"));
+    for (ClusterManifest.Node origin : cluster.nodes().getOrigins()) {
+      if (!origin.name().equals(leaderName)) {
+        cluster.nodes().getControl().killNode(origin.name());
+        cluster.nodes().getControl().startNode(origin.name());
       }
     }
   }
