@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.sql.SQLException;
+import java.util.Arrays;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class TransactionSpool implements Closeable {
   private static final int BUFFER_BYTES = 64 << 10;
+
+  /** A query that outlasts the socket's timeout would end every session at the same commit. */
+  private static final int MAX_QUERY_XID_COUNT = 50_000;
 
   private static final String ABORTED_QUERY =
       "SELECT xid FROM unnest(?::int8[]) xid WHERE "
@@ -65,9 +69,13 @@ final class TransactionSpool implements Closeable {
             .filter(xid -> xid != committedXid)
             .mapToLong(Integer::toUnsignedLong)
             .toArray();
-    if (subtransactionXids.length > 0) {
+    for (int start = 0; start < subtransactionXids.length; start += MAX_QUERY_XID_COUNT) {
+      int end = Math.min(start + MAX_QUERY_XID_COUNT, subtransactionXids.length);
       connection
-          .queryRows(ABORTED_QUERY, row -> (int) row.getLong(1), (Object) subtransactionXids)
+          .queryRows(
+              ABORTED_QUERY,
+              row -> (int) row.getLong(1),
+              (Object) Arrays.copyOfRange(subtransactionXids, start, end))
           .forEach(xids::remove);
     }
   }

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TransactionSpoolTest {
   private static final int COMMITTED_XID = 3;
@@ -23,9 +22,6 @@ class TransactionSpoolTest {
 
   /** One query for millions of subtransactions outlasts the socket's timeout. */
   @Test
-  @ExpectedToFail(
-      value = "One query asks for every subtransaction",
-      withExceptions = AssertionError.class)
   void everySubtransactionIsInOneQueryOfLimitedSize(@TempDir Path directory) throws Exception {
     List<long[]> parameters = new ArrayList<>();
     ResultSet noRows = createProxy(ResultSet.class, (_, _, _) -> false);
