@@ -52,10 +52,6 @@ final class RequiredTicks {
     return latest;
   }
 
-  long getCreatedNanos() {
-    return createdNanos;
-  }
-
   private long computeTick(int shard) {
     long seenTick = Math.max(minimum.getTick(shard), state.getStream(shard).getHighestTick());
     return Math.max(seenTick, state.getRequiredTick(shard));

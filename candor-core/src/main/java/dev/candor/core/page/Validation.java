@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -237,13 +236,7 @@ final class Validation {
    * stamp. The past of an applied version is below both its own tick and the applied vector.
    */
   private boolean raisePastTicks(long nowNanos) {
-    // A shard without a lease can take changes for hours, and new ticks for each of them would
-    // reject every render. As for an unreceived shard, the inputs' ticks then bound their past.
-    IntPredicate isLive = shard -> state.getStream(shard).isLeaseLive(nowNanos);
-    RequiredTicks afterCopies =
-        required.updateLatest(sinceNanos -> mayFollowCopiedRows(isLive, sinceNanos), nowNanos);
-    boolean hasUnknownDependencies =
-        mayFollowCopiedRows(isLive.negate(), afterCopies.getCreatedNanos());
+    RequiredTicks afterCopies = required.updateLatest(this::mayFollowCopiedRows, nowNanos);
     Map<Long, List<Version>> versionsByJoinedTick = new HashMap<>();
     long[] pastTicks = new long[lookups.size()];
     for (int index = 0; index < pastTicks.length; index++) {
@@ -254,10 +247,7 @@ final class Validation {
           lookup.isInput()
               ? versionsByJoinedTick.computeIfAbsent(joinedTick, this::listInputVersions)
               : List.of();
-      long pastTick =
-          lookup.isInput() || hasUnknownDependencies
-              ? joinedTick
-              : findPastTick(lookup.shard, joinedTick);
+      long pastTick = lookup.isInput() ? joinedTick : findPastTick(lookup.shard, joinedTick);
       pastTicks[index] =
           Math.max(
               Math.min(pastTick, state.getAppliedTick(lookup.shard)),
@@ -283,12 +273,10 @@ final class Validation {
 
   /**
    * Returns whether an input's past may hold rows of a database's copy that arrived at or after
-   * {@code sinceNanos} from a shard that {@code shardFilter} accepts. Neither that shard's ticks
-   * nor its dependencies bound the past of those.
+   * {@code sinceNanos}. Neither ticks nor dependencies bound the past of those.
    */
-  private boolean mayFollowCopiedRows(IntPredicate shardFilter, long sinceNanos) {
+  private boolean mayFollowCopiedRows(long sinceNanos) {
     return IntStream.range(0, state.getShardCount())
-        .filter(shardFilter)
         .filter(shard -> state.getStream(shard).mayHaveCopiedRows(sinceNanos))
         .anyMatch(
             shard ->
@@ -314,7 +302,7 @@ final class Validation {
     if (ignoredPath == null || ignoredPath.dependency.joinedTick() == 0) {
       return false;
     }
-    if (mayFollowCopiedRows(_ -> true, renderNanos)) {
+    if (mayFollowCopiedRows(renderNanos)) {
       blockingShard = ignoredPath.shard;
       cause = ReadResult.Cause.SHARD_UNREACHABLE;
       return true;
