@@ -101,7 +101,10 @@ class PostgresHandoverIT {
         Files.writeString(
             config,
             Files.readString(config).replace("//", "//127.0.0.1:" + standby.getPort() + ","));
-        try (PostgresCluster cluster = PostgresCluster.start(config, 1, 1, "--replicas=3")) {
+        // An unplanned election would move the leadership without a handover.
+        try (PostgresCluster cluster =
+            PostgresCluster.start(
+                config, 1, 1, "--replicas=3", "--set=replication.election_timeout=2s")) {
           restartFollowersAsPostgres(cluster, config);
           Path rules = standby.getDataDirectory().resolve("pg_hba.conf");
           Files.writeString(rules, "host all rejected all reject\n" + Files.readString(rules));
