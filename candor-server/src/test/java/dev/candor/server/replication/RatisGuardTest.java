@@ -233,7 +233,8 @@ class RatisGuardTest extends ReplicaCluster {
     Replica leader = writeEverywhere();
     Replica follower = getFollower(leader, 1);
     getFollower(leader, 2).stop();
-    injectWriteFailure(follower, () -> {});
+    CompletableFuture<Boolean> failed = new CompletableFuture<>();
+    injectWriteFailure(follower, () -> failed.complete(true));
     // Pauses the supervisor, so that the leader repeats its append before the replica restarts.
     CompletableFuture<Boolean> released = new CompletableFuture<>();
     CompletableFuture<Boolean> paused = new CompletableFuture<>();
@@ -248,11 +249,26 @@ class RatisGuardTest extends ReplicaCluster {
     writeField(follower.store, ReplicatedStore.class, "changes", changes);
     paused.join();
 
+    Semaphore repeatedCalls = new Semaphore(0);
+    String injectionPoint = "RaftServerImpl.appendEntries";
+    CodeInjectionForTesting.put(
+        injectionPoint,
+        (_, _, _) -> {
+          if (failed.isDone()) {
+            repeatedCalls.release();
+          }
+          return true;
+        });
     CommitLog log = leader.log;
     FutureTask<Boolean> append = startTask(() -> log.append(createPut(2, new byte[10])));
     try {
+      assertThat(repeatedCalls.tryAcquire(20, TIMEOUT.toSeconds(), TimeUnit.SECONDS)).isTrue();
+      // A probe that is answered during a call would keep the leader from stepping down.
+      cutLink(leader, follower);
+      cutLink(follower, leader);
       assertThat(append.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS)).isFalse();
     } finally {
+      CodeInjectionForTesting.remove(injectionPoint);
       released.complete(true);
     }
   }
