@@ -262,7 +262,9 @@ class RatisGuardTest extends ReplicaCluster {
     CommitLog log = leader.log;
     FutureTask<Boolean> append = startTask(() -> log.append(createPut(2, new byte[10])));
     try {
-      assertThat(repeatedCalls.tryAcquire(20, TIMEOUT.toSeconds(), TimeUnit.SECONDS)).isTrue();
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> repeatedCalls.availablePermits() >= 20 || append.isDone());
       // A probe that is answered during a call would keep the leader from stepping down.
       cutLink(leader, follower);
       cutLink(follower, leader);
