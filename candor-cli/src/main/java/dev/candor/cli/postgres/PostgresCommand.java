@@ -2,10 +2,10 @@ package dev.candor.cli.postgres;
 
 import dev.candor.cli.support.ConfigOptions;
 import dev.candor.server.admin.Json;
-import dev.candor.server.postgres.Database;
 import dev.candor.server.postgres.DatabaseCheck;
-import dev.candor.server.postgres.Finding;
 import dev.candor.server.postgres.TableMapping;
+import dev.candor.server.postgres.sql.Database;
+import dev.candor.server.postgres.sql.Finding;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

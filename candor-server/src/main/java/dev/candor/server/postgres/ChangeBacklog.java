@@ -1,5 +1,14 @@
 package dev.candor.server.postgres;
 
+import dev.candor.server.postgres.catalog.TableSchema;
+import dev.candor.server.postgres.rows.ChangeMapper;
+import dev.candor.server.postgres.rows.ChangeSink;
+import dev.candor.server.postgres.sql.RowEncoding;
+import dev.candor.server.postgres.sql.SourceException;
+import dev.candor.server.postgres.sql.XidSnapshot;
+import dev.candor.server.postgres.wal.TransactionSpool;
+import dev.candor.server.postgres.wal.WalDecoder;
+import dev.candor.server.postgres.wal.WalMessage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

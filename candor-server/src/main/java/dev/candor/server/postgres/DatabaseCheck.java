@@ -1,6 +1,15 @@
 package dev.candor.server.postgres;
 
 import dev.candor.server.config.PostgresConfig;
+import dev.candor.server.postgres.catalog.Publication;
+import dev.candor.server.postgres.catalog.TableCheck;
+import dev.candor.server.postgres.catalog.TableSchema;
+import dev.candor.server.postgres.failover.ReplicationSlot;
+import dev.candor.server.postgres.failover.StandbyMonitor;
+import dev.candor.server.postgres.sql.Database;
+import dev.candor.server.postgres.sql.Finding;
+import dev.candor.server.postgres.sql.ServerCheck;
+import dev.candor.server.postgres.sql.SqlConnection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,5 +1,13 @@
 package dev.candor.server.postgres;
 
+import dev.candor.server.postgres.failover.DatabaseClock;
+import dev.candor.server.postgres.failover.PrimaryWatcher;
+import dev.candor.server.postgres.failover.StandbyMonitor;
+import dev.candor.server.postgres.sql.CopyLocks;
+import dev.candor.server.postgres.sql.Database;
+import dev.candor.server.postgres.sql.SourceException;
+import dev.candor.server.postgres.sql.SqlConnection;
+import dev.candor.server.postgres.wal.ReplicatedCommits;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLWarning;

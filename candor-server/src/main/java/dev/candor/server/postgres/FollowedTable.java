@@ -2,6 +2,17 @@ package dev.candor.server.postgres;
 
 import dev.candor.server.config.KeyTemplate;
 import dev.candor.server.config.PostgresConfig;
+import dev.candor.server.postgres.catalog.CatalogProbe;
+import dev.candor.server.postgres.catalog.Publication;
+import dev.candor.server.postgres.catalog.StreamedPartitions;
+import dev.candor.server.postgres.catalog.TableCheck;
+import dev.candor.server.postgres.catalog.TableSchema;
+import dev.candor.server.postgres.catalog.TableSignature;
+import dev.candor.server.postgres.rows.ChangeMapper;
+import dev.candor.server.postgres.rows.PartitionAncestry;
+import dev.candor.server.postgres.sql.SourceException;
+import dev.candor.server.postgres.sql.SqlConnection;
+import dev.candor.server.postgres.wal.WalMessage;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Objects;
@@ -204,8 +215,8 @@ final class FollowedTable {
   private void withholdTable(SourceException.CopyRequired cause, TransactionBuffer transaction) {
     cancelCopy();
     mapper = null;
-    copy = new TableCopy(context, mapping, SourceSession.describeFailure(cause), copyPermits);
-    context.status().recordTableCopy(mapping, SourceSession.describeFailure(cause));
+    copy = new TableCopy(context, mapping, SourceException.describeFailure(cause), copyPermits);
+    context.status().recordTableCopy(mapping, SourceException.describeFailure(cause));
     publishedReason = copy.getReason();
     transaction.setWithheld(mapping, publishedReason);
     transaction.runWhenSealed(copy::startThread);

@@ -3,6 +3,7 @@ package dev.candor.server.postgres;
 import dev.candor.core.origin.StoreSnapshot;
 import dev.candor.server.config.KeyTemplate;
 import dev.candor.server.config.PostgresConfig;
+import dev.candor.server.postgres.sql.Database;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,6 +1,15 @@
 package dev.candor.server.postgres;
 
 import dev.candor.server.config.PostgresConfig;
+import dev.candor.server.postgres.catalog.Catalog;
+import dev.candor.server.postgres.catalog.Publication;
+import dev.candor.server.postgres.catalog.TableSchema;
+import dev.candor.server.postgres.rows.RowMapper;
+import dev.candor.server.postgres.sql.CopyLocks;
+import dev.candor.server.postgres.sql.Database;
+import dev.candor.server.postgres.sql.Finding;
+import dev.candor.server.postgres.sql.SqlConnection;
+import dev.candor.server.postgres.wal.Tuple;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;

@@ -1,6 +1,10 @@
 package dev.candor.server.postgres;
 
 import dev.candor.server.config.PostgresConfig;
+import dev.candor.server.postgres.failover.PrimaryWatcher;
+import dev.candor.server.postgres.sql.Database;
+import dev.candor.server.postgres.sql.SourceException;
+import dev.candor.server.postgres.sql.SqlConnection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Collection;
@@ -118,7 +122,7 @@ final class PrimaryLocator {
               connection.queryBoolean(ACTIVE_SLOT_QUERY, database.getPublicationName() + "_"),
               null);
     } catch (SQLException | RuntimeException e) {
-      return new Answer(host, false, null, false, SourceSession.describeFailure(e));
+      return new Answer(host, false, null, false, SourceException.describeFailure(e));
     }
   }
 

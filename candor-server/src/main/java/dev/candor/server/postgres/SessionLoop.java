@@ -1,6 +1,8 @@
 package dev.candor.server.postgres;
 
 import dev.candor.core.origin.StoreSnapshot;
+import dev.candor.server.postgres.failover.FenceAuthority;
+import dev.candor.server.postgres.sql.SourceException;
 import java.sql.SQLException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -111,10 +113,10 @@ final class SessionLoop {
     } catch (SourceException.SnapshotRequired e) {
       return e.getMessage();
     } catch (SourceException.ReconnectRequired e) {
-      context.status().setState(SourceStatus.State.CONNECTING, SourceSession.describeFailure(e));
+      context.status().setState(SourceStatus.State.CONNECTING, SourceException.describeFailure(e));
     } catch (SQLException | RuntimeException e) {
       if (!isCancelled()) {
-        context.status().setState(SourceStatus.State.FAILED, SourceSession.describeFailure(e));
+        context.status().setState(SourceStatus.State.FAILED, SourceException.describeFailure(e));
         if (!(e instanceof SQLException || e instanceof SourceException)) {
           LOGGER.error("The session failed unexpectedly", e);
         }

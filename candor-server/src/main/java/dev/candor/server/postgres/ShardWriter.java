@@ -9,6 +9,8 @@ import dev.candor.core.origin.StoredRecord;
 import dev.candor.core.origin.WriteRequest;
 import dev.candor.core.origin.WriteResult;
 import dev.candor.server.config.KeyTemplate;
+import dev.candor.server.postgres.sql.SourceException;
+import dev.candor.server.postgres.wal.WalMessage;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;

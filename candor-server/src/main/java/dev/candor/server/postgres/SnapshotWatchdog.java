@@ -1,5 +1,8 @@
 package dev.candor.server.postgres;
 
+import dev.candor.server.postgres.sql.CopyLocks;
+import dev.candor.server.postgres.sql.SourceException;
+import dev.candor.server.postgres.sql.SqlConnection;
 import java.sql.SQLException;
 import java.util.function.Consumer;
 
@@ -31,7 +34,7 @@ final class SnapshotWatchdog {
                   } catch (SQLException | SourceException e) {
                     failureListener.accept(
                         new SourceException(
-                            "the snapshot failed: " + SourceSession.describeFailure(e)));
+                            "the snapshot failed: " + SourceException.describeFailure(e)));
                   } catch (InterruptedException _) {
                     Thread.currentThread().interrupt();
                   }

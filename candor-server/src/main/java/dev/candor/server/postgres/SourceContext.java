@@ -2,6 +2,13 @@ package dev.candor.server.postgres;
 
 import dev.candor.server.config.NodeConfig;
 import dev.candor.server.config.PostgresConfig;
+import dev.candor.server.postgres.catalog.StreamedPartitions;
+import dev.candor.server.postgres.catalog.TableSchema;
+import dev.candor.server.postgres.catalog.TableSignature;
+import dev.candor.server.postgres.failover.FenceAuthority;
+import dev.candor.server.postgres.failover.PrimaryWatcher;
+import dev.candor.server.postgres.rows.RowMapper;
+import dev.candor.server.postgres.sql.Database;
 import java.util.List;
 import java.util.function.LongSupplier;
 

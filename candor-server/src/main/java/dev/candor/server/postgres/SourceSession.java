@@ -2,6 +2,19 @@ package dev.candor.server.postgres;
 
 import dev.candor.core.lease.Stamps;
 import dev.candor.server.config.PostgresConfig;
+import dev.candor.server.postgres.catalog.Publication;
+import dev.candor.server.postgres.catalog.TableCheck;
+import dev.candor.server.postgres.catalog.TableSchema;
+import dev.candor.server.postgres.catalog.TableSignature;
+import dev.candor.server.postgres.failover.PrimaryWatcher;
+import dev.candor.server.postgres.failover.ReplicationSlot;
+import dev.candor.server.postgres.failover.StandbyMonitor;
+import dev.candor.server.postgres.sql.Database;
+import dev.candor.server.postgres.sql.SourceException;
+import dev.candor.server.postgres.sql.SqlConnection;
+import dev.candor.server.postgres.sql.TransactionHeartbeat;
+import dev.candor.server.postgres.wal.ReplicatedCommits;
+import dev.candor.server.postgres.wal.WalReader;
 import java.net.SocketTimeoutException;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -97,7 +110,11 @@ final class SourceSession {
                   context,
                   fenceConnection,
                   new StandbyMonitor(
-                      context, PrimaryWatcher.Server.query(fenceConnection), start.members()),
+                      context.config(),
+                      context.primaries(),
+                      context.clock().getAsLong(),
+                      PrimaryWatcher.Server.query(fenceConnection),
+                      start.members()),
                   new ReplicatedCommits(
                       () -> {
                         var _ = context.authority().requestVersion();
@@ -111,7 +128,7 @@ final class SourceSession {
         } catch (SQLException e) {
           if (UNUSABLE_SLOT_STATES.contains(String.valueOf(e.getSQLState()))) {
             throw new SourceException.SnapshotRequired(
-                "the slot is unusable: " + describeFailure(e));
+                "the slot is unusable: " + SourceException.describeFailure(e));
           }
           throw e;
         }
@@ -132,11 +149,6 @@ final class SourceSession {
       abortCause = cause;
       connections.forEach(SqlConnection::abort);
     }
-  }
-
-  static String describeFailure(Exception failure) {
-    return Objects.requireNonNullElse(failure.getMessage(), failure.toString())
-        .replaceAll("\\s+", " ");
   }
 
   private void prepareDatabase(Publication publication, ReplicationSlot slot)
@@ -169,7 +181,9 @@ final class SourceSession {
       try {
         tables.add(TableCheck.publishTable(publication, mapping));
       } catch (SQLException | SourceException e) {
-        context.status().setTableProblem(mapping, "cannot be served: " + describeFailure(e));
+        context
+            .status()
+            .setTableProblem(mapping, "cannot be served: " + SourceException.describeFailure(e));
       }
     }
     return tables;
@@ -289,7 +303,7 @@ final class SourceSession {
             new SourceException(
                 e.getCause() instanceof SocketTimeoutException
                     ? "a commit timed out: the server does not answer, or waits for a synchronous standby"
-                    : "a fence failed: " + describeFailure(e)));
+                    : "a fence failed: " + SourceException.describeFailure(e)));
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();

@@ -3,6 +3,8 @@ package dev.candor.server.postgres;
 import dev.candor.core.lease.Stamps;
 import dev.candor.server.config.ByteSize;
 import dev.candor.server.config.PostgresConfig;
+import dev.candor.server.postgres.sql.DataError;
+import dev.candor.server.postgres.sql.Database;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;

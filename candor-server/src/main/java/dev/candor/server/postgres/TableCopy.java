@@ -1,6 +1,12 @@
 package dev.candor.server.postgres;
 
 import dev.candor.server.config.PostgresConfig;
+import dev.candor.server.postgres.catalog.Publication;
+import dev.candor.server.postgres.catalog.TableCheck;
+import dev.candor.server.postgres.catalog.TableSchema;
+import dev.candor.server.postgres.sql.SourceException;
+import dev.candor.server.postgres.sql.SqlConnection;
+import dev.candor.server.postgres.sql.XidSnapshot;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -82,7 +88,7 @@ final class TableCopy {
     return backlog;
   }
 
-  /** Returns the table if nothing was copied, because it is not in {@link StreamedPartitions}. */
+  /** Returns the table if nothing was copied, because it is not in {@code StreamedPartitions}. */
   @Nullable TableSchema getUnstreamedTable() {
     return unstreamedTable;
   }
@@ -191,7 +197,7 @@ final class TableCopy {
 
   /** A server's message can contain hosts and data, so only the operator sees it. */
   private void reportFailure(Exception failure) {
-    String description = "cannot be served: " + SourceSession.describeFailure(failure);
+    String description = "cannot be served: " + SourceException.describeFailure(failure);
     reason =
         failure instanceof SourceException.CopyRequired
             ? description

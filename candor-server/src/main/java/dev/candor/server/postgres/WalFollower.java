@@ -1,6 +1,21 @@
 package dev.candor.server.postgres;
 
 import dev.candor.core.lease.Stamps;
+import dev.candor.server.postgres.catalog.CatalogProbe;
+import dev.candor.server.postgres.catalog.Publication;
+import dev.candor.server.postgres.catalog.TableSignature;
+import dev.candor.server.postgres.failover.DatabaseClock;
+import dev.candor.server.postgres.failover.FenceAuthority;
+import dev.candor.server.postgres.failover.ReplicationSlot;
+import dev.candor.server.postgres.failover.StandbyMonitor;
+import dev.candor.server.postgres.rows.ChangeMapper;
+import dev.candor.server.postgres.rows.PartitionAncestry;
+import dev.candor.server.postgres.sql.DataError;
+import dev.candor.server.postgres.sql.SourceException;
+import dev.candor.server.postgres.sql.SqlConnection;
+import dev.candor.server.postgres.sql.XidSnapshot;
+import dev.candor.server.postgres.wal.WalMessage;
+import dev.candor.server.postgres.wal.WalReader;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -17,7 +32,7 @@ import org.postgresql.replication.LogSequenceNumber;
  *
  * <p>The server streams a commit before its own sessions can see it, and streams no DDL. A
  * transaction is therefore stored only after a {@link CatalogProbe} has seen it, which shows all
- * DDL up to it, and once it is among the {@link ReplicatedCommits}.
+ * DDL up to it, and once it is among the {@code ReplicatedCommits}.
  *
  * <p>The slot is confirmed only up to the start of the last durable commit record. A resumed stream
  * therefore begins with the stored transaction again. If it begins with any other, the slot, the

@@ -9,6 +9,7 @@ import dev.candor.core.origin.OriginMessage;
 import dev.candor.core.origin.StoreKeys;
 import dev.candor.server.config.ConfigLoader;
 import dev.candor.server.config.NodeConfig;
+import dev.candor.server.postgres.failover.StandbyMonitor;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;

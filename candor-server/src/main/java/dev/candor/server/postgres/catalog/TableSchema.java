@@ -1,0 +1,140 @@
+package dev.candor.server.postgres.catalog;
+
+import dev.candor.server.config.PostgresConfig;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * A mapped table as the catalog describes it.
+ *
+ * @param columns the columns of the body, in the table's order
+ * @param relations the table, followed by its partitions at every level
+ * @param partitionColumns the columns by which it is partitioned, other than those of the key. A
+ *     unique constraint must include them, so if there are any, two rows can have one key
+ * @param uniqueOid the constraint or index within those columns and the key's; 0 if there is none
+ * @param publicationState changes with the table's entry in the publication; empty unless all of
+ *     its changes are published
+ * @param hasAmbiguousKeys whether values of those columns that the constraint distinguishes can
+ *     have one UTF-8 form
+ */
+public record TableSchema(
+    PostgresConfig.Table mapping,
+    List<Column> columns,
+    List<Relation> relations,
+    Types types,
+    List<String> partitionColumns,
+    long uniqueOid,
+    String publicationState,
+    boolean hasAmbiguousKeys) {
+
+  /**
+   * A column. In an array, {@code format} applies to the elements.
+   *
+   * @param xmin the transaction that last altered it
+   * @param delimiters see {@link JsonFormat#writeColumn}
+   * @param userTypeOid its underlying type, or 0 if that is built in
+   */
+  public record Column(
+      String name,
+      String quotedName,
+      int number,
+      long xmin,
+      long typeOid,
+      JsonFormat format,
+      String delimiters,
+      long userTypeOid) {}
+
+  /**
+   * The columns' types, and the types that those are built from.
+   *
+   * @param compositeState changes when a composite type among them is altered
+   * @param monetaryLocale {@code lc_monetary} if {@code money} is among them, or else empty
+   * @param nestedOidsByUserType for each {@link Column#userTypeOid}, itself and the types that it
+   *     is built from; empty if there are no {@code labels}
+   */
+  public record Types(
+      List<Long> oids,
+      List<EnumLabel> labels,
+      String compositeState,
+      String monetaryLocale,
+      Map<Long, List<Long>> nestedOidsByUserType) {}
+
+  public record EnumLabel(long oid, long xmin, String text, long typeOid) {}
+
+  /**
+   * A table or partition.
+   *
+   * @param name schema-qualified and quoted for SQL
+   * @param kind {@code pg_class.relkind}
+   * @param columnNames the columns that the WAL contains, in their order
+   * @param identityColumns the columns whose old values the WAL contains
+   * @param hasGeneratedIdentity whether one of them is unpublished, on PostgreSQL 18 or later
+   */
+  public record Relation(
+      long oid,
+      String name,
+      String kind,
+      Storage storage,
+      List<String> columnNames,
+      List<String> identityColumns,
+      boolean hasGeneratedIdentity) {
+    /** Returns whether UPDATE and DELETE still work once the relation is published. */
+    boolean isPublishable() {
+      return !identityColumns.isEmpty() && !hasGeneratedIdentity;
+    }
+
+    public boolean isPartitioned() {
+      return kind.equals("p");
+    }
+  }
+
+  /**
+   * How a relation got its rows.
+   *
+   * @param fileNode changes when the relation is rewritten or truncated
+   * @param attachXmin the transaction that made it a partition
+   * @param isCreatedAsPartition whether every row that it ever had was logged for its parent
+   */
+  public record Storage(
+      boolean isLogged, long fileNode, long attachXmin, boolean isCreatedAsPartition) {}
+
+  public long getOid() {
+    return relations.getFirst().oid();
+  }
+
+  public String getName() {
+    return relations.getFirst().name();
+  }
+
+  /** Returns whether several rows can have one key, so that each needs a {@code SharedKey}. */
+  public boolean mayShareKeys() {
+    return hasAmbiguousKeys || !partitionColumns.isEmpty();
+  }
+
+  /** Returns the relations that hold rows. */
+  public List<Relation> listLeaves() {
+    return relations.stream().filter(relation -> !relation.isPartitioned()).toList();
+  }
+
+  /** Returns the partitions, at every level, whose OIDs are above {@code maxOid}. */
+  public List<Relation> listPartitionsAbove(long maxOid) {
+    return relations.stream().skip(1).filter(relation -> relation.oid() > maxOid).toList();
+  }
+
+  public long[] listRelationOids() {
+    return relations.stream().mapToLong(Relation::oid).toArray();
+  }
+
+  public List<String> listColumnNames() {
+    return columns.stream().map(Column::name).toList();
+  }
+
+  /** Returns the SQL list of the columns {@code names}, each followed by {@code suffix}. */
+  public String formatColumns(List<String> names, String suffix) {
+    List<String> allNames = listColumnNames();
+    return names.stream()
+        .map(name -> columns.get(allNames.indexOf(name)).quotedName() + suffix)
+        .collect(Collectors.joining(", "));
+  }
+}

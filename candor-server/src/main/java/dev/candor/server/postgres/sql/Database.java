@@ -1,0 +1,172 @@
+package dev.candor.server.postgres.sql;
+
+import dev.candor.server.config.PostgresConfig;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import org.postgresql.Driver;
+import org.postgresql.PGProperty;
+
+/** Opens connections to one shard's database. No message of this class contains the URL. */
+public final class Database {
+  /**
+   * Makes COPY and pgoutput print equal text whatever the role's defaults are. No timeout may end a
+   * long copy, except that of a paused or lost origin; those that are set by name do not exist in
+   * every version. No recovery has replayed a transaction from {@code candor.first_xid} on, since
+   * it would have ended the connection.
+   */
+  private static final String SESSION_SETTINGS =
+      """
+      SET TimeZone = 'UTC'; SET IntervalStyle = postgres; SET bytea_output = hex;
+      SET extra_float_digits = 3; SET synchronous_commit = on; SET row_security = off;
+      SET default_transaction_read_only = off; SET jit = off; SET client_min_messages = warning;
+      SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN ('statement_timeout',
+        'idle_session_timeout', 'transaction_timeout');
+      SET idle_in_transaction_session_timeout = '30s';
+      SET default_transaction_isolation = 'read committed'; SET wal_sender_timeout = '30s';
+      SET plan_cache_mode = force_generic_plan; SET logical_decoding_work_mem = '1MB';
+      SET quote_all_identifiers = off;
+      SELECT set_config('candor.first_xid', pg_snapshot_xmax(pg_current_snapshot())::text, false)
+      """;
+
+  private static final int TIMEOUT_SECONDS = 5;
+
+  private final String url;
+  private final String publicationName;
+  private volatile String selectedUrl;
+
+  /** The statement that sets {@code lc_monetary} as of the last control connection, or empty. */
+  private volatile String localeSetting = "";
+
+  public Database(PostgresConfig config, int shard) {
+    url = addTlsDefault(config.shards().get(shard));
+    selectedUrl = url;
+    publicationName = "candor_" + config.name() + "_" + shard;
+  }
+
+  /** Returns a name that needs no quoting. The Java client reads the shard from it. */
+  public String getPublicationName() {
+    return publicationName;
+  }
+
+  public List<String> listHosts() {
+    return Arrays.stream(toString().replaceFirst("/.*", "").split(",")).distinct().toList();
+  }
+
+  /** Restricts later connections to {@code hosts}. */
+  public void selectHosts(List<String> hosts) {
+    selectedUrl = formatUrl(hosts);
+  }
+
+  /** Connects to {@code host}, even if it is a standby. */
+  public SqlConnection openHostConnection(String host) throws SQLException {
+    String hostUrl =
+        formatUrl(List.of(host)) + (url.contains("?") ? "&" : "?") + "targetServerType=any";
+    return openConnection(hostUrl, new Properties(), _ -> "");
+  }
+
+  public SqlConnection openConnection() throws SQLException {
+    // The server must abandon a lock wait before the client abandons the connection.
+    return openConnection(
+        selectedUrl, new Properties(), _ -> localeSetting + "SET lock_timeout = '3s'");
+  }
+
+  /**
+   * Opens a session's first connection. It and the later ones keep the present default of {@code
+   * lc_monetary}. No constant can replace that, since it defines the scale of {@code money}.
+   */
+  public SqlConnection openControlConnection() throws SQLException {
+    localeSetting = "";
+    SqlConnection connection = openConnection();
+    try {
+      localeSetting =
+          connection.queryText(
+              "SELECT format('SET lc_monetary = %L;', set_config('lc_monetary', current_setting('lc_monetary'), false))");
+      return connection;
+    } catch (SQLException e) {
+      connection.close();
+      throw e;
+    }
+  }
+
+  public SqlConnection openReplicationConnection() throws SQLException {
+    Properties properties = new Properties();
+    PGProperty.REPLICATION.set(properties, "database");
+    PGProperty.PREFER_QUERY_MODE.set(properties, "simple");
+    PGProperty.ALLOW_ENCODING_CHANGES.set(properties, true);
+    return openConnection(
+        selectedUrl,
+        properties,
+        opened ->
+            localeSetting
+                + "SET lock_timeout = 0; SET client_encoding = "
+                + opened.getRowEncoding().getName());
+  }
+
+  /** The driver's default, {@code prefer}, accepts any certificate and falls back to plain text. */
+  private static String addTlsDefault(String url) {
+    Properties parameters = Objects.requireNonNull(Driver.parseURL(url, null));
+    boolean isLoopback =
+        Arrays.stream(String.valueOf(PGProperty.PG_HOST.getOrDefault(parameters)).split(","))
+            .allMatch(host -> host.matches("localhost|127(\\.[0-9]+){3}|\\[::1]"));
+    return isLoopback
+            || PGProperty.SSL_MODE.isPresent(parameters)
+            || PGProperty.SSL.isPresent(parameters)
+        ? url
+        : url + (url.contains("?") ? "&" : "?") + "sslmode=verify-full";
+  }
+
+  private String formatUrl(List<String> hosts) {
+    return url.replaceFirst("//[^/]+", Matcher.quoteReplacement("//" + String.join(",", hosts)));
+  }
+
+  private static SqlConnection openConnection(
+      String url, Properties properties, Function<SqlConnection, String> settings)
+      throws SQLException {
+    PGProperty.APPLICATION_NAME.set(properties, "candor");
+    PGProperty.ASSUME_MIN_SERVER_VERSION.set(properties, "10");
+    PGProperty.TARGET_SERVER_TYPE.set(properties, "primary");
+    PGProperty.HOST_RECHECK_SECONDS.set(properties, 0);
+    PGProperty.CONNECT_TIMEOUT.set(properties, TIMEOUT_SECONDS);
+    PGProperty.SOCKET_TIMEOUT.set(properties, TIMEOUT_SECONDS);
+    PGProperty.TCP_KEEP_ALIVE.set(properties, true);
+    SqlConnection connection;
+    try {
+      connection = new SqlConnection(Objects.requireNonNull(new Driver().connect(url, properties)));
+    } catch (SQLException e) {
+      if (!String.valueOf(e.getMessage()).contains("SSL")) {
+        throw e;
+      }
+      throw new SQLException(
+          e.getMessage()
+              + " (sslmode is verify-full by default, except on loopback: give the server's CA in the URL as sslrootcert=FILE, or set sslmode=disable on a trusted network)",
+          e.getSQLState(),
+          e);
+    }
+    try {
+      // A pooler invents its own process IDs, and would pass the settings on to other clients.
+      if (!connection.queryBoolean(
+          "SELECT pg_backend_pid() = " + connection.getDriverApi().getBackendPID())) {
+        throw new SQLException(
+            "the URL leads to a connection pooler; connect to PostgreSQL directly");
+      }
+      connection.loadRowEncoding();
+      connection.execute(SESSION_SETTINGS + ";" + settings.apply(connection));
+      ValueTruncator.install(connection, PGProperty.REPLICATION.isPresent(properties));
+      return connection;
+    } catch (SQLException e) {
+      connection.close();
+      throw e;
+    }
+  }
+
+  /** Returns the hosts and the database name, without the URL's parameters. */
+  @Override
+  public String toString() {
+    return url.replaceFirst("^jdbc:postgresql://([^?]*).*", "$1");
+  }
+}

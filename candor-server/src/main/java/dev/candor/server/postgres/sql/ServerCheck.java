@@ -1,0 +1,154 @@
+package dev.candor.server.postgres.sql;
+
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the server's settings and the role's attributes. */
+public final class ServerCheck {
+  private static final String RESTART = " -- then restart PostgreSQL";
+
+  /** Earlier ones decode with a stale catalog after DDL that ran beside an open transaction. */
+  private static final Map<Integer, Integer> MIN_MINOR_VERSIONS =
+      Map.of(14, 18, 15, 13, 16, 9, 17, 5);
+
+  private final SqlConnection connection;
+  private final List<Finding> findings;
+
+  public ServerCheck(SqlConnection connection, List<Finding> findings) {
+    this.connection = connection;
+    this.findings = findings;
+  }
+
+  /** {@code versionNumber} is the server's {@code server_version_num}. */
+  public static @Nullable Finding findVersionError(int versionNumber) {
+    int major = versionNumber / 10_000;
+    int minor = versionNumber % 10_000;
+    int minMinor = MIN_MINOR_VERSIONS.getOrDefault(major, 0);
+    if (major < 14) {
+      return Finding.createError(
+          "server_version",
+          "pgoutput streams logical messages only from PostgreSQL 14",
+          "-- upgrade PostgreSQL");
+    }
+    return minor >= minMinor
+        ? null
+        : Finding.createError(
+            "server_version",
+            "the logical decoding of PostgreSQL "
+                + major
+                + "."
+                + minor
+                + " loses changes after concurrent DDL",
+            "-- upgrade PostgreSQL to " + major + "." + minMinor + " or later");
+  }
+
+  public void checkServer(String slotPrefix) throws SQLException {
+    String role = connection.queryText("SELECT quote_ident(current_user)");
+    String walLevel = getSetting("wal_level");
+    if (!walLevel.equals("logical")) {
+      findings.add(
+          Finding.createError(
+              "wal_level",
+              "wal_level is " + walLevel + ", so the WAL cannot be decoded",
+              "ALTER SYSTEM SET wal_level = logical;" + RESTART));
+    }
+    if (!connection.queryBoolean(
+        "SELECT rolsuper OR rolreplication OR pg_has_role(to_regrole('rds_replication'), 'USAGE') FROM pg_roles WHERE rolname = current_user")) {
+      findings.add(
+          Finding.createError(
+              "replication_privilege",
+              "role " + role + " may not use replication slots",
+              "ALTER ROLE " + role + " REPLICATION;"));
+    }
+    checkCapacity(
+        "max_replication_slots",
+        connection.queryText(
+            "SELECT count(*) FROM pg_replication_slots WHERE NOT starts_with(slot_name || '_', ?)",
+            slotPrefix + "_"));
+    checkCapacity(
+        "max_wal_senders",
+        connection.queryText(
+            "SELECT count(*) FROM pg_stat_replication WHERE NOT EXISTS (SELECT FROM pg_replication_slots WHERE active_pid = pid AND starts_with(slot_name || '_', ?))",
+            slotPrefix + "_"));
+    checkStandbyNames();
+    checkSynchronousCommit();
+    if (getSetting("max_slot_wal_keep_size").equals("-1")) {
+      findings.add(
+          Finding.createWarning(
+              "max_slot_wal_keep_size",
+              "max_slot_wal_keep_size is unlimited, so the slot of a stopped origin can fill the disk",
+              formatReload("max_slot_wal_keep_size = '10GB'")));
+    }
+    if (getSetting("fsync").equals("off")) {
+      findings.add(
+          Finding.createWarning(
+              "fsync",
+              "fsync is off, so a power loss can undo commits that edges have served",
+              formatReload("fsync = on")));
+    }
+  }
+
+  private void checkCapacity(String setting, String usedCount) throws SQLException {
+    int limit = Integer.parseInt(getSetting(setting));
+    if (Integer.parseInt(usedCount) >= limit) {
+      findings.add(
+          Finding.createError(
+              setting,
+              setting + " is " + limit + ", and " + usedCount + " are in use",
+              "ALTER SYSTEM SET " + setting + " = " + (limit + 10) + ";" + RESTART));
+    }
+  }
+
+  private void checkStandbyNames() throws SQLException {
+    String standbyNames = getSetting("synchronous_standby_names");
+    String ownName = getSetting("application_name");
+    if (Arrays.stream(standbyNames.split("[\\s,()\"]+"))
+        .anyMatch(name -> name.equals("*") || name.equalsIgnoreCase(ownName))) {
+      findings.add(
+          Finding.createError(
+              "synchronous_standby_names",
+              "synchronous_standby_names is '"
+                  + standbyNames
+                  + "', so the origin would count as a standby and commits would wait for it",
+              "-- list the standbys by name in synchronous_standby_names"));
+    }
+  }
+
+  /** This session overrides the setting, so its value before that is in {@code reset_val}. */
+  private void checkSynchronousCommit() throws SQLException {
+    List<String> fixes =
+        connection.queryRows(
+            """
+            SELECT format('ALTER ROLE %s%s RESET synchronous_commit;',
+              CASE setrole WHEN 0 THEN 'ALL' ELSE setrole::regrole::text END,
+              ' IN DATABASE ' || quote_ident(datname))
+            FROM pg_db_role_setting LEFT JOIN pg_database d ON d.oid = setdatabase
+            WHERE setconfig::text ~* '[{,]synchronous_commit=(off|false|no|0)'
+              AND (setdatabase = 0 OR datname = current_database())
+            """,
+            row -> row.getString(1));
+    if (fixes.isEmpty()
+        && connection.queryBoolean(
+            "SELECT reset_val = 'off' FROM pg_settings WHERE name = 'synchronous_commit'")) {
+      fixes.add(formatReload("synchronous_commit = on"));
+    }
+    if (!fixes.isEmpty()) {
+      findings.add(
+          Finding.createWarning(
+              "synchronous_commit",
+              "synchronous_commit is off, so a crash can lose acknowledged commits, and a commit reaches edges up to one fence interval later",
+              String.join(" ", fixes)));
+    }
+  }
+
+  private String getSetting(String name) throws SQLException {
+    return connection.queryText("SELECT current_setting(?)", name);
+  }
+
+  private static String formatReload(String assignment) {
+    return "ALTER SYSTEM SET " + assignment + "; SELECT pg_reload_conf();";
+  }
+}

@@ -1,0 +1,191 @@
+package dev.candor.server.postgres.sql;
+
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.reflect.Field;
+import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.PGStream;
+import org.postgresql.core.QueryExecutorBase;
+import org.postgresql.core.VisibleBufferedInputStream;
+
+/**
+ * Filters the messages of a server, and cuts each column of a COPY or replication stream to one
+ * byte more than {@code RowMapper} accepts. The driver allocates whole messages, which can have 1
+ * GB.
+ */
+final class ValueTruncator extends InputStream {
+  private static final int MAX_VALUE_BYTES = RowEncoding.MAX_ARRAY_LITERAL_BYTES + 1;
+  private static final int HEADER_BYTES = 1 + Integer.BYTES;
+
+  /** The type {@code w}, two LSNs and a time precede each pgoutput message. */
+  private static final int WAL_HEADER_BYTES = 1 + 3 * Long.BYTES;
+
+  private static final int BUFFER_BYTES = 8 << 10;
+
+  private final DataInputStream input;
+  private final boolean isReplication;
+  private ByteBuffer message = ByteBuffer.allocate(0);
+  private boolean isInStreamedBlock;
+
+  private ValueTruncator(InputStream input, boolean isReplication) {
+    this.input = new DataInputStream(input);
+    this.isReplication = isReplication;
+  }
+
+  /** The driver has no limit for CopyData, and no public hook above TLS. */
+  static void install(SqlConnection connection, boolean isReplication) {
+    try {
+      Field streamField = QueryExecutorBase.class.getDeclaredField("pgStream");
+      Field inputField = PGStream.class.getDeclaredField("pgInput");
+      Field.setAccessible(new Field[] {streamField, inputField}, true);
+      Object stream =
+          streamField.get(((BaseConnection) connection.getDriverApi()).getQueryExecutor());
+      var filtered =
+          new VisibleBufferedInputStream(
+              new ValueTruncator((InputStream) inputField.get(stream), isReplication),
+              BUFFER_BYTES);
+      filtered.setTimeoutRequested(true);
+      ((VisibleBufferedInputStream) inputField.get(stream)).setTimeoutRequested(true);
+      inputField.set(stream, filtered);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("the PostgreSQL driver has other fields", e);
+    }
+  }
+
+  @Override
+  public int read() throws IOException {
+    return fillBuffer() ? Byte.toUnsignedInt(message.get()) : -1;
+  }
+
+  @Override
+  public int read(byte[] target, int offset, int length) throws IOException {
+    if (!fillBuffer()) {
+      return -1;
+    }
+    int count = Math.min(length, message.remaining());
+    message.get(target, offset, count);
+    return count;
+  }
+
+  @Override
+  public int available() throws IOException {
+    return message.hasRemaining() ? message.remaining() : input.available();
+  }
+
+  @Override
+  public void close() throws IOException {
+    input.close();
+  }
+
+  /** Returns false at the end of the input. */
+  private boolean fillBuffer() throws IOException {
+    if (message.hasRemaining()) {
+      return true;
+    }
+    int type = input.read();
+    if (type < 0) {
+      return false;
+    }
+    try {
+      byte[] body = readBody(type, input.readInt() - Integer.BYTES);
+      message = ByteBuffer.allocate(HEADER_BYTES + body.length);
+      message.put((byte) type).putInt(Integer.BYTES + body.length).put(body).flip();
+      return true;
+    } catch (SocketTimeoutException e) {
+      // The driver repeats a read of the replication stream after a timeout.
+      input.close();
+      throw new IOException("the server stalled inside a message", e);
+    }
+  }
+
+  private byte[] readBody(int type, int length) throws IOException {
+    if (type == 'd' && length > MAX_VALUE_BYTES) {
+      var body = new ByteArrayOutputStream();
+      if (isReplication) {
+        truncateWalMessage(length, new DataOutputStream(body));
+      } else {
+        truncateCopyLine(length, body);
+      }
+      return body.toByteArray();
+    }
+    byte[] body = readBytes(length);
+    if (isReplication && type == 'd' && length > WAL_HEADER_BYTES && body[0] == 'w') {
+      isInStreamedBlock =
+          body[WAL_HEADER_BYTES] == 'S' || (isInStreamedBlock && body[WAL_HEADER_BYTES] != 'E');
+    }
+    return body;
+  }
+
+  private void truncateCopyLine(int length, ByteArrayOutputStream output) throws IOException {
+    int valueLength = 0;
+    boolean isEscaping = false;
+    for (int index = 0; index < length; index++) {
+      byte octet = input.readByte();
+      valueLength = octet == '\t' || octet == '\n' ? 0 : valueLength + (isEscaping ? 0 : 1);
+      isEscaping = octet == '\\' && !isEscaping;
+      if (valueLength <= MAX_VALUE_BYTES) {
+        output.write(octet);
+      }
+    }
+  }
+
+  private void truncateWalMessage(int length, DataOutputStream output) throws IOException {
+    output.write(readBytes(WAL_HEADER_BYTES));
+    byte type = copyByte(output);
+    output.write(readBytes(isInStreamedBlock ? Integer.BYTES : 0));
+    switch (type) {
+      case 'I', 'U', 'D' -> {
+        output.writeInt(input.readInt()); // relation
+        for (int skippedBytes = 0; output.size() + skippedBytes < length; ) {
+          copyByte(output); // old or new
+          int columnCount = input.readShort();
+          output.writeShort(columnCount);
+          for (int index = 0; index < columnCount; index++) {
+            skippedBytes += copyByte(output) == 't' ? truncateValue(output) : 0;
+          }
+        }
+      }
+      case 'M' -> {
+        output.write(readBytes(1 + Long.BYTES)); // flags and LSN
+        for (byte octet = input.readByte(); octet != 0; octet = input.readByte()) {
+          if (output.size() < MAX_VALUE_BYTES) {
+            output.write(octet);
+          }
+        }
+        output.write(0);
+        // A part of a list of versions could be valid, so the content becomes a malformed one.
+        input.skipNBytes(input.readInt());
+        output.writeInt(1);
+        output.write('?');
+      }
+      default -> output.write(readBytes(length - output.size()));
+    }
+  }
+
+  /** Returns how many bytes it has skipped. */
+  private int truncateValue(DataOutputStream output) throws IOException {
+    int length = input.readInt();
+    byte[] value = readBytes(Math.min(length, MAX_VALUE_BYTES));
+    output.writeInt(value.length);
+    output.write(value);
+    input.skipNBytes(length - value.length);
+    return length - value.length;
+  }
+
+  private byte copyByte(DataOutputStream output) throws IOException {
+    byte octet = input.readByte();
+    output.write(octet);
+    return octet;
+  }
+
+  private byte[] readBytes(int length) throws IOException {
+    byte[] bytes = new byte[length];
+    input.readFully(bytes);
+    return bytes;
+  }
+}
