@@ -9,7 +9,7 @@ import java.nio.charset.StandardCharsets;
 /** The layout of a shard's store. The first byte of a store key selects the table. */
 public final class StoreKeys {
   /** Rises with any change to this layout, to a record's encoding or to the absent-key hash. */
-  public static final int FORMAT_VERSION = 5;
+  public static final int FORMAT_VERSION = 6;
 
   /** Absent keys hash into the IDs below this one, and stored keys are numbered from it. */
   public static final int FIRST_KEY_ID = 1 << 18;

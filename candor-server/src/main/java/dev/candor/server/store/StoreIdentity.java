@@ -30,7 +30,7 @@ public final class StoreIdentity {
   private static final String FORMAT_WITHOUT_IDS = "2";
 
   /** Later formats read these as they are. */
-  private static final List<String> READABLE_FORMATS = List.of("3", "4");
+  private static final List<String> READABLE_FORMATS = List.of("3", "4", "5");
 
   /** A property that holds hexadecimal IDs, and is absent until they are known. */
   public enum Field {
