@@ -31,7 +31,6 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -62,13 +61,13 @@ public final class AccessControl implements AutoCloseable {
   private final boolean adminPortIsLoopback;
   private final @Nullable FileReloader<TokenSet> writeTokens;
   private final @Nullable FileReloader<TokenSet> adminTokens;
-  private volatile Route[] routes;
+  private volatile RouteTable routes;
   private volatile boolean hasPrivateRoutes;
   private volatile @Nullable FileReloader<JwtVerifier> verifier;
 
   AccessControl(NodeConfig config, InstantSource clock) {
     AccessConfig access = config.access();
-    routes = compileRoutes(config.routes());
+    routes = new RouteTable(config.routes());
     hasPrivateRoutes = !listClaims(config.routes()).isEmpty();
     clientPortIsLoopback = Ports.isLoopback(config.getHttpBindAddress());
     adminPortIsLoopback = Ports.isLoopback(config.getAdminBindAddress());
@@ -102,7 +101,7 @@ public final class AccessControl implements AutoCloseable {
    * @throws ConfigException if the routes need credentials that are missing
    */
   public void replaceRoutes(List<RouteConfig> configs, Consumer<Runnable> commit) {
-    Route[] newRoutes = compileRoutes(configs);
+    RouteTable newRoutes = new RouteTable(configs);
     FileReloader<JwtVerifier> oldVerifier = verifier;
     FileReloader<JwtVerifier> newVerifier = loadVerifier(configs);
     try {
@@ -144,7 +143,7 @@ public final class AccessControl implements AutoCloseable {
     Runnable originCheck = createOriginCheck(keys, headers);
     Runnable check =
         new Runnable() {
-          private Route @Nullable [] checkedRoutes;
+          private @Nullable RouteTable checkedRoutes;
           private List<String> privateKeys = List.of();
 
           @Override
@@ -174,7 +173,7 @@ public final class AccessControl implements AutoCloseable {
    * for {@code origin}, or null if there is none.
    */
   public @Nullable String findAllowedOrigin(List<String> paths, String origin) {
-    List<List<String>> originLists = paths.stream().map(this::getCorsOrigins).toList();
+    List<Set<String>> originLists = paths.stream().map(this::getCorsOrigins).toList();
     if (originLists.stream().allMatch(origins -> origins.contains(origin))) {
       return origin;
     }
@@ -202,9 +201,9 @@ public final class AccessControl implements AutoCloseable {
     };
   }
 
-  public List<String> getCorsOrigins(String path) {
-    RouteConfig route = findRoute(path);
-    return route == null ? List.of() : route.corsOrigins();
+  public Set<String> getCorsOrigins(String path) {
+    Route route = matchRoute(path);
+    return route == null ? Set.of() : route.corsOrigins();
   }
 
   public static Problem describeForbiddenOrigin(String origin) {
@@ -288,12 +287,6 @@ public final class AccessControl implements AutoCloseable {
         .forEach(FileReloader::close);
   }
 
-  private static Route[] compileRoutes(List<RouteConfig> configs) {
-    return IntStream.range(0, configs.size())
-        .mapToObj(index -> Route.compile(configs.get(index), index))
-        .toArray(Route[]::new);
-  }
-
   private static Set<String> listClaims(List<RouteConfig> configs) {
     return configs.stream()
         .filter(route -> route.access() == RouteConfig.Access.JWT)
@@ -316,12 +309,7 @@ public final class AccessControl implements AutoCloseable {
   }
 
   private @Nullable Route matchRoute(String key) {
-    for (Route route : routes) {
-      if (route.config().path().matches(key)) {
-        return route;
-      }
-    }
-    return null;
+    return routes.findRoute(key);
   }
 
   private @Nullable Route requireRoute(String key) {
@@ -393,7 +381,7 @@ public final class AccessControl implements AutoCloseable {
           joinPrincipals(principal, authorizeAliases(proxied, match, reading, authorization));
     }
     if (proxied != null
-        && proxied.hasPathPrefix()
+        && !proxied.getPathPrefix().isEmpty()
         && readings.stream().anyMatch(PathReadings::leavesRoot)) {
       throw Problem.createBadRequest(
               "ambiguous_path", "a reading of the path has a .. that leaves the upstream's prefix")
@@ -434,15 +422,12 @@ public final class AccessControl implements AutoCloseable {
       return null;
     }
     String principal = null;
-    for (int index = 0; index < (exact == null ? routes.length : exact.index()); index++) {
-      Route route = routes[index];
-      if (route.config().access() == RouteConfig.Access.JWT) {
-        principal = joinPrincipals(principal, authorizeLooseMatch(route, path, authorization));
-        String translated = route.translatePath(proxied, path);
-        if (translated != null) {
-          principal =
-              joinPrincipals(principal, authorizeLooseMatch(route, translated, authorization));
-        }
+    for (Route route : routes.listAliasCandidates(proxied, exact, path)) {
+      principal = joinPrincipals(principal, authorizeLooseMatch(route, path, authorization));
+      String translated = route.translatePath(proxied, path);
+      if (translated != null) {
+        principal =
+            joinPrincipals(principal, authorizeLooseMatch(route, translated, authorization));
       }
     }
     return principal;

@@ -3,6 +3,7 @@ package dev.candor.server.access;
 import dev.candor.server.config.RouteConfig;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,28 +13,32 @@ import org.jspecify.annotations.Nullable;
  * @param claimPrefix precedes the claim's value in a principal, and ends with a character that no
  *     encoded segment contains
  * @param prefix null without an upstream
+ * @param corsOrigins those of {@code config}, for lookups in constant time
  */
 record Route(
     RouteConfig config,
     int index,
     int ownerSegment,
     String claimPrefix,
-    @Nullable UpstreamPrefix prefix) {
+    @Nullable UpstreamPrefix prefix,
+    Set<String> corsOrigins) {
   static Route compile(RouteConfig config, int index) {
     return new Route(
         config,
         index,
         config.findOwnerSegment(),
         URLEncoder.encode(config.claim(), StandardCharsets.UTF_8) + '#',
-        config.upstream() == null ? null : UpstreamPrefix.parse(config.upstream()));
+        config.upstream() == null ? null : UpstreamPrefix.parse(config.upstream()),
+        Set.copyOf(config.corsOrigins()));
   }
 
   boolean isProxied() {
     return config.upstream() != null;
   }
 
-  boolean hasPathPrefix() {
-    return prefix != null && !prefix.path().isEmpty();
+  /** Returns the path of the upstream's URL, which is empty without an upstream. */
+  String getPathPrefix() {
+    return prefix == null ? "" : prefix.path();
   }
 
   /**

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,14 @@ public final class PathPattern {
           "variable " + segment + " occurs twice");
     }
     segments = fixedParts.stream().map(PathPattern::normalizeSegment).toList();
+  }
+
+  private PathPattern(List<String> segments, boolean matchesSuffix) {
+    this.segments = segments;
+    this.matchesSuffix = matchesSuffix;
+    text =
+        Stream.concat(segments.stream(), Stream.ofNullable(matchesSuffix ? "**" : null))
+            .collect(Collectors.joining("/", "/", ""));
   }
 
   /**
@@ -98,6 +107,55 @@ public final class PathPattern {
     return matchesSuffix || offset == key.length();
   }
 
+  /**
+   * Returns a pattern that matches {@code foldPath(prefix + path)} whenever this one {@linkplain
+   * #matchesLoosely loosely matches} {@code path}.
+   */
+  public PathPattern foldPattern(String prefix) {
+    return new PathPattern(
+        Stream.concat(
+                Stream.of(prefix.split("/", -1)).map(PathPattern::foldSegment),
+                segments.stream().map(segment -> isWildcard(segment) ? "*" : foldSegment(segment)))
+            .filter(segment -> !segment.isEmpty())
+            .toList(),
+        matchesSuffix);
+  }
+
+  /** Returns the non-empty segments of {@code path}, decoded and case-folded. */
+  public static String foldPath(String path) {
+    StringBuilder folded = new StringBuilder(path.length());
+    int end;
+    for (int offset = 0; offset < path.length(); offset = end) {
+      end = findSegmentEnd(path, offset);
+      if (end > offset + 1) {
+        folded.append('/').append(foldSegment(path.substring(offset + 1, end)));
+      }
+    }
+    return folded.toString();
+  }
+
+  /** Folds case as {@link String#equalsIgnoreCase} does, and replaces a pattern's syntax. */
+  private static String foldSegment(String segment) {
+    String text = segment.indexOf('%') < 0 ? segment : decodeSegment(segment);
+    StringBuilder folded = new StringBuilder(text.length());
+    for (int offset = 0; offset < text.length(); offset = text.offsetByCodePoints(offset, 1)) {
+      int code = text.codePointAt(offset);
+      folded.appendCodePoint(
+          code == '/' || code == '*' || code == '{'
+              ? '_'
+              : Character.toLowerCase(Character.toUpperCase(code)));
+    }
+    return folded.toString();
+  }
+
+  List<String> getSegments() {
+    return segments;
+  }
+
+  boolean matchesSuffix() {
+    return matchesSuffix;
+  }
+
   /** Returns text with which every matching key starts. */
   String getLiteralPrefix() {
     return segments.stream()
@@ -149,11 +207,11 @@ public final class PathPattern {
     }
   }
 
-  private static boolean isWildcard(String segment) {
+  static boolean isWildcard(String segment) {
     return segment.startsWith("*") || segment.startsWith("{");
   }
 
-  private static int findSegmentEnd(String key, int slashOffset) {
+  static int findSegmentEnd(String key, int slashOffset) {
     int end = key.indexOf('/', slashOffset + 1);
     return end < 0 ? key.length() : end;
   }

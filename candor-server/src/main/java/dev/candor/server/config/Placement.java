@@ -7,13 +7,15 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Maps a normalized key to its shard, by the placement rule of the first route that matches it. */
 public final class Placement implements ToIntFunction<String> {
   private record Rule(PathPattern path, ToIntFunction<String> function, String description) {}
 
   private final int shardCount;
-  private final List<Rule> rules = new ArrayList<>();
+  private final List<Rule> rules;
+  private final PatternIndex patterns;
 
   public Placement(int shardCount, List<RouteConfig> routes) {
     this.shardCount = shardCount;
@@ -22,20 +24,32 @@ public final class Placement implements ToIntFunction<String> {
     while (ruleCount > 0 && routes.get(ruleCount - 1).placement() == null) {
       ruleCount--;
     }
-    for (int i = 0; i < ruleCount; i++) {
-      rules.add(compileRule(routes.get(i), "routes[" + i + "].placement"));
-    }
+    rules =
+        IntStream.range(0, ruleCount)
+            .mapToObj(index -> compileRule(routes.get(index), "routes[" + index + "].placement"))
+            .toList();
+    patterns = indexPatterns(rules);
+  }
+
+  private Placement(int shardCount, String text) {
+    this.shardCount = shardCount;
+    rules =
+        text.lines()
+            .map(line -> line.split(" ", 3))
+            .map(
+                fields ->
+                    createRule(new PathPattern(fields[2]), fields[0], Integer.parseInt(fields[1])))
+            .toList();
+    patterns = indexPatterns(rules);
   }
 
   /** Returns the placement that {@link #formatRules} described. */
   public static Placement parseRules(int shardCount, String text) {
-    Placement placement = new Placement(shardCount, List.of());
-    for (String line : text.lines().toList()) {
-      String[] fields = line.split(" ", 3);
-      placement.rules.add(
-          placement.createRule(new PathPattern(fields[2]), fields[0], Integer.parseInt(fields[1])));
-    }
-    return placement;
+    return new Placement(shardCount, text);
+  }
+
+  private static PatternIndex indexPatterns(List<Rule> rules) {
+    return new PatternIndex(rules.stream().map(Rule::path).toList());
   }
 
   /** Returns one line for each rule: its kind, its shard or segment index, and its pattern. */
@@ -92,12 +106,8 @@ public final class Placement implements ToIntFunction<String> {
 
   @Override
   public int applyAsInt(String key) {
-    for (int i = 0; i < rules.size(); i++) {
-      if (rules.get(i).path().matches(key)) {
-        return rules.get(i).function().applyAsInt(key);
-      }
-    }
-    return hashToShard(key);
+    int index = patterns.findFirst(key);
+    return index < 0 ? hashToShard(key) : rules.get(index).function().applyAsInt(key);
   }
 
   /** Returns a hash of the shard count and the rules. */

@@ -80,11 +80,10 @@ public record RouteConfig(
     if (routes.stream().allMatch(route -> route.push == PushPolicy.RECENT)) {
       return _ -> PushPolicy.RECENT;
     }
-    return key ->
-        routes.stream()
-            .filter(route -> route.path.matches(key))
-            .findFirst()
-            .map(RouteConfig::push)
-            .orElse(PushPolicy.RECENT);
+    PatternIndex patterns = new PatternIndex(routes.stream().map(RouteConfig::path).toList());
+    return key -> {
+      int index = patterns.findFirst(key);
+      return index < 0 ? PushPolicy.RECENT : routes.get(index).push;
+    };
   }
 }

@@ -1,7 +1,7 @@
 package dev.candor.server.log;
 
-import dev.candor.client.Keys;
 import dev.candor.server.config.PathPattern;
+import dev.candor.server.config.PatternIndex;
 import dev.candor.server.config.RouteConfig;
 import dev.candor.server.metrics.Meters;
 import io.netty.handler.codec.http.HttpResponse;
@@ -47,8 +47,10 @@ public final class LatencyHistogram {
 
   private record Route(PathPattern path, AtomicReferenceArray<DistributionDataPoint> series) {}
 
+  private record RouteIndex(List<Route> routes, PatternIndex patterns) {}
+
   private final Histogram histogram;
-  private volatile List<Route> routes = List.of();
+  private volatile RouteIndex index = new RouteIndex(List.of(), new PatternIndex(List.of()));
 
   public LatencyHistogram(PrometheusRegistry registry, List<RouteConfig> configs) {
     histogram =
@@ -70,10 +72,11 @@ public final class LatencyHistogram {
         Stream.of(ENDPOINTS.stream(), configs.stream().map(RouteConfig::path), Stream.of(ANY_PATH))
             .flatMap(Function.identity())
             .toList();
-    routes =
+    List<Route> routes =
         paths.stream()
             .map(path -> new Route(path, new AtomicReferenceArray<>(RESULT_COUNT)))
             .toList();
+    index = new RouteIndex(routes, new PatternIndex(paths));
     Set<String> labels = paths.stream().map(PathPattern::toString).collect(Collectors.toSet());
     histogram.removeIf(labelValues -> !labels.contains(labelValues.getFirst()));
   }
@@ -90,13 +93,7 @@ public final class LatencyHistogram {
   }
 
   private Route findRoute(String path) {
-    List<Route> current = routes;
-    int first = path.startsWith(Keys.RESERVED_PREFIX) ? 0 : ENDPOINTS.size();
-    for (int index = first; index < current.size() - 1; index++) {
-      if (current.get(index).path.matches(path)) {
-        return current.get(index);
-      }
-    }
-    return current.getLast();
+    RouteIndex current = index;
+    return current.routes.get(current.patterns.findFirst(path));
   }
 }

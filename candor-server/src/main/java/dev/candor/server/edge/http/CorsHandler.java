@@ -55,7 +55,7 @@ public final class CorsHandler implements HttpHandler {
                 .contains(request.get(HttpHeaderNames.ACCESS_CONTROL_REQUEST_METHOD, ""));
     List<String> paths =
         isPreflight || Requests.isRead(exchange.getMethod()) ? listPaths(exchange) : List.of();
-    if (paths.isEmpty() || paths.stream().map(access::getCorsOrigins).anyMatch(List::isEmpty)) {
+    if (paths.isEmpty() || paths.stream().map(access::getCorsOrigins).anyMatch(Set::isEmpty)) {
       next.handle(exchange);
       return;
     }
