@@ -6,7 +6,7 @@ TEST_THREADS = $$(($$(nproc 2>/dev/null || sysctl -n hw.ncpu) >= 16 ? 3 : 1))
 MAVEN_PREBUILT = $(MAVEN) --threads $(TEST_THREADS) --fail-at-end -Dmaven.main.skip -Dmaven.resources.skip compile
 
 .DEFAULT_GOAL = build
-.PHONY: build demo test audit run-unit-tests run-integration-tests run-postgres-14-tests dist install-client format clean check-maven
+.PHONY: build demo test test-fast audit run-unit-tests run-integration-tests run-postgres-14-tests dist install-client format clean check-maven
 
 # A changed POM may replace a jar, and the launcher would load both versions.
 candor-cli/target/lib: $(wildcard pom.xml */pom.xml)
@@ -26,6 +26,16 @@ test: check-maven
 	@bin/candor aot-cache
 	@$(MAKE) --no-print-directory --keep-going --jobs=$(TEST_THREADS) run-unit-tests run-integration-tests
 	@$(MAKE) --no-print-directory run-postgres-14-tests
+
+# The core and the simulator, concurrently, without a clean, the linters or the fuzz tests.
+test-fast: check-maven
+	@$(MAVEN) --quiet -Dlint.skip --projects candor-simulator --also-make test-compile
+	@$(MAKE) --no-print-directory --keep-going --jobs=2 run-core-tests run-simulator-tests
+
+.PHONY: run-core-tests run-simulator-tests
+run-core-tests run-simulator-tests: run-%-tests:
+	@$(MAVEN_PREBUILT) --projects candor-$* --also-make surefire:test@default-test \
+	  -Dtest='dev/candor/$*/**/*Test,!*FuzzTest'
 
 run-unit-tests:
 	@$(MAVEN_PREBUILT) surefire:test@default-test surefire:test@fuzz-test
