@@ -27,4 +27,4 @@ The cores of the slow run were sampled for its first 14 s, and were idle for 0.2
 
 **No fix yet.** The delay is 6 to 8 s of processor time a replica, divided by the cores. No timeout or retry leaves them idle, so only a faster start would help. The JVM flags that were tried gain little, or cost steady-state speed.
 
-**Tests.** `MassRestartIT` has two, which are expected to fail. One restarts nine replicas on one core, and reads every shard after 10 s. The other pauses each replica of one shard after the 1.1 s of processor time that nine replicas on one core get in 10 s, so neither load nor core count decides it. It also checks that the shard serves once they resume.
+**Benchmark.** `MassRestartBenchmark` has two cases. One restarts nine replicas on one core, with a limit of 10 s until every shard is served. The other limits each replica of one shard to the 1.1 s of processor time that nine replicas on one core get in 10 s. They were tests that were expected to fail, and would have turned flaky as the start gets faster. Those only said that the limit was missed; the benchmark prints by how much.
