@@ -33,9 +33,14 @@ public record Cluster(
    * The machines of a fleet, each of which runs one worker; the first runs worker 0.
    *
    * @param collectorRoundTripMs the configured round trip from {@code ownHost} to the first host
+   * @param start null on a host without edges
    */
   public record Fleet(
-      List<String> hosts, String ownHost, int collectorPort, double collectorRoundTripMs) {}
+      List<String> hosts,
+      String ownHost,
+      int collectorPort,
+      double collectorRoundTripMs,
+      @Nullable FleetStart start) {}
 
   public Cluster {
     if (origins == null || origins.isEmpty() || edges == null || edges.isEmpty()) {

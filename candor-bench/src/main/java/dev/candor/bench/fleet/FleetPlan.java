@@ -1,5 +1,6 @@
 package dev.candor.bench.fleet;
 
+import dev.candor.bench.cluster.Assignment;
 import dev.candor.bench.cluster.Node;
 import dev.candor.server.config.Ports;
 import java.net.URI;
@@ -23,10 +24,22 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FleetPlan {
   /**
-   * The numbers of regions and nodes; each edge host runs one process of {@code edgesPerHost}
-   * edges.
+   * The numbers of regions and nodes. A host's edges are divided evenly among as few processes as
+   * {@code maxEdgesPerProcess} allows.
    */
-  public record Size(int regionCount, int shardCount, int replicaCount, int edgesPerHost) {}
+  public record Size(
+      int regionCount,
+      int shardCount,
+      int replicaCount,
+      int edgesPerHost,
+      int maxEdgesPerProcess) {}
+
+  /** One edge and its mesh address. */
+  public record EdgeAddress(String name, String host, int meshPort) {
+    String formatAddress() {
+      return host + ":" + meshPort;
+    }
+  }
 
   /**
    * One JVM. Its nodes have consecutive port ranges from {@code firstPort}.
@@ -36,7 +49,11 @@ public final class FleetPlan {
   public record NodeProcess(
       Host host, String region, List<String> nodeNames, int firstPort, int shard, int replica) {
     public String getMeshAddress(int nodeIndex) {
-      return host.name() + ":" + (firstPort + nodeIndex * Ports.PORTS_PER_NODE);
+      return host.name() + ":" + getMeshPort(nodeIndex);
+    }
+
+    int getMeshPort(int nodeIndex) {
+      return firstPort + nodeIndex * Ports.PORTS_PER_NODE;
     }
   }
 
@@ -92,7 +109,13 @@ public final class FleetPlan {
             IntStream.range(firstEdge, firstEdge + edgeCount)
                 .mapToObj(index -> "edge-" + region + "-" + index)
                 .toList();
-        edges.add(new NodeProcess(host, region, names, firstPort, 0, 0));
+        int processCount = Math.ceilDiv(edgeCount, size.maxEdgesPerProcess());
+        int port = firstPort;
+        for (int index = 0; index < processCount; index++) {
+          List<String> processNames = Assignment.getRange(names, index, processCount);
+          edges.add(new NodeProcess(host, region, processNames, port, 0, 0));
+          port += processNames.size() * Ports.PORTS_PER_NODE;
+        }
       }
     }
   }
@@ -133,12 +156,7 @@ public final class FleetPlan {
    */
   public List<String> getSeedAddresses(String region) {
     List<List<NodeProcess>> regions = groupInOrder(edges, NodeProcess::region);
-    Stream<String> local =
-        getSeedProcesses(region).stream()
-            .flatMap(
-                process ->
-                    IntStream.range(0, Math.min(SEEDS_PER_HOST, process.nodeNames().size()))
-                        .mapToObj(process::getMeshAddress));
+    Stream<String> local = getLocalSeeds(region).stream().map(EdgeAddress::formatAddress);
     Stream<String> remote =
         IntStream.range(0, regions.size())
             .mapToObj(
@@ -152,11 +170,34 @@ public final class FleetPlan {
     return Stream.concat(local, remote).toList();
   }
 
-  public List<NodeProcess> getSeedProcesses(String region) {
+  /** Returns the seeds inside {@code region}, which are the first edges that their hosts start. */
+  public List<EdgeAddress> getLocalSeeds(String region) {
     return edges.stream()
         .filter(process -> process.region().equals(region))
+        .map(process -> process.host().name())
+        .distinct()
         .limit(SEED_HOSTS_PER_REGION)
+        .flatMap(hostName -> getStartOrder(hostName).stream().limit(SEEDS_PER_HOST))
         .toList();
+  }
+
+  /** Returns the edges of a host, alternating among its processes. */
+  public List<EdgeAddress> getStartOrder(String hostName) {
+    List<NodeProcess> processes =
+        edges.stream().filter(process -> process.host().name().equals(hostName)).toList();
+    int maxCount =
+        processes.stream().mapToInt(process -> process.nodeNames().size()).max().orElse(0);
+    List<EdgeAddress> order = new ArrayList<>();
+    for (int index = 0; index < maxCount; index++) {
+      for (NodeProcess process : processes) {
+        if (index < process.nodeNames().size()) {
+          order.add(
+              new EdgeAddress(
+                  process.nodeNames().get(index), hostName, process.getMeshPort(index)));
+        }
+      }
+    }
+    return order;
   }
 
   public int countEdges(String region) {
@@ -212,7 +253,7 @@ public final class FleetPlan {
   private static Node describeNode(
       NodeProcess process, int index, String scheme, @Nullable String dataDirectory) {
     String prefix = "://" + process.host().name() + ":";
-    int meshPort = process.firstPort() + index * Ports.PORTS_PER_NODE;
+    int meshPort = process.getMeshPort(index);
     return new Node(
         process.nodeNames().get(index),
         process.shard(),

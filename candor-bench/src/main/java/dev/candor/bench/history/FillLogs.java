@@ -3,6 +3,7 @@ package dev.candor.bench.history;
 import dev.candor.bench.cluster.Node;
 import dev.candor.checker.Fill;
 import dev.candor.checker.HistoryReader;
+import dev.candor.server.origin.FillLog;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
@@ -43,7 +44,7 @@ public final class FillLogs {
         HistoryReader.read(
             excerpt,
             event -> {
-              if (event instanceof Fill fill && fill.key().hashCode() % samplingPeriod == 0) {
+              if (event instanceof Fill fill && FillLog.isSampled(fill.key(), samplingPeriod)) {
                 recorder.events().accept(fill);
               }
             });

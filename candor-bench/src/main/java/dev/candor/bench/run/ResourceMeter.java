@@ -2,6 +2,7 @@ package dev.candor.bench.run;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.candor.bench.cluster.Edge;
+import dev.candor.bench.cluster.MachineTimes;
 import dev.candor.bench.cluster.Node;
 import dev.candor.bench.http.ClientLoop;
 import dev.candor.bench.report.Distribution;
@@ -48,7 +49,7 @@ final class ResourceMeter {
   void recordIncrease(Summary summary) {
     summary.addToSum(Resources.GENERATOR_CPU_SECONDS, getCpuSeconds() - initialCpuSeconds);
     cpuPercent = pollMachineCpuPercent();
-    stealPercent = MachineTimes.readTimes().computeStealPercent(initialTimes);
+    stealPercent = MachineTimes.readTimes().subtract(initialTimes).computeShares().steal();
     Map<Node, Metrics> finalMetrics = scrapeNodes();
     // A restart resets an edge's counters.
     plan.edges().stream()

@@ -20,7 +20,7 @@ class FleetPlanTest {
       "a east origin\nb west origin\nc east edge\nd east edge\ne east edge\nf west edge\n";
 
   private final List<Host> hosts = FleetFiles.parseHosts(HOSTS);
-  private final FleetPlan plan = new FleetPlan(hosts, new FleetPlan.Size(3, 4, 1, 2), 7400);
+  private final FleetPlan plan = new FleetPlan(hosts, new FleetPlan.Size(3, 4, 1, 2, 2), 7400);
   private final Cluster cluster =
       new Cluster(
           plan.describeOrigins(Path.of("data")),
@@ -59,7 +59,7 @@ class FleetPlanTest {
         .hasMessageContainingAll("line 2", "a east cache");
     assertThatThrownBy(() -> FleetFiles.parseHosts(HOSTS + HOSTS))
         .hasMessage("host a is listed twice");
-    assertThatThrownBy(() -> new FleetPlan(hosts, new FleetPlan.Size(4, 1, 1, 1), 7400))
+    assertThatThrownBy(() -> new FleetPlan(hosts, new FleetPlan.Size(4, 1, 1, 1, 1), 7400))
         .hasMessageContaining("site west gets 2 regions");
   }
 
@@ -69,6 +69,30 @@ class FleetPlanTest {
     assertThat(nodes).hasSize(12).extracting(Node::url).doesNotHaveDuplicates();
     assertThat(nodes).extracting(Node::name).doesNotHaveDuplicates();
     assertThat(cluster.edges()).extracting(Node::region).containsOnly("east-0", "east-1", "west-0");
+  }
+
+  @Test
+  void dividesAHostAmongProcessesAndStartsTheSeedsFirst() {
+    FleetPlan large = new FleetPlan(hosts, new FleetPlan.Size(2, 1, 1, 191, 48), 7400);
+
+    assertThat(large.getProcesses("c"))
+        .extracting(process -> process.nodeNames().size())
+        .containsExactly(47, 48, 48, 48);
+    assertThat(large.describeEdges("https"))
+        .hasSize(4 * 191)
+        .extracting(Node::url)
+        .doesNotHaveDuplicates();
+    assertThat(large.getStartOrder("c"))
+        .hasSize(191)
+        .extracting(FleetPlan.EdgeAddress::meshPort)
+        .doesNotHaveDuplicates()
+        .startsWith(7400, 7400 + 4 * 47, 7400 + 4 * 95, 7400 + 4 * 143, 7404)
+        .endsWith(7400 + 4 * 190);
+    assertThat(large.getLocalSeeds("east-0"))
+        .containsExactlyElementsOf(
+            Stream.of("c", "d")
+                .flatMap(host -> large.getStartOrder(host).stream().limit(8))
+                .toList());
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.candor.cli.bench;
 
 import dev.candor.bench.cluster.Cluster;
+import dev.candor.bench.cluster.FleetStart;
 import dev.candor.bench.cluster.Node;
 import dev.candor.bench.fleet.FleetFiles;
 import dev.candor.bench.fleet.FleetPlan;
@@ -20,10 +21,8 @@ import dev.candor.core.node.Role;
 import dev.candor.core.node.Topology;
 import dev.candor.server.admin.ResourceStack;
 import dev.candor.server.config.ConfigException;
-import dev.candor.server.config.Ports;
 import dev.candor.server.security.CertificateAuthority;
 import java.io.IOException;
-import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -49,6 +48,8 @@ import picocli.CommandLine.Option;
     description =
         "Run this machine's nodes in the foreground, with TLS, and write cluster.json once they are ready.")
 final class FleetUpCommand implements Callable<Integer> {
+  private static final int MAX_EDGES_PER_HOST = 2000;
+
   @Option(
       names = "--hosts",
       required = true,
@@ -102,8 +103,20 @@ final class FleetUpCommand implements Callable<Integer> {
   @Option(
       names = "--edges-per-host",
       paramLabel = "N",
-      description = "Edges in the one JVM of each edge host (default: 1).")
+      description = "Edges on each edge host (default: 1).")
   int edgesPerHost = 1;
+
+  @Option(
+      names = "--edges-per-process",
+      paramLabel = "N",
+      description = "The most edges in one JVM (default: all of the host's).")
+  int maxEdgesPerProcess = MAX_EDGES_PER_HOST;
+
+  @Option(
+      names = "--start-rate",
+      paramLabel = "N",
+      description = "The most edges that each host starts in a second (default: 10).")
+  double edgesPerSecond = 10;
 
   @Option(
       names = "--listen",
@@ -130,6 +143,12 @@ final class FleetUpCommand implements Callable<Integer> {
   boolean hasFillLogs;
 
   @Option(
+      names = "--fill-log-sampling",
+      paramLabel = "N",
+      description = "Log the fills of one key in N (default: 1).")
+  int fillLogSampling = 1;
+
+  @Option(
       names = "--cleartext-reads",
       description =
           "Turn TLS off on the edges' client ports, as behind a proxy that terminates it.")
@@ -150,8 +169,10 @@ final class FleetUpCommand implements Callable<Integer> {
     dataDirectory = Files.createDirectories(dataDirectory.toAbsolutePath());
     List<Host> hosts = FleetFiles.parseHosts(Files.readString(hostsFile));
     FleetPlan plan = createPlan(hosts);
+    EdgeStarter starter = new EdgeStarter(edgesPerSecond, readyTimeout);
     ClusterCredentials credentials = issueCertificates();
-    Cluster cluster = describeCluster(hosts, plan, credentials);
+    var roundTrips =
+        FleetFiles.parseRoundTrips(roundTripsFile == null ? "" : Files.readString(roundTripsFile));
     Path manifestFile = dataDirectory.resolve(ClusterManifest.FILE_NAME);
     Files.deleteIfExists(manifestFile);
     List<NodeProcess> processes = plan.getProcesses(ownHost);
@@ -174,41 +195,19 @@ final class FleetUpCommand implements Callable<Integer> {
                 processes.stream()
                     .map(process -> createSpec(process, processes.size(), credentials))
                     .toList()));
-    List<NodeProcess> seeds = plan.getSeedProcesses(region);
-    if (processes.stream()
-        .anyMatch(process -> process.host().role() == Host.Role.EDGE && !seeds.contains(process))) {
-      for (NodeProcess seed : seeds) {
-        awaitListening(seed);
-      }
-    }
     supervisor.startAll();
+    List<FleetPlan.EdgeAddress> edges = plan.getStartOrder(ownHost);
+    FleetStart start =
+        edges.isEmpty() ? null : starter.startEdges(supervisor, edges, plan.getLocalSeeds(region));
     // One slow machine must not hold up a large region.
     int edgeCount = plan.countEdges(region);
     supervisor.awaitReady(edgeCount - edgeCount / 20, readyTimeout);
     resources.push(ControlServer.start(dataDirectory, supervisor));
     resources.<AutoCloseable>push(() -> Files.deleteIfExists(manifestFile));
-    JsonFiles.write(manifestFile, cluster);
+    JsonFiles.write(manifestFile, describeCluster(hosts, plan, roundTrips, start));
     System.out.println(ownHost + " is ready; its processes: " + processes.size());
     foreground.awaitSignal();
     return 0;
-  }
-
-  /** Edges that find no seed form a region of their own, with its own gateways. */
-  private void awaitListening(NodeProcess seed) throws IOException, InterruptedException {
-    long deadlineNanos = System.nanoTime() + readyTimeout.toNanos();
-    int port =
-        seed.firstPort() + (seed.nodeNames().size() - 1) * Ports.PORTS_PER_NODE + Ports.HTTP_OFFSET;
-    while (true) {
-      try (var _ = new Socket(seed.host().name(), port)) {
-        return;
-      } catch (IOException e) {
-        if (System.nanoTime() > deadlineNanos) {
-          throw new IOException(
-              "the seed host " + seed.host().name() + " does not listen on port " + port, e);
-        }
-        Thread.sleep(Duration.ofSeconds(1));
-      }
-    }
   }
 
   private FleetPlan createPlan(List<Host> hosts) {
@@ -218,10 +217,14 @@ final class FleetUpCommand implements Callable<Integer> {
         ownHost + " is not in " + hostsFile);
     ConfigException.requireRange(shardCount, 1, Topology.MAX_SHARD_COUNT, "--shards");
     ConfigException.requireRange(replicaCount, 1, 5, "--replicas");
-    ConfigException.requireRange(edgesPerHost, 1, 2000, "--edges-per-host");
+    ConfigException.requireRange(edgesPerHost, 1, MAX_EDGES_PER_HOST, "--edges-per-host");
+    ConfigException.requireRange(maxEdgesPerProcess, 1, MAX_EDGES_PER_HOST, "--edges-per-process");
+    ConfigException.requireRange(fillLogSampling, 1, Integer.MAX_VALUE, "--fill-log-sampling");
+    ConfigException.require(
+        edgesPerSecond >= 0.01, "--start-rate", "must be at least 0.01, but is " + edgesPerSecond);
     return new FleetPlan(
         hosts,
-        new FleetPlan.Size(regionCount, shardCount, replicaCount, edgesPerHost),
+        new FleetPlan.Size(regionCount, shardCount, replicaCount, edgesPerHost, maxEdgesPerProcess),
         firstPort + 1);
   }
 
@@ -243,10 +246,12 @@ final class FleetUpCommand implements Callable<Integer> {
     return credentials;
   }
 
-  private Cluster describeCluster(List<Host> hosts, FleetPlan plan, ClusterCredentials credentials)
-      throws IOException {
-    var roundTrips =
-        FleetFiles.parseRoundTrips(roundTripsFile == null ? "" : Files.readString(roundTripsFile));
+  private Cluster describeCluster(
+      List<Host> hosts,
+      FleetPlan plan,
+      Map<List<String>, Double> roundTrips,
+      @Nullable FleetStart start) {
+    ClusterCredentials credentials = new ClusterCredentials(dataDirectory);
     String ownSite =
         hosts.stream().filter(host -> host.name().equals(ownHost)).findAny().orElseThrow().site();
     Cluster.Fleet fleet =
@@ -254,7 +259,8 @@ final class FleetUpCommand implements Callable<Integer> {
             hosts.stream().map(Host::name).toList(),
             ownHost,
             firstPort,
-            roundTrips.getOrDefault(List.of(ownSite, hosts.getFirst().site()), 0.0));
+            roundTrips.getOrDefault(List.of(ownSite, hosts.getFirst().site()), 0.0),
+            start);
     return new Cluster(
         plan.describeOrigins(dataDirectory),
         plan.describeEdges(hasCleartextReads ? "http" : "https"),
@@ -277,12 +283,13 @@ final class FleetUpCommand implements Callable<Integer> {
                     "--shard=" + process.shard(),
                     "--replica=" + process.replica(),
                     "--data-dir=" + dataDirectory.resolve(name))
-                : List.of("edge", "--count=" + process.nodeNames().size()));
+                : List.of("edge", "--deferred-start", "--count=" + process.nodeNames().size()));
     if (!isOrigin && hasCleartextReads) {
       arguments.add("--set=http.tls=false");
     }
     if (isOrigin && hasFillLogs) {
       arguments.add("--fill-log=" + dataDirectory.resolve(name + Node.FILL_LOG_SUFFIX));
+      arguments.add("--set=origin.fill_log_sampling=" + fillLogSampling);
     }
     arguments.addAll(
         List.of(

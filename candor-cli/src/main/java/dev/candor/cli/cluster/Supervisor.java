@@ -83,7 +83,7 @@ public final class Supervisor implements AutoCloseable {
   public void startNode(String name) throws IOException {
     NodeProcess process = startProcess(getProcess(name).getSpec());
     if (process.getStoppedNodes().contains(name)) {
-      controlHostedNode(SupervisorChannel.START_NODE, name);
+      startHostedNode(name);
       process.getStoppedNodes().remove(name);
       var _ =
           pollReady(
@@ -92,6 +92,20 @@ public final class Supervisor implements AutoCloseable {
       var _ =
           pollReady(List.of(process), SupervisorChannel.CHECK_READY, "0", RESTART_READY_TIMEOUT);
     }
+  }
+
+  /** Starts one node of a running process, and returns once it listens. */
+  public void startHostedNode(String name) {
+    controlHostedNode(SupervisorChannel.START_NODE, name);
+  }
+
+  /** Returns whether a started edge serves every shard. Throws if its process has ended. */
+  public boolean isServing(String edgeName) {
+    NodeProcess process = getProcess(edgeName);
+    requireAlive(List.of(process));
+    return sendRequest(process, SupervisorChannel.CHECK_NODE_SERVING, edgeName)
+        .join()
+        .equals(SupervisorChannel.OK);
   }
 
   /** Ends one node and leaves its process running. Unless it {@code drains}, it crashes. */

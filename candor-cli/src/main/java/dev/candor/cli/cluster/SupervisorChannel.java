@@ -39,6 +39,9 @@ public final class SupervisorChannel {
   /** Like {@link #CHECK_READY}. This request and those below are followed by one node's name. */
   public static final String CHECK_NODE_READY = "check-node-ready";
 
+  /** Like {@link #CHECK_NODE_READY}, and an edge must serve every shard. */
+  public static final String CHECK_NODE_SERVING = "check-node-serving";
+
   public static final String KILL_NODE = "kill-node";
   public static final String STOP_NODE = "stop-node";
   public static final String START_NODE = "start-node";
@@ -106,8 +109,10 @@ public final class SupervisorChannel {
       case CHECK_READY -> {
         return checkReady(nodes.getNodes(), Integer.parseInt(argument));
       }
-      case CHECK_NODE_READY -> {
-        return checkReady(nodes.getNode(argument).findRuntime().stream().toList(), 0);
+      case CHECK_NODE_READY, CHECK_NODE_SERVING -> {
+        return checkReady(
+            nodes.getNode(argument).findRuntime().stream().toList(),
+            request.equals(CHECK_NODE_SERVING) ? 1 : 0);
       }
       case KILL_NODE -> nodes.getNode(argument).close();
       case STOP_NODE -> nodes.getNode(argument).drain();

@@ -120,6 +120,10 @@ final class NodeOptions {
   @Option(names = "--first-start", hidden = true)
   boolean isFirstStart;
 
+  /** At the first start, each node waits until the supervisor starts it. */
+  @Option(names = "--deferred-start", hidden = true)
+  boolean isStartDeferred;
+
   @Option(names = "--link-table", hidden = true)
   @Nullable Path linkTableFile;
 
@@ -173,7 +177,10 @@ final class NodeOptions {
           first.security().isEnabled(),
           first.role() == Role.ORIGIN ? first.toTopology().origins().getFirst().size() : 1);
     }
-    NodeHost nodes = NodeHost.start(configs, factory, channel::createShaper);
+    NodeHost nodes = NodeHost.create(configs, factory, channel::createShaper);
+    if (!isFirstStart || !isStartDeferred) {
+      nodes.startNodes();
+    }
     Foreground foreground = new Foreground(nodes::drain);
     reloadSignal.setNodes(nodes);
     channel.startAnswering(nodes);

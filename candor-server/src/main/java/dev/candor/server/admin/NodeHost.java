@@ -67,17 +67,20 @@ public final class NodeHost implements AutoCloseable {
     httpLoops = registerLoops(EventLoops.createGroup("http", threadCount));
   }
 
+  /** Creates and starts one node for each of {@code configs}. */
   public static NodeHost start(List<NodeConfig> configs, ManagedNode.Factory factory)
       throws IOException {
-    return start(configs, factory, _ -> null);
+    NodeHost host = create(configs, factory, _ -> null);
+    host.startNodes();
+    return host;
   }
 
   /**
-   * Starts one node for each of {@code configs}, which may differ only in names and ports.
+   * Creates one stopped node for each of {@code configs}, which may differ only in names and ports.
    *
    * @param shapers gives a node its injected link faults, or null for none
    */
-  public static NodeHost start(
+  public static NodeHost create(
       List<NodeConfig> configs,
       ManagedNode.Factory factory,
       Function<NodeConfig, @Nullable LinkShaper> shapers)
@@ -85,10 +88,22 @@ public final class NodeHost implements AutoCloseable {
     ResourceStack resources = new ResourceStack();
     try {
       NodeHost host = new NodeHost(configs.getFirst(), resources);
-      host.startNodes(configs, factory, shapers);
+      host.createNodes(configs, factory, shapers);
       return host;
     } catch (IOException | RuntimeException e) {
       resources.close();
+      throw e;
+    }
+  }
+
+  /** Starts every node. If one cannot start, it closes this host. */
+  public void startNodes() throws IOException {
+    try {
+      for (HostedNode node : nodesByName.values()) {
+        node.start();
+      }
+    } catch (IOException | RuntimeException e) {
+      close();
       throw e;
     }
   }
@@ -170,11 +185,10 @@ public final class NodeHost implements AutoCloseable {
     resources.close();
   }
 
-  private void startNodes(
+  private void createNodes(
       List<NodeConfig> configs,
       ManagedNode.Factory factory,
-      Function<NodeConfig, @Nullable LinkShaper> shapers)
-      throws IOException {
+      Function<NodeConfig, @Nullable LinkShaper> shapers) {
     // On a busy host, a shared mesh thread would starve its gateway (journal/heal.md).
     EventLoopGroup meshLoops = registerLoops(EventLoops.createGroup("mesh", configs.size()));
 
@@ -213,7 +227,6 @@ public final class NodeHost implements AutoCloseable {
           };
       HostedNode node = resources.push(new HostedNode(contexts, factory, security, accessLogFile));
       nodesByName.put(config.toPeer(0).name(), node);
-      node.start();
     }
   }
 

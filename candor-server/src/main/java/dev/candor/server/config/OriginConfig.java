@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param replica the index of this origin among the shard's replicas
  * @param dataDir the directory of this replica's store
  * @param fillLog a file to which each fill is appended as a JSON line
+ * @param fillLogSampling the log has the fills of one key in this many
  * @param tickInterval the interval between group commits, and between deltas
  * @param witnessWait how long a starting origin listens for edges that know writes which its store
  *     lacks, before it serves
@@ -22,10 +23,12 @@ public record OriginConfig(
     @Default("0") int replica,
     @Default("candor-data") Path dataDir,
     @Nullable Path fillLog,
+    @Default("1") int fillLogSampling,
     @Default("10ms") Duration tickInterval,
     @Default("1s") Duration witnessWait,
     @Default("256MiB") ByteSize blockCache) {
   public OriginConfig {
+    ConfigException.requireRange(fillLogSampling, 1, Integer.MAX_VALUE, "fill_log_sampling");
     ConfigException.require(
         tickInterval.toMillis() >= 1
             && tickInterval.toMillis() <= OriginSettings.MAX_TICK_MILLIS

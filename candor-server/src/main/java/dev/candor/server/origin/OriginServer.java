@@ -72,7 +72,7 @@ public final class OriginServer implements ManagedNode {
             createSettings(context),
             config.toTopology(),
             context.transport(),
-            createFillObserver(config.origin().fillLog(), metrics),
+            createFillObserver(config.origin(), metrics),
             new SecureRandom());
     node.setPushPolicies(RouteConfig.createPushPolicies(config.routes()));
     store = resources.push(openStore(context, directory));
@@ -273,13 +273,14 @@ public final class OriginServer implements ManagedNode {
     return SingleCopyStore.open(directory, identity, origin.blockCache().bytes());
   }
 
-  private FillObserver createFillObserver(@Nullable Path file, OriginMetrics metrics)
+  private FillObserver createFillObserver(OriginConfig origin, OriginMetrics metrics)
       throws IOException {
+    Path file = origin.fillLog();
     if (file == null) {
       return metrics;
     }
     fillLogFile = resources.push(FillLog.openFile(file));
-    FillLog log = new FillLog(fillLogFile);
+    FillLog log = new FillLog(fillLogFile, origin.fillLogSampling());
     metrics.registerGauge(
         "fill_log_dropped_lines", "Fills missing from the log", fillLogFile::getDroppedCount);
     return metrics.andThen(log);
