@@ -14,12 +14,12 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.LongSupplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -30,19 +30,22 @@ public final class UpstreamServer {
   private final URI url;
   private final String pathPrefix;
   private final Address address;
-  private final ConnectionPool.Resolver resolver;
+  private final HostAddresses hostAddresses;
+  private final AddressBalancer balancer = new AddressBalancer();
+  private final LongSupplier nanoClock;
   private final PagesConfig config;
   private final @Nullable SslContext tls;
   private final Semaphore requestPermits;
   private final Map<EventLoop, ConnectionPool> pools = new ConcurrentHashMap<>();
 
   public UpstreamServer(URI url, PagesConfig config) {
-    this(url, config, InetAddress::getAllByName);
+    this(url, config, HostAddresses.getShared(Ports.getAddress(url).host()), System::nanoTime);
   }
 
-  UpstreamServer(URI url, PagesConfig config, ConnectionPool.Resolver resolver) {
+  UpstreamServer(URI url, PagesConfig config, HostAddresses hostAddresses, LongSupplier nanoClock) {
     this.url = url;
-    this.resolver = resolver;
+    this.hostAddresses = hostAddresses;
+    this.nanoClock = nanoClock;
     this.config = config;
     pathPrefix = url.getRawPath().replaceFirst("/$", "");
     tls = url.getScheme().equals("https") ? createTlsContext() : null;
@@ -92,7 +95,7 @@ public final class UpstreamServer {
                     UpstreamConnection.install(channel);
                   }
                 });
-    return new ConnectionPool(loop, bootstrap, address, resolver);
+    return new ConnectionPool(loop, bootstrap, address, hostAddresses, balancer, nanoClock);
   }
 
   private static SslContext createTlsContext() {

@@ -1,19 +1,14 @@
 package dev.candor.server.upstream;
 
+import static dev.candor.server.upstream.TestRequests.sendGet;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.candor.core.page.PageFailure;
 import dev.candor.server.config.ByteSize;
 import dev.candor.server.config.PagesConfig;
 import dev.candor.server.config.Ports;
 import dev.candor.server.transport.EventLoops;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoopGroup;
-import io.netty.handler.codec.http.DefaultFullHttpRequest;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpResponse;
-import io.netty.handler.codec.http.HttpVersion;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -45,13 +40,16 @@ class UpstreamRetryTest {
           new UpstreamServer(
               Ports.parseHttpUrl("http://shop_web_1:" + listener.getLocalPort()),
               new PagesConfig(size, size, timeout, timeout, timeout, timeout, 16),
-              _ -> addresses);
+              new HostAddresses("shop_web_1", _ -> addresses, System::nanoTime),
+              System::nanoTime);
       // Calls that start in one task each open a connection.
       List<CompletableFuture<String>> outcomes =
-          loops.submit(() -> Stream.generate(() -> sendGet(server)).limit(3).toList()).get();
+          loops
+              .submit(() -> Stream.generate(() -> sendGet(server, loops.next())).limit(3).toList())
+              .get();
       assertThat(outcomes).map(CompletableFuture::join).containsOnly("204");
 
-      assertThat(sendGet(server).get()).isEqualTo("204");
+      assertThat(sendGet(server, loops.next()).get()).isEqualTo("204");
     }
   }
 
@@ -66,35 +64,5 @@ class UpstreamRetryTest {
     } catch (IOException _) {
       // The test has closed the listener.
     }
-  }
-
-  /** Returns the status code, or the name of the failure. */
-  private CompletableFuture<String> sendGet(UpstreamServer server) {
-    var outcome = new CompletableFuture<String>();
-    server.send(
-        new DefaultFullHttpRequest(
-            HttpVersion.HTTP_1_1, HttpMethod.GET, "/", Unpooled.EMPTY_BUFFER),
-        Duration.ofSeconds(20),
-        loops.next(),
-        new UpstreamCall.Listener() {
-          @Override
-          public void onInterim(HttpResponse head) {}
-
-          @Override
-          public void onResponse(HttpResponse head, ResponseBody body) {
-            body.startBuffering(
-                () -> {
-                  if (body.isComplete()) {
-                    outcome.complete(head.status().codeAsText().toString());
-                  }
-                });
-          }
-
-          @Override
-          public void onFailure(PageFailure failure) {
-            outcome.complete(failure.name());
-          }
-        });
-    return outcome;
   }
 }
