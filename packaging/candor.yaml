@@ -1,6 +1,9 @@
 # The settings that all nodes of a cluster share: docs/configuration.md lists them.
 # What differs between hosts goes into /etc/candor/node.env, as docs/deployment.md shows.
 
+# Required, and different for each cluster. Create one with `openssl rand -hex 8`.
+# cluster_id:
+
 # One line per shard, with the mesh addresses of its replicas. A node also uses the next three ports.
 # The number of shards, and the shard of each stored key, are fixed once data is written.
 shards:

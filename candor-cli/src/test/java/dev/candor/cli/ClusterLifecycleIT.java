@@ -89,13 +89,16 @@ class ClusterLifecycleIT {
 
   @Test
   void sampleConfigurationIsValid() {
-    assertThat(Candor.run("config", "check", "../packaging/candor.yaml").stdout())
+    String file = "../packaging/candor.yaml";
+    assertThat(Candor.run("config", "check", file).stderr()).contains("cluster_id: is required");
+    assertThat(Candor.run("config", "check", file, "--set=cluster_id=test").stdout())
         .contains("is valid");
   }
 
   @Test
   void nodeBeyondLoopbackRefusesToStartWithoutCredentials() {
-    Candor.Result result = Candor.run("origin", "--host=0.0.0.0", "--data-dir", directory);
+    Candor.Result result =
+        Candor.run("origin", "--cluster-id=test", "--host=0.0.0.0", "--data-dir", directory);
 
     assertThat(result.exitCode()).isEqualTo(2);
     assertThat(result.stderr()).contains("candor certs");

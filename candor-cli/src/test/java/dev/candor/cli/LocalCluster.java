@@ -91,6 +91,24 @@ public final class LocalCluster implements AutoCloseable {
     return new LocalCluster(dataDirectory, null, () -> manifest);
   }
 
+  public String getClusterId() {
+    return ClusterManifest.read(getDataDirectory()).clusterId();
+  }
+
+  /** Runs {@code candor store init} for a stopped single copy. */
+  public void initializeStore(ClusterManifest.Node origin) {
+    Candor.Result result =
+        Candor.run(
+            "store",
+            "init",
+            origin.dataDir(),
+            "--shard=" + origin.shard(),
+            "--config=" + getDataDirectory().resolve("topology.yaml"));
+    if (result.exitCode() != 0) {
+      throw new AssertionError(result.stderr());
+    }
+  }
+
   public Path getDataDirectory() {
     return dataDirectory;
   }

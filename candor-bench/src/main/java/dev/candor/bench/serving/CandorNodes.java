@@ -47,6 +47,10 @@ final class CandorNodes {
               .formatted(shard, sandbox.getDirectory().resolve(name));
       List<String> command =
           createCommand(launcher, "origin", originPorts.get(shard), settings, null);
+      List<String> initCommand = List.of(launcher, "store", "init", command.getLast());
+      if (sandbox.startProcess(name, Sandbox.Processors.OTHER, initCommand).waitFor() != 0) {
+        throw new IOException(name + " was not initialized:\n" + sandbox.readLog(name));
+      }
       processes.add(sandbox.startProcess(name, Sandbox.Processors.OTHER, command));
     }
     List<Endpoint> shards = new ArrayList<>();
@@ -145,6 +149,7 @@ final class CandorNodes {
     String settings =
         String.join(
             "\n",
+            "cluster_id: bench-serving",
             "shards: " + shards,
             "listen: {mesh_port: " + port + "}",
             roleSettings,

@@ -48,6 +48,7 @@ public final class SyntheticOrigins implements AutoCloseable {
       MeshSettings settings =
           new MeshSettings(
               self,
+              config.requireClusterId(),
               new InetSocketAddress(address.host(), address.port()),
               topology,
               config.computePlacementFingerprint(),

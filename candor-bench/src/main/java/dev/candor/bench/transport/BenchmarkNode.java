@@ -7,6 +7,7 @@ import dev.candor.core.node.Role;
 import dev.candor.core.node.StateMachine;
 import dev.candor.core.node.Topology;
 import dev.candor.core.wire.Message;
+import dev.candor.server.config.ClusterId;
 import dev.candor.server.security.CertificateAuthority;
 import dev.candor.server.security.Credentials;
 import dev.candor.server.transport.MeshSettings;
@@ -46,7 +47,14 @@ final class BenchmarkNode implements StateMachine {
         new InetSocketAddress(InetAddress.ofLiteral(HOST), address.port());
     transport =
         new MeshTransport(
-            new MeshSettings(self, bindAddress, TOPOLOGY, 0, credentials, null),
+            new MeshSettings(
+                self,
+                new ClusterId("bench-transport"),
+                bindAddress,
+                TOPOLOGY,
+                0,
+                credentials,
+                null),
             loop,
             new LeaseClock(System::nanoTime, System::currentTimeMillis));
   }

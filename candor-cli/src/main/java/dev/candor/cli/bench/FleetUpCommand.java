@@ -1,5 +1,6 @@
 package dev.candor.cli.bench;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.candor.bench.cluster.Cluster;
 import dev.candor.bench.cluster.FleetStart;
 import dev.candor.bench.cluster.Node;
@@ -20,8 +21,11 @@ import dev.candor.cli.support.JsonFiles;
 import dev.candor.core.node.Role;
 import dev.candor.core.node.Topology;
 import dev.candor.server.admin.ResourceStack;
+import dev.candor.server.config.ClusterId;
 import dev.candor.server.config.ConfigException;
+import dev.candor.server.config.ConfigLoader;
 import dev.candor.server.security.CertificateAuthority;
+import dev.candor.server.store.StoreBootstrap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -177,15 +181,24 @@ final class FleetUpCommand implements Callable<Integer> {
     Files.deleteIfExists(manifestFile);
     List<NodeProcess> processes = plan.getProcesses(ownHost);
     String region = processes.isEmpty() ? "" : processes.getFirst().region();
+    boolean isFirstStart = Files.notExists(getTopologyFile());
     JsonFiles.write(
         getTopologyFile(),
         Map.of(
+            "cluster_id",
+            deriveClusterId(credentials).text(),
             "shards",
             plan.getShardAddresses(),
             "seeds",
             plan.getSeedAddresses(region),
             "routes",
             List.of(Map.of("path", "/**", "access", "public"))));
+
+    for (NodeProcess process : processes) {
+      if (isFirstStart && process.host().role() == Host.Role.ORIGIN) {
+        initializeStore(process);
+      }
+    }
 
     ResourceStack resources = new ResourceStack();
     Foreground foreground = new Foreground(resources::close);
@@ -208,6 +221,25 @@ final class FleetUpCommand implements Callable<Integer> {
     System.out.println(ownHost + " is ready; its processes: " + processes.size());
     foreground.awaitSignal();
     return 0;
+  }
+
+  /** The certificate authority is random for each fleet, and every machine has it. */
+  private static ClusterId deriveClusterId(ClusterCredentials credentials) throws IOException {
+    return ClusterId.fromLong(
+        Hashing.komihash5_0().hashBytesToLong(Files.readAllBytes(credentials.getCaFile())));
+  }
+
+  private void initializeStore(NodeProcess origin) throws IOException {
+    String source = "the fleet";
+    Path directory = dataDirectory.resolve(origin.nodeNames().getFirst());
+    StoreBootstrap.initialize(
+        config
+            .addSettings(new ConfigLoader().addFile(getTopologyFile()), System.getenv())
+            .set("role", "origin", source)
+            .set("origin.shard", String.valueOf(origin.shard()), source)
+            .set("origin.replica", String.valueOf(origin.replica()), source)
+            .set("origin.data_dir", directory.toString(), source)
+            .load());
   }
 
   private FleetPlan createPlan(List<Host> hosts) {

@@ -142,6 +142,8 @@ final class StreamCommand implements Callable<Integer> {
     JsonFiles.write(
         getTopologyFile(directory),
         Map.of(
+            "cluster_id",
+            "bench-stream",
             "shards",
             IntStream.range(0, shardCount)
                 .mapToObj(shard -> List.of(HOST + ":" + ports.getMeshPort(shard)))

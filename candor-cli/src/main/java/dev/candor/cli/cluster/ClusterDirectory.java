@@ -2,6 +2,7 @@ package dev.candor.cli.cluster;
 
 import dev.candor.cli.support.CommandException;
 import dev.candor.cli.support.JsonFiles;
+import dev.candor.server.config.ClusterId;
 import dev.candor.server.config.Ports;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -9,11 +10,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Exclusive use of a cluster's directory, and the ports that its data belongs to. */
 final class ClusterDirectory implements AutoCloseable {
-  /** What must stay the same for the stored data to remain valid. */
-  record Layout(int shardCount, int replicaCount, int firstPort) {}
+  /**
+   * What must stay the same for the stored data to remain valid. Releases before store format 6
+   * wrote no {@code clusterId} or {@code directory}.
+   */
+  record Layout(
+      int shardCount,
+      int replicaCount,
+      int firstPort,
+      @Nullable String clusterId,
+      @Nullable String directory) {}
 
   private final ClusterOptions options;
   private final Path layoutFile;
@@ -40,8 +50,8 @@ final class ClusterDirectory implements AutoCloseable {
    * they cannot move.
    */
   PortReservation reservePorts() throws IOException {
-    if (Files.exists(layoutFile)) {
-      Layout layout = JsonFiles.read(layoutFile, Layout.class);
+    Layout layout = readLayout();
+    if (layout != null) {
       if (layout.shardCount() != options.shardCount
           || layout.replicaCount() != options.replicaCount) {
         throw new CommandException(
@@ -65,9 +75,20 @@ final class ClusterDirectory implements AutoCloseable {
     return PortReservation.reserve(options.getNodeCount());
   }
 
-  void writeLayout(PortReservation ports) {
+  /** Returns null if no cluster has started here. */
+  @Nullable Layout readLayout() {
+    return Files.exists(layoutFile) ? JsonFiles.read(layoutFile, Layout.class) : null;
+  }
+
+  void writeLayout(PortReservation ports, ClusterId clusterId) throws IOException {
     JsonFiles.write(
-        layoutFile, new Layout(options.shardCount, options.replicaCount, ports.getMeshPort(0)));
+        layoutFile,
+        new Layout(
+            options.shardCount,
+            options.replicaCount,
+            ports.getMeshPort(0),
+            clusterId.text(),
+            options.getDataDirectory().toRealPath().toString()));
   }
 
   synchronized void writeManifest(Supplier<ClusterManifest> manifest) {

@@ -1,6 +1,7 @@
 package dev.candor.cli.cluster;
 
 import dev.candor.server.admin.ResourceStack;
+import dev.candor.server.config.ClusterId;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -29,8 +30,12 @@ public final class ClusterLauncher implements AutoCloseable {
       ClusterDirectory directory = resources.push(new ClusterDirectory(options));
       PortReservation ports = resources.push(directory.reservePorts());
       ClusterPlan plan = new ClusterPlan(options, ports);
-      plan.writeConfigFiles();
-      directory.writeLayout(ports);
+      ClusterStores stores =
+          new ClusterStores(plan, options.getDataDirectory(), directory.readLayout());
+      ClusterId clusterId = stores.selectClusterId(plan.checkUserSettings());
+      plan.writeConfigFiles(clusterId);
+      stores.prepareStores(clusterId);
+      directory.writeLayout(ports, clusterId);
       if (options.secure) {
         new ClusterCredentials(options.getDataDirectory())
             .createFiles(List.of(PortReservation.HOST, "localhost"));
@@ -41,7 +46,8 @@ public final class ClusterLauncher implements AutoCloseable {
       supervisor.startAll();
       supervisor.awaitReady(options.edgesPerRegion, READY_TIMEOUT);
 
-      Runnable writeManifest = () -> directory.writeManifest(() -> plan.createManifest(supervisor));
+      Runnable writeManifest =
+          () -> directory.writeManifest(() -> plan.createManifest(clusterId, supervisor));
       resources.push(
           new ControlServer(options.getDataDirectory(), supervisor, links, writeManifest));
       supervisor.setExitListener(

@@ -13,11 +13,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The content of {@code cluster.json}.
  *
+ * @param clusterId null in the manifest of a fleet
  * @param caFile the authority of the nodes' certificates, if the cluster is secured
  * @param tokenFile holds the bearer token, if the cluster is secured
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record ClusterManifest(
+    @Nullable String clusterId,
     List<Node> origins,
     List<Node> edges,
     double roundTripMs,

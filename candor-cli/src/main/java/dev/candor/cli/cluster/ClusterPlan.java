@@ -3,6 +3,8 @@ package dev.candor.cli.cluster;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Role;
 import dev.candor.server.config.ByteSize;
+import dev.candor.server.config.ClusterId;
+import dev.candor.server.config.ConfigLoader;
 import dev.candor.server.config.NodeConfig;
 import dev.candor.server.config.Ports;
 import java.io.IOException;
@@ -90,31 +92,52 @@ final class ClusterPlan {
     return nodes;
   }
 
-  /** Writes the settings that precede the user's files, and those that override them. */
-  void writeConfigFiles() throws IOException {
-    String shards =
-        replicasByShard.stream()
-            .map(replicas -> formatAddresses(replicas.stream()))
-            .toList()
-            .toString();
-    String seeds =
-        formatAddresses(
-            edgesByRegion.stream().flatMap(edges -> edges.stream().limit(SEEDS_PER_REGION)));
-    // Reports an error in the user's settings once, before any process starts.
-    NodeConfig config =
-        options.config.createLoader(System.getenv()).set("shards", shards, "--shards").load();
+  List<Node> listOrigins() {
+    return replicasByShard.stream().flatMap(List::stream).toList();
+  }
+
+  Path getTopologyFile() {
+    return directory.resolve(TOPOLOGY_FILE);
+  }
+
+  /**
+   * Reports an error in the user's settings once, before any process starts. Returns their {@code
+   * cluster_id}, unless they list {@code shards} and so describe another cluster.
+   */
+  @Nullable ClusterId checkUserSettings() throws IOException {
+    ConfigLoader loader = options.config.createLoader(System.getenv());
+    boolean describesOtherCluster = loader.isSet("shards");
+    NodeConfig config = loader.set("shards", formatShards(), "--shards").load();
     hasClientTls = options.secure ? config.http().tls() : config.hasClientTls();
+    return describesOtherCluster ? null : config.clusterId();
+  }
+
+  /** Writes the settings that precede the user's files, and those that override them. */
+  void writeConfigFiles(ClusterId clusterId) throws IOException {
     Files.writeString(
         directory.resolve(DEFAULTS_FILE),
         "admin: {drain_delay: 500ms}\norigin: {block_cache: " + budget.computeBlockCache() + "}\n");
-    Files.writeString(
-        directory.resolve(TOPOLOGY_FILE), "shards: " + shards + "\nseeds: " + seeds + "\n");
+    Files.writeString(getTopologyFile(), formatTopology(clusterId));
+  }
+
+  String formatTopology(ClusterId clusterId) {
+    String seeds =
+        formatAddresses(
+            edgesByRegion.stream().flatMap(edges -> edges.stream().limit(SEEDS_PER_REGION)));
+    return "cluster_id: '%s'\nshards: %s\nseeds: %s\n".formatted(clusterId, formatShards(), seeds);
+  }
+
+  private String formatShards() {
+    return replicasByShard.stream()
+        .map(replicas -> formatAddresses(replicas.stream()))
+        .toList()
+        .toString();
   }
 
   List<ProcessSpec> createProcessSpecs() {
 
     List<ProcessSpec> specs = new ArrayList<>();
-    for (Node origin : replicasByShard.stream().flatMap(List::stream).toList()) {
+    for (Node origin : listOrigins()) {
       List<String> arguments =
           new ArrayList<>(
               List.of(
@@ -150,12 +173,13 @@ final class ClusterPlan {
     return specs;
   }
 
-  ClusterManifest createManifest(Supervisor supervisor) {
+  ClusterManifest createManifest(ClusterId clusterId, Supervisor supervisor) {
     var byRole =
         nodes.stream().map(node -> describeNode(node, supervisor.getProcess(node.name()))).toList();
     int originCount = options.shardCount * options.replicaCount;
     ClusterCredentials credentials = new ClusterCredentials(directory);
     return new ClusterManifest(
+        clusterId.text(),
         byRole.subList(0, originCount),
         byRole.subList(originCount, byRole.size()),
         options.roundTrip.toNanos() / 1e6,
@@ -208,7 +232,7 @@ final class ClusterPlan {
             "--link-table=" + directory.resolve(LinkTable.FILE_NAME),
             "--config=" + directory.resolve(DEFAULTS_FILE)));
     arguments.addAll(options.config.toArguments());
-    arguments.add("--override=" + directory.resolve(TOPOLOGY_FILE));
+    arguments.add("--override=" + getTopologyFile());
     if (options.secure) {
       arguments.add(
           "--override=" + new ClusterCredentials(directory).getConfigFile(first.getRole()));

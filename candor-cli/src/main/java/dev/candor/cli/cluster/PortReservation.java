@@ -46,7 +46,8 @@ public final class PortReservation implements AutoCloseable {
   }
 
   /** Returns null if any of the ports is in use. */
-  static @Nullable PortReservation tryReserve(int firstPort, int nodeCount) throws IOException {
+  public static @Nullable PortReservation tryReserve(int firstPort, int nodeCount)
+      throws IOException {
     PortReservation reservation = new PortReservation(firstPort);
     try {
       for (int node = 0; node < nodeCount; node++) {

@@ -49,6 +49,10 @@ public final class ConfigCommand {
       ConfigLoader loader = options.createLoader(System.getenv());
       NodeConfig config =
           role == null ? loader.load() : loader.set("role", role.name(), "--role").load();
+      // A file without shards may be meant for 'cluster up' or --dev, which supply the ID.
+      if (role != null || loader.isSet("shards")) {
+        var _ = config.requireClusterId();
+      }
       if (role != null) {
         try {
           new NodeSecurity(config).close();

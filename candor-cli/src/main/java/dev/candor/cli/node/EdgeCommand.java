@@ -49,7 +49,7 @@ public final class EdgeCommand implements Callable<Integer> {
     if (!loader.isSet("edge.cache_size")) {
       loader.set("edge.cache_size", Long.toString(heapBytesPerEdge / 3), "the default");
     }
-    NodeConfig first = loader.load();
+    NodeConfig first = options.loadConfig(loader);
     if (first.edge().cacheSize().bytes() > heapBytesPerEdge / 2) {
       LoggerFactory.getLogger(EdgeCommand.class)
           .warn(

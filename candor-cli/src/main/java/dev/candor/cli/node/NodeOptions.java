@@ -30,6 +30,7 @@ final class NodeOptions {
   /** The setting for which each flag of either command is a short form. */
   private static final Map<String, String> SETTINGS =
       Map.ofEntries(
+          Map.entry("--cluster-id", "cluster_id"),
           Map.entry("--name", "name"),
           Map.entry("--region", "region"),
           Map.entry("--origins", "shards"),
@@ -50,6 +51,12 @@ final class NodeOptions {
 
   @Spec(Spec.Target.MIXEE)
   @Nullable CommandSpec command;
+
+  @Option(
+      names = "--cluster-id",
+      paramLabel = "ID",
+      description = "The cluster's ID, the same on every node.")
+  @Nullable String clusterId;
 
   @Option(
       names = "--name",
@@ -113,6 +120,12 @@ final class NodeOptions {
       description = "Port for health, status and metrics (default: mesh port + 2).")
   @Nullable String adminPort;
 
+  @Option(
+      names = "--dev",
+      description =
+          "For development, on loopback only: use the cluster_id 'dev', and initialize an empty single copy.")
+  boolean isDevelopment;
+
   @Option(names = "--supervised", hidden = true)
   boolean supervised;
 
@@ -144,7 +157,20 @@ final class NodeOptions {
     for (Path file : overrideFiles) {
       loader.addFile(file);
     }
+    if (isDevelopment && !loader.isSet("cluster_id")) {
+      loader.set("cluster_id", "dev", "--dev");
+    }
     return loader;
+  }
+
+  NodeConfig loadConfig(ConfigLoader loader) {
+    NodeConfig loaded = loader.load();
+    var _ = loaded.requireClusterId();
+    ConfigException.require(
+        !isDevelopment || loaded.isLoopbackOnly(),
+        "--dev",
+        "needs listen.host and listen.admin_host on loopback");
+    return loaded;
   }
 
   /** The JDK's defaults keep an old address for 30 s, and forget a good one when DNS is down. */

@@ -5,11 +5,13 @@ import dev.candor.cli.cluster.PortReservation;
 import dev.candor.core.node.Role;
 import dev.candor.server.admin.NodeHost;
 import dev.candor.server.admin.ResourceStack;
+import dev.candor.server.config.ClusterId;
 import dev.candor.server.config.ConfigLoader;
 import dev.candor.server.config.NodeConfig;
 import dev.candor.server.config.Ports;
 import dev.candor.server.edge.EdgeServer;
 import dev.candor.server.origin.OriginServer;
+import dev.candor.server.store.StoreBootstrap;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -28,6 +30,7 @@ public final class ScratchCluster implements AutoCloseable {
   private static final String SOURCE = "the scratch cluster";
 
   private final ResourceStack resources = new ResourceStack();
+  private final ClusterId clusterId = ClusterId.createRandom();
   private final boolean secure;
   private final int replicaCount;
   private final Path directory;
@@ -98,6 +101,7 @@ public final class ScratchCluster implements AutoCloseable {
     String settings =
         """
         role: %s
+        cluster_id: %s
         name: scratch-%d
         shards: %s
         seeds: [%s]
@@ -109,6 +113,7 @@ public final class ScratchCluster implements AutoCloseable {
         """
             .formatted(
                 role,
+                clusterId,
                 index,
                 IntStream.range(0, SHARD_COUNT)
                     .mapToObj(
@@ -124,6 +129,9 @@ public final class ScratchCluster implements AutoCloseable {
             .addYaml(settings, SOURCE)
             .set("origin.data_dir", directory.resolve("store-" + index).toString(), SOURCE);
     NodeConfig config = (secure ? loader.addFile(credentials.getConfigFile(role)) : loader).load();
+    if (role == Role.ORIGIN) {
+      StoreBootstrap.initialize(config);
+    }
     resources.push(
         NodeHost.start(
             List.of(config),

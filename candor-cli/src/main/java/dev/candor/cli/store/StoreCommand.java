@@ -1,14 +1,19 @@
 package dev.candor.cli.store;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.candor.cli.node.OriginOptions;
 import dev.candor.cli.request.AdminClient;
 import dev.candor.cli.request.TargetOptions;
 import dev.candor.cli.request.TargetOptions.Port;
 import dev.candor.cli.support.CommandException;
+import dev.candor.server.config.ClusterId;
 import dev.candor.server.config.ConfigException;
+import dev.candor.server.config.NodeConfig;
 import dev.candor.server.origin.StoreAdmin;
 import dev.candor.server.store.BackupArchive;
 import dev.candor.server.store.DataDirectory;
+import dev.candor.server.store.StoreBootstrap;
+import dev.candor.server.store.StoreIdentity;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpRequest;
@@ -17,16 +22,80 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code candor store}: the operator's commands for one shard's data. */
 @Command(
     name = "store",
-    description = "Back up or restore a shard, or accept the loss of its writes.",
+    description = "Create, adopt, back up or restore a shard, or accept the loss of its writes.",
     synopsisSubcommandLabel = "COMMAND")
 public final class StoreCommand {
+  private static final String DIRECTORY_HELP = "The same as --data-dir.";
+
+  @Command(
+      name = "init",
+      description =
+          "Create a new, empty shard. It takes the flags and settings of 'candor origin'.")
+  void initializeStore(
+      @Parameters(paramLabel = "DIR", arity = "0..1", description = DIRECTORY_HELP)
+          @Nullable Path dataDirectory,
+      @Mixin OriginOptions options)
+      throws IOException {
+    NodeConfig config = options.loadConfig(dataDirectory);
+    String result =
+        StoreBootstrap.initialize(config)
+            ? "Created shard %d of cluster %s in %s%n"
+            : "Created no shard, which only replica 0 does. This replica will copy shard %d of cluster %s to %s%n";
+    System.out.printf(
+        result, config.origin().shard(), config.requireClusterId(), config.origin().dataDir());
+  }
+
+  @Command(
+      name = "adopt",
+      description =
+          "Give a stopped origin's data directory the addresses and cluster_id of its settings. It takes the flags of 'candor origin'.")
+  void adoptStore(
+      @Parameters(paramLabel = "DIR", arity = "0..1", description = DIRECTORY_HELP)
+          @Nullable Path dataDirectory,
+      @Option(
+              names = "--from-cluster-id",
+              paramLabel = "ID",
+              description = "The directory's cluster, if that is another one.")
+          @Nullable String formerId,
+      @Mixin OriginOptions options)
+      throws IOException {
+    NodeConfig config = options.loadConfig(dataDirectory);
+    StoreBootstrap.adopt(config, formerId == null ? null : new ClusterId(formerId));
+    System.out.printf(
+        "%s is replica %d of shard %d in cluster %s%n",
+        config.origin().dataDir(),
+        config.origin().replica(),
+        config.origin().shard(),
+        config.requireClusterId());
+  }
+
+  @Command(
+      name = "id",
+      description = "Print the cluster_id of a data directory, which may be in use.")
+  void printClusterId(
+      @Parameters(paramLabel = "DIR", description = "An origin's data directory.")
+          Path dataDirectory)
+      throws IOException {
+    // Fails for a missing or unreadable directory, which would otherwise pass as an empty one.
+    var _ = Files.size(dataDirectory.resolve(DataDirectory.IDENTITY_FILE));
+    ClusterId clusterId = StoreIdentity.read(dataDirectory).findClusterId();
+    if (clusterId == null) {
+      throw new CommandException(
+          dataDirectory
+              + " has no cluster_id. Use that of another origin's directory, or a new one if none has any, and run 'candor store adopt' on this one");
+    }
+    System.out.println(clusterId);
+  }
+
   @Command(name = "backup", description = "Save a consistent copy of a running origin's shard.")
   void saveBackup(
       @Parameters(paramLabel = "FILE", description = "The ZIP file to create.") Path file,

@@ -26,7 +26,12 @@ public final class ConfigOptions {
 
   /** Adds the files, then the {@code CANDOR_*} variables, then {@code --set}. */
   public ConfigLoader createLoader(Map<String, String> environment) throws IOException {
-    ConfigLoader loader = new ConfigLoader();
+    return addSettings(new ConfigLoader(), environment);
+  }
+
+  /** As {@link #createLoader}, over the settings that {@code loader} already has. */
+  public ConfigLoader addSettings(ConfigLoader loader, Map<String, String> environment)
+      throws IOException {
     for (Path file : files) {
       loader.addFile(file);
     }

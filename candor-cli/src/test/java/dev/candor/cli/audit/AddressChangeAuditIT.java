@@ -1,8 +1,11 @@
 package dev.candor.cli.audit;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.candor.checker.Fault;
 import dev.candor.checker.HistoryWriter;
 import dev.candor.checker.Promise;
+import dev.candor.cli.Candor;
 import dev.candor.cli.cluster.ClusterManifest;
 import dev.candor.cli.cluster.PortReservation;
 import dev.candor.cli.cluster.ProcessSpec;
@@ -92,14 +95,20 @@ class AddressChangeAuditIT {
     JsonFiles.write(
         config,
         Map.of(
+            "cluster_id",
+            "audit",
             "shards",
             List.of(replicas),
             "seeds",
             List.of("127.0.0.1:" + ports.getMeshPort(replicaCount))));
+    assertThat(
+            Candor.run("store", "init", directory.resolve("origin-0"), "--config=" + config)
+                .exitCode())
+        .isZero();
     List<String> javaOptions =
         List.of("-Xmx512m", "-Djdk.net.hosts.file=" + directory.resolve("hosts"));
     List<ProcessSpec> processes = new ArrayList<>();
-    var manifest = new ClusterManifest(new ArrayList<>(), new ArrayList<>(), 0, null, null);
+    var manifest = new ClusterManifest(null, new ArrayList<>(), new ArrayList<>(), 0, null, null);
     for (int index = 0; index < replicaCount + EDGE_COUNT; index++) {
       boolean isOrigin = index < replicaCount;
       String role = isOrigin ? "origin" : "edge";

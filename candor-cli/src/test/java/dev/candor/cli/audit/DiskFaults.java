@@ -8,6 +8,7 @@ import dev.candor.cli.Candor;
 import dev.candor.cli.LocalCluster;
 import dev.candor.cli.cluster.ClusterManifest;
 import dev.candor.cli.support.CommandException;
+import dev.candor.server.store.StoreIdentity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -151,6 +152,9 @@ final class DiskFaults {
         () -> cluster.getControl().killNode(origin.name()),
         () -> {
           swapDirectories(context, origin, replacement);
+          if (!StoreIdentity.read(Path.of(origin.dataDir())).hasHistory()) {
+            cluster.initializeStore(origin);
+          }
           cluster.getControl().startNode(origin.name());
           var refusal = cluster.get(origin, cluster.findKey("/leader-probe/", origin.shard()));
           assertThat(refusal.statusCode()).isEqualTo(503);

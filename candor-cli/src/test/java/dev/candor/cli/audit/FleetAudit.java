@@ -324,6 +324,7 @@ final class FleetAudit {
     return LocalCluster.attach(
         dataDirectory,
         new ClusterManifest(
+            null,
             manifest.origins().stream().map(completeNode).toList(),
             manifest.edges().stream().map(completeNode).toList(),
             manifest.roundTripMs(),

@@ -11,7 +11,6 @@ import dev.candor.cli.store.Deployment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.Connection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -51,7 +50,7 @@ class PostgresStoreIT {
           PostgresCluster.writeConfig(
               directory, List.of(source), "postgres", PostgresCluster.ITEM_SETTINGS);
       PostgresCluster.start(config, 1, 1).close();
-      // A directory that has moved to other addresses sees its earlier slot like this.
+      // A directory that has been adopted by another cluster sees its earlier slot like this.
       source.execute(
           "SELECT pg_copy_logical_replication_slot(slot_name, slot_name || 'x'), pg_drop_replication_slot(slot_name) FROM pg_replication_slots");
       assertClusterIsRefused(config, directory.resolve("cluster"), "pg_drop_replication_slot");
@@ -88,28 +87,7 @@ class PostgresStoreIT {
               assertThat(nodes.get(0, "/items/0").body())
                   .isEqualTo(PostgresCluster.formatItem(0, "row")));
 
-      String slotQuery =
-          "SELECT string_agg(slot_name, ',') FROM pg_replication_slots WHERE database = 'even'";
-      String provisionalName = databases.getFirst().queryText(slotQuery);
-      try (Connection blocker = databases.getFirst().openConnection()) {
-        // A snapshot would wait for this transaction.
-        TestDatabase.execute(blocker, "BEGIN; SELECT pg_current_xact_id()");
-        nodes.startOrigin(1, "shard-1", settings);
-        Deployment.waitUntilAsserted(
-            () ->
-                assertThat(directory.resolve("shard-0/shard.properties"))
-                    .content()
-                    .contains("cluster_id"));
-        // A restored store has another history ID, and would not recognize the provisional slot.
-        Deployment.waitUntilAsserted(
-            () ->
-                assertThat(databases.getFirst().queryText(slotQuery))
-                    .isNotNull()
-                    .doesNotContain(provisionalName));
-        databases.getFirst().execute("UPDATE items SET value = 'renamed'");
-        Deployment.waitUntilAsserted(
-            () -> assertThat(nodes.get(0, "/items/0").body()).contains("renamed"));
-      }
+      nodes.startOrigin(1, "shard-1", settings);
       nodes.stopNode(0);
       databases.getFirst().execute("UPDATE items SET value = 'new'");
       nodes.startOrigin(0, "shard-0", settings);
@@ -242,6 +220,7 @@ class PostgresStoreIT {
         ClusterManifest.Node origin = single.nodes().getOrigin(0);
         single.nodes().getControl().killNode(origin.name());
         Files.move(Path.of(origin.dataDir()), directory.resolve("lost"));
+        single.nodes().initializeStore(origin);
         source.execute("UPDATE items SET value = 'missed'");
         single.nodes().getControl().startNode(origin.name());
         await()

@@ -14,6 +14,8 @@ import dev.candor.server.config.Ports;
 import dev.candor.server.edge.EdgeServer;
 import dev.candor.server.origin.OriginServer;
 import dev.candor.server.origin.StoreAdmin;
+import dev.candor.server.store.StoreBootstrap;
+import dev.candor.server.store.StoreIdentity;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -24,9 +26,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.awaitility.core.ThrowingRunnable;
 
@@ -42,6 +46,7 @@ public final class Deployment implements AutoCloseable {
           .version(HttpClient.Version.HTTP_1_1)
           .followRedirects(HttpClient.Redirect.NORMAL)
           .build();
+  private final Set<String> existingShards = new HashSet<>();
   private final Path root;
   private final Path memoryRoot;
   private int bootCount;
@@ -73,6 +78,10 @@ public final class Deployment implements AutoCloseable {
         .until(() -> true);
   }
 
+  int getMeshPort(int nodeIndex) {
+    return ports.getMeshPort(nodeIndex);
+  }
+
   String getAddress(int nodeIndex) {
     return "127.0.0.1:" + ports.getMeshPort(nodeIndex);
   }
@@ -86,9 +95,37 @@ public final class Deployment implements AutoCloseable {
   }
 
   /**
-   * Starts an origin with the YAML {@code settings}, whose {@code shards} must list its address.
+   * Starts an origin with the YAML {@code settings}, whose {@code shards} must list its address. It
+   * first initializes an empty single copy, and replica 0 of a shard that has never had data.
    */
   public void startOrigin(int nodeIndex, String directoryName, String settings) throws IOException {
+    NodeConfig config = createOriginConfig(nodeIndex, directoryName, settings);
+    String shardName = config.clusterId() + " " + config.origin().shard();
+    if (StoreIdentity.read(root.resolve(directoryName)).hasHistory()) {
+      existingShards.add(shardName);
+    } else if (config.shards().get(config.origin().shard()).size() == 1
+        || (config.origin().replica() == 0 && existingShards.add(shardName))) {
+      StoreBootstrap.initialize(config);
+    }
+    startNode(nodeIndex, config);
+  }
+
+  /** As {@link #startOrigin}, but never initializes the directory. */
+  void startUnpreparedOrigin(int nodeIndex, String directoryName, String settings)
+      throws IOException {
+    startNode(nodeIndex, createOriginConfig(nodeIndex, directoryName, settings));
+  }
+
+  void initializeStore(int nodeIndex, String directoryName, String settings) throws IOException {
+    StoreBootstrap.initialize(createOriginConfig(nodeIndex, directoryName, settings));
+  }
+
+  void adoptStore(int nodeIndex, String directoryName, String settings) throws IOException {
+    StoreBootstrap.adopt(createOriginConfig(nodeIndex, directoryName, settings), null);
+  }
+
+  NodeConfig createOriginConfig(int nodeIndex, String directoryName, String settings)
+      throws IOException {
     List<List<String>> shards =
         ConfigLoader.parse(settings).toTopology().origins().stream()
             .map(replicas -> replicas.stream().map(Object::toString).toList())
@@ -96,8 +133,7 @@ public final class Deployment implements AutoCloseable {
     String address = getAddress(nodeIndex);
     List<String> replicas =
         shards.stream().filter(shard -> shard.contains(address)).findFirst().orElseThrow();
-    startNode(
-        nodeIndex,
+    return parseSettings(
         """
         %s
         role: origin
@@ -113,7 +149,9 @@ public final class Deployment implements AutoCloseable {
   }
 
   void startEdge(int nodeIndex, String settings) throws IOException {
-    startNode(nodeIndex, settings + "\nlisten: {mesh_port: " + ports.getMeshPort(nodeIndex) + "}");
+    startNode(
+        nodeIndex,
+        parseSettings(settings + "\nlisten: {mesh_port: " + ports.getMeshPort(nodeIndex) + "}"));
   }
 
   public void stopNode(int nodeIndex) {
@@ -210,8 +248,14 @@ public final class Deployment implements AutoCloseable {
     ports.close();
   }
 
-  private void startNode(int nodeIndex, String settings) throws IOException {
-    NodeConfig config = ConfigLoader.parse(settings + "\nhttp: {threads: 1}");
+  private static NodeConfig parseSettings(String settings) {
+    return new ConfigLoader()
+        .addYaml("{cluster_id: test, http: {threads: 1}}", "defaults")
+        .addYaml(settings, "settings")
+        .load();
+  }
+
+  private void startNode(int nodeIndex, NodeConfig config) throws IOException {
     hosts.put(
         nodeIndex,
         NodeHost.start(

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.io.TempDirFactory;
 
 /** Data directories, backups and nodes of one cluster meet those of another. */
 class ForeignDataTest {
+  private static final String STAGING = "\ncluster_id: staging";
   private static final String KEY = "/prices/1";
 
   @TempDir Path root;
@@ -47,7 +48,7 @@ class ForeignDataTest {
     // The second start gives staging a higher term than production.
     for (int startCount = 0; startCount < 2; startCount++) {
       nodes.rebootHosts();
-      startReplicas("staging", settings);
+      startReplicas("staging", settings + STAGING);
       writeValue(0, KEY, "staging");
     }
     nodes.saveBackup(0, backup);
@@ -57,12 +58,15 @@ class ForeignDataTest {
     restoreBackup(backup, "restored");
     Format2StoreTest.extractFixture("three-replicas.zip", root);
 
+    nodes.stopNode(0);
     for (String directoryName : List.of("staging-0", "restored", "replica-0")) {
-      nodes.stopNode(0);
-      nodes.startOrigin(0, directoryName, settings);
-      assertReplicaIsRefused(0);
-      waitUntilServed(1, KEY, "production");
+      assertThatThrownBy(() -> nodes.startOrigin(0, directoryName, settings))
+          .hasMessageMatching(".*(belongs to cluster staging|no cluster_id).*");
     }
+    nodes.startOrigin(0, "staging-0", settings + STAGING);
+    assertReplicaIsRefused(0);
+    waitUntilServed(1, KEY, "production");
+
     nodes.stopNode(0);
     nodes.startOrigin(0, "empty", settings);
     waitUntilAsserted(() -> assertThat(nodes.getAdmin(0, "/readyz").statusCode()).isEqualTo(200));
@@ -74,13 +78,10 @@ class ForeignDataTest {
         "shards: [%s, %s]\nroutes: [{path: /**, access: public, placement: {shard: 0}}]"
             .formatted(nodes.formatAddresses(0, 1, 2), nodes.formatAddresses(3));
     for (String cluster : List.of("staging", "production")) {
-      nodes.startOrigin(3, cluster + "-3", settings);
-      startReplicas(cluster, settings);
+      String ownSettings = settings + (cluster.equals("staging") ? STAGING : "");
+      nodes.startOrigin(3, cluster + "-3", ownSettings);
+      startReplicas(cluster, ownSettings);
       writeValue(0, KEY, cluster);
-      for (int nodeIndex = 0; nodeIndex < 4; nodeIndex++) {
-        String directoryName = cluster + "-" + nodeIndex;
-        waitUntilAsserted(() -> assertThat(readClusterId(directoryName)).isNotEmpty());
-      }
       nodes.rebootHosts();
     }
 
@@ -88,8 +89,9 @@ class ForeignDataTest {
     for (String directoryName : List.of("staging-1", "empty-1")) {
       nodes.rebootHosts();
       nodes.startOrigin(3, "production-3", settings);
-      nodes.startOrigin(2, "staging-2", settings);
-      nodes.startOrigin(1, directoryName, settings);
+      nodes.startOrigin(2, "staging-2", settings + STAGING);
+      nodes.startOrigin(
+          1, directoryName, settings + (directoryName.equals("staging-1") ? STAGING : ""));
       nodes.startOrigin(0, "empty-0", settings);
       waitUntilAsserted(
           () ->
@@ -137,7 +139,7 @@ class ForeignDataTest {
 
     nodes.startOrigin(2, "old-2", settings);
     nodes.startOrigin(1, "new-1", settings);
-    waitUntilAsserted(() -> assertThat(readClusterId("new-1")).isNotEmpty());
+
     assertForSeconds(
         2,
         () ->
@@ -152,58 +154,19 @@ class ForeignDataTest {
   }
 
   @Test
-  void emptyReplicasAdoptNoForeignDirectoryAlthoughNoOtherNodeRuns() throws Exception {
-    String settings = "shards: [" + nodes.formatAddresses(0, 1, 2) + "]";
-    createStagingDirectories("shards: [" + nodes.formatAddresses(3, 4, 5) + "]", 3);
-
-    nodes.startOrigin(0, "staging-0", settings);
-    nodes.startOrigin(1, "empty-1", settings);
-    nodes.startOrigin(2, "empty-2", settings);
-    assertForSeconds(5, () -> assertThat(nodes.get(1, KEY).statusCode()).isEqualTo(503));
-    assertThat(nodes.getAdmin(1, "/status").body()).contains("no node has confirmed");
-
-    nodes.stopNode(0);
-    restoreBackup(root.resolve("staging.zip"), "restored");
-    nodes.startOrigin(0, "restored", settings);
-    waitUntilServed(1, KEY, "staging");
-  }
-
-  @Test
-  void singleCopyOnAForeignDirectoryWaitsForAnotherShard() throws Exception {
-    String template =
-        "shards: [%s, %s]\nroutes: [{path: /**, access: public, placement: {shard: 0}}]";
-    String staging = template.formatted(nodes.formatAddresses(2), nodes.formatAddresses(3));
-    String settings = template.formatted(nodes.formatAddresses(0), nodes.formatAddresses(1));
-    nodes.startOrigin(2, "staging-0", staging);
-    nodes.startOrigin(3, "staging-1", staging);
-    writeValue(2, KEY, "staging");
-    waitUntilAsserted(() -> assertThat(readClusterId("staging-1")).isNotEmpty());
-    nodes.rebootHosts();
-
-    nodes.startOrigin(0, "staging-0", settings);
-
-    assertForSeconds(4, () -> assertThat(nodes.put(0, KEY, "lost").statusCode()).isEqualTo(503));
-    assertThat(nodes.get(0, KEY).body()).contains("cluster_conflict", "no other shard");
-    nodes.startOrigin(1, "staging-1", settings);
-    waitUntilServed(0, KEY, "staging");
-  }
-
-  @Test
-  void edgeAdoptsNoClusterIdFromALoneForeignReplica() throws Exception {
+  void edgeIgnoresALoneForeignReplica() throws Exception {
     String settings =
         "shards: [%s]\nseeds: %s"
             .formatted(nodes.formatAddresses(0, 1, 2), nodes.formatAddresses(3));
-    createStagingDirectories(settings, 0);
+    startReplicas("staging", settings + STAGING);
+    writeValue(0, KEY, "staging");
+    nodes.rebootHosts();
     startReplicas("production", settings);
     writeValue(0, KEY, "production");
-    waitUntilAsserted(
-        () ->
-            assertThat(readClusterId("production-1"))
-                .isNotEmpty()
-                .isEqualTo(readClusterId("production-2")));
+
     nodes.rebootHosts();
 
-    nodes.startOrigin(0, "staging-0", settings);
+    nodes.startOrigin(0, "staging-0", settings + STAGING);
     nodes.startEdge(3, settings);
     assertForSeconds(2, () -> assertThat(nodes.get(3, KEY).statusCode()).isEqualTo(503));
     nodes.startOrigin(1, "production-1", settings);
@@ -225,6 +188,7 @@ class ForeignDataTest {
     waitUntilServed(3, KEY, "saved");
     nodes.rebootHosts(List.of(0, 1, 2));
 
+    nodes.initializeStore(0, "unmounted-0", settings);
     for (int replica = 0; replica < 3; replica++) {
       nodes.startOrigin(replica, "unmounted-" + replica, settings);
     }
@@ -241,28 +205,31 @@ class ForeignDataTest {
     String staging = "shards: [" + nodes.formatAddresses(3, 4, 5) + "]";
     startReplicas("production", production);
     writeValue(0, KEY, "production");
-    waitUntilAsserted(() -> assertThat(readClusterId("production-0")).isNotEmpty());
+
     nodes.rebootHosts();
     for (int replica = 0; replica < 3; replica++) {
       String source = root.resolve("production-" + replica).toString();
       Candor.run(new ProcessBuilder("cp", "-R", source, root + "/staging-" + replica));
+      nodes.adoptStore(3 + replica, "staging-" + replica, staging);
       nodes.startOrigin(3 + replica, "staging-" + replica, staging);
     }
     waitUntilServed(3, KEY, "production");
     writeValue(3, KEY, "staging");
-    waitUntilAsserted(
-        () -> assertThat(readClusterId("staging-0")).isNotEqualTo(readClusterId("production-0")));
+
     nodes.stopNode(3);
 
     startReplicas("production", production);
     nodes.stopNode(0);
+    assertThatThrownBy(() -> nodes.startOrigin(0, "staging-0", production))
+        .hasMessageContaining("last ran at");
+    nodes.startOrigin(3, "staging-0", staging);
+    waitUntilAsserted(() -> assertThat(nodes.getAdmin(3, "/readyz").statusCode()).isEqualTo(200));
+    nodes.stopNode(3);
+
+    nodes.adoptStore(0, "staging-0", production);
     nodes.startOrigin(0, "staging-0", production);
     assertReplicaIsRefused(0);
     waitUntilServed(1, KEY, "production");
-
-    nodes.stopNode(0);
-    nodes.startOrigin(3, "staging-0", staging);
-    waitUntilAsserted(() -> assertThat(nodes.getAdmin(3, "/readyz").statusCode()).isEqualTo(200));
   }
 
   @Test
@@ -273,7 +240,7 @@ class ForeignDataTest {
     nodes.startOrigin(0, "shard-0", settings);
     nodes.startOrigin(1, "shard-1", settings);
     writeValue(1, KEY, "saved");
-    waitUntilAsserted(() -> assertThat(readClusterId("shard-1")).isNotEmpty());
+
     // Origins report their positions once a second.
     Thread.sleep(2_500);
     nodes.stopNode(1);
@@ -291,7 +258,7 @@ class ForeignDataTest {
   void foreignEdgeOnASeedsAddressIsRefused() throws Exception {
     String seeds = "\nseeds: " + nodes.formatAddresses(2);
     String production = "shards: [" + nodes.formatAddresses(0) + "]" + seeds;
-    String staging = "shards: [" + nodes.formatAddresses(1) + "]" + seeds;
+    String staging = "shards: [" + nodes.formatAddresses(1) + "]" + seeds + STAGING;
     nodes.startOrigin(0, "production", production);
     nodes.startOrigin(1, "staging", staging);
     writeValue(0, KEY, "production");
@@ -313,11 +280,10 @@ class ForeignDataTest {
     String reversed = template.formatted(nodes.formatAddresses(1), nodes.formatAddresses(0));
     for (String cluster : List.of("staging", "production")) {
       nodes.rebootHosts();
-      nodes.startOrigin(0, cluster + "-0", settings);
-      nodes.startOrigin(1, cluster + "-1", settings);
+      String ownSettings = settings + (cluster.equals("staging") ? STAGING : "");
+      nodes.startOrigin(0, cluster + "-0", ownSettings);
+      nodes.startOrigin(1, cluster + "-1", ownSettings);
       writeValue(0, KEY, cluster);
-      Path identityFile = root.resolve(cluster + "-1").resolve(DataDirectory.IDENTITY_FILE);
-      waitUntilAsserted(() -> assertThat(identityFile).content().contains("cluster_id"));
     }
 
     nodes.stopNode(1);
@@ -329,7 +295,7 @@ class ForeignDataTest {
     nodes.startOrigin(1, "production-1", settings);
     waitUntilAsserted(() -> assertThat(nodes.getAdmin(1, "/readyz").statusCode()).isEqualTo(200));
     nodes.stopNode(0);
-    nodes.startOrigin(0, "staging-0", settings);
+    nodes.startOrigin(0, "staging-0", settings + STAGING);
     assertWritesAreRefused(0, "belongs to cluster");
     assertThat(nodes.get(0, KEY).statusCode()).isEqualTo(503);
     assertThat(nodes.getAdmin(1, "/readyz").statusCode()).isEqualTo(200);
@@ -341,23 +307,6 @@ class ForeignDataTest {
         throws IOException {
       return Files.createTempDirectory(Path.of("/dev/shm"), "candor-test");
     }
-  }
-
-  private void createStagingDirectories(String settings, int firstNodeIndex) throws IOException {
-    for (int replica = 0; replica < 3; replica++) {
-      nodes.startOrigin(firstNodeIndex + replica, "staging-" + replica, settings);
-    }
-    writeValue(firstNodeIndex, KEY, "staging");
-    waitUntilAsserted(() -> assertThat(readClusterId("staging-0")).isNotEmpty());
-    nodes.saveBackup(firstNodeIndex, root.resolve("staging.zip"));
-    nodes.rebootHosts();
-  }
-
-  private List<String> readClusterId(String directoryName) throws IOException {
-    return Files.readAllLines(root.resolve(directoryName).resolve(DataDirectory.IDENTITY_FILE))
-        .stream()
-        .filter(line -> line.startsWith("cluster_id"))
-        .toList();
   }
 
   private void assertWritesAreRefused(int nodeIndex, String reason) {

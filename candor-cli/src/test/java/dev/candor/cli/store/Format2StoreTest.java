@@ -3,8 +3,10 @@ package dev.candor.cli.store;
 import static dev.candor.cli.store.Deployment.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.candor.server.config.ClusterId;
 import dev.candor.server.store.BackupArchive;
 import dev.candor.server.store.DataDirectory;
+import dev.candor.server.store.StoreIdentity;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -54,8 +56,15 @@ class Format2StoreTest {
   static void assertServesEveryWrite(Path root, int replicaCount) throws Exception {
     try (Deployment nodes = new Deployment(root)) {
       int[] replicas = IntStream.range(0, replicaCount).toArray();
-      String settings = "shards: [" + nodes.formatAddresses(replicas) + "]";
+      ClusterId storedId = StoreIdentity.read(root.resolve("replica-0")).findClusterId();
+      String settings =
+          "shards: [%s]\ncluster_id: %s"
+              .formatted(nodes.formatAddresses(replicas), storedId == null ? "new" : storedId);
       for (int replica : replicas) {
+        // The fixtures ran at other addresses.
+        if (Files.exists(root.resolve("replica-" + replica))) {
+          nodes.adoptStore(replica, "replica-" + replica, settings);
+        }
         nodes.startOrigin(replica, "replica-" + replica, settings);
       }
       int edge = replicaCount;

@@ -12,7 +12,6 @@ import dev.candor.core.origin.StoreKeys;
 import dev.candor.core.wire.WireWriter;
 import dev.candor.server.store.DataDirectory;
 import dev.candor.server.store.SingleCopyStore;
-import dev.candor.server.store.StoreIdentity;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -57,16 +56,16 @@ class LostVersionTest {
   void longChainReachesEdgesAndOtherShards(@TempDir Path root) throws Exception {
     int otherOrigin = 2;
     long firstTick = 1_500_000_000_000L;
-    try (DataDirectory directory = DataDirectory.lock(root.resolve("restarted"))) {
-      StoreIdentity identity = StoreIdentity.open(directory, 0, 2);
-      try (SingleCopyStore store = SingleCopyStore.open(directory, identity, 1 << 20)) {
-        store.append(createChain(firstTick, 5_000));
-      }
-    }
+
     try (Deployment nodes = new Deployment(root)) {
       String settings =
           "shards: [%s, %s]\nroutes: [{path: /a, access: public, placement: {shard: 1}}]"
               .formatted(nodes.formatAddresses(ORIGIN), nodes.formatAddresses(otherOrigin));
+      nodes.initializeStore(ORIGIN, "restarted", settings);
+      try (DataDirectory directory = DataDirectory.lock(root.resolve("restarted"));
+          SingleCopyStore store = SingleCopyStore.open(directory, 1 << 20)) {
+        store.append(createChain(firstTick, 5_000));
+      }
       nodes.startOrigin(ORIGIN, "restarted", settings);
       nodes.startOrigin(otherOrigin, "other", settings);
       nodes.startEdge(EDGE, settings);

@@ -4,13 +4,10 @@ import static dev.candor.cli.store.Deployment.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
-import dev.candor.server.store.DataDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -18,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A single copy starts once with wrong settings or a wrong directory, and then with its own. */
 class MistakenStartTest {
@@ -34,7 +30,7 @@ class MistakenStartTest {
     replicaSettings = "shards: [%s]".formatted(nodes.formatAddresses(0, 1, 2));
     nodes.startOrigin(0, "own", singleSettings);
     waitUntilAsserted(() -> assertThat(nodes.put(0, "/key", "saved").statusCode()).isEqualTo(204));
-    waitUntilIdentified("own");
+
     nodes.stopNode(0);
   }
 
@@ -91,32 +87,12 @@ class MistakenStartTest {
 
   @Test
   void emptyReplicaIsNoSingleCopy() throws Exception {
-    nodes.startOrigin(0, "empty", replicaSettings);
+    nodes.startUnpreparedOrigin(0, "empty", replicaSettings);
     nodes.stopNode(0);
 
-    assertThatThrownBy(() -> nodes.startOrigin(0, "empty", singleSettings))
+    assertThatThrownBy(() -> nodes.startUnpreparedOrigin(0, "empty", singleSettings))
+        .hasMessageContaining("holds no shard");
+    assertThatThrownBy(() -> nodes.initializeStore(0, "empty", singleSettings))
         .hasMessageContaining("replica count other than 1");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "The edge cannot tell the origin's return from a start on a foreign directory",
-      withExceptions = AssertionError.class)
-  void edgeThatStartedBesideAnEmptyOriginFollowsItsReturn() throws Exception {
-    nodes.startOrigin(0, "empty", singleSettings);
-    waitUntilIdentified("empty");
-    nodes.startEdge(3, singleSettings + "\nseeds: " + nodes.formatAddresses(3));
-    await().atMost(Duration.ofMinutes(1)).until(() -> nodes.get(3, "/key").statusCode() == 404);
-    nodes.stopNode(0);
-
-    nodes.startOrigin(0, "own", singleSettings + "\nseeds: " + nodes.formatAddresses(3));
-    Thread.sleep(Duration.ofSeconds(10));
-
-    assertThat(nodes.get(3, "/key").body()).isEqualTo("saved");
-  }
-
-  private void waitUntilIdentified(String directoryName) {
-    Path file = root.resolve(directoryName).resolve(DataDirectory.IDENTITY_FILE);
-    waitUntilAsserted(() -> assertThat(file).content().contains("cluster_id"));
   }
 }

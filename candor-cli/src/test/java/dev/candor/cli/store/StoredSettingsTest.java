@@ -11,6 +11,7 @@ import dev.candor.core.origin.StoreKeys;
 import dev.candor.server.store.BackupArchive;
 import dev.candor.server.store.DataDirectory;
 import dev.candor.server.store.SingleCopyStore;
+import dev.candor.server.store.StoreIdentity;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
@@ -54,11 +55,9 @@ class StoredSettingsTest {
     nodes.startOrigin(0, "shard-0", settings);
     nodes.startOrigin(1, "shard-1", settings);
     waitUntilAsserted(() -> assertThat(nodes.put(1, OTHER_KEY, "1").statusCode()).isEqualTo(204));
-    waitUntilAsserted(
-        () ->
-            assertThat(root.resolve("shard-1").resolve(DataDirectory.IDENTITY_FILE))
-                .content()
-                .contains("cluster_id"));
+    for (String name : List.of("shard-0", "shard-1")) {
+      waitUntilAsserted(() -> assertThat(StoreIdentity.read(root.resolve(name)).isNew()).isFalse());
+    }
   }
 
   @AfterEach

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -78,7 +79,16 @@ class UnresolvedNameIT {
     List<String> arguments = new ArrayList<>(List.of(role));
     arguments.add("--config=" + root.resolve("config.yaml"));
     arguments.add("--mesh-port=" + address.substring(address.indexOf(':') + 1));
+    arguments.add("--cluster-id=test");
     arguments.addAll(List.of(options));
+    if (role.equals("origin")) {
+      assertThat(
+              Candor.run(
+                      Stream.concat(Stream.of("store", "init"), arguments.stream().skip(1))
+                          .toArray())
+                  .exitCode())
+          .isZero();
+    }
     ProcessBuilder builder = Candor.createProcessBuilder(arguments);
     builder
         .environment()

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.candor.cli.Candor;
-import dev.candor.server.store.DataDirectory;
+import dev.candor.server.config.ClusterId;
+import dev.candor.server.store.StoreBootstrap;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -15,8 +15,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An origin starts on an old or foreign directory after every node has stopped. */
@@ -53,16 +51,15 @@ class UnwitnessedDirectoryTest {
     waitUntilAsserted(() -> assertThat(nodes.get(0, KEY).body()).isEqualTo("new"));
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {2, 4})
-  void anotherShardRevealsAnOldDirectoryAfterAllOriginsMoved(int nodeIndex) throws Exception {
+  @Test
+  void anotherShardRevealsAnOldDirectoryAfterAllOriginsMoved() throws Exception {
+    int nodeIndex = 2;
     nodes.startOrigin(1, "witness", formatTwoShards());
     writeAfterACopy(formatTwoShards());
     nodes.waitUntilWitnessed("witness", 2);
     nodes.rebootHosts();
-    // With the node index 4, this is a start with wrong settings, which must do no harm.
-    nodes.startOrigin(3, "witness", formatTwoShards(2));
-    nodes.rebootHosts();
+    nodes.adoptStore(nodeIndex + 1, "witness", formatTwoShards(nodeIndex));
+    nodes.adoptStore(nodeIndex, "copy", formatTwoShards(nodeIndex));
 
     nodes.startOrigin(nodeIndex + 1, "witness", formatTwoShards(nodeIndex));
     nodes.startOrigin(nodeIndex, "copy", formatTwoShards(nodeIndex));
@@ -76,22 +73,20 @@ class UnwitnessedDirectoryTest {
 
   @Test
   void adoptedDirectoryReportsNoPositionOfItsFormerCluster() throws Exception {
-    String settings = formatTwoShards();
+    String settings = formatTwoShards() + "\ncluster_id: production";
     for (String cluster : List.of("production", "staging")) {
-      nodes.startOrigin(1, cluster + "-1", settings);
-      nodes.startOrigin(0, cluster + "-0", settings);
+      nodes.startOrigin(1, cluster + "-1", formatTwoShards() + "\ncluster_id: " + cluster);
+      nodes.startOrigin(0, cluster + "-0", formatTwoShards() + "\ncluster_id: " + cluster);
       writeValue(0, cluster);
       nodes.waitUntilWitnessed(cluster + "-1", 1);
       nodes.rebootHosts();
     }
-    Path identityFile = root.resolve("staging-1").resolve(DataDirectory.IDENTITY_FILE);
-    Files.writeString(
-        identityFile, Files.readString(identityFile).replaceFirst("cluster_id=\\w+\n", ""));
+    StoreBootstrap.adopt(
+        nodes.createOriginConfig(1, "staging-1", settings), new ClusterId("staging"));
 
     nodes.startOrigin(1, "staging-1", settings);
     nodes.startOrigin(0, "production-0", settings);
 
-    waitUntilAsserted(() -> assertThat(identityFile).content().contains("cluster_id"));
     waitUntilAsserted(() -> assertThat(nodes.get(0, KEY).body()).isEqualTo("production"));
     Deployment.assertForSeconds(
         3, () -> assertThat(nodes.get(0, KEY).body()).isEqualTo("production"));
@@ -107,62 +102,6 @@ class UnwitnessedDirectoryTest {
     nodes.rebootHosts();
 
     nodes.startOrigin(0, "copy", settings);
-
-    assertKeyIsRefused();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Every input is the same as after a change of the origin's address",
-      withExceptions = AssertionError.class)
-  void onlyOriginRefusesAForeignDirectory() throws Exception {
-    nodes.startOrigin(1, "staging", "shards: [" + nodes.formatAddresses(1) + "]");
-    writeValue(1, "staging");
-    nodes.rebootHosts();
-
-    nodes.startOrigin(0, "staging", "shards: [" + nodes.formatAddresses(0) + "]");
-
-    assertKeyIsRefused();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Every input is the same as after the loss of two disks",
-      withExceptions = AssertionError.class)
-  void emptyReplicasAdoptNoForeignDirectoryOfTheSameAddresses() throws Exception {
-    String settings = "shards: [" + nodes.formatAddresses(0, 1, 2) + "]";
-    for (int replica = 0; replica < 3; replica++) {
-      nodes.startOrigin(replica, "staging-" + replica, settings);
-    }
-    writeValue(0, "staging");
-    nodes.rebootHosts();
-
-    nodes.startOrigin(0, "staging-0", settings);
-    nodes.startOrigin(1, "empty-1", settings);
-    nodes.startOrigin(2, "empty-2", settings);
-
-    assertKeyIsRefused();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Every input is the same as when a cluster is deleted and another is created",
-      withExceptions = AssertionError.class)
-  void replicasRefuseThreeEmptyDirectories(
-      @TempDir(factory = ForeignDataTest.TmpfsDirectoryFactory.class) Path memoryRoot)
-      throws Exception {
-    nodes.close();
-    nodes = new Deployment(root, memoryRoot);
-    String settings = "shards: [" + nodes.formatAddresses(0, 1, 2) + "]";
-    for (int replica = 0; replica < 3; replica++) {
-      nodes.startOrigin(replica, "mounted-" + replica, settings);
-    }
-    writeValue(0, "saved");
-    List.of(0, 1, 2).forEach(nodes::stopNode);
-
-    for (int replica = 0; replica < 3; replica++) {
-      nodes.startOrigin(replica, "unmounted-" + replica, settings);
-    }
 
     assertKeyIsRefused();
   }
@@ -193,8 +132,7 @@ class UnwitnessedDirectoryTest {
   private void writeAfterACopy(String settings) throws IOException {
     nodes.startOrigin(0, "current", settings);
     writeValue(0, "old");
-    Path identityFile = root.resolve("current").resolve(DataDirectory.IDENTITY_FILE);
-    waitUntilAsserted(() -> assertThat(identityFile).content().contains("cluster_id"));
+
     nodes.stopNode(0);
     Candor.run(new ProcessBuilder("cp", "-R", root + "/current", root + "/copy"));
     nodes.startOrigin(0, "current", settings);

@@ -203,6 +203,7 @@ public final class NodeHost implements AutoCloseable {
             MeshSettings settings =
                 new MeshSettings(
                     self,
+                    config.requireClusterId(),
                     config.getMeshBindAddress(),
                     config.toTopology(),
                     config.computePurgePlacementFingerprint(),

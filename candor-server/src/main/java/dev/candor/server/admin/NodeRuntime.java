@@ -98,7 +98,10 @@ public final class NodeRuntime implements AutoCloseable {
           .callback(callback -> callback.call((double) accessLogFile.getDroppedCount()))
           .register(context.metrics());
     }
-    context.transport().getAdmission().enableProbes(config.computePlacementFingerprint());
+    context
+        .transport()
+        .getAdmission()
+        .setPlacementFingerprint(config.computePlacementFingerprint());
     context.transport().start(statusExchange);
     watchdogs.forEach(watchdog -> resources.push(watchdog.start()));
     clientPort =

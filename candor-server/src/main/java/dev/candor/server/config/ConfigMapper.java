@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds a tree of settings to records: names, scalar syntax and defaults. */
 final class ConfigMapper {
-  private static final Set<Class<?>> SCALAR_RECORDS = Set.of(ByteSize.class, Address.class);
+  private static final Set<Class<?>> SCALAR_RECORDS =
+      Set.of(ByteSize.class, Address.class, ClusterId.class);
   private static final PropertyNamingStrategies.SnakeCaseStrategy NAMING =
       new PropertyNamingStrategies.SnakeCaseStrategy();
 
@@ -157,6 +158,7 @@ final class ConfigMapper {
     addScalar(module, ByteSize.class, Units::parseByteSize);
     addScalar(
         module, Address.class, text -> Ports.parseAddress(text, Ports.DEFAULT_EDGE_MESH_PORT));
+    addScalar(module, ClusterId.class, ClusterId::new);
     addScalar(module, PathPattern.class, PathPattern::new);
     addScalar(module, Path.class, Path::of);
     addScalar(module, URI.class, Ports::parseHttpUrl);

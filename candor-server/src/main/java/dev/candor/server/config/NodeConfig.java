@@ -20,11 +20,13 @@ import org.jspecify.annotations.Nullable;
  * Every setting of one node. Component names appear in snake case in YAML, and {@link Default}
  * describes omitted ones. {@link ConfigLoader} creates instances.
  *
+ * @param clusterId null only in settings that start no node; see {@link #requireClusterId}
  * @param shards for each shard, its replicas; the same on every node
  * @param seeds mesh addresses of some edges in every region
  */
 public record NodeConfig(
     @Default("edge") Role role,
+    @Nullable ClusterId clusterId,
     @Nullable String name,
     @Default("default") String region,
     ListenConfig listen,
@@ -61,6 +63,16 @@ public record NodeConfig(
     var _ = new Placement(shards.size(), routes);
   }
 
+  /** Returns {@code cluster_id}, which has no default because two clusters would share it. */
+  public ClusterId requireClusterId() {
+    if (clusterId == null) {
+      throw new ConfigException(
+          "cluster_id",
+          "is required, and is the same on every node. For a new cluster, use the output of 'openssl rand -hex 8'; for an existing one, that of 'candor store id DATA_DIR'. To try Candor on loopback, pass --dev");
+    }
+    return clusterId;
+  }
+
   /** Returns {@code name}, or by default the advertised address. */
   public String getNodeName() {
     return name != null ? name : getAdvertisedAddress().toString();
@@ -69,6 +81,7 @@ public record NodeConfig(
   public NodeConfig withRoutes(List<RouteConfig> newRoutes) {
     return new NodeConfig(
         role,
+        clusterId,
         name,
         region,
         listen,

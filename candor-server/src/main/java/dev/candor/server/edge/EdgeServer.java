@@ -90,7 +90,7 @@ public final class EdgeServer implements ManagedNode {
         new EdgeHandler(
             reader,
             topology.shardCount(),
-            transport.getAdmission()::getClusterId,
+            config.requireClusterId().toLong(),
             context.access(),
             context.metrics());
     var watchSource =

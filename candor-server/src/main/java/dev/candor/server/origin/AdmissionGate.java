@@ -5,11 +5,9 @@ import dev.candor.server.admin.NodeContext;
 import dev.candor.server.http.Problem;
 import dev.candor.server.store.CommitLog;
 import dev.candor.server.store.ShardStore;
-import dev.candor.server.store.StoreIdentity;
+import dev.candor.server.store.StoreBootstrap;
 import dev.candor.server.transport.ClusterAdmission;
 import java.io.IOException;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -18,45 +16,23 @@ import org.slf4j.LoggerFactory;
 /**
  * Passes a leadership on only while the cluster admits this origin; see {@link ClusterAdmission}.
  */
-final class AdmissionGate implements ShardStore.Listener, ClusterAdmission.IdStore {
+final class AdmissionGate implements ShardStore.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(AdmissionGate.class);
 
   private final Executor meshThread;
   private final ClusterAdmission admission;
-  private final StoreIdentity identity;
-  private final ShardStore store;
+  private final StoreBootstrap bootstrap;
   private final ShardStore.Listener next;
   private @Nullable Runnable leadershipStart;
   private boolean isStarted;
 
-  AdmissionGate(
-      NodeContext context, StoreIdentity identity, ShardStore store, ShardStore.Listener next) {
-    this.store = store;
+  AdmissionGate(NodeContext context, StoreBootstrap bootstrap, ShardStore.Listener next) {
     this.next = next;
-    this.identity = identity;
+    this.bootstrap = bootstrap;
     meshThread = context.transport();
     admission = context.transport().getAdmission();
-    admission.attachStore(this, context.config().origin().witnessWait(), this::updateLeadership);
-  }
-
-  @Override
-  public long getClusterId() {
-    return identity.getId(StoreIdentity.Field.CLUSTER_ID);
-  }
-
-  @Override
-  public void saveClusterId(long clusterId) throws IOException {
-    identity.saveIds(Map.of(StoreIdentity.Field.CLUSTER_ID, List.of(clusterId)));
-  }
-
-  @Override
-  public boolean isPossiblyForeign() {
-    return identity.isPossiblyForeign();
-  }
-
-  @Override
-  public boolean hasQuorum() {
-    return store.getLeaderIndex() != ShardStore.NO_LEADER;
+    admission.enableProbes(
+        bootstrap.getIdentity().isNew(), bootstrap.hasChangedOrigins(), this::updateLeadership);
   }
 
   @Override
@@ -88,13 +64,15 @@ final class AdmissionGate implements ShardStore.Listener, ClusterAdmission.IdSto
   }
 
   private void updateLeadership() {
-    Runnable start = admission.isAdmitted() ? leadershipStart : null;
-    if (start != null && !isStarted) {
+    if (admission.isConfirmed()) {
       try {
-        identity.saveOrigins();
+        bootstrap.saveConfirmation();
       } catch (IOException e) {
         LOGGER.warn("The origins' addresses were not stored: {}", e.getMessage());
       }
+    }
+    Runnable start = admission.isAdmitted() ? leadershipStart : null;
+    if (start != null && !isStarted) {
       start.run();
     } else if (start == null && isStarted) {
       next.onLeadershipEnded();

@@ -12,6 +12,7 @@ import dev.candor.core.origin.StoreSnapshot;
 import dev.candor.server.admin.ManagedNode;
 import dev.candor.server.admin.NodeContext;
 import dev.candor.server.admin.ResourceStack;
+import dev.candor.server.config.ClusterId;
 import dev.candor.server.config.ConfigException;
 import dev.candor.server.config.NodeConfig;
 import dev.candor.server.config.OriginConfig;
@@ -30,7 +31,7 @@ import dev.candor.server.store.DataDirectory;
 import dev.candor.server.store.ShardStore;
 import dev.candor.server.store.SingleCopyStore;
 import dev.candor.server.store.StorageThreads;
-import dev.candor.server.store.StoreIdentity;
+import dev.candor.server.store.StoreBootstrap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -49,7 +50,8 @@ public final class OriginServer implements ManagedNode {
   private final LocalShard localShard;
   private final HttpHandler httpHandler;
   private final StoreAdmin storeAdmin;
-  private final StoreIdentity identity;
+  private final ClusterId clusterId;
+  private final StoreBootstrap bootstrap;
   private final AdmissionGate admissionGate;
   private final PlacementGate placementGate;
   private final FollowerSettingsCheck settingsCheck;
@@ -63,8 +65,8 @@ public final class OriginServer implements ManagedNode {
     meshExecutor = context.transport();
     NodeConfig config = context.config();
     DataDirectory directory = resources.push(DataDirectory.lock(config.origin().dataDir()));
-    identity = StoreIdentity.open(directory, config.origin().shard(), config.shards().size());
-    identity.bindOrigins(config.toTopology().origins(), config.origin().shard());
+    clusterId = config.requireClusterId();
+    bootstrap = StoreBootstrap.open(directory, config);
     OriginMetrics metrics = new OriginMetrics(context.metrics(), config.region());
     node =
         new OriginNode(
@@ -77,19 +79,14 @@ public final class OriginServer implements ManagedNode {
     node.setPushPolicies(RouteConfig.createPushPolicies(config.routes()));
     store = resources.push(openStore(context, directory));
     node.setAcceptedLossIds(store::getAcceptedLossId);
-    resources.push(new SeenPositionFile(directory, identity, node, context.transport()));
+    resources.push(new SeenPositionFile(directory, clusterId, node, context.transport()));
 
     StorageThreads threads = resources.push(new StorageThreads(context.transport()));
     PostgresSource source =
         config.postgres() == null
             ? null
-            : resources.push(
-                new PostgresSource(
-                    config,
-                    context.clock(),
-                    context.transport().getAdmission()::getClusterId,
-                    () -> identity.getId(StoreIdentity.Field.HISTORY_ID),
-                    context.metrics()));
+            : resources.push(new PostgresSource(config, context.clock(), context.metrics()));
+
     localShard = new LocalShard(context, node, store, threads, metrics, source);
     BatchHandler batchHandler = resources.push(new BatchHandler(context, localShard));
     httpHandler =
@@ -117,7 +114,7 @@ public final class OriginServer implements ManagedNode {
       }
     }
     placementGate = new PlacementGate(context, threads, localShard, node);
-    admissionGate = new AdmissionGate(context, identity, store, placementGate);
+    admissionGate = new AdmissionGate(context, bootstrap, placementGate);
     store.setHandoverAction(localShard::handOverLeadership);
     settingsCheck = resources.push(new FollowerSettingsCheck(new StoredSettings(config), store));
     store.start(admissionGate);
@@ -210,8 +207,8 @@ public final class OriginServer implements ManagedNode {
     problem =
         problem == null && placementGate.isChangingRules() ? KeyOwnership.REFUSAL_REASON : problem;
     problem = history == null ? problem : history.findConflict().orElse(problem);
-    details.put("cluster_id", "%016x".formatted(identity.getId(StoreIdentity.Field.CLUSTER_ID)));
-    details.put("history_id", "%016x".formatted(identity.getId(StoreIdentity.Field.HISTORY_ID)));
+    details.put("cluster_id", clusterId.text());
+    details.put("history_id", "%016x".formatted(bootstrap.getIdentity().getHistoryId()));
     if (problem != null) {
       details.put("problem", problem);
     }
@@ -265,12 +262,12 @@ public final class OriginServer implements ManagedNode {
     if (context.config().shards().get(origin.shard()).size() > 1) {
       Thread.ofPlatform().name("leader-warm-up").daemon().start(new LeaderWarmUp()::runWorkload);
       ReplicaGroup group =
-          ReplicaGroup.create(context.config(), identity, context.credentials(), context.shaper());
+          ReplicaGroup.create(context.config(), bootstrap, context.credentials(), context.shaper());
       history = group.history();
       return new ReplicatedStore(group, directory, context.clock());
     }
     UnusedRaftLog.deleteIfPresent(directory);
-    return SingleCopyStore.open(directory, identity, origin.blockCache().bytes());
+    return SingleCopyStore.openExisting(directory, origin.blockCache().bytes());
   }
 
   private FillObserver createFillObserver(OriginConfig origin, OriginMetrics metrics)

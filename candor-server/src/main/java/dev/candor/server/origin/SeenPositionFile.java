@@ -6,8 +6,8 @@ import dev.candor.core.delta.Lineage;
 import dev.candor.core.origin.OriginNode;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
+import dev.candor.server.config.ClusterId;
 import dev.candor.server.store.DataDirectory;
-import dev.candor.server.store.StoreIdentity;
 import dev.candor.server.transport.MeshTransport;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -19,8 +19,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,7 +32,7 @@ final class SeenPositionFile implements AutoCloseable {
   private static final long SAVE_INTERVAL_MILLIS = 1_000;
 
   private final DataDirectory directory;
-  private final StoreIdentity identity;
+  private final ClusterId clusterId;
   private final OriginNode node;
   private final MeshTransport transport;
   private final ScheduledExecutorService thread =
@@ -42,29 +40,22 @@ final class SeenPositionFile implements AutoCloseable {
           Thread.ofPlatform().name("seen-positions").daemon().factory());
   private List<Lineage> savedLineages;
 
-  /**
-   * Passes the stored positions to {@code node}. Must precede the start of {@code transport}, and
-   * any save of {@code identity} after {@link StoreIdentity#bindOrigins}.
-   */
+  /** Passes the stored positions to {@code node}. Must precede the start of {@code transport}. */
   SeenPositionFile(
-      DataDirectory directory, StoreIdentity identity, OriginNode node, MeshTransport transport)
+      DataDirectory directory, ClusterId clusterId, OriginNode node, MeshTransport transport)
       throws IOException {
     this.directory = directory;
-    this.identity = identity;
+    this.clusterId = clusterId;
     this.node = node;
     this.transport = transport;
     Path file = directory.resolve(FILE_NAME);
     List<String> lines =
         Files.exists(file) ? Files.readAllLines(file, StandardCharsets.ISO_8859_1) : List.of();
-    long loadedId = identity.getLoadedClusterId();
+    // Formats 4 and 5 have a second checksum if the cluster has moved.
     if (lines.size() == 2
-        && List.of(lines.getFirst().split(" ", -1))
-            .contains(computeChecksum(loadedId, lines.getLast()))) {
+        && List.of(lines.getFirst().split(" ", -1)).contains(computeChecksum(lines.getLast()))) {
       node.restoreSeenPositions(
           new WireReader(HexFormat.of().parseHex(lines.getLast())).readList(Position::decode));
-      if (getClusterId() != loadedId) {
-        writeContent(lines.getLast());
-      }
     }
     savedLineages = listLineages(node.listSeenPositions());
     var _ =
@@ -85,10 +76,11 @@ final class SeenPositionFile implements AutoCloseable {
   private void savePositions() {
     try {
       List<Position> positions = transport.submit(_ -> node.listSeenPositions()).get();
-      if (getClusterId() != 0 && !listLineages(positions).equals(savedLineages)) {
+      if (!listLineages(positions).equals(savedLineages)) {
         WireWriter writer = new WireWriter();
         writer.writeList(positions, Position::encode);
-        writeContent(HexFormat.of().formatHex(writer.toByteArray()));
+        String content = HexFormat.of().formatHex(writer.toByteArray());
+        directory.writeFile(FILE_NAME, computeChecksum(content) + "\n" + content + "\n");
         savedLineages = listLineages(positions);
       }
     } catch (InterruptedException e) {
@@ -98,24 +90,9 @@ final class SeenPositionFile implements AutoCloseable {
     }
   }
 
-  /** After a move of the cluster, the next start may load its former ID or its derived one. */
-  private void writeContent(String content) throws IOException {
-    String checksums =
-        LongStream.of(identity.getLoadedClusterId(), getClusterId())
-            .filter(clusterId -> clusterId != 0)
-            .distinct()
-            .mapToObj(clusterId -> computeChecksum(clusterId, content))
-            .collect(Collectors.joining(" "));
-    directory.writeFile(FILE_NAME, checksums + "\n" + content + "\n");
-  }
-
   /** The cluster ID is its seed, since another cluster's positions would stop intact shards. */
-  private static String computeChecksum(long clusterId, String content) {
-    return Long.toHexString(Hashing.komihash5_0(clusterId).hashCharsToLong(content));
-  }
-
-  private long getClusterId() {
-    return identity.getId(StoreIdentity.Field.CLUSTER_ID);
+  private String computeChecksum(String content) {
+    return Long.toHexString(Hashing.komihash5_0(clusterId.toLong()).hashCharsToLong(content));
   }
 
   private static List<Lineage> listLineages(List<Position> positions) {

@@ -36,7 +36,7 @@ final class DeclaredInputs {
     List<List<InputsHeader.Input>> snapshots =
         InputsHeader.parse(
             String.join(",", headers.getAll(CandorHeaders.INPUTS)),
-            services.node().transport().getAdmission().getClusterId());
+            services.node().config().requireClusterId().toLong());
     if (snapshots.stream().mapToInt(List::size).sum() > ReadRequest.MAX_KEY_COUNT) {
       throw new IllegalArgumentException(
           "a page has at most " + ReadRequest.MAX_KEY_COUNT + " inputs");

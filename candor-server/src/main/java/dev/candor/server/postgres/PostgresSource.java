@@ -46,22 +46,16 @@ public final class PostgresSource implements AutoCloseable {
   private final PrimaryWatcher primaries;
   private final @Nullable DatabaseProbe probe;
   private final LongSupplier clock;
-  private final LongSupplier clusterId;
-  private final LongSupplier historyId;
+
   private final SourceStatus status;
   private volatile @Nullable SessionLoop lastLoop;
 
-  public PostgresSource(
-      NodeConfig node,
-      LeaseClock leaseClock,
-      LongSupplier clusterId,
-      LongSupplier historyId,
-      PrometheusRegistry metrics) {
+  public PostgresSource(NodeConfig node, LeaseClock leaseClock, PrometheusRegistry metrics) {
+
     this.node = node;
     config = Objects.requireNonNull(node.postgres());
     database = new Database(config, node.origin().shard());
-    this.clusterId = clusterId;
-    this.historyId = historyId;
+
     clock = leaseClock::readNanos;
     primaries = new PrimaryWatcher(database, config.fenceInterval(), clock);
     boolean isReplicated = node.shards().get(node.origin().shard()).size() > 1;
@@ -109,8 +103,6 @@ public final class PostgresSource implements AutoCloseable {
                 database,
                 primaries,
                 clock,
-                clusterId,
-                historyId,
                 leader,
                 authority,
                 new StreamedPartitions(),

@@ -18,9 +18,6 @@ final class SessionLoop {
   /** A session that lasted this long resets the backoff. */
   private static final long STABLE_SESSION_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** A slot without the cluster's ID costs a later reconnect. */
-  private static final long CLUSTER_ID_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
-
   private final SourceContext context;
   private final Thread thread;
   private volatile @Nullable SourceSession session;
@@ -69,10 +66,7 @@ final class SessionLoop {
         previousThread.join();
       }
       context.status().setState(SourceStatus.State.CONNECTING, "this replica leads");
-      long deadlineNanos = System.nanoTime() + CLUSTER_ID_TIMEOUT_NANOS;
-      while (context.clusterId().getAsLong() == 0 && System.nanoTime() < deadlineNanos) {
-        Thread.sleep(MIN_BACKOFF_MILLIS);
-      }
+
       String snapshotReason = null;
       long backoffMillis = MIN_BACKOFF_MILLIS;
       while (!isCancelled()) {

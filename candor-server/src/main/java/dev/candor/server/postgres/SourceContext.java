@@ -16,8 +16,6 @@ import java.util.function.LongSupplier;
  * What the sessions of one leadership share.
  *
  * @param clock the node's lease clock, in nanoseconds
- * @param clusterId returns 0 until the cluster has an ID
- * @param historyId returns the ID that the shard's replicas share
  */
 record SourceContext(
     NodeConfig node,
@@ -25,8 +23,6 @@ record SourceContext(
     Database database,
     PrimaryWatcher primaries,
     LongSupplier clock,
-    LongSupplier clusterId,
-    LongSupplier historyId,
     ShardLeader leader,
     FenceAuthority authority,
     StreamedPartitions partitions,

@@ -66,8 +66,7 @@ final class SourceSession {
     context.primaries().selectPrimary(stored == null ? 0 : stored.source().timeline());
     try (SqlConnection control = addConnection(database.openControlConnection())) {
       ReplicationSlot slot =
-          new ReplicationSlot(
-              control, database, context.clusterId().getAsLong(), context.historyId().getAsLong());
+          new ReplicationSlot(control, database, context.node().requireClusterId());
       Publication publication = new Publication(control, database);
       prepareDatabase(publication, slot);
       try (SqlConnection replication = addConnection(database.openReplicationConnection())) {
@@ -167,7 +166,7 @@ final class SourceSession {
     if (!check.getShardErrors().isEmpty()) {
       throw new SourceException(check.getShardErrors().getFirst().formatMessage());
     }
-    slot.renameProvisional();
+
     publication.prepareOptions();
     if (stored == null || !context.listKeyPatterns().containsAll(stored.keyPatterns())) {
       publication.removeUnmapped(context.listTables());

@@ -6,7 +6,6 @@ import dev.candor.server.postgres.catalog.Publication;
 import dev.candor.server.postgres.catalog.TableSignature;
 import dev.candor.server.postgres.failover.DatabaseClock;
 import dev.candor.server.postgres.failover.FenceAuthority;
-import dev.candor.server.postgres.failover.ReplicationSlot;
 import dev.candor.server.postgres.failover.StandbyMonitor;
 import dev.candor.server.postgres.rows.ChangeMapper;
 import dev.candor.server.postgres.rows.PartitionAncestry;
@@ -150,9 +149,7 @@ final class WalFollower implements AutoCloseable {
   }
 
   private @Nullable String findReconnectReason() {
-    if (ReplicationSlot.needsRename(fences.slotName(), context.clusterId().getAsLong())) {
-      return "the slot takes the cluster's ID";
-    }
+
     return tables.stream().anyMatch(FollowedTable::needsReconnect)
         ? "a partition was attached"
         : null;

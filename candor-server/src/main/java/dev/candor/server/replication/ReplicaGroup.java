@@ -4,7 +4,7 @@ import dev.candor.core.node.Address;
 import dev.candor.server.config.NodeConfig;
 import dev.candor.server.config.ReplicaConfig;
 import dev.candor.server.security.Credentials;
-import dev.candor.server.store.StoreIdentity;
+import dev.candor.server.store.StoreBootstrap;
 import dev.candor.server.transport.LinkShaper;
 import java.io.File;
 import java.nio.file.Path;
@@ -38,12 +38,13 @@ public record ReplicaGroup(
     @Nullable LinkShaper shaper) {
   public static ReplicaGroup create(
       NodeConfig config,
-      StoreIdentity identity,
+      StoreBootstrap bootstrap,
       @Nullable Credentials credentials,
       @Nullable LinkShaper shaper) {
     ShardHistory history =
         new ShardHistory(
-            identity,
+            bootstrap,
+            config.requireClusterId(),
             config.origin().replica(),
             config.shards().get(config.origin().shard()).size());
     return new ReplicaGroup(

@@ -47,7 +47,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ReplicaLinks implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaLinks.class);
-  private static final int PROTOCOL_VERSION = 0xCA_4D_52_04;
+  private static final int PROTOCOL_VERSION = 0xCA_4D_52_05;
   private static final int MAX_PAYLOAD_BYTES = 32 << 20;
   private static final int MAX_INBOUND_COUNT = 64;
   private static final int CONNECT_TIMEOUT_MILLIS = 1_000;

@@ -1,5 +1,7 @@
 package dev.candor.server.replication;
 
+import dev.candor.server.config.ClusterId;
+import dev.candor.server.store.StoreBootstrap;
 import dev.candor.server.store.StoreIdentity;
 import java.io.IOException;
 import java.util.HashMap;
@@ -11,7 +13,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,14 +21,15 @@ import org.slf4j.LoggerFactory;
  * directory of another cluster, or from before a restore, would otherwise overwrite the others or
  * pass as their equal. Thread-safe.
  *
- * <p>Only replicas with the same history ID exchange calls. One without an ID adopts that of a
- * majority, or the only one among all the others, but never one of another cluster. If none of them
- * has one, replica 0 creates it.
+ * <p>Only replicas with the same history ID exchange calls. An empty one takes the history of a
+ * majority, or the only one among all the others. No replica creates one; see {@link
+ * StoreBootstrap}.
  */
 public final class ShardHistory {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardHistory.class);
 
-  private final StoreIdentity identity;
+  private final StoreBootstrap bootstrap;
+  private final String clusterId;
 
   private final int ownIndex;
   private final int replicaCount;
@@ -36,45 +38,43 @@ public final class ShardHistory {
   private final Map<Integer, Long> replacedRunIds = new HashMap<>();
   private final Set<Integer> duplicatedIndexes = new HashSet<>();
 
-  ShardHistory(StoreIdentity identity, int ownIndex, int replicaCount) {
-    this.identity = identity;
-
+  ShardHistory(StoreBootstrap bootstrap, ClusterId clusterId, int ownIndex, int replicaCount) {
+    this.bootstrap = bootstrap;
+    this.clusterId = clusterId.text();
     this.ownIndex = ownIndex;
     this.replicaCount = replicaCount;
+    findMissingHistory().ifPresent(LOGGER::warn);
   }
 
   HistoryClaim getClaim() {
-    return HistoryClaim.create(runId, identity);
+    return new HistoryClaim(
+        runId, clusterId, bootstrap.getIdentity().getHistoryId(), bootstrap.hasChangedOrigins());
   }
 
-  /** Describes a replica whose latest claim conflicts with this one's, if there is one. */
+  /** Describes a replica whose latest claim conflicts with this one's, or a missing history. */
   public Optional<String> findConflict() {
     return peerClaims.keySet().stream()
         .flatMap(index -> findConflict(index).stream())
         .findFirst()
-        .or(this::findUnconfirmedHistory);
+        .or(this::findMissingHistory);
   }
 
-  private Optional<String> findUnconfirmedHistory() {
-    HistoryClaim own = getClaim();
-    return peerClaims.entrySet().stream()
-        .filter(peer -> own.historyId() == 0 && own.clusterId() == 0)
-        .filter(peer -> peer.getValue().historyId() != 0 && !peer.getValue().isAdoptableBy(own))
-        .map(
-            peer ->
-                "replica %d holds %s, but no node has confirmed that this is the cluster of replica %d"
-                    .formatted(peer.getKey(), peer.getValue().describeHistory(), ownIndex))
-        .findFirst();
+  private Optional<String> findMissingHistory() {
+    return bootstrap.getIdentity().hasHistory()
+        ? Optional.empty()
+        : Optional.of(
+            "replica %d has an empty data directory, and waits to copy the shard from the other replicas. If none of them has it, mount their disks, or run 'candor store restore'. For a new shard, stop replica 0 and run 'candor store init' there"
+                .formatted(ownIndex));
   }
 
   Optional<String> findConflict(int peerIndex) {
     HistoryClaim own = getClaim();
     return Optional.ofNullable(peerClaims.get(peerIndex))
-        .filter(peer -> own.excludes(peer) || peer.excludes(own))
+        .filter(own::conflictsWith)
         .map(
             peer ->
                 ("replica %d holds %s, but replica %d holds %s; one data directory belongs to another"
-                        + " cluster or to another restore. Start that replica on its own directory or on an empty one")
+                        + " cluster or to another restore or initialization. Start that replica on its own directory or on an empty one")
                     .formatted(peerIndex, peer.describeHistory(), ownIndex, own.describeHistory()));
   }
 
@@ -91,9 +91,7 @@ public final class ShardHistory {
     if (getClaim().historyId() == 0) {
       selectHistory();
     }
-    if (claim.historyId() != 0 && claim.historyId() == getClaim().historyId()) {
-      identity.saveOrigins();
-    }
+
     if (!claim.equals(previous)) {
       findConflict(peerIndex)
           .ifPresent(conflict -> LOGGER.error("Refusing a replica: {}", conflict));
@@ -101,39 +99,20 @@ public final class ShardHistory {
   }
 
   private void selectHistory() throws IOException {
+    List<HistoryClaim> ownClusterClaims =
+        peerClaims.values().stream().filter(claim -> claim.clusterId().equals(clusterId)).toList();
     Map<Long, List<HistoryClaim>> claimsById =
-        peerClaims.values().stream()
+        ownClusterClaims.stream()
             .filter(claim -> claim.historyId() != 0)
             .collect(Collectors.groupingBy(HistoryClaim::historyId));
-    boolean hasAllClaims = peerClaims.size() == replicaCount - 1;
-    if (hasAllClaims && claimsById.isEmpty() && ownIndex == 0) {
-      saveHistory(
-          StoreIdentity.createId(),
-          Stream.concat(Stream.of(getClaim()), peerClaims.values().stream())
-              .map(HistoryClaim::upgradeId)
-              .filter(id -> id != 0)
-              .toList());
-    }
+    boolean isOnlyHistory = ownClusterClaims.size() == replicaCount - 1 && claimsById.size() == 1;
     for (List<HistoryClaim> claims : claimsById.values()) {
-      HistoryClaim claim = claims.getFirst();
-      boolean isDetermined =
-          claims.size() > replicaCount / 2 || (hasAllClaims && claimsById.size() == 1);
-      if (isDetermined && claim.isAdoptableBy(getClaim()) && !claim.excludes(getClaim())) {
-        saveHistory(claim.historyId(), claim.upgradedReplicas());
-        return;
+      // An empty replica has no earlier list, so it would serve under the unconfirmed one.
+      if ((isOnlyHistory || claims.size() > replicaCount / 2)
+          && !claims.stream().allMatch(HistoryClaim::hasChangedOrigins)) {
+        bootstrap.getIdentity().saveHistoryId(claims.getFirst().historyId());
+        LOGGER.info("This replica belongs to {}", getClaim().describeHistory());
       }
     }
-  }
-
-  private void saveHistory(long historyId, List<Long> upgradedReplicas) throws IOException {
-    identity.saveIds(
-        Map.of(
-            StoreIdentity.Field.HISTORY_ID,
-            List.of(historyId),
-            StoreIdentity.Field.UPGRADED_REPLICAS,
-            upgradedReplicas,
-            StoreIdentity.Field.UPGRADE_ID,
-            List.of()));
-    LOGGER.info("This replica belongs to {}", getClaim().describeHistory());
   }
 }

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Objects;
 
 /** The locked data directory of one replica. */
 public final class DataDirectory implements AutoCloseable {
@@ -74,10 +75,14 @@ public final class DataDirectory implements AutoCloseable {
 
   /** Replaces a file atomically and durably. */
   public void writeFile(String name, String text) throws IOException {
-    Path temporary = Files.writeString(resolve(name + ".tmp"), text);
+    replaceFile(resolve(name), text);
+  }
+
+  static void replaceFile(Path file, String text) throws IOException {
+    Path temporary = Files.writeString(file.resolveSibling(file.getFileName() + ".tmp"), text);
     sync(temporary);
-    Files.move(temporary, resolve(name), StandardCopyOption.ATOMIC_MOVE);
-    sync(root);
+    Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+    sync(Objects.requireNonNull(file.getParent()));
   }
 
   @Override

@@ -33,18 +33,18 @@ public final class SingleCopyStore implements ShardStore {
     log = new SingleCopyLog(store, reservation, new Reopener());
   }
 
-  /** Opens the store of {@code identity}, or creates it with a new history. */
-  public static SingleCopyStore open(
-      DataDirectory directory, StoreIdentity identity, long blockCacheBytes) throws IOException {
-    boolean isNew = identity.getId(StoreIdentity.Field.HISTORY_ID) == 0;
-    if (!isNew && !Files.exists(directory.resolve(DataDirectory.RAFT_DIRECTORY))) {
+  /** Creates an empty database. */
+  static void create(DataDirectory directory) throws IOException {
+    open(directory, 1 << 20).close();
+  }
+
+  /** Opens a store that was initialized or restored, and never creates one. */
+  public static SingleCopyStore openExisting(DataDirectory directory, long blockCacheBytes)
+      throws IOException {
+    if (!Files.exists(directory.resolve(DataDirectory.RAFT_DIRECTORY))) {
       requireDatabase(directory);
     }
-    SingleCopyStore store = open(directory, blockCacheBytes);
-    if (isNew) {
-      identity.startHistory();
-    }
-    return store;
+    return open(directory, blockCacheBytes);
   }
 
   public static SingleCopyStore open(DataDirectory directory, long blockCacheBytes)
@@ -138,7 +138,7 @@ public final class SingleCopyStore implements ShardStore {
     if (!Files.exists(directory.resolve(DataDirectory.STORE_DIRECTORY).resolve("CURRENT"))) {
       throw new DamagedStoreException(
           directory.getRoot(),
-          "its database is missing. Restore a backup, or start on an empty data directory");
+          "its database is missing. Restore a backup, or run 'candor store init' on an empty data directory");
     }
   }
 }

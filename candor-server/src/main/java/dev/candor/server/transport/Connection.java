@@ -259,15 +259,12 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
     Hello hello;
     try {
       hello = Hello.decode(payload);
-      ClusterClaim ownClaim = mesh.admission().getClaim();
-      mesh.verifier().verifyHello(hello, ownClaim, identity);
+      mesh.verifier().verifyHello(hello, mesh.admission().getClaim(), identity);
       if (link != null) {
         mesh.verifier().verifyDialedPeer(link.address, hello.peer());
       }
       mesh.admission().admitPeer(hello);
-      if (mesh.admission().getClusterId() != ownClaim.clusterId()) {
-        links.disconnectForeignPeers();
-      }
+
     } catch (MalformedMessageException | RefusedPeerException e) {
       if (isDialer) {
         throw e;

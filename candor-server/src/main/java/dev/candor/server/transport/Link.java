@@ -111,13 +111,6 @@ final class Link {
     disconnectPeers(other -> other.bootId() != peer.bootId());
   }
 
-  /** Disconnects a peer that was admitted before this node knew its cluster. */
-  void disconnectIfForeign() {
-    if (lastHello != null && mesh.admission().isForeign(lastHello)) {
-      disconnectPeers(_ -> true);
-    }
-  }
-
   private void disconnectPeers(Predicate<Peer> filter) {
     for (Connection connection : List.copyOf(connections)) {
       Peer peer = connection.getPeer();

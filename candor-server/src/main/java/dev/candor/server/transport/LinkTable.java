@@ -52,11 +52,7 @@ final class LinkTable {
     Connection connection = new Connection(mesh, this, true);
     connections.add(connection);
     connection.joinLink(link, lane);
-    if (mesh.verifier().isOrigin(link.address)) {
-      dialer.dialLink(link, connection);
-    } else {
-      mesh.admission().runAfterProbes(() -> dialer.dialLink(link, connection));
-    }
+    dialer.dialLink(link, connection);
     return connection;
   }
 
@@ -74,10 +70,6 @@ final class LinkTable {
 
   void removeConnection(Connection connection) {
     connections.remove(connection);
-  }
-
-  void disconnectForeignPeers() {
-    links.values().forEach(Link::disconnectIfForeign);
   }
 
   void onSweep() {

@@ -2,6 +2,7 @@ package dev.candor.server.transport;
 
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.Topology;
+import dev.candor.server.config.ClusterId;
 import dev.candor.server.security.Credentials;
 import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record MeshSettings(
     Peer self,
+    ClusterId clusterId,
     InetSocketAddress bindAddress,
     Topology topology,
     long placementHash,

@@ -97,12 +97,7 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
     awaitBind("TCP", listener);
     loop.execute(
         () -> {
-          Runnable startAccepting = () -> listener.channel().config().setAutoRead(true);
-          if (settings.self().role() == Role.ORIGIN) {
-            startAccepting.run();
-          } else {
-            mesh.admission().runAfterProbes(startAccepting);
-          }
+          listener.channel().config().setAutoRead(true);
           maintenance =
               loop.scheduleWithFixedDelay(
                   links::onSweep, 0, Sweeps.INTERVAL_MILLIS, TimeUnit.MILLISECONDS);

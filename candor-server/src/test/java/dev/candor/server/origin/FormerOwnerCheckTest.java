@@ -11,6 +11,7 @@ import dev.candor.core.origin.Storage;
 import dev.candor.core.origin.StoreSnapshot;
 import dev.candor.core.origin.StoreView;
 import dev.candor.server.admin.NodeContext;
+import dev.candor.server.config.ClusterId;
 import dev.candor.server.config.ConfigLoader;
 import dev.candor.server.config.NodeConfig;
 import dev.candor.server.transport.EventLoops;
@@ -84,7 +85,13 @@ class FormerOwnerCheckTest {
     LeaseClock clock = new LeaseClock(() -> 0, () -> 0);
     var settings =
         new MeshSettings(
-            config.toPeer(1), config.getMeshBindAddress(), config.toTopology(), 0, null, null);
+            config.toPeer(1),
+            new ClusterId("test"),
+            config.getMeshBindAddress(),
+            config.toTopology(),
+            0,
+            null,
+            null);
     var transport = new MeshTransport(settings, loops.next(), clock);
     return new NodeContext(
         config, config.toPeer(1), clock, transport, null, null, null, loops, null);

@@ -11,7 +11,7 @@ import dev.candor.server.config.NodeConfig;
 import dev.candor.server.store.CommitLog;
 import dev.candor.server.store.DataDirectory;
 import dev.candor.server.store.ShardStore;
-import dev.candor.server.store.StoreIdentity;
+import dev.candor.server.store.StoreBootstrap;
 import dev.candor.server.transport.LinkRule;
 import dev.candor.server.transport.LinkShaper;
 import java.io.IOException;
@@ -53,15 +53,18 @@ abstract class ReplicaCluster {
     volatile CommitLog log;
     volatile StampAuthority authority;
 
+    NodeConfig createConfig() {
+      return ConfigLoader.parse(
+          "{role: origin, cluster_id: test, origin: {replica: %d, data_dir: '%s'}, replication: {snapshot_entries: %d, memory_dir: '%s'}, shards: [%s]}"
+              .formatted(index, path, snapshotEntries, memoryPath, endpoints));
+    }
+
     void start() throws IOException {
-      NodeConfig config =
-          ConfigLoader.parse(
-              "{role: origin, origin: {replica: %d}, replication: {snapshot_entries: %d, memory_dir: '%s'}, shards: [%s]}"
-                  .formatted(index, snapshotEntries, memoryPath, endpoints));
+      NodeConfig config = createConfig();
       directory = DataDirectory.lock(path);
       store =
           new ReplicatedStore(
-              ReplicaGroup.create(config, StoreIdentity.open(directory, 0, 1), null, shaper),
+              ReplicaGroup.create(config, StoreBootstrap.open(directory, config), null, shaper),
               directory,
               clock);
       store.start(this);
@@ -98,6 +101,7 @@ abstract class ReplicaCluster {
       endpoints.add(formatEndpoint(index, sockets.getLast()));
       replicas.add(new Replica());
     }
+    StoreBootstrap.initialize(replicas.getFirst().createConfig());
     for (Replica replica : replicas) {
       sockets.get(replica.index).close();
       replica.start();

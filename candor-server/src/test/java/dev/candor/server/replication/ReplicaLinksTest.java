@@ -6,18 +6,17 @@ import static org.awaitility.Awaitility.await;
 
 import dev.candor.core.node.Role;
 import dev.candor.server.config.ConfigLoader;
+import dev.candor.server.config.NodeConfig;
 import dev.candor.server.security.Credentials;
 import dev.candor.server.security.TestAuthority;
 import dev.candor.server.store.DataDirectory;
-import dev.candor.server.store.StoreIdentity;
+import dev.candor.server.store.StoreBootstrap;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -131,14 +130,12 @@ class ReplicaLinksTest {
         """
             .formatted(shard, replicaIndex, port);
     try (DataDirectory data = DataDirectory.lock(directory.resolve(shard + "-" + replicaIndex))) {
-      StoreIdentity identity = StoreIdentity.open(data, shard, 2);
-      identity.saveIds(Map.of(StoreIdentity.Field.HISTORY_ID, List.of(1L)));
-      return new ReplicaLinks(
-          ReplicaGroup.create(
-              ConfigLoader.parse(settings + "replication: {memory_dir: '" + directory + "'}"),
-              identity,
-              credentials,
-              null));
+      NodeConfig config =
+          ConfigLoader.parse(
+              settings + "cluster_id: test\nreplication: {memory_dir: '" + directory + "'}");
+      StoreBootstrap bootstrap = StoreBootstrap.open(data, config);
+      bootstrap.getIdentity().saveHistoryId(1);
+      return new ReplicaLinks(ReplicaGroup.create(config, bootstrap, credentials, null));
     }
   }
 }

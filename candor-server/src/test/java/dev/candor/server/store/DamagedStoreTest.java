@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
@@ -31,7 +32,7 @@ class DamagedStoreTest {
   @BeforeEach
   void writeKeys() throws IOException {
     directory = DataDirectory.lock(root.resolve("source"));
-    StoreIdentity.open(directory, 0, 1);
+    StoreIdentity.open(directory, 0, 1).saveFields(Map.of());
     try (RocksStore store = openStore()) {
       for (int index = 0; index < KEY_COUNT; index++) {
         Mutations mutations = new Mutations();

@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,7 +30,7 @@ class IncompleteStoreTest {
   @BeforeEach
   void lockDirectory(@TempDir Path root) throws IOException {
     directory = DataDirectory.lock(root);
-    StoreIdentity.open(directory, 0, 1);
+    StoreIdentity.open(directory, 0, 1).saveFields(Map.of());
     storeDirectory = directory.resolve(DataDirectory.STORE_DIRECTORY);
   }
 

@@ -63,7 +63,7 @@ class RocksStoreTest {
   @Test
   void directoryOfAnotherShardOrFormatIsRejected() throws IOException {
     try (DataDirectory directory = DataDirectory.lock(root)) {
-      StoreIdentity.open(directory, 1, 4);
+      StoreIdentity.open(directory, 1, 4).saveFields(Map.of());
       assertThatThrownBy(() -> StoreIdentity.open(directory, 2, 4))
           .hasMessageContaining("has shard 1");
       assertThatThrownBy(() -> StoreIdentity.open(directory, 1, 8))
@@ -79,7 +79,7 @@ class RocksStoreTest {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     List<String> expectedRows;
     try (DataDirectory directory = DataDirectory.lock(root.resolve("source"))) {
-      StoreIdentity.open(directory, 0, 1);
+      StoreIdentity.open(directory, 0, 1).saveFields(Map.of());
     }
     try (DataDirectory directory = DataDirectory.lock(root.resolve("source"));
         RocksStore store = RocksStore.open(directory, 1 << 20)) {

@@ -40,8 +40,8 @@ class SingleCopyStoreTest {
   @Test
   void backupWithAnUndoneCommitFails() throws Exception {
     try (DataDirectory directory = DataDirectory.lock(root);
-        SingleCopyStore store =
-            SingleCopyStore.open(directory, StoreIdentity.open(directory, 0, 1), 1 << 20)) {
+        SingleCopyStore store = SingleCopyStore.open(directory, 1 << 20)) {
+      directory.writeFile(DataDirectory.IDENTITY_FILE, "");
       long sealedTick = 10;
       long lastWriteTick = 20;
       Mutations mutations = new Mutations();

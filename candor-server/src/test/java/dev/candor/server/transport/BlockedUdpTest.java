@@ -47,6 +47,7 @@ class BlockedUdpTest {
     return mesh.startNode(
         new MeshSettings(
             peer,
+            direct.clusterId(),
             TestMesh.toSocketAddress(boundAddress),
             direct.topology(),
             direct.placementHash(),

@@ -81,7 +81,7 @@ class FramingTest {
             new Peer(name, role, "region", new Address("host", 1), bootId),
             64,
             placementHash,
-            new ClusterClaim(bootId, ClusterClaim.Status.CREATED, 9, -1, List.of(-5, 7)),
+            new ClusterClaim("cluster-" + bootId, true, 9, -1, List.of(-5, 7)),
             lane,
             lane == Lane.DATAGRAM ? senderOffer : null);
     byte[] bytes = hello.encode();

@@ -89,6 +89,7 @@ class PeerAdmissionTest {
         mesh.startNode(
             new MeshSettings(
                 duplicate,
+                TestMesh.CLUSTER_ID,
                 TestMesh.toSocketAddress(TestMesh.findFreeAddress()),
                 new Topology(List.of(List.of(mesh.originAddress)), List.of(), _ -> 0),
                 TestMesh.PLACEMENT_HASH,
@@ -142,6 +143,7 @@ class PeerAdmissionTest {
         mesh.startNode(
             new MeshSettings(
                 mesh.createPeer(Role.EDGE, mesh.originAddress),
+                TestMesh.CLUSTER_ID,
                 TestMesh.toSocketAddress(mesh.originAddress),
                 otherTopology,
                 TestMesh.PLACEMENT_HASH,

@@ -4,6 +4,7 @@ import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.Role;
 import dev.candor.core.node.Topology;
+import dev.candor.server.config.ClusterId;
 import dev.candor.server.security.Credentials;
 import dev.candor.server.security.TestAuthority;
 import io.netty.channel.EventLoopGroup;
@@ -17,6 +18,7 @@ import java.util.List;
 
 /** Nodes on loopback that share one event loop, in a cluster of one shard. */
 final class TestMesh implements AutoCloseable {
+  static final ClusterId CLUSTER_ID = new ClusterId("test");
   static final long PLACEMENT_HASH = 7;
 
   final Address originAddress = findFreeAddress();
@@ -33,6 +35,7 @@ final class TestMesh implements AutoCloseable {
   MeshSettings createSettings(Peer self, Credentials credentials, long placementHash) {
     return new MeshSettings(
         self,
+        CLUSTER_ID,
         toSocketAddress(self.address()),
         new Topology(List.of(List.of(originAddress)), List.of(), _ -> 0),
         placementHash,
@@ -42,7 +45,7 @@ final class TestMesh implements AutoCloseable {
 
   ClusterClaim createClaim(Peer peer) {
     return ClusterClaim.create(
-        createSettings(peer, null, PLACEMENT_HASH).topology(), peer.address());
+        CLUSTER_ID, createSettings(peer, null, PLACEMENT_HASH).topology(), peer.address());
   }
 
   TestNode startNode(MeshSettings settings) throws IOException {

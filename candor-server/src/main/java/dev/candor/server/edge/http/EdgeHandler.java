@@ -30,7 +30,6 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /** The client port of an edge: reads of stored keys, and snapshots. */
@@ -44,14 +43,14 @@ public final class EdgeHandler implements HttpHandler {
 
   private final EdgeReader reader;
   private final int shardCount;
-  private final LongSupplier clusterId;
+  private final long clusterId;
   private final AccessControl access;
   private final RequestMetrics metrics;
 
   public EdgeHandler(
       EdgeReader reader,
       int shardCount,
-      LongSupplier clusterId,
+      long clusterId,
       AccessControl access,
       PrometheusRegistry registry) {
     this.reader = reader;
@@ -267,9 +266,7 @@ public final class EdgeHandler implements HttpHandler {
         .set(HttpHeaderNames.CACHE_CONTROL, ValueResponses.getCacheControl(exchange.getHeaders()))
         .set(CandorHeaders.CACHE_STATUS, getCacheStatus(served.source()))
         .set(CandorHeaders.VERSION, new VersionVector(versions).toString())
-        .set(
-            CandorHeaders.INPUTS,
-            InputsHeader.format(inputs, !after.isEmpty(), clusterId.getAsLong()));
+        .set(CandorHeaders.INPUTS, InputsHeader.format(inputs, !after.isEmpty(), clusterId));
     // A longer body is sent in several chunks, and holds its values until the last.
     if (served.values().stream().mapToLong(Value::getBodyLength).sum() > HttpExchange.SLICE_BYTES) {
       served.values().stream().map(ValueResponses::getBody).forEach(exchange::retainBody);

@@ -41,7 +41,6 @@ public final class InputsHeader {
    * @param marksSnapshot whether the first of several inputs gets their count as the parameter
    *     {@code n}, which shows that they are consistent with each other, and the last input gets
    *     {@code clusterId} as {@code c}
-   * @param clusterId 0 if unknown
    */
   public static String format(List<Input> inputs, boolean marksSnapshot, long clusterId) {
     StringBuilder text = new StringBuilder();
@@ -59,7 +58,7 @@ public final class InputsHeader {
         text.append(";n=").append(inputs.size());
       }
     }
-    if (marksSnapshot && clusterId != 0 && !inputs.isEmpty()) {
+    if (marksSnapshot && !inputs.isEmpty()) {
       text.append(";c=\"").append(HexFormat.of().toHexDigits(clusterId)).append('"');
     }
     return text.toString();
@@ -70,7 +69,7 @@ public final class InputsHeader {
    * An input that no {@code n} covers is a snapshot of its own.
    *
    * @throws IllegalArgumentException if {@code text} has another form, or names a cluster other
-   *     than a known {@code clusterId}
+   *     than {@code clusterId}
    */
   public static List<List<Input>> parse(String text, long clusterId) {
     List<List<Input>> snapshots = new ArrayList<>();
@@ -82,7 +81,6 @@ public final class InputsHeader {
             "Candor-Inputs has no \"KEY\";v=\"VERSION\" at index " + offset);
       }
       if (matcher.group(5) != null
-          && clusterId != 0
           && HexFormat.fromHexDigitsToLong(matcher.group(5)) != clusterId) {
         throw new IllegalArgumentException("Candor-Inputs is from the cluster " + matcher.group(5));
       }

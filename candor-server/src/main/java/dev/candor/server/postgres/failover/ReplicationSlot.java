@@ -1,5 +1,6 @@
 package dev.candor.server.postgres.failover;
 
+import dev.candor.server.config.ClusterId;
 import dev.candor.server.postgres.catalog.Publication;
 import dev.candor.server.postgres.sql.Database;
 import dev.candor.server.postgres.sql.SourceException;
@@ -13,12 +14,10 @@ import java.util.regex.Pattern;
 import org.postgresql.replication.LogSequenceNumber;
 import org.postgresql.replication.PGReplicationStream;
 import org.postgresql.replication.ReplicationSlotInfo;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The shard's logical replication slot, which all of its replicas share. */
 public final class ReplicationSlot {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicationSlot.class);
+
   private static final int STATUS_INTERVAL_SECONDS = 10;
   private static final Duration RELEASE_POLL_INTERVAL = Duration.ofMillis(10);
   private static final int MAX_RELEASE_POLL_COUNT = 300;
@@ -30,21 +29,15 @@ public final class ReplicationSlot {
   private final String publicationName;
   private final String prefix;
   private final String name;
-  private final String provisionalName;
 
-  /**
-   * The name ends with 35 bits of {@code clusterId}, so no other cluster can take the slot. Until
-   * every origin of a new cluster has started, that is 0, and {@code historyId} replaces it.
-   */
-  public ReplicationSlot(
-      SqlConnection connection, Database database, long clusterId, long historyId)
+  /** The name ends with 35 bits of {@code clusterId}, so no other cluster can take the slot. */
+  public ReplicationSlot(SqlConnection connection, Database database, ClusterId clusterId)
       throws SQLException {
     this.connection = connection;
     publication = new Publication(connection, database);
     publicationName = database.getPublicationName();
     prefix = queryPrefix(connection, database);
-    provisionalName = formatName(prefix, historyId);
-    name = clusterId == 0 ? provisionalName : formatName(prefix, clusterId);
+    name = prefix + "_" + Long.toString(clusterId.toLong() & ((1L << 35) - 1), 32);
   }
 
   /** Returns how the name begins. All databases of a server share one namespace of slots. */
@@ -67,7 +60,7 @@ public final class ReplicationSlot {
             row -> row.getString(1),
             isNewStore ? "_" : "",
             prefix + "_");
-    if (names.contains(name) || names.contains(provisionalName)) {
+    if (names.contains(name)) {
       return;
     } else if (!names.isEmpty()) {
       throw describeOtherCluster(
@@ -109,37 +102,12 @@ public final class ReplicationSlot {
     return name;
   }
 
-  /** Returns whether {@code slotName} is provisional, although {@code clusterId} is known. */
-  public static boolean needsRename(String slotName, long clusterId) {
-    return clusterId != 0 && !slotName.endsWith(formatName("", clusterId));
-  }
-
-  /**
-   * Replaces the inactive provisional slot, which a restored store would not recognize. If it
-   * cannot be copied, as when the server has no free slot, a snapshot replaces it.
-   */
-  public void renameProvisional() throws SQLException {
-    String source = " FROM pg_replication_slots WHERE slot_name = ? AND slot_name <> ?";
-    try {
-      connection.queryRows(
-          "SELECT pg_copy_logical_replication_slot(slot_name, ?::name)" + source,
-          _ -> true,
-          name,
-          provisionalName,
-          name);
-    } catch (SQLException e) {
-      LOGGER.warn("Cannot copy the slot {} to {}: {}", provisionalName, name, e.getMessage());
-    }
-    connection.queryRows(
-        "SELECT pg_drop_replication_slot(slot_name)" + source, _ -> true, provisionalName, name);
-  }
-
   /** Ends the session of a previous leader, which holds the slot while it is paused or cut off. */
   public void terminateHolder() throws SQLException, InterruptedException {
     String query =
-        "SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots WHERE slot_name IN (?, ?)";
+        "SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots WHERE slot_name = ?";
     for (int count = 0;
-        count < MAX_RELEASE_POLL_COUNT && connection.queryBoolean(query, name, provisionalName);
+        count < MAX_RELEASE_POLL_COUNT && connection.queryBoolean(query, name);
         count++) {
       Thread.sleep(RELEASE_POLL_INTERVAL);
     }
@@ -191,10 +159,6 @@ public final class ReplicationSlot {
         .start();
   }
 
-  private static String formatName(String prefix, long id) {
-    return prefix + "_" + Long.toString(id & ((1L << 35) - 1), 32);
-  }
-
   private static SourceException describeOtherCluster(String slotName, String fix) {
     return new SourceException(
         "another cluster follows this database with the slot %s; give this cluster its own postgres.name. If the other cluster no longer exists, run: %s"
@@ -214,13 +178,12 @@ public final class ReplicationSlot {
         publicationName);
   }
 
-  /** Also drops the slot of a store that had no cluster ID yet. */
+  /** Also drops the slot of a store of format 2, whose name has no cluster ID. */
   private void dropSlot() throws SQLException {
     connection.queryRows(
-        "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name IN (?, ?) OR (slot_name = ? AND NOT active)",
+        "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = ? OR (slot_name = ? AND NOT active)",
         _ -> true,
         name,
-        provisionalName,
         prefix);
   }
 }
