@@ -5,6 +5,7 @@ import dev.candor.core.node.Address;
 import dev.candor.server.admin.NodeHost;
 import dev.candor.server.admin.NodeRuntime;
 import dev.candor.server.config.NodeConfig;
+import dev.candor.server.log.StandardError;
 import dev.candor.server.status.NodeReport;
 import dev.candor.server.transport.LinkShaper;
 import java.io.BufferedReader;
@@ -88,7 +89,7 @@ public final class SupervisorChannel {
         // Otherwise a script that waits for the next launcher's manifest would read the dead one's.
         var _ = linkTableFile.resolveSibling(ClusterManifest.FILE_NAME).toFile().delete();
       }
-      Runtime.getRuntime().halt(1);
+      StandardError.flushAndHalt(1);
     }
   }
 

@@ -9,6 +9,7 @@ import dev.candor.server.admin.NodeHost;
 import dev.candor.server.config.ConfigException;
 import dev.candor.server.config.ConfigLoader;
 import dev.candor.server.config.NodeConfig;
+import dev.candor.server.log.StandardError;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.Security;
@@ -183,6 +184,7 @@ final class NodeOptions {
   /** Runs the nodes until SIGINT or SIGTERM, and then drains them. */
   void runNodes(List<NodeConfig> configs, ManagedNode.Factory factory)
       throws IOException, InterruptedException {
+    StandardError.startQueuing();
     HeapSizer.startSizing();
     ConfigException.require(
         linkTableFile == null || (supervised && configs.getFirst().isLoopbackOnly()),

@@ -1,5 +1,6 @@
 package dev.candor.cli.support;
 
+import dev.candor.server.log.StandardError;
 import java.util.concurrent.CountDownLatch;
 
 /**
@@ -18,8 +19,9 @@ public final class Foreground {
                   if (waiting) {
                     // The JVM would report 128 plus the signal, which service managers treat as a
                     // failure.
-                    Runtime.getRuntime().halt(0);
+                    StandardError.flushAndHalt(0);
                   }
+                  StandardError.awaitWritten();
                 },
                 "shutdown"));
   }

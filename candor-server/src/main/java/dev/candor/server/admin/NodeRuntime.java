@@ -13,6 +13,7 @@ import dev.candor.server.log.AccessLog;
 import dev.candor.server.log.JsonLinesFile;
 import dev.candor.server.log.LatencyHistogram;
 import dev.candor.server.log.RequestObserver;
+import dev.candor.server.log.StandardError;
 import dev.candor.server.status.ClusterReport;
 import dev.candor.server.status.NodeReport;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
@@ -70,7 +71,7 @@ public final class NodeRuntime implements AutoCloseable {
                         thread.executor(),
                         thread.batchCounter(),
                         context.config().admin().watchdogTimeout(),
-                        () -> Runtime.getRuntime().halt(WATCHDOG_EXIT_CODE)))
+                        () -> StandardError.flushAndHalt(WATCHDOG_EXIT_CODE)))
             .toList();
   }
 

@@ -3,6 +3,7 @@ package dev.candor.server.admin;
 import static dev.candor.server.metrics.Meters.registerGauge;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.candor.server.log.StandardError;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.lang.management.ManagementFactory;
@@ -36,6 +37,11 @@ final class ProcessMetrics {
                         collector ->
                             callback.call(
                                 collector.getCollectionTime() / 1e3, collector.getName())))
+        .register(registry);
+    CounterWithCallback.builder()
+        .name("candor_log_dropped_lines_total")
+        .help("Log lines that standard error did not accept in time.")
+        .callback(callback -> callback.call((double) StandardError.getDroppedLineCount()))
         .register(registry);
     registerGauge(
         registry,

@@ -35,6 +35,7 @@ public final class JsonLinesFile implements AutoCloseable {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(JsonLinesFile.class);
   private static final int MAX_LINES_PER_WRITE = 1_024;
+  private static final int CLOSE_TIMEOUT_SECONDS = 3;
   private static final JsonFactory JSON = new JsonFactory().setRootValueSeparator("");
 
   /** One record, which is formatted on the file's thread. */
@@ -86,11 +87,20 @@ public final class JsonLinesFile implements AutoCloseable {
     thread.execute(this::flushLines);
   }
 
+  /** Writes the queued lines, unless the file's reader or disk stalls for the close timeout. */
   @Override
   public void close() throws IOException {
     thread.execute(this::flushLines);
-    thread.close();
-    closeFile(output);
+    thread.shutdown();
+    try {
+      if (thread.awaitTermination(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+        closeFile(output);
+      } else {
+        LOGGER.warn("Closing the log {} with over {} lines unwritten", file, lines.size());
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private OutputStream openFile() throws IOException {
