@@ -12,11 +12,28 @@
 
 **Cost.** Up to 4 more bytes for each stored or sent version, and 8 more characters in a header. The chain grows by about 12 bytes for each cold start, which a failover is not.
 
-The tag always differs from that of the restored store. If the lost history had a cold start of its own, and its ticks were also ahead of the clock, the two tags are equal once in 9,997 times.
+## Tags of 13 digits
 
-**That corner is open, and cannot be closed.** Both cold starts can have the same store, the same clock reading and no witness, so only chance can give them different versions. Released clients parse nine digits of index, which hold no more tags.
-A tag from the start tick's second was built, since it cannot repeat within 2.7 hours. With a clock behind the stored ticks, both starts then took the same tag in a case that random tags pass, so it was not kept.
-`OriginNodeTest.lostVersionIsRefusedAlthoughBothColdStartsDrewOneTag` forces it, and is expected to fail.
+An index had 9 digits, so two cold starts of one store drew the same tag once in 9,997 times. It now has 18, and they do so once in 10^13.
+No rule can do better than chance: both starts can have the same store, the same clock reading and no witness.
+A tag from the start tick's second was built earlier. With a clock behind the stored ticks, both starts took the same tag, so it was not kept.
+
+The tag was derived from the epoch, which has only 39 random bits, so it is now drawn by itself. New tags begin at 10,000, above every earlier one.
+That also leaves the index 999999999 unused, which stood for a whole tick; it is parsed as the new one of 18 nines.
+
+**Test.** `OriginNodeTest.coldStartsOfOneStoreIssueDistinctIndexes`, which fails with 10,000 tags. It replaces a test that forced equal tags through the seed.
+
+**Cost,** computed from the encodings:
+
+| Where | Bytes of the index before | Now |
+| --- | --- | --- |
+| The first fill of a message | 5 | 9 |
+| Each further fill with the same tag, as a difference to the previous one | 5 | 1 to 3 |
+| A stored record, and a result under an idempotency key | 5 | 9 |
+| `Candor-Version` and `ETag`, each | 9 | 18 |
+
+A cache entry keeps its size, because its shard became a `short`. A record could omit the tag and find it in the chain by its tick.
+That would save 8 bytes, but `accept-loss` clears the chain, and every reader of a record would need it. Java clients of 0.6.0 cannot parse the new versions.
 
 **The list of cold starts has no bound,** because a dropped one would either serve its lost versions or refuse its saved ones. A chain above one datagram is fragmented or takes TCP.
 After 130 restarts of a real origin, an edge and another shard still refused the first lost version. `LostVersionTest.longChainReachesEdgesAndOtherShards` has 5,000.

@@ -213,7 +213,7 @@ final class History {
     if (version.index() >= Version.WHOLE_TICK_INDEX) {
       return;
     }
-    int firstIndex = version.index() - version.index() % Version.MAX_WRITES_PER_TICK;
+    long firstIndex = version.index() - version.index() % Version.MAX_WRITES_PER_TICK;
     long shardAndTick = version.tick() * (PackedVersions.MAX_SHARD + 1) + version.shard();
     long knownIndex = firstIndexesByShardAndTick.get(shardAndTick);
     if (knownIndex < 0) {

@@ -26,7 +26,7 @@ final class PackedVersions {
       throw new IllegalArgumentException(
           "version %s exceeds shard %d or tick %d".formatted(version, MAX_SHARD, MAX_TICK));
     }
-    int position =
+    long position =
         version.index() >= Version.WHOLE_TICK_INDEX
             ? MAX_INDEX
             : version.index() % Version.MAX_WRITES_PER_TICK;
@@ -34,7 +34,7 @@ final class PackedVersions {
   }
 
   static Version unpack(int shard, long packed) {
-    return new Version(shard, packed >> INDEX_BITS, (int) (packed & MAX_INDEX));
+    return new Version(shard, packed >> INDEX_BITS, packed & MAX_INDEX);
   }
 
   /** Returns the lowest version of the same tick. */

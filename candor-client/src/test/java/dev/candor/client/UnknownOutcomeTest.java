@@ -22,7 +22,7 @@ class UnknownOutcomeTest {
     assertThatThrownBy(() -> session.put("/price", "2"))
         .isInstanceOf(OutcomeUnknownException.class);
     long lastTick = TickRange.parse(getHeader(0, "Candor-Ticks")).maxTick();
-    String fence = "0:%1$d:999999999, 1:%1$d:999999999".formatted(lastTick);
+    String fence = "0:%1$d:999999999999999999, 1:%1$d:999999999999999999".formatted(lastTick);
 
     assertThat(session.getVersions()).hasToString(fence);
     session.get("/other");
@@ -51,10 +51,11 @@ class UnknownOutcomeTest {
   @Test
   void fenceDoesNotHideTheVersionOfAWrite() {
     assertThat(
-            VersionVector.parse("0:9:999999999, 0:7:0, 0:8:999999999, 0:6:0, 1:4:999999999, 1:5:0"))
-        .hasToString("0:7:0, 0:9:999999999, 1:5:0");
-    assertThat(VersionVector.parse("0:7:0, 0:9:999999999").getVersion(0))
-        .hasToString("0:9:999999999");
+            VersionVector.parse(
+                "0:9:999999999999999999, 0:7:0, 0:8:999999999999999999, 0:6:0, 1:4:999999999999999999, 1:5:0"))
+        .hasToString("0:7:0, 0:9:999999999999999999, 1:5:0");
+    assertThat(VersionVector.parse("0:7:0, 0:9:999999999999999999").getVersion(0))
+        .hasToString("0:9:999999999999999999");
   }
 
   @Test
@@ -64,7 +65,7 @@ class UnknownOutcomeTest {
 
     assertThatThrownBy(() -> client.openSession(VersionVector.parse("0:50000:0")).put("/a", "x"))
         .isExactlyInstanceOf(CandorException.class);
-    assertThat(client.openSession(VersionVector.parse("0:50000:999999999")).put("/a", "x"))
+    assertThat(client.openSession(VersionVector.parse("0:50000:999999999999999999")).put("/a", "x"))
         .hasToString("0:60000:0");
   }
 

@@ -20,9 +20,29 @@ class VersionVectorTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"1", "1:2", "1::3", "1:2:3:4", "+1:2:3", "1:-2:3", "1:2:٣", "1:2:9999999999"})
+      strings = {
+        "1",
+        "1:2",
+        "1::3",
+        "1:2:3:4",
+        "+1:2:3",
+        "1:-2:3",
+        "1:2:٣",
+        "1:2:9999999999999999999"
+      })
   void rejectsMalformedVersion(String text) {
     assertThatThrownBy(() -> VersionVector.parse(text)).hasMessageContaining("SHARD:TICK:INDEX");
+  }
+
+  @Test
+  void wholeTickOfAnEarlierReleaseCoversEveryWriteOfItsTick() {
+    Version write = Version.parse("0:5:999999999999899999");
+
+    assertThat(write).hasToString("0:5:999999999999899999");
+    assertThat(Version.parse("0:5:999999999"))
+        .isEqualTo(new Version(0, 5, Version.WHOLE_TICK_INDEX))
+        .isGreaterThan(write);
+    assertThat(Version.parse("0:4:999899999")).hasToString("0:4:999899999").isLessThan(write);
   }
 
   @Test

@@ -386,7 +386,7 @@ class PageOrderIT {
     String key = cluster.findKey("/lost/", 0);
     Version written = Version.parse(getField(cluster.put(key, "1"), "Candor-Version"));
     pages.readEverywhere("/_candor/snapshot?key=" + key, "Candor-After", written.toString());
-    int otherTag = written.index() / Version.MAX_WRITES_PER_TICK == 1 ? 2 : 1;
+    long otherTag = written.index() / Version.MAX_WRITES_PER_TICK == 1 ? 2 : 1;
     return new Version(0, written.tick(), otherTag * Version.MAX_WRITES_PER_TICK).toString();
   }
 

@@ -23,8 +23,10 @@ public final class Entry {
   private final String contentType;
   private final byte @Nullable [] body;
   private final long versionTick;
-  private final int versionIndex;
-  private final int shard;
+  private final long versionIndex;
+
+  /** A short, because an int would make each entry 8 bytes larger. */
+  private final short shard;
 
   final int keyId;
   long validThrough;
@@ -49,7 +51,7 @@ public final class Entry {
     body = value.body();
     versionTick = value.version().tick();
     versionIndex = value.version().index();
-    shard = value.version().shard();
+    shard = (short) value.version().shard();
   }
 
   public String getKey() {

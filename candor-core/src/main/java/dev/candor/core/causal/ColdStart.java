@@ -3,6 +3,7 @@ package dev.candor.core.causal;
 import dev.candor.client.Version;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
+import java.util.random.RandomGenerator;
 
 /**
  * An epoch that followed no running leader, so that its store may have been an old one. Until the
@@ -13,25 +14,28 @@ import dev.candor.core.wire.WireWriter;
  * @param inheritedTick no version of this history has a tick above this one and up to {@code
  *     startTick}
  */
-public record ColdStart(int tag, long startTick, long inheritedTick) {
+public record ColdStart(long tag, long startTick, long inheritedTick) {
   /** The tag of earlier formats' versions, and of versions that no write created. */
-  static final int NO_TAG = 0;
+  static final long NO_TAG = 0;
 
-  private static final int MAX_TAG = Version.WHOLE_TICK_INDEX / Version.MAX_WRITES_PER_TICK - 1;
+  /** Store formats 4 and 5 have the lower tags, and their whole ticks have the index of 9,999. */
+  private static final long MIN_TAG = 10_000;
 
-  /** Returns a tag other than {@code previousTag}, which the lost writes are likeliest to have. */
-  public static int selectTag(long randomNumber, int previousTag) {
-    return 1 + (previousTag + Math.floorMod(randomNumber, MAX_TAG - 1)) % MAX_TAG;
+  private static final long MAX_TAG = Version.WHOLE_TICK_INDEX / Version.MAX_WRITES_PER_TICK - 1;
+
+  /** Draws one of about 10^13 tags. */
+  public static long createTag(RandomGenerator random) {
+    return random.nextLong(MIN_TAG, MAX_TAG + 1);
   }
 
   /** Returns whether {@code version} was issued after another cold start. */
   boolean hasOtherTag(Version version) {
-    int versionTag = version.index() / Version.MAX_WRITES_PER_TICK;
+    long versionTag = version.index() / Version.MAX_WRITES_PER_TICK;
     return versionTag != NO_TAG && versionTag != tag;
   }
 
   static ColdStart decode(WireReader reader) {
-    int tag = reader.readVarInt(MAX_TAG);
+    long tag = reader.readVarLong(MAX_TAG);
     long startTick = reader.readVarLong();
     return new ColdStart(tag, startTick, startTick - reader.readVarLong(startTick));
   }

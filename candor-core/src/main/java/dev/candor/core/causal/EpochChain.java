@@ -49,7 +49,7 @@ public record EpochChain(long incarnation, List<Link> links, List<ColdStart> col
   }
 
   /** Returns the index of the first write in each tick of the current epoch. */
-  public int getFirstWriteIndex() {
+  public long getFirstWriteIndex() {
     return coldStarts.getLast().tag() * Version.MAX_WRITES_PER_TICK;
   }
 

@@ -55,7 +55,7 @@ public record Fill(String key, ShardReader.StoredVersion stored, boolean isBodyO
     String key = previousKey.substring(0, prefixLength).concat(reader.readString());
     int keyId = reader.readVarInt(Integer.MAX_VALUE);
     Version version =
-        new Version(shard, decodeTick(baseTick, reader), reader.readVarInt(Integer.MAX_VALUE));
+        new Version(shard, decodeTick(baseTick, reader), decodeIndex(previous, reader));
     long currentThrough = decodeTick(baseTick, reader);
     // Cached entries share the few distinct content types.
     String contentType =
@@ -71,8 +71,9 @@ public record Fill(String key, ShardReader.StoredVersion stored, boolean isBodyO
   }
 
   /**
-   * Writes the ticks relative to {@code baseTick}, and omits the key prefix and the content type
-   * that the {@code previous} fill of the message has too.
+   * Writes the ticks relative to {@code baseTick}, and the index relative to that of the {@code
+   * previous} fill of the message, which usually has the same tag. Omits the key prefix and the
+   * content type that {@code previous} has too.
    */
   public void encode(long baseTick, @Nullable Fill previous, WireWriter writer) {
     byte[] body = stored.value().body();
@@ -86,7 +87,7 @@ public record Fill(String key, ShardReader.StoredVersion stored, boolean isBodyO
     writer.writeString(key.substring(prefixLength));
     writer.writeVarLong(stored.keyId());
     writer.writeSignedVarLong(baseTick - getVersion().tick());
-    writer.writeVarLong(getVersion().index());
+    writer.writeSignedVarLong(getVersion().index() - getIndex(previous));
     writer.writeSignedVarLong(baseTick - stored.currentThrough());
     if (hasContentType) {
       writer.writeString(getContentType(this));
@@ -110,6 +111,18 @@ public record Fill(String key, ShardReader.StoredVersion stored, boolean isBodyO
 
   private static String getContentType(@Nullable Fill fill) {
     return fill == null ? "" : fill.stored.value().contentType();
+  }
+
+  private static long getIndex(@Nullable Fill fill) {
+    return fill == null ? 0 : fill.getVersion().index();
+  }
+
+  private static long decodeIndex(@Nullable Fill previous, WireReader reader) {
+    long index = getIndex(previous) + reader.readSignedVarLong();
+    if (index < 0 || index > Version.WHOLE_TICK_INDEX) {
+      throw new MalformedMessageException("index " + index + " is outside [0, 10^18)");
+    }
+    return index;
   }
 
   private static long decodeTick(long baseTick, WireReader reader) {
@@ -147,7 +160,7 @@ public record Fill(String key, ShardReader.StoredVersion stored, boolean isBodyO
   }
 
   static Version decodeVersion(int shard, WireReader reader) {
-    return new Version(shard, reader.readVarLong(), reader.readVarInt(Integer.MAX_VALUE));
+    return new Version(shard, reader.readVarLong(), reader.readVarLong(Version.WHOLE_TICK_INDEX));
   }
 
   static void encodeVersion(Version version, WireWriter writer) {

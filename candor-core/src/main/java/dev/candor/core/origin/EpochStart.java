@@ -31,6 +31,7 @@ record EpochStart(EpochChain chain, ShardMetadata metadata, Delta firstDelta) {
    * @param acceptedLossId unless 0, identifies a loss that an operator accepted before an election
    * @param seenPosition the furthest position that a peer has reported
    * @param isColdStart see {@link ColdStart}
+   * @param tag the {@link ColdStart#tag}, if this epoch needs a new one
    */
   record Plan(
       int shard,
@@ -40,7 +41,8 @@ record EpochStart(EpochChain chain, ShardMetadata metadata, Delta firstDelta) {
       Position lostPosition,
       long acceptedLossId,
       Position seenPosition,
-      boolean isColdStart) {}
+      boolean isColdStart,
+      long tag) {}
 
   static EpochStart build(Plan plan, TickClock clock, StoreView view, Mutations mutations) {
     ShardMetadata metadata = ShardMetadata.load(view);
@@ -94,7 +96,7 @@ record EpochStart(EpochChain chain, ShardMetadata metadata, Delta firstDelta) {
       StoredPlacement.invalidateAbsentKeys(startTick, mutations);
     }
     if (plan.isColdStart || coldStarts.isEmpty()) {
-      addColdStart(coldStarts, links.getLast());
+      addColdStart(coldStarts, links.getLast(), plan.tag);
     }
     EpochChain chain =
         new EpochChain(
@@ -127,9 +129,7 @@ record EpochStart(EpochChain chain, ShardMetadata metadata, Delta firstDelta) {
     return true;
   }
 
-  private static void addColdStart(List<ColdStart> coldStarts, EpochChain.Link link) {
-    int tag =
-        ColdStart.selectTag(link.epoch(), coldStarts.isEmpty() ? 0 : coldStarts.getLast().tag());
+  private static void addColdStart(List<ColdStart> coldStarts, EpochChain.Link link, long tag) {
     // The new one excludes all the ticks of those that no write followed.
     coldStarts.removeIf(start -> start.inheritedTick() == link.inheritedTick());
     coldStarts.add(new ColdStart(tag, link.startTick(), link.inheritedTick()));

@@ -29,7 +29,7 @@ final class GroupCommit {
   private final int shard;
   private final long sealedTick;
   private final long tick;
-  private final int firstIndex;
+  private final long firstIndex;
   private final List<PendingWrite> writes;
   private final List<WriteResult> results = new ArrayList<>();
   private final long[] dependencyTicks;
@@ -45,7 +45,7 @@ final class GroupCommit {
       int shardCount,
       long sealedTick,
       long tick,
-      int firstIndex,
+      long firstIndex,
       List<PendingWrite> writes) {
     this.shard = shard;
     this.sealedTick = sealedTick;

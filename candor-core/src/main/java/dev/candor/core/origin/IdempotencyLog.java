@@ -35,10 +35,10 @@ final class IdempotencyLog {
   private static final long NO_TICK = -1;
 
   /** A result: the index of the write's version, or -1 if its precondition failed. */
-  record Outcome(IdempotencyKey key, int index) {
+  record Outcome(IdempotencyKey key, long index) {
     static Outcome decode(WireReader reader) {
       var key = new IdempotencyKey(reader.readLong(), reader.readLong(), reader.readInt());
-      return new Outcome(key, (int) reader.readSignedVarLong());
+      return new Outcome(key, reader.readSignedVarLong());
     }
 
     void encode(WireWriter writer) {

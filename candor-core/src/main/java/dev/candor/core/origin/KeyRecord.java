@@ -5,12 +5,10 @@ import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
 
 /** The header of a stored key. The content type and the body follow it in the same record. */
-record KeyRecord(int keyId, long tick, int index) {
+record KeyRecord(int keyId, long tick, long index) {
   static KeyRecord decode(WireReader reader) {
     return new KeyRecord(
-        reader.readVarInt(Integer.MAX_VALUE),
-        reader.readVarLong(),
-        reader.readVarInt(Integer.MAX_VALUE));
+        reader.readVarInt(Integer.MAX_VALUE), reader.readVarLong(), reader.readVarLong());
   }
 
   void encode(WireWriter writer) {

@@ -1,12 +1,14 @@
 package dev.candor.core.origin;
 
+import dev.candor.core.causal.ColdStart;
 import dev.candor.core.causal.EpochChain;
 import dev.candor.core.causal.Position;
+import dev.candor.core.delta.Lineage;
 import dev.candor.core.lease.Stamps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +23,8 @@ final class Leadership {
   private final Storage storage;
   private final StampAuthority authority;
   private final PeerPositions peerPositions;
-  private final LongSupplier epochs;
+  private final RandomGenerator random;
+  private final int replicaIndex;
   private final BooleanSupplier isColdStart;
   private boolean isEpochDue = true;
   private Position lostPosition = Position.NONE;
@@ -43,13 +46,15 @@ final class Leadership {
       Storage storage,
       StampAuthority authority,
       PeerPositions peerPositions,
-      LongSupplier epochs,
+      RandomGenerator random,
+      int replicaIndex,
       BooleanSupplier isColdStart) {
     this.context = context;
     this.storage = storage;
     this.authority = authority;
     this.peerPositions = peerPositions;
-    this.epochs = epochs;
+    this.random = random;
+    this.replicaIndex = replicaIndex;
     this.isColdStart = isColdStart;
   }
 
@@ -115,6 +120,16 @@ final class Leadership {
     acceptedLossId = lossId;
   }
 
+  /** Returns whether the next poll may begin an incarnation for {@link #setAcceptedLossId}. */
+  boolean isAcceptanceDue() {
+    return isEpochDue && acceptedLossId != 0;
+  }
+
+  /** Returns the tick ceiling of the store, or 0 before the first epoch has begun. */
+  long getCeilingTick() {
+    return metadata.ceilingTick;
+  }
+
   boolean acceptLoss() {
     if (rollback == null || !isRollbackProven) {
       return false;
@@ -172,12 +187,13 @@ final class Leadership {
         new EpochStart.Plan(
             context.shard(),
             context.topology().shardCount(),
-            epochs.getAsLong(),
+            Lineage.createEpoch(random, replicaIndex),
             context.clock().getTick(nowNanos),
             lostPosition,
             acceptedLossId,
             peerPositions.findFurthestPosition(),
-            isColdStart.getAsBoolean());
+            isColdStart.getAsBoolean(),
+            ColdStart.createTag(random));
     List<EpochStart> result = new ArrayList<>(1);
     storage.commit(
         view -> {

@@ -130,7 +130,7 @@ public sealed interface OriginMessage extends Message {
   }
 
   /** Answers a {@link RepeatQuery}. {@code tick} and {@code index} are 0 unless it was written. */
-  record RepeatAnswer(long queryId, int shard, Kind kind, long tick, int index)
+  record RepeatAnswer(long queryId, int shard, Kind kind, long tick, long index)
       implements OriginMessage {
     /** The result of the first write with the idempotency key. */
     public enum Kind {
@@ -151,8 +151,34 @@ public sealed interface OriginMessage extends Message {
     }
   }
 
+  /** Asks what the receiver knows of the history of {@code shard}. Every replica answers. */
+  record SurveyQuery(int shard, long queryNanos) implements OriginMessage {
+    @Override
+    public void encode(WireWriter writer) {
+      writer.writeVarLong(10);
+      writer.writeVarLong(shard);
+      writer.writeSignedVarLong(queryNanos);
+    }
+  }
+
+  /**
+   * Answers a {@link SurveyQuery}.
+   *
+   * @param seenPosition the furthest position of the queried shard that the sender has seen
+   * @param tick the sender's own tick, which has followed the jumps of accepted losses
+   */
+  record SurveyAnswer(long queryNanos, Position seenPosition, long tick) implements OriginMessage {
+    @Override
+    public void encode(WireWriter writer) {
+      writer.writeVarLong(11);
+      writer.writeSignedVarLong(queryNanos);
+      seenPosition.encode(writer);
+      writer.writeVarLong(tick);
+    }
+  }
+
   static OriginMessage decode(WireReader reader) {
-    return switch (reader.readVarInt(9)) {
+    return switch (reader.readVarInt(11)) {
       case 0 -> new TickQuery(reader.readSignedVarLong());
       case 1 ->
           new TickReport(
@@ -183,7 +209,11 @@ public sealed interface OriginMessage extends Message {
               Topology.decodeShard(reader),
               reader.readEnum(RepeatAnswer.Kind.values()),
               reader.readVarLong(),
-              reader.readVarInt(Integer.MAX_VALUE));
+              reader.readVarLong());
+      case 10 -> new SurveyQuery(Topology.decodeShard(reader), reader.readSignedVarLong());
+      case 11 ->
+          new SurveyAnswer(
+              reader.readSignedVarLong(), Position.decode(reader), reader.readVarLong());
       default -> new MappingReport(reader.readLong());
     };
   }

@@ -7,7 +7,6 @@ import dev.candor.core.broadcast.Publisher;
 import dev.candor.core.causal.EpochChain;
 import dev.candor.core.causal.Position;
 import dev.candor.core.delta.Delta;
-import dev.candor.core.delta.Lineage;
 import dev.candor.core.fill.FillObserver;
 import dev.candor.core.fill.PushPolicy;
 import dev.candor.core.fill.ShardReader;
@@ -51,6 +50,7 @@ public final class OriginNode implements StateMachine {
   private final SealedShard sealedShard = new SealedShard();
   private final StartupWait startupWait;
   private final ServingLeaderProbe leaderProbe;
+  private final ShardSurvey survey;
   private @Nullable Leadership leadership;
   private @Nullable PurgeService purgeService;
   private LongSupplier acceptedLossIds = () -> 0;
@@ -79,6 +79,7 @@ public final class OriginNode implements StateMachine {
     leaders = new LeaderDirectory(self.address(), context);
     startupWait = new StartupWait(context, settings.minStartupWaitNanos());
     leaderProbe = new ServingLeaderProbe(self.address(), context);
+    survey = new ShardSurvey(context);
     peerClocks = new PeerClocks(self, network);
     fillService =
         new FillService(settings.shard(), network, sealedShard, sealedShard, fillObserver);
@@ -87,10 +88,15 @@ public final class OriginNode implements StateMachine {
   /** Begins an epoch on {@code storage}, which must show every commit of earlier leaders. */
   public void startLeading(Storage storage, StampAuthority authority) {
     stopLeading();
-    LongSupplier epochs = () -> Lineage.createEpoch(random, settings.replicaIndex());
     leadership =
         new Leadership(
-            context, storage, authority, peerPositions, epochs, leaderProbe::isColdStart);
+            context,
+            storage,
+            authority,
+            peerPositions,
+            random,
+            settings.replicaIndex(),
+            leaderProbe::isColdStart);
     leadership.setAcceptedLossId(acceptedLossIds.getAsLong());
   }
 
@@ -206,13 +212,21 @@ public final class OriginNode implements StateMachine {
     return leaderProbe.hasServedSince(sinceNanos);
   }
 
+  /** Queries the other shards, and lists those that prevent the acceptance of a loss by silence. */
+  public List<Integer> querySilentShards(long nowNanos) {
+    survey.queryShards(nowNanos);
+    return survey.listSilentShards(nowNanos);
+  }
+
   /**
    * Serves a rolled-back store as a new incarnation.
    *
-   * @return false if no rollback has been detected
+   * @return false if no rollback has been detected, or {@link #querySilentShards} lists a shard
    */
   public boolean acceptLoss() {
-    return leadership != null && leadership.acceptLoss();
+    return leadership != null
+        && survey.listSilentShards(lastNanos).isEmpty()
+        && leadership.acceptLoss();
   }
 
   @Override
@@ -237,7 +251,11 @@ public final class OriginNode implements StateMachine {
     PurgeService purges = getPurgeService();
     long purgeNanos = purges == null ? Long.MAX_VALUE : purges.poll(nowNanos);
     long deadlineNanos = startupWait.poll(leadership != null, nowNanos);
-    if (leadership != null && startupWait.isFinished()) {
+    if (leadership != null
+        && leadership.isAcceptanceDue()
+        && !querySilentShards(nowNanos).isEmpty()) {
+      deadlineNanos = Math.min(deadlineNanos, survey.queryShards(nowNanos));
+    } else if (leadership != null && startupWait.isFinished()) {
       deadlineNanos = leadership.poll(nowNanos);
     }
     if (getSequencer() != null) {
@@ -249,6 +267,7 @@ public final class OriginNode implements StateMachine {
     if (rollback != null) {
       deadlineNanos =
           Math.min(deadlineNanos, leaderProbe.reportRollback(rollback.seenPosition(), nowNanos));
+      deadlineNanos = Math.min(deadlineNanos, survey.queryShards(nowNanos));
     }
     deadlineNanos = Math.min(deadlineNanos, Math.min(purgeNanos, publisher.poll(nowNanos)));
     return Math.min(deadlineNanos, fillService.poll(nowNanos));
@@ -332,6 +351,24 @@ public final class OriginNode implements StateMachine {
           context.network().send(sender.address(), new OriginMessage.ChainQuery());
         }
       }
+    } else if (message instanceof OriginMessage.SurveyQuery query
+        && query.shard() < context.topology().shardCount()) {
+      long tick =
+          Math.max(
+              context.clock().getTick(nowNanos),
+              leadership == null ? 0 : leadership.getCeilingTick());
+      context
+          .network()
+          .send(
+              sender.address(),
+              new OriginMessage.SurveyAnswer(
+                  query.queryNanos(), leaders.getSeenPosition(query.shard()), tick));
+    } else if (message instanceof OriginMessage.SurveyAnswer answer
+        && answer.queryNanos() <= nowNanos) {
+      // That tick need not be sealed, so the clock follows only its jumps.
+      long jumpedTick = EpochChain.addLossJumps(context.clock().getTick(nowNanos), answer.tick());
+      sealedShard.onSeenPosition(sender, answer.seenPosition(), jumpedTick, nowNanos);
+      survey.recordAnswer(sender.address(), answer.queryNanos());
     } else if (message instanceof OriginMessage.ChainQuery) {
       sendChain(sender, nowNanos);
     } else if (message instanceof OriginMessage.ChainReport report

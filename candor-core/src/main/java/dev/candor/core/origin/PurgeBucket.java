@@ -17,10 +17,9 @@ final class PurgeBucket {
   static final int MAX_PURGE_COUNT = 16;
 
   /** Keys with equal hashes share a version, which only purges more. */
-  private record Purge(int keyHash, long tick, int index) {
+  private record Purge(int keyHash, long tick, long index) {
     static Purge decode(WireReader reader) {
-      return new Purge(
-          reader.readInt(), reader.readVarLong(), reader.readVarInt(Integer.MAX_VALUE));
+      return new Purge(reader.readInt(), reader.readVarLong(), reader.readVarLong());
     }
 
     void encode(WireWriter writer) {

@@ -35,7 +35,9 @@ public record Dependency(String key, Version version, long throughTick, long joi
 
   static Version decodeVersion(WireReader reader) {
     return new Version(
-        Topology.decodeShard(reader), reader.readVarLong(), reader.readVarInt(Integer.MAX_VALUE));
+        Topology.decodeShard(reader),
+        reader.readVarLong(),
+        reader.readVarLong(Version.WHOLE_TICK_INDEX));
   }
 
   static void encodeVersion(Version version, WireWriter writer) {

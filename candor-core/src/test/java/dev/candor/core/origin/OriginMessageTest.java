@@ -26,7 +26,9 @@ class OriginMessageTest {
             new OriginMessage.RepeatQuery(
                 queryNanos, tick, new IdempotencyKey(1, offsetNanos, shard)),
             new OriginMessage.RepeatAnswer(
-                queryNanos, shard, OriginMessage.RepeatAnswer.Kind.WRITTEN, tick, 7),
+                queryNanos, shard, OriginMessage.RepeatAnswer.Kind.WRITTEN, tick, tick),
+            new OriginMessage.SurveyQuery(shard, queryNanos),
+            new OriginMessage.SurveyAnswer(queryNanos, new Position(new Lineage(1, 2, 3), 4), tick),
             new OriginMessage.StoredRules(queryNanos, List.of(tick, offsetNanos), true, false),
             new OriginMessage.PositionReport(shard, new Position(new Lineage(1, 2, 3), tick)),
             new OriginMessage.TickReport(queryNanos, shard, tick, offsetNanos))) {

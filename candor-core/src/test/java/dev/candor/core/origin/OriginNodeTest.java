@@ -27,6 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two shards whose wall clocks are a minute apart, and an edge that reports what it has seen. */
@@ -108,13 +109,13 @@ class OriginNodeTest {
     assertThat(nodes[0].getReader().getSeal()).isNull();
     assertThat(write(0)).isEqualTo(new Refused(Cause.NOT_SERVING));
 
-    assertThat(nodes[0].acceptLoss()).isTrue();
+    assertThat(acceptLoss()).isTrue();
     advanceMillis(10);
     reportSeenPosition(seenPosition);
     assertThat(nodes[0].getStatus().position().lineage().incarnation()).isEqualTo(2);
     assertThat(readVersion("/key").tick()).isGreaterThan(seenPosition.tick());
     assertThat(readVersion("/absent").tick()).isGreaterThan(seenPosition.tick());
-    assertThat(nodes[0].acceptLoss()).isFalse();
+    assertThat(acceptLoss()).isFalse();
   }
 
   @ParameterizedTest
@@ -207,7 +208,7 @@ class OriginNodeTest {
 
     wallOffsetMillis = 0;
     restartWithSeenPosition(oldDisk, seenPosition);
-    assertThat(nodes[0].acceptLoss()).isTrue();
+    assertThat(acceptLoss()).isTrue();
     advanceMillis(10);
 
     assertThat(readVersion("/key")).isGreaterThan(lost);
@@ -222,7 +223,7 @@ class OriginNodeTest {
     MemoryStore currentDisk = storages[0].store;
     write(0);
     restartWithSeenPosition(acceptedDisk, nodes[0].getStatus().position());
-    assertThat(nodes[0].acceptLoss()).isTrue();
+    assertThat(acceptLoss()).isTrue();
     advanceMillis(120_000);
     restartWithClockOffset(currentDisk, 0);
     Version saved = ((Written) write(0)).version();
@@ -230,7 +231,7 @@ class OriginNodeTest {
     restartWithSeenPosition(acceptedDisk, nodes[0].getStatus().position());
 
     assertThat(nodes[0].getStatus().state()).isEqualTo(State.ROLLED_BACK);
-    assertThat(nodes[0].acceptLoss()).isTrue();
+    assertThat(acceptLoss()).isTrue();
     advanceMillis(10);
     assertThat(readVersion("/key")).isGreaterThan(saved);
   }
@@ -247,48 +248,59 @@ class OriginNodeTest {
     reportSeenPosition(witnessPosition);
     advanceMillis(10);
 
-    assertThat(nodes[0].acceptLoss()).isTrue();
+    assertThat(acceptLoss()).isTrue();
     advanceMillis(10);
     reportSeenPosition(followerPosition);
 
     assertThat(nodes[0].getStatus().state()).isEqualTo(State.SERVING);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "The lost history applied the same rule twice to the same store and witness",
-      withExceptions = AssertionError.class)
-  void acceptedLossExceedsTwoAcceptedLossesThatNoWitnessSaw() {
-    isPartitioned = true;
-    isRefusing = true;
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptedLossWaitsForTheShardThatSawTwoEarlierOnes(boolean isAcceptedBeforeElection) {
     MemoryStore oldDisk = storages[0].store.createCopy();
     write(0);
     Position seenPosition = nodes[0].getStatus().position();
     acceptLossOn(oldDisk.createCopy(), acceptLossOn(oldDisk.createCopy(), seenPosition));
     Version lost = readVersion("/key");
+    advanceMillis(1_100);
+    isPartitioned = true;
+    isRefusing = true;
+    restartWithSeenPosition(oldDisk, seenPosition);
 
-    acceptLossOn(oldDisk, seenPosition);
+    if (isAcceptedBeforeElection) {
+      nodes[0].setAcceptedLossIds(() -> 7);
+      nodes[0].startLeading(storages[0], StampAuthority.SINGLE_COPY);
+    } else {
+      assertThat(nodes[0].acceptLoss()).isFalse();
+    }
+    advanceMillis(1_000);
 
+    assertThat(nodes[0].getStatus().state()).isNotEqualTo(State.SERVING);
+    assertThat(nodes[0].querySilentShards(nowNanos)).containsExactly(1);
+    isPartitioned = false;
+    advanceMillis(300);
+    assertThat(nodes[0].acceptLoss()).isEqualTo(!isAcceptedBeforeElection);
+    advanceMillis(10);
     assertThat(readVersion("/key")).isGreaterThan(lost);
   }
 
+  /** With 9,998 tags, about 12 pairs of these starts would be equal. */
   @Test
-  @ExpectedToFail(
-      value = "Only the random tag tells two cold starts of one store apart",
-      withExceptions = AssertionError.class)
-  void lostVersionIsRefusedAlthoughBothColdStartsDrewOneTag() {
+  void coldStartsOfOneStoreIssueDistinctIndexes() {
     isPartitioned = true;
     isRefusing = true;
     MemoryStore oldDisk = storages[0].store.createCopy();
-    random = new SplittableRandom(2);
-    restartWithClockOffset(storages[0].store, 3_000);
-    Version lost = ((Written) write(0)).version();
+    List<Long> indexes = new ArrayList<>();
 
-    random = new SplittableRandom(2);
-    restartWithClockOffset(oldDisk, 0);
-    advanceMillis(3_000);
+    for (int startCount = 0; startCount < 500; startCount++) {
+      restartWithClockOffset(oldDisk.createCopy(), 0);
+      Version written = ((Written) write(0)).version();
+      assertThat(readVersion("/key")).isEqualTo(written);
+      indexes.add(written.index());
+    }
 
-    assertThat(write(0, lost)).isEqualTo(new Refused(Cause.LOST_VERSION));
+    assertThat(indexes).doesNotHaveDuplicates();
   }
 
   @Test
@@ -601,7 +613,7 @@ class OriginNodeTest {
     advanceMillis(100);
 
     assertThat(nodes[0].getStatus().state()).isEqualTo(State.FOLLOWING);
-    assertThat(nodes[0].acceptLoss()).isFalse();
+    assertThat(acceptLoss()).isFalse();
 
     quorumNanos[0] = nowNanos;
     advanceMillis(1);
@@ -711,10 +723,20 @@ class OriginNodeTest {
     advanceMillis(100);
   }
 
+  /** Across a partition, shard 1 answers the survey as if it had seen nothing. */
+  private boolean acceptLoss() {
+    if (isPartitioned) {
+      Peer sender = new Peer("origin", Role.ORIGIN, "r", new Address("origin", 1), 1);
+      nodes[0].onMessage(
+          sender, new OriginMessage.SurveyAnswer(nowNanos, Position.NONE, 0), nowNanos);
+    }
+    return nodes[0].acceptLoss();
+  }
+
   /** Returns the position after a write of the new incarnation. */
   private Position acceptLossOn(MemoryStore store, Position seenPosition) {
     restartWithSeenPosition(store, seenPosition);
-    if (!nodes[0].acceptLoss()) {
+    if (!acceptLoss()) {
       throw new IllegalStateException("the position " + seenPosition + " revealed no rollback");
     }
     advanceMillis(10);

@@ -61,7 +61,8 @@ class SequencerTest {
             storage,
             StampAuthority.SINGLE_COPY,
             new PeerPositions(),
-            () -> epoch,
+            new SplittableRandom(epoch),
+            0,
             () -> true);
     advanceMillis(1);
   }
@@ -400,7 +401,7 @@ class SequencerTest {
     leadership.getSequencer().write(request, dependent::add, nowNanos);
     isDiskStalled = false;
 
-    int firstIndex = leadership.getSequencer().getChain().getFirstWriteIndex();
+    long firstIndex = leadership.getSequencer().getChain().getFirstWriteIndex();
     assertThat(put("/a", "2")).isEqualTo(new Version(0, nextTick, firstIndex + 1));
     assertThat(dependent).containsExactly(new Written(new Version(0, nextTick, firstIndex)));
   }

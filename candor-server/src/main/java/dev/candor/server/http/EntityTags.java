@@ -13,7 +13,7 @@ public final class EntityTags {
   private static final Pattern TAG = Pattern.compile("(W/)?(\"[^\"]*\")");
 
   private static final Pattern VERSION_TAG =
-      Pattern.compile("\"([0-9]{1,9}:[0-9]{1,18}:[0-9]{1,9})\"");
+      Pattern.compile("\"([0-9]{1,9}:[0-9]{1,18}:[0-9]{1,18})\"");
 
   private EntityTags() {}
 

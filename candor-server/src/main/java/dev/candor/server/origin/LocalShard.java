@@ -357,6 +357,15 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
     return false;
   }
 
+  /** See {@link OriginNode#querySilentShards}. */
+  CompletableFuture<List<Integer>> querySilentShards() {
+    return context.transport().submit(node::querySilentShards);
+  }
+
+  boolean hasLostWrites() {
+    return status.rollback() != null || store.findLoss() != null;
+  }
+
   CompletableFuture<Boolean> acceptLoss() {
     return context.transport().submit(_ -> store.acceptLoss() || node.acceptLoss());
   }

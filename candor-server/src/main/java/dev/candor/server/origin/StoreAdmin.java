@@ -21,11 +21,13 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,7 +39,10 @@ public final class StoreAdmin implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreAdmin.class);
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(2);
 
-  /** Below the command's default {@code --timeout}. */
+  private static final Duration SURVEY_TIMEOUT = Duration.ofMillis(1_500);
+  private static final Duration SURVEY_POLL_INTERVAL = Duration.ofMillis(20);
+
+  /** With {@link #SURVEY_TIMEOUT}, below the command's default {@code --timeout}. */
   private static final Duration ACCEPTANCE_TIMEOUT = Duration.ofSeconds(8);
 
   private final LocalShard localShard;
@@ -76,13 +81,30 @@ public final class StoreAdmin implements AutoCloseable {
 
   private void acceptLoss(HttpExchange exchange) {
     exchange.respond(
-        localShard
-            .acceptLoss()
-            .thenApplyAsync(this::createAcceptResponse, Thread::startVirtualThread));
+        CompletableFuture.supplyAsync(this::tryAcceptLoss, Thread::startVirtualThread));
   }
 
-  private FullHttpResponse createAcceptResponse(boolean isAccepted) {
-    if (!isAccepted) {
+  /** Returns the shards that have not reported their positions within {@link #SURVEY_TIMEOUT}. */
+  private List<Integer> awaitOtherShards() {
+    long startNanos = System.nanoTime();
+    while (true) {
+      List<Integer> silentShards = localShard.querySilentShards().join();
+      if (silentShards.isEmpty() || System.nanoTime() - startNanos > SURVEY_TIMEOUT.toNanos()) {
+        return silentShards;
+      }
+      LockSupport.parkNanos(SURVEY_POLL_INTERVAL.toNanos());
+    }
+  }
+
+  private FullHttpResponse tryAcceptLoss() {
+    List<Integer> silentShards = localShard.hasLostWrites() ? awaitOtherShards() : List.of();
+    if (!silentShards.isEmpty()) {
+      String detail =
+          "the shards %s have not reported their positions, and may have seen later versions of shard %d; start most replicas of each, and run the command again"
+              .formatted(silentShards, localShard.getShard());
+      return Problem.createRefusal("shard_unreachable", detail).toResponse();
+    }
+    if (!localShard.acceptLoss().join()) {
       String state = Meters.formatLabel(localShard.getStatus().state());
       String detail = "this replica is " + state + " and has detected no lost writes";
       return new Problem(HttpResponseStatus.CONFLICT, "not_rolled_back", detail).toResponse();

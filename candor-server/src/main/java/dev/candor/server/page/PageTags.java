@@ -26,7 +26,7 @@ final class PageTags {
   private static final Pattern SUFFIXES = Pattern.compile(MARKER + "[^\"]*\"");
   private static final Pattern VERSION =
       Pattern.compile(
-          "(?:" + MARKER + VERSIONS + "|\\G(?<!^))_([0-9]{1,9}:[0-9]{1,18}:[0-9]{1,9})");
+          "(?:" + MARKER + VERSIONS + "|\\G(?<!^))_([0-9]{1,9}:[0-9]{1,18}:[0-9]{1,18})");
 
   private PageTags() {}
 

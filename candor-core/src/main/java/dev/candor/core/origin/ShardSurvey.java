@@ -1,0 +1,68 @@
+package dev.candor.core.origin;
+
+import dev.candor.core.lease.Stamps;
+import dev.candor.core.node.Address;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/**
+ * Tracks which other shards have reported their positions. A loss is accepted only once all have,
+ * because any of them may be the only witness of the lost history's ticks, which the new
+ * incarnation must exceed (journal/bugs/accepted-loss-below-unseen-jumps.md).
+ *
+ * <p>A majority of a shard's replicas answers for it. Its leader cannot, because two shards that
+ * both await an acceptance may have none.
+ */
+final class ShardSurvey {
+  private static final long QUERY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final long MAX_ANSWER_AGE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private final ShardContext context;
+  private final Map<Address, Long> answeredQueryNanos = new HashMap<>();
+  private long nextQueryNanos = Stamps.NONE;
+
+  ShardSurvey(ShardContext context) {
+    this.context = context;
+  }
+
+  /** Queries the other shards' replicas if that is due, and returns when it is due again. */
+  long queryShards(long nowNanos) {
+    if (nowNanos >= nextQueryNanos) {
+      nextQueryNanos = nowNanos + QUERY_INTERVAL_NANOS;
+      var query = new OriginMessage.SurveyQuery(context.shard(), nowNanos);
+      streamOtherShards()
+          .mapToObj(context.topology().origins()::get)
+          .flatMap(List::stream)
+          .forEach(replica -> context.network().send(replica, query));
+    }
+    return nextQueryNanos;
+  }
+
+  void recordAnswer(Address sender, long queryNanos) {
+    answeredQueryNanos.merge(sender, queryNanos, Math::max);
+  }
+
+  /** Lists the other shards of which no majority has answered a recent query. */
+  List<Integer> listSilentShards(long nowNanos) {
+    return streamOtherShards()
+        .filter(shard -> !hasMajorityAnswered(shard, nowNanos - MAX_ANSWER_AGE_NANOS))
+        .boxed()
+        .toList();
+  }
+
+  private boolean hasMajorityAnswered(int shard, long sinceNanos) {
+    List<Address> replicas = context.topology().origins().get(shard);
+    return replicas.stream()
+            .filter(replica -> answeredQueryNanos.getOrDefault(replica, Stamps.NONE) >= sinceNanos)
+            .count()
+        > replicas.size() / 2;
+  }
+
+  private IntStream streamOtherShards() {
+    return IntStream.range(0, context.topology().shardCount())
+        .filter(shard -> shard != context.shard());
+  }
+}
