@@ -1,6 +1,6 @@
 # A stolen key, a flooded port and a silent proxy
 
-The project's own documents recorded these limits. The arguments are a model's, and a second model checked them. `ThreatModelTest` has a test of each remainder, expected to fail.
+The project's own documents recorded these limits. The arguments are a model's, and a second model checked them. `ThreatModelTest` has a test of each open remainder, expected to fail.
 
 ## A stolen node key
 
@@ -15,10 +15,18 @@ Now at most 2,048 accepted connections await admission, and the oldest of the ad
 
 **Open.** A flood from a peer's own address, or from thousands, still displaces slow handshakes, and no node can keep packets from filling its link. That needs a firewall. The effect is refusals, and no wrong answer.
 
-## A local proxy that sends no forwarding field
+## A local proxy that sends no forwarding field (fixed)
 
-On a loopback node without token files, such a proxy lets anyone write and administer, and read the keys that have no route or a public `upstream` route. Its requests can equal a local client's, byte for byte and in their source address, so no check of a request tells them apart. Those reads and the admin port [refuse a foreign `Host`](foreign-host-name-on-loopback.md), but nginx replaces that field by default.
+On a loopback node without token files, such a proxy let anyone write and administer, and read the keys that have no route or a public `upstream` route. Its requests can equal a local client's, byte for byte and in their source address, so no check of a request tells them apart. Those reads and the admin port [refuse a foreign `Host`](foreign-host-name-on-loopback.md), but nginx replaces that field by default.
 
 Two partial checks were rejected. HTTP/1.0 marks only some proxies, and also local tools. The user ID of the peer's socket is known only on Linux, and differs for an ordinary client of a node that runs as a service.
 
-The one whole fix is to require tokens on loopback too, with which every documented local write would fail. Setting `access.write_token_file` and `access.admin_token_file` has that effect.
+**Fix.** Loopback is no longer trusted. `access.allow_anonymous` turns the former behavior on, and `--dev` and `cluster up` set it. The test of forwarding fields is deleted: it protected only behind some proxies, and so suggested a safety that did not exist. The checks of `Origin` and `Host` stay, because a developer's browser visits other sites whatever the settings say.
+
+An origin on loopback without a write token still starts, and answers 403. One that only follows PostgreSQL needs no token.
+
+**What went wrong first.** `cluster up --secure` relied on the loopback exception for its keys, so the setting alone would have denied every key. It now has a public route for all paths unless the user gives routes. Appending that route to the user's was rejected, since it would publish the keys that they left out. Two of the project's tests gave routes and read other keys, and needed one more route.
+
+**Test.** `ThreatModelTest.proxyWithoutForwardingFieldsGetsNoAccessOnLoopback`, which failed before the fix.
+
+**Cost.** A hand-started loopback node needs `--dev`, the setting, or tokens and routes. 53 lines of code added and 31 removed.

@@ -46,7 +46,7 @@ class AccessIT {
     String settings =
         """
         access: {jwt: {jwks_file: %s, issuer: login, audience: candor}}
-        routes: [{path: "/accounts/{id}/**", access: jwt}]
+        routes: [{path: "/accounts/{id}/**", access: jwt}, {path: /public, access: public}]
         """
             .formatted(keyFile);
     Path configFile = Files.writeString(directory.resolve("candor.yaml"), settings);
@@ -84,6 +84,11 @@ class AccessIT {
     assertOnlyOwnerReads(edge, KEY);
     assertOnlyOwnerReads(origin, KEY);
     assertOnlyOwnerReads(edge, "/_candor/snapshot?key=/public&key=" + KEY);
+  }
+
+  @Test
+  void refusesAKeyWithoutARouteOnLoopback() throws Exception {
+    assertThat(sendRequest("GET", edge.url(), "/unrouted", null).body()).contains("no_route");
   }
 
   @Test

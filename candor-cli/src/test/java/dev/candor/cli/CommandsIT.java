@@ -37,7 +37,7 @@ class CommandsIT {
             "--edges-per-region=2",
             "--edges-per-process=2",
             "--shards=2",
-            "--set=routes=[{path: /pinned/**, access: public, placement: {shard: 1}}]");
+            "--set=routes=[{path: /pinned/**, access: public, placement: {shard: 1}}, {path: /**, access: public}]");
   }
 
   @AfterAll

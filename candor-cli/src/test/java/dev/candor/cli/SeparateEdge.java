@@ -38,6 +38,7 @@ public final class SeparateEdge implements AutoCloseable {
                 List.of(
                     "edge",
                     "--config=" + directory.resolve("candor.yaml"),
+                    "--dev",
                     "--cluster-id=" + cluster.getClusterId(),
                     "--origins=" + origins,
                     "--mesh-port=" + meshPort,

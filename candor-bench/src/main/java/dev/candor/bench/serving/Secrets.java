@@ -66,6 +66,7 @@ final class Secrets {
         security: {ca_file: %1$s/ca.crt, certificate_file: %1$s/%2$s.crt, key_file: %1$s/%2$s.key}
         access:
           write_token_file: %1$s/token
+          admin_token_file: %1$s/token
           jwt: {jwks_file: %1$s/jwks.json, issuer: bench, audience: candor}
         routes: [{path: "/*/{id}/**", access: %3$s%4$s}]
         """

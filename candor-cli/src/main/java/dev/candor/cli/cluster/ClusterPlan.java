@@ -116,7 +116,12 @@ final class ClusterPlan {
   void writeConfigFiles(ClusterId clusterId) throws IOException {
     Files.writeString(
         directory.resolve(DEFAULTS_FILE),
-        "admin: {drain_delay: 500ms}\norigin: {block_cache: " + budget.computeBlockCache() + "}\n");
+        "admin: {drain_delay: 500ms}\norigin: {block_cache: %s}\n%s\n"
+            .formatted(
+                budget.computeBlockCache(),
+                options.secure
+                    ? "routes: [{path: /**, access: public}]"
+                    : "access: {allow_anonymous: true}"));
     Files.writeString(getTopologyFile(), formatTopology(clusterId));
   }
 

@@ -124,7 +124,7 @@ final class NodeOptions {
   @Option(
       names = "--dev",
       description =
-          "For development, on loopback only: use the cluster_id 'dev', and initialize an empty single copy.")
+          "For development, on loopback only: allow anonymous access, use the cluster_id 'dev', and initialize an empty single copy.")
   boolean isDevelopment;
 
   @Option(names = "--supervised", hidden = true)
@@ -158,8 +158,14 @@ final class NodeOptions {
     for (Path file : overrideFiles) {
       loader.addFile(file);
     }
-    if (isDevelopment && !loader.isSet("cluster_id")) {
-      loader.set("cluster_id", "dev", "--dev");
+    if (isDevelopment) {
+      Map.of("cluster_id", "dev", "access.allow_anonymous", "true")
+          .forEach(
+              (setting, value) -> {
+                if (!loader.isSet(setting)) {
+                  loader.set(setting, value, "--dev");
+                }
+              });
     }
     return loader;
   }

@@ -107,6 +107,8 @@ public final class ScratchCluster implements AutoCloseable {
         seeds: [%s]
         listen: {mesh_port: %d}
         http: {threads: 1}
+        routes: [{path: /**, access: public}]
+        access: {allow_anonymous: %b}
         origin: {witness_wait: 0s, tick_interval: 2ms, shard: %d, replica: %d}
         replication: {memory_dir: '%s'}
         mesh: {broadcast: {bundle_ms: 2}}
@@ -121,6 +123,7 @@ public final class ScratchCluster implements AutoCloseable {
                     .toList(),
                 formatAddress(EDGE_COUNT - 1),
                 ports.getMeshPort(index),
+                !secure,
                 originIndex / replicaCount,
                 originIndex % replicaCount,
                 directory);

@@ -97,6 +97,8 @@ class AddressChangeAuditIT {
         Map.of(
             "cluster_id",
             "audit",
+            "access",
+            Map.of("allow_anonymous", true),
             "shards",
             List.of(replicas),
             "seeds",

@@ -34,6 +34,7 @@ class BootstrapIT {
 
       assertUsageError("cluster_id: is required", "origin", directory, first);
       assertUsageError("cluster_id: is required", "edge", first);
+      assertUsageError("--dev: needs", "origin", directory, first, "--dev", "--admin-host=0.0.0.0");
       assertUsageError("candor store init", "origin", directory, first, id);
       assertThat(Candor.run("store", "id", root).exitCode()).isOne();
 

@@ -250,7 +250,8 @@ public final class Deployment implements AutoCloseable {
 
   private static NodeConfig parseSettings(String settings) {
     return new ConfigLoader()
-        .addYaml("{cluster_id: test, http: {threads: 1}}", "defaults")
+        .addYaml(
+            "{cluster_id: test, access: {allow_anonymous: true}, http: {threads: 1}}", "defaults")
         .addYaml(settings, "settings")
         .load();
   }

@@ -79,7 +79,7 @@ class UnresolvedNameIT {
     List<String> arguments = new ArrayList<>(List.of(role));
     arguments.add("--config=" + root.resolve("config.yaml"));
     arguments.add("--mesh-port=" + address.substring(address.indexOf(':') + 1));
-    arguments.add("--cluster-id=test");
+    arguments.addAll(List.of("--cluster-id=test", "--set=access.allow_anonymous=true"));
     arguments.addAll(List.of(options));
     if (role.equals("origin")) {
       assertThat(

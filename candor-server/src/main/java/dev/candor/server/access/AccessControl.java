@@ -38,14 +38,16 @@ import org.jspecify.annotations.Nullable;
  * Decides who may read, write and administer. Each check throws a {@link ProblemException} with 401
  * or 403, and takes keys that are already normalized. Thread-safe.
  *
- * <p>A port on loopback is open wherever no rule is configured; any other port is closed there.
+ * <p>Wherever no rule is configured, a request is denied unless {@code access.allow_anonymous} is
+ * set. Its address proves nothing, since a local proxy forwards anyone's requests from loopback.
  */
 public final class AccessControl implements AutoCloseable {
   /** Replaces the clock for the checks within {@link #callAsOf}. */
   private static final ScopedValue<Long> CHECK_MILLIS = ScopedValue.newInstance();
 
-  /** Allows everything, like a loopback node without settings. */
-  public static final AccessControl OPEN = create(ConfigLoader.parse("{}"));
+  /** Allows everything, like a node with {@code --dev}. */
+  public static final AccessControl OPEN =
+      create(ConfigLoader.parse("access: {allow_anonymous: true}"));
 
   /** The entry of {@code cors_origins} that admits every origin, without cookies. */
   public static final String ANY_ORIGIN = "*";
@@ -57,8 +59,7 @@ public final class AccessControl implements AutoCloseable {
   private final @Nullable String cookieName;
 
   private final LocalSenders localSenders;
-  private final boolean clientPortIsLoopback;
-  private final boolean adminPortIsLoopback;
+  private final boolean allowsAnonymous;
   private final @Nullable FileReloader<TokenSet> writeTokens;
   private final @Nullable FileReloader<TokenSet> adminTokens;
   private volatile RouteTable routes;
@@ -69,10 +70,15 @@ public final class AccessControl implements AutoCloseable {
     AccessConfig access = config.access();
     routes = new RouteTable(config.routes());
     hasPrivateRoutes = !listClaims(config.routes()).isEmpty();
-    clientPortIsLoopback = Ports.isLoopback(config.getHttpBindAddress());
-    adminPortIsLoopback = Ports.isLoopback(config.getAdminBindAddress());
+    allowsAnonymous = access.allowAnonymous();
     ConfigException.require(
-        access.writeTokenFile() != null || clientPortIsLoopback || config.role() != Role.ORIGIN,
+        !allowsAnonymous || config.isLoopbackOnly(),
+        "access.allow_anonymous",
+        "needs listen.host and listen.admin_host on loopback");
+    ConfigException.require(
+        access.writeTokenFile() != null
+            || Ports.isLoopback(config.getHttpBindAddress())
+            || config.role() != Role.ORIGIN,
         "access.write_token_file",
         "is required for an origin that listens beyond loopback; create the file with `openssl rand -hex 32`");
     localSenders = new LocalSenders(config);
@@ -256,7 +262,7 @@ public final class AccessControl implements AutoCloseable {
         : parseCookie(request.getField(HttpHeaderNames.COOKIE));
   }
 
-  /** Requires a route for a key that is about to be written, unless the port is on loopback. */
+  /** Requires a route for a key that is about to be written, unless anonymous access is allowed. */
   public void checkRouted(String key) {
     var _ = requireRoute(key);
   }
@@ -265,7 +271,7 @@ public final class AccessControl implements AutoCloseable {
   public void checkWrite(HttpHeaders headers) {
     checkToken(
         writeTokens,
-        clientPortIsLoopback,
+        allowsAnonymous,
         localSenders::isLocalRequest,
         "access.write_token_file",
         headers::get);
@@ -274,7 +280,7 @@ public final class AccessControl implements AutoCloseable {
   public void checkAdmin(HttpHeaders headers) {
     checkToken(
         adminTokens,
-        adminPortIsLoopback,
+        allowsAnonymous,
         localSenders::isLocalAdminRequest,
         "access.admin_token_file",
         headers::get);
@@ -314,7 +320,7 @@ public final class AccessControl implements AutoCloseable {
 
   private @Nullable Route requireRoute(String key) {
     Route route = matchRoute(key);
-    if (route == null && !clientPortIsLoopback) {
+    if (route == null && !allowsAnonymous) {
       throw createNoRoute(key);
     }
     return route;
@@ -345,8 +351,7 @@ public final class AccessControl implements AutoCloseable {
    */
   private @Nullable String authorizeWriter(
       Route route, String key, Function<AsciiString, @Nullable String> fields) {
-    boolean isOpenLocally =
-        clientPortIsLoopback && route.config().access() == RouteConfig.Access.PUBLIC;
+    boolean isOpenLocally = allowsAnonymous && route.config().access() == RouteConfig.Access.PUBLIC;
     try {
       checkToken(
           writeTokens, isOpenLocally, localSenders::isLocalRead, "access.write_token_file", fields);
@@ -373,7 +378,7 @@ public final class AccessControl implements AutoCloseable {
     Set<String> readings = PathReadings.listReadings(path, proxied != null);
     for (String reading : readings) {
       Route match = matchRoute(reading);
-      if (match == null && proxied != null && (hasPrivateRoutes || !clientPortIsLoopback)) {
+      if (match == null && proxied != null && (hasPrivateRoutes || !allowsAnonymous)) {
         throw createNoRoute(reading);
       }
       principal = joinPrincipals(principal, authorizeReader(match, reading, authorization));
@@ -490,20 +495,21 @@ public final class AccessControl implements AutoCloseable {
 
   private static void checkToken(
       @Nullable FileReloader<TokenSet> tokens,
-      boolean isLoopback,
+      boolean allowsAnonymous,
       Predicate<Function<AsciiString, @Nullable String>> isLocal,
       String setting,
       Function<AsciiString, @Nullable String> fields) {
     if (tokens == null) {
-      if (!isLoopback) {
+      if (!allowsAnonymous) {
         throw createForbidden(
             "no_tokens_configured",
-            "this port listens beyond loopback and " + setting + " is unset");
+            setting
+                + " is unset. Set it, or on a development machine pass --dev or set access.allow_anonymous");
       }
       if (!isLocal.test(fields)) {
         throw createForbidden(
             "no_tokens_configured",
-            "the request comes through a proxy, from another site's page or to the admin port under an unknown host name, and "
+            "the request comes from another site's page or to the admin port under an unknown host name, and "
                 + setting
                 + " is unset");
       }

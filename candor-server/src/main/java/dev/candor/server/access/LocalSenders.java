@@ -14,13 +14,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Recognizes the requests that a local proxy or browser sends from loopback on behalf of anyone.
+ * Recognizes the requests that a local browser sends on behalf of another site, which {@code
+ * access.allow_anonymous} does not admit.
  */
 final class LocalSenders {
-  private static final List<AsciiString> PROXY_FIELD_NAMES =
-      Stream.of("forwarded", "x-forwarded-for", "x-real-ip", "via")
-          .map(AsciiString::cached)
-          .toList();
+
   private static final Pattern LOOPBACK_ORIGIN =
       Pattern.compile("https?://(?:localhost|127(?:\\.[0-9]+){3}|\\[::1])(?::[0-9]+)?");
   private static final Pattern PORT = Pattern.compile(":[0-9]*$");
@@ -55,8 +53,7 @@ final class LocalSenders {
   /** Ignores Host, which a write need not pass: a browser sends Origin with it. */
   boolean isLocalRequest(Function<AsciiString, @Nullable String> fields) {
     String origin = fields.apply(HttpHeaderNames.ORIGIN);
-    return PROXY_FIELD_NAMES.stream().allMatch(name -> fields.apply(name) == null)
-        && (origin == null || LOOPBACK_ORIGIN.matcher(origin).matches());
+    return origin == null || LOOPBACK_ORIGIN.matcher(origin).matches();
   }
 
   /**

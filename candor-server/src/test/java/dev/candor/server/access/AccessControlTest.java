@@ -182,7 +182,7 @@ class AccessControlTest {
   }
 
   @Test
-  void deniesWhatIsNotConfiguredOnlyBeyondLoopback() {
+  void deniesWhatIsNotConfiguredUnlessAnonymousAccessIsAllowed() {
     assertThat(getReadVerdict("/other", WRITE_TOKEN)).isEqualTo("403 no_route");
     assertThat(getReadVerdict("/pages/..%2Fother", null)).isEqualTo("403 no_route");
     assertThat(getVerdict(_ -> access.checkRouted("/other"), null)).isEqualTo("403 no_route");
@@ -198,20 +198,40 @@ class AccessControlTest {
     try (AccessControl local =
         createAccess(
             """
-            access: {jwt: {jwks_file: DIR/jwks.json, issuer: login, audience: candor}}
+            access:
+              allow_anonymous: true
+              jwt: {jwks_file: DIR/jwks.json, issuer: login, audience: candor}
             routes:
               - {path: "/accounts/{id}/**", access: jwt}
               - {path: "/pages/**", access: public, upstream: "http://localhost:1"}
             """)) {
       assertThat(getVerdict(headers -> local.checkRead("/orders/7", headers), null))
           .isEqualTo("allowed");
-      assertThat(getVerdict(headers -> checkGet(local, "/pages/7", headers.set("Via", "a")), null))
+      assertThat(
+              getVerdict(
+                  headers ->
+                      checkGet(local, "/pages/7", headers.set("Origin", "https://a.example")),
+                  null))
           .isEqualTo("allowed");
-      assertThat(getVerdict(headers -> local.checkRead("/orders/7", headers.set("Via", "a")), null))
+      assertThat(
+              getVerdict(
+                  headers ->
+                      local.checkRead("/orders/7", headers.set("Origin", "https://a.example")),
+                  null))
           .isEqualTo("403 no_route");
       assertThat(getVerdict(headers -> checkGet(local, "/pages/..%2Forders", headers), null))
           .isEqualTo("403 no_route");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"host", "admin_host"})
+  void refusesAnonymousAccessBeyondLoopback(String setting) {
+    assertThatThrownBy(
+            () ->
+                createAccess(
+                    "{access: {allow_anonymous: true}, listen: {" + setting + ": 0.0.0.0}}"))
+        .hasMessageContaining("access.allow_anonymous: needs");
   }
 
   @Test
@@ -324,7 +344,7 @@ class AccessControlTest {
 
   @ParameterizedTest
   @CsvSource({
-    "X-Forwarded-For, 192.0.2.1, 403 no_tokens_configured",
+    "Origin, null, 403 no_tokens_configured",
     "Origin, https://localhost.example, 403 no_tokens_configured",
     "Origin, http://127.0.0.1:7402, allowed"
   })
@@ -417,21 +437,14 @@ class AccessControlTest {
   void loopbackPortsAreOpenOnlyUnderTheirOwnNames(String host, boolean isLocal, boolean mayRead) {
     try (AccessControl local =
         createAccess(
-            "{shards: [[origin.example.com]], routes: [{path: /open, access: public}, {path: /pages/**, access: public, upstream: 'http://localhost:1'}]}")) {
+            "{access: {allow_anonymous: true}, shards: [[origin.example.com]], routes: [{path: /open, access: public}, {path: /pages/**, access: public, upstream: 'http://localhost:1'}]}")) {
       assertThat(getVerdict(headers -> local.checkAdmin(headers.set("Host", host)), null))
           .isEqualTo(isLocal ? "allowed" : "403 no_tokens_configured");
       for (String key : List.of("/unrouted", "/pages/stored")) {
         assertThat(getVerdict(headers -> local.checkRead(key, headers.set("Host", host)), null))
             .isEqualTo(mayRead ? "allowed" : "403 no_route");
       }
-      // A script can add a forwarding field to a request to its own site.
-      assertThat(
-              getVerdict(
-                  headers ->
-                      local.checkRead(
-                          "/unrouted", headers.set("Host", host).set("X-Forwarded-For", "::1")),
-                  null))
-          .isEqualTo(mayRead ? "allowed" : "403 no_route");
+
       assertThat(getVerdict(headers -> local.checkRead("/open", headers.set("Host", host)), null))
           .isEqualTo("allowed");
       assertThat(getVerdict(headers -> local.checkWrite(headers.set("Host", host)), null))
@@ -451,9 +464,13 @@ class AccessControlTest {
   @Test
   void publicUpstreamRouteWithoutTokensGrantsAStoredKeyOnlyToLocalSenders() {
     try (AccessControl local =
-        createAccess("routes: [{path: /**, access: public, upstream: 'http://localhost:1'}]")) {
+        createAccess(
+            "access: {allow_anonymous: true}\nroutes: [{path: /**, access: public, upstream: 'http://localhost:1'}]")) {
       assertThat(getVerdict(headers -> local.checkRead("/a", headers), null)).isEqualTo("allowed");
-      assertThat(getVerdict(headers -> local.checkRead("/a", headers.set("Via", "a")), null))
+      assertThat(
+              getVerdict(
+                  headers -> local.checkRead("/a", headers.set("Origin", "https://a.example")),
+                  null))
           .isEqualTo("403 no_route");
     }
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.candor.core.node.Role;
 import dev.candor.core.wire.Lane;
 import dev.candor.server.access.AccessControl;
+import dev.candor.server.config.ConfigLoader;
 import dev.candor.server.http.ProblemException;
 import dev.candor.server.security.TestAuthority;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
@@ -77,14 +78,15 @@ class ThreatModelTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A local client can send the same bytes",
-      withExceptions = AssertionError.class)
-  void writeThroughAProxyWithoutForwardingFieldsNeedsAToken() {
+  void proxyWithoutForwardingFieldsGetsNoAccessOnLoopback() {
     // These are the fields of nginx's default proxy_pass.
     var headers = new DefaultHttpHeaders().set("Host", "127.0.0.1:7401").set("Connection", "close");
-    assertThatThrownBy(() -> AccessControl.OPEN.checkWrite(headers))
-        .isInstanceOf(ProblemException.class);
+    try (AccessControl access = AccessControl.create(ConfigLoader.parse("role: origin"))) {
+      assertThatThrownBy(() -> access.checkWrite(headers)).isInstanceOf(ProblemException.class);
+      assertThatThrownBy(() -> access.checkAdmin(headers)).isInstanceOf(ProblemException.class);
+      assertThatThrownBy(() -> access.checkRead("/unrouted", headers))
+          .isInstanceOf(ProblemException.class);
+    }
   }
 
   /** Opens silent connections until {@code origin} has closed two of them for its limit. */
