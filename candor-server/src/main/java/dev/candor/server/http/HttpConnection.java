@@ -55,6 +55,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final HttpHandler handler;
   private final Channel channel;
   private final ClientTimer timer;
+  private final ConnectionLimiter.@Nullable Activity activity;
   private final InputQueue input;
   private final LoopAffinity affinity;
   private final Deque<HttpExchange> exchanges = new ArrayDeque<>(1);
@@ -77,6 +78,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     this.server = server;
     this.handler = handler;
     this.channel = channel;
+    activity = ConnectionLimiter.findActivity(channel);
     input = new InputQueue(server.getConcurrencyBudget());
     timer = new ClientTimer(server.getOptions(), channel, this::getWait);
     affinity =
@@ -118,6 +120,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   void recordDirectResponse() {
     timer.recordProgress();
     affinity.recordRequest();
+    updateActivity();
   }
 
   void recordMiss() {
@@ -220,6 +223,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (event == Event.DRAIN || event instanceof ChannelInputShutdownEvent) {
       closeWhenIdle = true;
       inputEnded |= event != Event.DRAIN;
+      updateActivity();
       if (closing && inputEnded) {
         closeAfterOutput(false);
       }
@@ -346,6 +350,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       return false;
     }
     exchanges.remove().release();
+    updateActivity();
     if (!reusable) {
       closeAfterOutput(true);
     } else if (!exchanges.isEmpty()) {
@@ -367,6 +372,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     affinity.recordRequest();
     HttpExchange exchange = new HttpExchange(this, request);
     exchanges.add(exchange);
+    updateActivity();
     if (exchanges.size() == 1) {
       exchange.getWriter().activate();
     }
@@ -410,6 +416,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       chunk.release();
     }
     return true;
+  }
+
+  /** A FIN during a request usually means that the client has gone, and so counts as idle. */
+  private void updateActivity() {
+    if (activity != null) {
+      activity.setIdle(exchanges.isEmpty() || inputEnded);
+    }
   }
 
   private void addToBatch(FullHttpResponse response) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The limits and TLS settings of one port.
  *
- * @param maxConnections open connections above which a new one gets 503
+ * @param maxConnections open connections above which a new one replaces an idle one, or gets 503
  * @param maxBufferedBytes total size of the request bodies held in memory, above which 503
  * @param clientTimeout how long a client may take to send a request head, to send the next 16 KiB
  *     of a body, or to drain a full send buffer

@@ -10,12 +10,14 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 
@@ -33,12 +35,14 @@ public final class HttpServer implements AutoCloseable {
       new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
   private final ChannelGroup refusedConnections =
       new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
+  private final ConnectionLimiter limiter;
   private final Pipelines servingPipelines;
   private final Pipelines refusingPipelines;
   private final Channel listener;
 
   private HttpServer(
       EventLoopGroup loops, InetSocketAddress address, HttpOptions options, HttpHandler handler) {
+    limiter = new ConnectionLimiter(connections, options.maxConnections());
     servingPipelines = new Pipelines(new ServerState(options), handler);
     Problem refusal =
         Problem.createRefusal(
@@ -62,7 +66,7 @@ public final class HttpServer implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    admitConnection(channel, options.maxConnections());
+                    admitConnection(channel);
                   }
                 })
             .bind(address)
@@ -74,6 +78,13 @@ public final class HttpServer implements AutoCloseable {
           new IOException(bound.cause()));
     }
     listener = bound.channel();
+    long tickNanos = ConnectionLimiter.TICK_INTERVAL.toNanos();
+    Future<?> ticks =
+        listener
+            .eventLoop()
+            .scheduleWithFixedDelay(
+                limiter::advanceTick, tickNanos, tickNanos, TimeUnit.NANOSECONDS);
+    var _ = listener.closeFuture().addListener(_ -> ticks.cancel(false));
   }
 
   /**
@@ -147,8 +158,8 @@ public final class HttpServer implements AutoCloseable {
     }
   }
 
-  private void admitConnection(Channel channel, int maxConnections) {
-    if (connections.size() < maxConnections) {
+  private void admitConnection(Channel channel) {
+    if (limiter.tryAdmit(channel)) {
       servingPipelines.configure(channel);
       connections.add(channel);
     } else if (refusedConnections.size() < MAX_REFUSED_CONNECTIONS) {

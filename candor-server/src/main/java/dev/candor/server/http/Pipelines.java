@@ -13,10 +13,12 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http2.DefaultHttp2WindowUpdateFrame;
 import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.handler.codec.http2.Http2ConnectionAdapter;
 import io.netty.handler.codec.http2.Http2FrameCodec;
 import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
 import io.netty.handler.codec.http2.Http2MultiplexHandler;
 import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.handler.codec.http2.Http2Stream;
 import io.netty.handler.codec.http2.Http2StreamFrameToHttpObjectCodec;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.ApplicationProtocolNegotiationHandler;
@@ -138,6 +140,23 @@ record Pipelines(ServerState server, HttpHandler handler) {
                 codec.connection().numActiveStreams() == 0
                     ? ClientTimer.Wait.NEXT_REQUEST
                     : ClientTimer.Wait.HANDLER);
+    ConnectionLimiter.Activity activity = ConnectionLimiter.findActivity(channel);
+    if (activity != null) {
+      codec
+          .connection()
+          .addListener(
+              new Http2ConnectionAdapter() {
+                @Override
+                public void onStreamActive(Http2Stream stream) {
+                  activity.setIdle(false);
+                }
+
+                @Override
+                public void onStreamClosed(Http2Stream stream) {
+                  activity.setIdle(codec.connection().numActiveStreams() == 0);
+                }
+              });
+    }
     ChannelHandler streamInitializer =
         new ChannelInitializer<>() {
           @Override

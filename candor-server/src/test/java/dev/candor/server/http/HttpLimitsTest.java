@@ -70,11 +70,65 @@ class HttpLimitsTest {
   }
 
   @Test
-  void refusesConnectionsAboveLimitUntilOneCloses() throws IOException {
+  void newConnectionReplacesLongestIdleOne() throws Exception {
+    HttpServer server = startServer(3, LONG_TIMEOUT, LONG_TIMEOUT);
+    RawClient busy = servers.connectClient(server);
+    busy.sendText(formatHead("GET /held"));
+    HttpExchange held = handler.heldExchanges.take();
+    RawClient recent = servers.connectClient(server);
+    RawClient oldest = servers.connectClient(server);
+    assertThat(oldest.sendRequest("GET /").status()).isEqualTo(200);
+    Thread.sleep(1_000);
+    assertThat(recent.sendRequest("GET /direct").status()).isEqualTo(200);
+    Thread.sleep(1_500);
+
+    waitUntilNewClientIsServed(server);
+
+    assertThat(oldest.readUntilClosed()).isEmpty();
+    assertThat(recent.sendRequest("GET /").status()).isEqualTo(200);
+    held.respond(TestHandler.createText(""));
+    assertThat(busy.readResponse().status()).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "GET / HTTP/1.1\r\nHo"})
+  void newConnectionReplacesOneWithoutCompleteRequest(String text) throws IOException {
+    HttpServer server = startServer(1, LONG_TIMEOUT, LONG_TIMEOUT);
+    RawClient silent = servers.connectClient(server);
+    silent.sendText(text);
+
+    waitUntilNewClientIsServed(server);
+
+    assertThat(silent.readUntilClosed()).isEmpty();
+  }
+
+  @Test
+  void newConnectionReplacesOneWhoseClientClosedDuringItsRequest() throws Exception {
     HttpServer server = startServer(1, LONG_TIMEOUT, LONG_TIMEOUT);
     RawClient first = servers.connectClient(server);
-    assertThat(first.sendRequest("GET /").status()).isEqualTo(200);
+    first.sendText(formatHead("GET /held"));
+    var _ = handler.heldExchanges.take();
+    first.shutDownOutput();
+
+    waitUntilNewClientIsServed(server);
+
+    assertThat(first.readUntilClosed()).isEmpty();
+  }
+
+  private void waitUntilNewClientIsServed(HttpServer server) {
+    await().until(() -> servers.connectClient(server).sendRequest("GET /").status() == 200);
+  }
+
+  @Test
+  void refusesConnectionsAboveLimitUntilOneCloses() throws Exception {
+    HttpServer server = startServer(1, LONG_TIMEOUT, LONG_TIMEOUT);
+    RawClient first = servers.connectClient(server);
+    first.sendText(formatHead("GET /held"));
+    HttpExchange held = handler.heldExchanges.take();
+    Thread.sleep(1_500);
     servers.connectClient(server).sendRequest("GET /").assertProblem(503, "too_many_connections");
+    held.respond(TestHandler.createText(""));
+    assertThat(first.readResponse().status()).isEqualTo(200);
 
     first.close();
     await().until(() -> server.getConnectionCount() == 0);

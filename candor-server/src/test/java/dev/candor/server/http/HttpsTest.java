@@ -2,6 +2,7 @@ package dev.candor.server.http;
 
 import static dev.candor.server.http.TestHandler.LARGE_BODY;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.candor.core.node.Role;
 import dev.candor.server.security.CertificateAuthority;
@@ -65,6 +66,32 @@ class HttpsTest {
   @AfterEach
   void stopClient() {
     client.shutdownNow();
+  }
+
+  @Test
+  void newConnectionReplacesIdleOneButNotBusyOne() throws Exception {
+    Duration timeout = Duration.ofMinutes(1);
+    server =
+        servers.startServer(
+            new HttpOptions(1, 1 << 20, timeout, timeout, certificate::newHandler), handler);
+    var heldResponse = client.sendAsync(createRequest("/held").build(), BodyHandlers.ofString());
+    HttpExchange held = handler.heldExchanges.take();
+    Thread.sleep(1_500);
+    assertThat(getStatusOnNewConnection()).isEqualTo(503);
+    held.respond(TestHandler.createText(""));
+    assertThat(heldResponse.get().statusCode()).isEqualTo(200);
+
+    await().until(() -> getStatusOnNewConnection() == 200);
+  }
+
+  private int getStatusOnNewConnection() throws Exception {
+    try (HttpClient other =
+        HttpClient.newBuilder()
+            .version(version)
+            .sslContext(credentials.getClientContext())
+            .build()) {
+      return other.send(createRequest("/").build(), BodyHandlers.discarding()).statusCode();
+    }
   }
 
   @Test
