@@ -349,12 +349,10 @@ public final class AccessControl implements AutoCloseable {
   /**
    * The {@code access} of an upstream route is about its pages, and admits nobody to stored keys.
    */
-  private @Nullable String authorizeWriter(
+  private String authorizeWriter(
       Route route, String key, Function<AsciiString, @Nullable String> fields) {
-    boolean isOpenLocally = allowsAnonymous && route.config().access() == RouteConfig.Access.PUBLIC;
     try {
-      checkToken(
-          writeTokens, isOpenLocally, localSenders::isLocalRead, "access.write_token_file", fields);
+      checkToken(writeTokens, false, _ -> false, "access.write_token_file", fields);
     } catch (ProblemException e) {
       throw createForbidden(
           "no_route",
@@ -364,7 +362,7 @@ public final class AccessControl implements AutoCloseable {
               + key
               + " needs an earlier route or a write token");
     }
-    return writeTokens == null ? null : "";
+    return "";
   }
 
   /** Authorizes every reading of {@code path}, whose own route is {@code route}. */

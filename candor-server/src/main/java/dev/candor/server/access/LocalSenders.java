@@ -64,11 +64,6 @@ final class LocalSenders {
     return isLocalRequest(fields) && isOwnHost(parseHost(getAuthority(fields)));
   }
 
-  /** As {@link #isLocalAdminRequest}, but also admits the names that no public site can have. */
-  boolean isLocalRead(Function<AsciiString, @Nullable String> fields) {
-    return isLocalRequest(fields) && !hasForeignHost(fields);
-  }
-
   /** Returns whether Host is a name that public DNS can delegate, and that is not this node's. */
   boolean hasForeignHost(Function<AsciiString, @Nullable String> fields) {
     String authority = getAuthority(fields);

@@ -462,15 +462,11 @@ class AccessControlTest {
   }
 
   @Test
-  void publicUpstreamRouteWithoutTokensGrantsAStoredKeyOnlyToLocalSenders() {
+  void publicUpstreamRouteWithoutTokensGrantsAStoredKeyToNobody() {
     try (AccessControl local =
         createAccess(
             "access: {allow_anonymous: true}\nroutes: [{path: /**, access: public, upstream: 'http://localhost:1'}]")) {
-      assertThat(getVerdict(headers -> local.checkRead("/a", headers), null)).isEqualTo("allowed");
-      assertThat(
-              getVerdict(
-                  headers -> local.checkRead("/a", headers.set("Origin", "https://a.example")),
-                  null))
+      assertThat(getVerdict(headers -> local.checkRead("/a", headers), null))
           .isEqualTo("403 no_route");
     }
   }
