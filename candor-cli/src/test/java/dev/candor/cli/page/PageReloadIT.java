@@ -100,7 +100,25 @@ class PageReloadIT {
       reloadRoute("public", former.getUrl());
 
       assertThat(edge.get("/app/page", "Candor-After", version).body()).isEqualTo("1");
-      assertThat(edge.get("/app/page").body()).isEqualTo("1");
+      // That read had the former upstream's cache key, so its page was not stored.
+      assertThat(edge.get("/app/page").body()).isEqualTo("2");
+      assertThat(edge.get("/app/page").body()).isEqualTo("2");
+    }
+  }
+
+  @Test
+  void storedPageOfTheFormerUpstreamIsNotServedAfterAReload() throws Exception {
+    try (var former = new ScriptedApplication();
+        var current = new ScriptedApplication()) {
+      former.addCounter("/app/stored", "Cache-Control", "max-age=600");
+      current.addPath("/app/stored", (exchange, _) -> send(exchange, 200, "current"));
+      reloadRoute("public", former.getUrl());
+      assertThat(edge.get("/app/stored").body()).isEqualTo("1");
+      reloadRoute("public", former.getUrl());
+      assertThat(edge.get("/app/stored").body()).isEqualTo("1");
+
+      reloadRoute("public", current.getUrl());
+      assertThat(edge.get("/app/stored").body()).isEqualTo("current");
     }
   }
 

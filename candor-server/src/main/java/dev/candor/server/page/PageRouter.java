@@ -148,8 +148,8 @@ final class PageRouter {
   /**
    * Only the last part of a key can contain a space, so different requests have different keys. In
    * a loopback Host, the edge's own port becomes {@code *}, so that the edges of a local cluster
-   * share their pages. The key has every setting that decides who shares a page, because edges with
-   * different settings exchange pages during a rollout.
+   * share their pages. The key has every setting that decides who renders or shares a page, because
+   * edges with different settings exchange pages during a rollout.
    */
   String createKey(
       RouteConfig route,
@@ -160,6 +160,8 @@ final class PageRouter {
     String authority = Objects.requireNonNullElse(host, "");
     boolean isOwnAuthority = ownAuthorities.contains(authority);
     return target
+        + " "
+        + route.upstream()
         + (principal == null ? " " : " " + principal + issuerKey)
         + (ProxyHeaders.isHttps(isSecurePort, forwardedProto) ? " s" : " -")
         + (route.cacheWithCookies() ? 'c' : '-')
