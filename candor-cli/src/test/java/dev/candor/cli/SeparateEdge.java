@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 
 /** An edge process with its own settings file, which uses the origins of a {@link LocalCluster}. */
@@ -23,7 +24,8 @@ public final class SeparateEdge implements AutoCloseable {
   private final int meshPort;
   private final Process process;
 
-  private SeparateEdge(LocalCluster cluster, String settings) throws IOException {
+  private SeparateEdge(LocalCluster cluster, String settings, Map<String, String> environment)
+      throws IOException {
     this.cluster = cluster;
     directory = Files.createTempDirectory(cluster.getDataDirectory(), "edge");
     writeSettings(settings);
@@ -33,7 +35,7 @@ public final class SeparateEdge implements AutoCloseable {
         cluster.getOrigins().stream()
             .map(origin -> origin.meshAddress().toString())
             .collect(Collectors.joining(","));
-    process =
+    ProcessBuilder builder =
         Candor.createProcessBuilder(
                 List.of(
                     "edge",
@@ -44,13 +46,20 @@ public final class SeparateEdge implements AutoCloseable {
                     "--mesh-port=" + meshPort,
                     "--set=admin.drain_delay=0s"))
             .redirectErrorStream(true)
-            .redirectOutput(directory.resolve("edge.log").toFile())
-            .start();
+            .redirectOutput(directory.resolve("edge.log").toFile());
+    builder.environment().putAll(environment);
+    process = builder.start();
   }
 
   /** Returns once the edge is ready. */
   public static SeparateEdge start(LocalCluster cluster, String settings) throws IOException {
-    SeparateEdge edge = new SeparateEdge(cluster, settings);
+    return start(cluster, settings, Map.of());
+  }
+
+  /** Also adds {@code environment} to the variables of the process. */
+  public static SeparateEdge start(
+      LocalCluster cluster, String settings, Map<String, String> environment) throws IOException {
+    SeparateEdge edge = new SeparateEdge(cluster, settings, environment);
     try {
       await()
           .atMost(Duration.ofSeconds(60))

@@ -35,15 +35,16 @@ final class Watcher {
   /** Pacing delays a snapshot only until the stamp of the previous one has this age. */
   private static final long MAX_PACED_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** What the lease clock counts in a real millisecond while NTP slows it by 8.3%. */
+  private static final long MIN_CLOCK_NANOS_PER_MILLI = 917_000;
+
   private final HttpExchange exchange;
   private final Runnable tokenCheck;
   private final LeaseClock clock;
   private final boolean isPaced;
 
-  /**
-   * Heartbeats count on the monotonic clock, because a client cannot follow a jump of the other.
-   */
-  private final long startNanos = System.nanoTime();
+  /** Heartbeats count on this clock, because a client cannot follow a jump or a slew of another. */
+  private final long startNanos = RawClock.readNanos();
 
   private @Nullable ChannelFuture snapshotWrite;
 
@@ -211,8 +212,8 @@ final class Watcher {
     if (sentVersions.isEmpty() || !sentVersions.equals(versions)) {
       return "";
     }
-    long sentAtMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-    long ageMillis = Math.ceilDiv(clock.readNanos() - stampNanos, 1_000_000);
+    long sentAtMillis = TimeUnit.NANOSECONDS.toMillis(RawClock.readNanos() - startNanos);
+    long ageMillis = Math.ceilDiv(clock.readNanos() - stampNanos, MIN_CLOCK_NANOS_PER_MILLI);
     return "event: heartbeat\ndata: {\"current_at_ms\":"
         + (sentAtMillis - ageMillis)
         + ",\"sent_at_ms\":"

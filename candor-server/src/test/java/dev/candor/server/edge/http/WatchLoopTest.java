@@ -129,14 +129,15 @@ class WatchLoopTest implements EdgeReader {
     assertThat(readEvent(lines)).isEqualTo(":");
     assertThat(readEvent(lines)).startsWith("event: snapshot").endsWith("}]}");
     String heartbeat = readEvent(lines);
-    assertThat(parseAgeMillis(heartbeat)).isEqualTo(400);
+    // 400 ms on a clock that NTP slows by 8.3%.
+    assertThat(parseAgeMillis(heartbeat)).isEqualTo(437);
     assertThat(parseMillis(heartbeat, "sent_at_ms"))
         .isBetween(0L, (System.nanoTime() - startNanos) / 1_000_000);
 
     // The clock stands still, so a read that spanned its step would defer the next one forever.
     await().until(() -> answeredReadCount.get() == 2);
     setTimes(10_200, 9_800);
-    assertThat(parseAgeMillis(readEvent(lines))).isEqualTo(400);
+    assertThat(parseAgeMillis(readEvent(lines))).isEqualTo(437);
 
     setTimes(11_000, 9_800);
     assertThat(readEvent(lines)).startsWith("event: stale");
