@@ -169,7 +169,10 @@ public final class Session {
             new Request("POST", target, Map.of("Surrogate-Key", String.join(" ", tags))), target);
   }
 
-  /** Invalidates every variant of the page at {@code path}. */
+  /**
+   * Invalidates every variant of the page at {@code path}. A {@code *} is refused, since there are
+   * no wildcards; write a literal one as {@code %2A}.
+   */
   public VersionVector purgePath(String path) {
     String normalized = Keys.normalize(path);
     return sendWrite(new Request("PURGE", normalized, Map.of()), normalized);

@@ -276,7 +276,7 @@ class PageInvalidationIT {
   }
 
   @ParameterizedTest
-  @CsvSource({"dotted, 127.0.0.1., 2", "foreign, other.example, 1"})
+  @CsvSource({"dotted, 127.0.0.1., 2", "foreign, other.example, 1", "sharp-s, fa%C3%9F.test, 2"})
   void locationIsPurgedIfItHasTheHostOfTheRequest(String name, String host, String expectedBody) {
     String path = "/pages/host-" + name;
     application.addCounter(path, "Cache-Control", "max-age=600");
@@ -530,6 +530,45 @@ class PageInvalidationIT {
     assertThat(pages.readEverywhere("/pages/form", "Candor-After", version)).containsOnly("new");
     assertThat(pages.readEverywhere("/pages/list", "Candor-After", version))
         .containsExactly("3", "3", "4", "4");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"many, '', 200", "malformed, ', \"unterminated', 502"})
+  void everyInvalidatedTagIsPurged(String name, String suffix, int expectedStatus) {
+    String path = "/pages/invalidated-" + name;
+    String tags =
+        IntStream.rangeClosed(0, Tags.MAX_COUNT)
+            .mapToObj(index -> '"' + name + index + '"')
+            .collect(Collectors.joining(", "));
+    application.addCounter(path, "Surrogate-Key", name + Tags.MAX_COUNT);
+    application.addCounter("/pages/edit-" + name, "Cache-Group-Invalidation", tags + suffix);
+    assertThat(pages.get(path).body()).isEqualTo("1");
+
+    int status = cluster.send("POST", pages.getUrl("/pages/edit-" + name), "").statusCode();
+    assertThat(pages.get(path).body()).isEqualTo("2");
+    assertThat(status).isEqualTo(expectedStatus);
+  }
+
+  @Test
+  void wildcardPurgeIsRefusedAndAnEscapedAsteriskIsLiteral() {
+    Candor.Result result =
+        Candor.run("purge", "/pages/*", "--data-dir", cluster.getDataDirectory());
+    assertThat(result.exitCode()).isNotZero();
+    assertThat(result.stderr()).contains("the path /pages/* has a *", "no wildcard");
+    assertThat(pages.sendToOrigin("PURGE", "/pages/*.html").body()).contains("wildcard_purge");
+
+    application.addCounter("/pages/A*", "Cache-Control", "max-age=600");
+    assertThat(pages.get("/pages/A*").body()).isEqualTo("1");
+    assertThat(pages.get("/pages/A*", "Candor-After", purgePath("/pages/A%2a")).body())
+        .isEqualTo("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"snapshot", "watch"})
+  void pathOfAPageIsNotReportedAbsent(String endpoint) {
+    URI url = pages.getUrl("/_candor/" + endpoint + "?key=/pages/live");
+    assertThat(cluster.send("HEAD", url, "").statusCode()).isEqualTo(403);
+    assertThat(cluster.send("GET", url, "").body()).contains("no_route", "has an upstream");
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.candor.cli.LocalCluster;
 import dev.candor.cli.cluster.ClusterManifest.Node;
+import dev.candor.core.page.PurgeKeys;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -39,6 +40,7 @@ class PurgeLossIT {
   private LocalCluster cluster;
   private Node reader;
   private Node forwarder;
+  private int shardCount = 1;
   private volatile int postStatus = 303;
 
   @AfterEach
@@ -168,6 +170,38 @@ class PurgeLossIT {
   }
 
   @Test
+  void tagOfAStoppedShardIsPurgedAlthoughItsEdgeAndThePathsOriginAreKilled() throws Exception {
+    shardCount = 2;
+    startCluster(1);
+    String postPath = cluster.findKey("/edit/", 0);
+    String tag = cluster.findKey(PurgeKeys.forTag(""), 1).substring(PurgeKeys.forTag("").length());
+    application.addPath(
+        PAGE_PATH,
+        (exchange, _) ->
+            ScriptedApplication.send(exchange, 200, content.get(), "Surrogate-Key", tag));
+    application.addCounter(postPath, "Cache-Group-Invalidation", '"' + tag + '"');
+    await().until(this::isHit);
+
+    cluster.getControl().killNode(cluster.getOrigin(1).name());
+    content.set("new");
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .until(
+            () ->
+                cluster
+                    .send("POST", URI.create(forwarder.url() + postPath), "")
+                    .body()
+                    .contains("purge_unconfirmed"));
+    killForwarder();
+    cluster.getControl().killNode(cluster.getOrigin(0).name());
+    cluster.getOrigins().forEach(origin -> cluster.getControl().startNode(origin.name()));
+    await()
+        .atMost(Duration.ofSeconds(20))
+        .untilAsserted(() -> assertThat(cluster.get(reader, PAGE_PATH).body()).isEqualTo("new"));
+    await().during(Duration.ofSeconds(1)).until(this::isHit);
+  }
+
+  @Test
   @ExpectedToFail(
       value = "Only the lost response names the other pages",
       withExceptions = AssertionError.class)
@@ -184,9 +218,10 @@ class PurgeLossIT {
         Stream.of(
             "--regions=2",
             "--edges-per-region=1",
-            "--shards=1",
+            "--shards=" + shardCount,
             "--replicas=" + replicaCount,
-            "--set=routes=[{path: /**, access: public, upstream: '" + application.getUrl() + "'}]");
+            "--set=routes=[{path: /key, access: public}, {path: /**, access: public, upstream: '%s'}]"
+                .formatted(application.getUrl()));
     cluster =
         LocalCluster.start(
             directory, Stream.concat(commonFlags, Stream.of(flags)).toArray(String[]::new));

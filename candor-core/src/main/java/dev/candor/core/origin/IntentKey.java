@@ -6,28 +6,32 @@ import dev.candor.core.wire.WireWriter;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
-/** Identifies the intent of an unsafe request. Its record in the store holds its timeout. */
+/** Identifies the intent of an unsafe request. Its record holds an {@link IntentState}. */
 record IntentKey(Address edge, long requestId, String purgeKey) {
   private static final int OVERHEAD_BYTES = 384;
 
-  /** Returns the timeout in milliseconds of each stored intent. */
-  static Map<IntentKey, Integer> loadTimeouts(StoreView view) {
-    Map<IntentKey, Integer> timeouts = new LinkedHashMap<>();
+  static Map<IntentKey, IntentState> loadIntents(StoreView view) {
+    Map<IntentKey, IntentState> intents = new LinkedHashMap<>();
     view.scan(
         StoreKeys.forIntent(new byte[0]),
         StoreKeys.forEndOfIntents(),
         (key, value) -> {
           WireReader reader = new WireReader(key, 1, key.length - 1);
-          timeouts.put(
+          intents.put(
               new IntentKey(Address.decode(reader), reader.readLong(), reader.readString()),
-              new WireReader(value).readVarInt(Integer.MAX_VALUE));
+              IntentState.decode(new WireReader(value)));
         });
-    return timeouts;
+    return intents;
   }
 
-  Mutations createPut(int timeoutMillis) {
+  /** Returns the approximate heap size of the state that one pending purge needs. */
+  static int computeWeight(String purgeKey) {
+    return OVERHEAD_BYTES + purgeKey.length();
+  }
+
+  Mutations createPut(IntentState state) {
     WireWriter value = new WireWriter();
-    value.writeVarLong(timeoutMillis);
+    state.encode(value);
     Mutations mutations = new Mutations();
     mutations.put(toStoreKey(), value);
     return mutations;
@@ -40,7 +44,7 @@ record IntentKey(Address edge, long requestId, String purgeKey) {
   }
 
   int getWeight() {
-    return OVERHEAD_BYTES + purgeKey.length();
+    return computeWeight(purgeKey);
   }
 
   private byte[] toStoreKey() {

@@ -52,7 +52,6 @@ public final class OriginNode implements StateMachine {
   private final ServingLeaderProbe leaderProbe;
   private final ShardSurvey survey;
   private @Nullable Leadership leadership;
-  private @Nullable PurgeService purgeService;
   private LongSupplier acceptedLossIds = () -> 0;
 
   /** The last time passed in, for calls that have none. An earlier stamp is always safe. */
@@ -73,6 +72,7 @@ public final class OriginNode implements StateMachine {
             settings.shard(),
             topology,
             network,
+            shard -> topology.origins().get(shard).get(getLeaderIndex(shard)),
             new TickClock(settings),
             () -> new WriteIndexes(settings.shard(), random.nextLong(), settings.keyIndexBytes()),
             this::onSealed);
@@ -248,8 +248,6 @@ public final class OriginNode implements StateMachine {
   @Override
   public long poll(long nowNanos) {
     lastNanos = nowNanos;
-    PurgeService purges = getPurgeService();
-    long purgeNanos = purges == null ? Long.MAX_VALUE : purges.poll(nowNanos);
     long deadlineNanos = startupWait.poll(leadership != null, nowNanos);
     if (leadership != null
         && leadership.isAcceptanceDue()
@@ -269,7 +267,7 @@ public final class OriginNode implements StateMachine {
           Math.min(deadlineNanos, leaderProbe.reportRollback(rollback.seenPosition(), nowNanos));
       deadlineNanos = Math.min(deadlineNanos, survey.queryShards(nowNanos));
     }
-    deadlineNanos = Math.min(deadlineNanos, Math.min(purgeNanos, publisher.poll(nowNanos)));
+    deadlineNanos = Math.min(deadlineNanos, publisher.poll(nowNanos));
     return Math.min(deadlineNanos, fillService.poll(nowNanos));
   }
 
@@ -301,21 +299,10 @@ public final class OriginNode implements StateMachine {
   }
 
   private void onPageMessage(Peer sender, Message message, long nowNanos) {
-    PurgeService purges = getPurgeService();
-    if (message instanceof PageMessage.Purge purge && purges != null) {
-      purges.onPurge(sender, purge, nowNanos);
-    }
-  }
-
-  /** Returns null unless this replica serves. */
-  private @Nullable PurgeService getPurgeService() {
     Sequencer sequencer = getSequencer();
-    if (sequencer == null) {
-      purgeService = null;
-    } else if (purgeService == null || !purgeService.usesSequencer(sequencer)) {
-      purgeService = new PurgeService(context, sequencer);
+    if (sequencer != null) {
+      sequencer.getPurges().onMessage(sender, (PageMessage) message, nowNanos);
     }
-    return purgeService;
   }
 
   private void onOriginMessage(Peer sender, Message message, long nowNanos) {

@@ -67,6 +67,7 @@ final class Sequencer {
   private final CommitInstants instants;
   private final WriteQueue queue;
   private final SnapshotHistory history;
+  private final PurgeService purges;
 
   private final ChangeIndex changeIndex;
   private WriteIndexes indexes;
@@ -110,6 +111,7 @@ final class Sequencer {
     indexes.keyIndex = Objects.requireNonNullElse(storage.takeKeyIndex(), indexes.keyIndex);
     changeIndex = new ChangeIndex(start.firstDelta().toTick());
     history = new SnapshotHistory(storage);
+    purges = new PurgeService(context, this, lineage.epoch());
   }
 
   void start(Delta firstDelta, StoreSnapshot snapshot, long nowNanos) {
@@ -150,6 +152,7 @@ final class Sequencer {
   }
 
   long poll(long nowNanos) {
+    long purgeNanos = purges.poll(nowNanos);
     stampLimitNanos = getStampLimitNanos(nowNanos);
     lastPollNanos = nowNanos;
     long previousSealedTick = sealedTick;
@@ -197,7 +200,8 @@ final class Sequencer {
       // The writes after a boundary must not wait for another interval.
       startCommit(sealedTick + 1, nowNanos);
     }
-    return Math.min(context.clock().getNextTickNanos(nowNanos), renewalDeadlineNanos);
+    return Math.min(
+        context.clock().getNextTickNanos(nowNanos), Math.min(renewalDeadlineNanos, purgeNanos));
   }
 
   void read(
@@ -247,12 +251,15 @@ final class Sequencer {
     return sealedChanges;
   }
 
-  /** Runs {@code task} on the last sealed state. The callback receives null if the read failed. */
-  <T> void scanStore(Function<StoreView, T> task, Consumer<@Nullable T> callback, long nowNanos) {
+  /**
+   * Runs {@code task} on the last sealed state, behind no scan. The callback receives null if the
+   * read failed.
+   */
+  <T> void readStore(Function<StoreView, T> task, Consumer<@Nullable T> callback, long nowNanos) {
     history.<T>read(
-        Storage.ReadKind.SCAN,
+        Storage.ReadKind.LOOKUP,
         entries -> task.apply(entries.getLast().snapshot),
-        callback,
+        result -> callback.accept(isClosed ? null : result),
         nowNanos);
   }
 
@@ -307,6 +314,10 @@ final class Sequencer {
     return dependencies;
   }
 
+  PurgeService getPurges() {
+    return purges;
+  }
+
   OriginStatus getStatus() {
     return new OriginStatus(
         OriginStatus.State.SERVING,
@@ -330,7 +341,7 @@ final class Sequencer {
   }
 
   private long getStampNanos(long nowNanos) {
-    long stampNanos = authority.getStampNanos(nowNanos);
+    long stampNanos = Math.min(authority.getStampNanos(nowNanos), purges.getStampLimitNanos());
     return isTickOpen() ? Math.min(stampNanos, getStampLimitNanos(nowNanos)) : stampNanos;
   }
 

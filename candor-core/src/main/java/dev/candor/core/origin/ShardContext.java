@@ -1,8 +1,10 @@
 package dev.candor.core.origin;
 
 import dev.candor.core.delta.Delta;
+import dev.candor.core.node.Address;
 import dev.candor.core.node.Network;
 import dev.candor.core.node.Topology;
+import java.util.function.IntFunction;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 
@@ -11,6 +13,7 @@ record ShardContext(
     int shard,
     Topology topology,
     Network network,
+    IntFunction<Address> leaderAddresses,
     TickClock clock,
     Supplier<WriteIndexes> indexesFactory,
     ObjLongConsumer<Delta> sealListener) {}

@@ -93,13 +93,22 @@ public final class StoreKeys {
     return ("g" + region).getBytes(StandardCharsets.UTF_8);
   }
 
-  /** Maps to the timeout of the {@link IntentKey} that is encoded as {@code intent}. */
+  /** Maps to the {@link IntentState} of the {@link IntentKey} that is encoded as {@code intent}. */
   static byte[] forIntent(byte[] intent) {
     return ByteBuffer.allocate(1 + intent.length).put((byte) 'n').put(intent).array();
   }
 
   static byte[] forEndOfIntents() {
     return new byte[] {'n' + 1};
+  }
+
+  /** Exists while {@code purgeKey} is in the {@link PurgeOutbox}. */
+  static byte[] forOutbox(String purgeKey) {
+    return ("o" + purgeKey).getBytes(StandardCharsets.UTF_8);
+  }
+
+  static byte[] forEndOfOutbox() {
+    return new byte[] {'o' + 1};
   }
 
   /** Maps to the highest tick that was removed from the change log. */

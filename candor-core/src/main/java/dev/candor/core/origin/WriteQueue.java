@@ -123,9 +123,14 @@ final class WriteQueue {
     write.complete(new WriteResult.Refused(cause));
   }
 
-  /** A source's writes are already acknowledged, so delaying them would age the leases. */
+  /**
+   * Delaying a source's writes, or the purges that the shard itself begins, would age the leases.
+   */
   private static boolean isClientBatch(PendingWrite write) {
-    return write.getRequest().sourcePosition() == null && write.getRequest().changes().size() > 1;
+    WriteRequest request = write.getRequest();
+    return request.sourcePosition() == null
+        && request.ownRecords() == null
+        && request.changes().size() > 1;
   }
 
   private boolean isHeadReady(Queue<PendingWrite> queue, long tick) {

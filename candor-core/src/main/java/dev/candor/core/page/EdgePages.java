@@ -110,10 +110,16 @@ public final class EdgePages implements StateMachine {
     purges.registerIntent(intent, callback, nowNanos);
   }
 
-  /** As {@link #purge}, for the path of a request that took effect. That purge ends the intent. */
+  /**
+   * As {@link #purge}, for the path of a request that took effect and for each of {@code
+   * responseKeys}, which the intent stores. The last of these purges ends the intent.
+   */
   public void completeIntent(
-      PurgeIntent intent, Consumer<@Nullable Version> callback, long nowNanos) {
-    purges.completeIntent(intent, callback, nowNanos);
+      PurgeIntent intent,
+      List<String> responseKeys,
+      Consumer<@Nullable Version> callback,
+      long nowNanos) {
+    purges.completeIntent(intent, responseKeys, callback, nowNanos);
   }
 
   /** Ends the intent of a request that had no effect. */

@@ -10,6 +10,7 @@ import dev.candor.core.wire.Protocol;
 import dev.candor.core.wire.TrafficKind;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -117,6 +118,11 @@ public sealed interface PageMessage extends Message {
     }
 
     @Override
+    public int estimatePayloadBytes() {
+      return intent == null ? 0 : intent.responseKeys.stream().mapToInt(String::length).sum();
+    }
+
+    @Override
     public void encode(WireWriter writer) {
       encodeHeader(TYPE, id, writer);
       writer.writeString(key);
@@ -133,8 +139,11 @@ public sealed interface PageMessage extends Message {
    *
    * @param requestId unique among all runs of {@code edge}
    * @param timeoutMillis for how long after the last message the application may still commit
+   * @param responseKeys with {@code ANSWER}, the {@link PurgeKeys} that the response names besides
+   *     the path
    */
-  record Intent(Address edge, long requestId, Phase phase, int timeoutMillis) {
+  record Intent(
+      Address edge, long requestId, Phase phase, int timeoutMillis, List<String> responseKeys) {
     /** An edge's lost responses of one path share this ID. Its renewals postpone no purge. */
     public static final long LOST_RESPONSES_ID = 0;
 
@@ -142,7 +151,18 @@ public sealed interface PageMessage extends Message {
     public enum Phase {
       BEGIN,
       RENEW,
+      ANSWER,
       END
+    }
+
+    public Intent {
+      if (!responseKeys.stream().allMatch(PurgeKeys::isPurgeKey)) {
+        throw new IllegalArgumentException("responseKeys has a key that is no tag or path");
+      }
+    }
+
+    public Intent(Address edge, long requestId, Phase phase, int timeoutMillis) {
+      this(edge, requestId, phase, timeoutMillis, List.of());
     }
 
     static Intent decode(WireReader reader) {
@@ -150,7 +170,8 @@ public sealed interface PageMessage extends Message {
           Address.decode(reader),
           reader.readLong(),
           reader.readEnum(Phase.values()),
-          reader.readVarInt(Integer.MAX_VALUE));
+          reader.readVarInt(Integer.MAX_VALUE),
+          reader.readList(WireReader::readString));
     }
 
     void encode(WireWriter writer) {
@@ -158,6 +179,7 @@ public sealed interface PageMessage extends Message {
       writer.writeLong(requestId);
       writer.writeEnum(phase);
       writer.writeVarLong(timeoutMillis);
+      writer.writeList(responseKeys, (key, output) -> output.writeString(key));
     }
   }
 

@@ -64,6 +64,7 @@ final class PurgeClient {
     sendIntent(
         intent,
         Phase.BEGIN,
+        List.of(),
         version -> {
           if (version == null) {
             endedIntents.add(intent);
@@ -73,17 +74,25 @@ final class PurgeClient {
         nowNanos);
   }
 
-  void completeIntent(PurgeIntent intent, Consumer<@Nullable Version> callback, long nowNanos) {
+  void completeIntent(
+      PurgeIntent intent,
+      List<String> responseKeys,
+      Consumer<@Nullable Version> callback,
+      long nowNanos) {
     intent.deadlineNanos = nowNanos + EdgePages.PURGE_TIMEOUT_NANOS;
-    purge(
-        intent.key,
+    intent.unconfirmedCount = 1 + responseKeys.size();
+    if (!responseKeys.isEmpty()) {
+      sendIntent(intent, Phase.ANSWER, responseKeys, _ -> {}, nowNanos);
+    }
+    Consumer<@Nullable Version> listener =
         version -> {
-          if (version != null) {
+          if (version != null && --intent.unconfirmedCount == 0) {
             endedIntents.add(intent);
           }
           callback.accept(version);
-        },
-        nowNanos);
+        };
+    purge(intent.key, listener, nowNanos);
+    responseKeys.forEach(key -> purge(key, listener, nowNanos));
   }
 
   void cancelIntent(PurgeIntent intent, long nowNanos) {
@@ -93,12 +102,12 @@ final class PurgeClient {
       renewLostIntent(intent, nowNanos);
       lostIntents.put(intent.key, intent);
     }
-    sendIntent(intent, Phase.END, _ -> {}, nowNanos);
+    sendIntent(intent, Phase.END, List.of(), _ -> {}, nowNanos);
   }
 
   void abandonIntent(PurgeIntent intent, long nowNanos) {
     intent.isResponseLost = true;
-    completeIntent(intent, _ -> {}, nowNanos);
+    completeIntent(intent, List.of(), _ -> {}, nowNanos);
   }
 
   /** Makes one attempt for an edge that cannot reach the origin itself. */
@@ -142,7 +151,7 @@ final class PurgeClient {
     renewedIntents.removeIf(intent -> nowNanos >= intent.deadlineNanos);
     for (PurgeIntent intent : renewedIntents) {
       if (nowNanos >= intent.renewalNanos) {
-        sendIntent(intent, Phase.RENEW, _ -> {}, nowNanos);
+        sendIntent(intent, Phase.RENEW, List.of(), _ -> {}, nowNanos);
       }
     }
   }
@@ -179,11 +188,19 @@ final class PurgeClient {
   }
 
   private void sendIntent(
-      PurgeIntent intent, Phase phase, Consumer<@Nullable Version> callback, long nowNanos) {
+      PurgeIntent intent,
+      Phase phase,
+      List<String> responseKeys,
+      Consumer<@Nullable Version> callback,
+      long nowNanos) {
     intent.renewalNanos = nowNanos + PageContext.HEARTBEAT_NANOS;
     var message =
         new PageMessage.Intent(
-            context.environment().self().address(), intent.requestId, phase, intent.timeoutMillis);
+            context.environment().self().address(),
+            intent.requestId,
+            phase,
+            intent.timeoutMillis,
+            responseKeys);
     getQueue(intent.key).sendIntent(intent.key, message, callback, nowNanos);
   }
 

@@ -4,8 +4,8 @@ import java.time.Duration;
 
 /**
  * One unsafe request, which is registered at its path's shard before it is forwarded. An edge has
- * no disk, so the origin purges the path if the renewals stop without an end
- * (journal/bugs/edge-dies-before-its-purge.md).
+ * no disk, so the origin purges the path and the response's keys if the renewals stop without an
+ * end (journal/bugs/edge-dies-before-its-purge.md).
  */
 public final class PurgeIntent {
   final String key;
@@ -13,6 +13,9 @@ public final class PurgeIntent {
   long requestId;
   long renewalNanos;
   boolean isResponseLost;
+
+  /** The purges that must be confirmed before the intent ends. */
+  int unconfirmedCount;
 
   /** When the renewals stop, although the intent has not ended. */
   long deadlineNanos = Long.MAX_VALUE;

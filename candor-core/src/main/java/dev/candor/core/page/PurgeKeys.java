@@ -20,10 +20,13 @@ public final class PurgeKeys {
 
   /**
    * Returns the key of a normalized path. Paths beyond the length of a key share the key of their
-   * prefix, and are purged together.
+   * prefix, and are purged together. So are both spellings of an asterisk, which a purge must
+   * escape.
    */
   public static String forPath(String path) {
-    return Topology.PATH_KEY_PREFIX + path.substring(0, Math.min(path.length(), Keys.MAX_LENGTH));
+    String literal = path.replace("%2A", "*");
+    return Topology.PATH_KEY_PREFIX
+        + literal.substring(0, Math.min(literal.length(), Keys.MAX_LENGTH));
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.candor.core.page;
 
 import dev.candor.client.Version;
+import dev.candor.core.page.PageMessage.Intent.Phase;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -13,13 +14,13 @@ import org.jspecify.annotations.Nullable;
  * The unconfirmed purges of one shard. Each is repeated until the shard confirms it. Those beyond
  * the window wait, one for each key.
  */
-final class PurgeQueue {
+public final class PurgeQueue {
   static final int MAX_SENT_COUNT = 4_096;
   private static final int MAX_RELAYED_COUNT = 4 * MAX_SENT_COUNT;
   static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
 
   /** Sends one attempt of a purge. */
-  interface Sender {
+  public interface Sender {
     void send(PageMessage.Purge purge, int attemptIndex);
   }
 
@@ -46,13 +47,16 @@ final class PurgeQueue {
   private final Map<Long, PendingPurge> sent = new LinkedHashMap<>();
   private final LinkedHashMap<String, PendingPurge> unsent = new LinkedHashMap<>();
 
-  /** Intents and relayed purges. They end at a deadline, and take no place in the window. */
+  /**
+   * Intents and relayed purges. They take no slot in the window, and all but an answer end at a
+   * deadline.
+   */
   private final Map<Long, PendingPurge> expiring = new LinkedHashMap<>();
 
   private long unsentBytes;
   private long nextId;
 
-  PurgeQueue(long firstId, Sender sender) {
+  public PurgeQueue(long firstId, Sender sender) {
     nextId = firstId;
     this.sender = sender;
   }
@@ -60,7 +64,7 @@ final class PurgeQueue {
   /**
    * A purge that was sent earlier may already be durable, so only an unsent one covers this one.
    */
-  void add(String key, Consumer<@Nullable Version> callback, long nowNanos) {
+  public void add(String key, Consumer<@Nullable Version> callback, long nowNanos) {
     PendingPurge purge = unsent.get(key);
     if (purge == null) {
       purge = new PendingPurge(new PageMessage.Purge(nextId++, key, 0, null), Long.MAX_VALUE);
@@ -76,7 +80,7 @@ final class PurgeQueue {
 
   /**
    * Repeats an intent's phase until it is confirmed, or calls back with null at the timeout. A
-   * renewal is sent once, and has no callback.
+   * renewal is sent once, and has no callback. An answer has no timeout, like the purges in it.
    */
   void sendIntent(
       String key, PageMessage.Intent intent, Consumer<@Nullable Version> callback, long nowNanos) {
@@ -95,7 +99,7 @@ final class PurgeQueue {
   }
 
   /** Returns whether {@code message} is the first confirmation of its purge. */
-  boolean onPurged(PageMessage.Purged message, long nowNanos) {
+  public boolean onPurged(PageMessage.Purged message, long nowNanos) {
     PendingPurge purge = (sent.containsKey(message.id()) ? sent : expiring).remove(message.id());
     if (purge == null) {
       return false;
@@ -113,7 +117,7 @@ final class PurgeQueue {
     return unsentBytes;
   }
 
-  void checkTimeouts(long nowNanos) {
+  public void checkTimeouts(long nowNanos) {
     for (PendingPurge purge :
         Stream.concat(sent.values().stream(), expiring.values().stream()).toList()) {
       if (nowNanos >= purge.deadlineNanos) {
@@ -133,9 +137,13 @@ final class PurgeQueue {
 
   private void sendExpiring(
       PageMessage.Purge message, Consumer<@Nullable Version> callback, long nowNanos) {
-    PendingPurge purge = new PendingPurge(message, nowNanos + EdgePages.PURGE_TIMEOUT_NANOS);
+    Phase phase = message.intent() == null ? null : message.intent().phase();
+    boolean isOwnAnswer = phase == Phase.ANSWER && message.relayCount() == 0;
+    PendingPurge purge =
+        new PendingPurge(
+            message, isOwnAnswer ? Long.MAX_VALUE : nowNanos + EdgePages.PURGE_TIMEOUT_NANOS);
     purge.waiters.add(new Waiter(callback, purge.deadlineNanos));
-    if (message.intent() == null || message.intent().phase() != PageMessage.Intent.Phase.RENEW) {
+    if (phase != Phase.RENEW) {
       expiring.put(message.id(), purge);
     }
     send(purge, nowNanos);

@@ -44,7 +44,8 @@ class LeaderDirectoryTest {
     Topology topology = new Topology(ORIGINS, List.of(), _ -> 0);
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
       for (Address address : ORIGINS.get(shard)) {
-        var context = new ShardContext(shard, topology, createNetwork(address), null, null, null);
+        var context =
+            new ShardContext(shard, topology, createNetwork(address), null, null, null, null);
         directories.put(address, new LeaderDirectory(address, context));
       }
     }

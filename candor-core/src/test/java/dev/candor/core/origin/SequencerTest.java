@@ -51,6 +51,7 @@ class SequencerTest {
             0,
             OriginNodeTest.TOPOLOGY,
             null,
+            null,
             clock,
             () -> new WriteIndexes(0, 1, 1 << 17),
             (delta, _) -> deltas.add(delta));
@@ -65,6 +66,8 @@ class SequencerTest {
             0,
             () -> true);
     advanceMillis(1);
+    // The first stamp waits for the load of the stored purges.
+    storage.completeReads();
   }
 
   @Test

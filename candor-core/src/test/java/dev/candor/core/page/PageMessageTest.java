@@ -45,7 +45,11 @@ class PageMessageTest {
             PurgeKeys.forPath("/news"),
             0,
             new PageMessage.Intent(
-                new Address("edge", 1), -7, PageMessage.Intent.Phase.RENEW, 60_000)),
+                new Address("edge", 1),
+                -7,
+                PageMessage.Intent.Phase.ANSWER,
+                60_000,
+                List.of(PurgeKeys.forTag("news")))),
         new PageMessage.Purged(9, VERSION));
   }
 

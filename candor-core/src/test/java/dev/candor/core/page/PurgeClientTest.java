@@ -51,8 +51,25 @@ class PurgeClientTest {
     assertThat(dead).containsExactly("SHARD_UNREACHABLE");
     assertThat(confirmPurges(1)).endsWith("END");
 
-    edge.completeIntent(intent, _ -> {}, region.nowNanos);
+    edge.completeIntent(intent, List.of(), _ -> {}, region.nowNanos);
     assertThat(confirmPurges(0)).contains("RENEW").doesNotContain("END").endsWith(intent.getKey());
+    assertThat(confirmPurges(0)).containsExactly("END");
+    assertThat(edge.isIdle()).isTrue();
+  }
+
+  @Test
+  void intentEndsOnlyAfterThePurgesOfItsResponse() {
+    var intent = new PurgeIntent(LIVE_PATH, TIMEOUT);
+    registerIntent(intent);
+    confirmPurges(0);
+    edge.completeIntent(intent, List.of(DEAD_KEY), _ -> {}, region.nowNanos);
+    region.advanceMillis(10_000);
+    region.network.takeMessages(_ -> true);
+    region.advanceMillis(1_000);
+
+    assertThat(confirmPurges(0)).containsExactlyInAnyOrder("ANSWER", intent.getKey());
+    assertThat(confirmPurges(0)).isEmpty();
+    assertThat(confirmPurges(1)).containsExactly(DEAD_KEY);
     assertThat(confirmPurges(0)).containsExactly("END");
     assertThat(edge.isIdle()).isTrue();
   }

@@ -38,9 +38,7 @@ final class PurgeHandler implements HttpHandler {
   public void handle(HttpExchange exchange) {
     context.access().checkWrite(exchange.getHeaders());
     if (exchange.getMethod().equals(METHOD)) {
-      purge(
-          exchange,
-          PurgeKeys.listDeletedKeys(PurgeKeys.forPath(Requests.parseUrlPath(exchange.getPath()))));
+      purge(exchange, PurgeKeys.listDeletedKeys(PurgeKeys.forPath(parsePath(exchange))));
     } else if (!exchange.getMethod().equals(HttpMethod.POST)) {
       exchange.respond(Responses.createMethodNotAllowed(exchange, "POST"));
     } else if (exchange.getHeaders().contains(OriginForwarder.SHARD_HEADER)) {
@@ -81,6 +79,19 @@ final class PurgeHandler implements HttpHandler {
         .headers()
         .set(CandorHeaders.VERSION, batchResponse.headers().get(CandorHeaders.VERSION));
     return response;
+  }
+
+  private static String parsePath(HttpExchange exchange) {
+    String path = Requests.parseUrlPath(exchange.getPath());
+    if (path.contains("*")) {
+      throw Problem.createBadRequest(
+              "wildcard_purge",
+              "the path "
+                  + path
+                  + " has a *, but a purge takes no wildcard; purge a tag of the pages, or write a literal * as %2A")
+          .toException();
+    }
+    return path;
   }
 
   private static List<String> parseTags(HttpHeaders headers) {

@@ -1,9 +1,6 @@
 package dev.candor.server.page;
 
 import io.netty.util.NetUtil;
-import java.net.IDN;
-import java.net.URLDecoder;
-import java.nio.charset.StandardCharsets;
 import java.util.Locale;
 
 /** Compares the authorities of URLs and Host fields. */
@@ -11,26 +8,17 @@ final class Authorities {
   private Authorities() {}
 
   /**
-   * Returns whether two authorities name one host, in any spelling and with any ports. Each
-   * character stands for one byte, as in a field's value.
+   * Returns whether two authorities may name one host, with any ports. A host that is not ASCII, or
+   * has an escape, may be any other: its ASCII form depends on the version of IDNA.
    */
-  static boolean hasSameHost(String first, String second) {
-    return normalizeHost(first).equals(normalizeHost(second));
+  static boolean mayHaveSameHost(String first, String second) {
+    return (first + second).chars().anyMatch(code -> code > 0x7F || code == '%')
+        || normalizeHost(first).equals(normalizeHost(second));
   }
 
   private static String normalizeHost(String authority) {
-    String host = decodeHost(authority.replaceFirst(":[0-9]*$", "")).replaceFirst("\\.$", "");
+    String host = authority.replaceFirst(":[0-9]*$", "").replaceFirst("\\.$", "");
     byte[] address = NetUtil.createByteArrayFromIpAddressString(host);
     return address == null ? host.toLowerCase(Locale.ROOT) : NetUtil.bytesToIpAddress(address);
-  }
-
-  private static String decodeHost(String host) {
-    String text = new String(host.getBytes(StandardCharsets.ISO_8859_1), StandardCharsets.UTF_8);
-    try {
-      return IDN.toASCII(URLDecoder.decode(text, StandardCharsets.UTF_8), IDN.ALLOW_UNASSIGNED);
-    } catch (RuntimeException e) {
-      // A malformed host has no other spelling. For an overlong label, IDN throws no subclass.
-      return host;
-    }
   }
 }

@@ -236,7 +236,7 @@ final class PassThrough implements UpstreamCall.Listener, Renderer {
       // The application may have acted on a part of the request. Any client can cause this, so it
       // gets one purge only.
       services.executeOnMesh(
-          nowNanos -> services.pages().completeIntent(intent, _ -> {}, nowNanos));
+          nowNanos -> services.pages().completeIntent(intent, List.of(), _ -> {}, nowNanos));
     } else if (response == null || response.purge == null) {
       services.executeOnMesh(nowNanos -> services.pages().cancelIntent(intent, nowNanos));
     }

@@ -42,30 +42,29 @@ final class ResponsePurge {
 
   private final PageServices services;
   private final HttpExchange exchange;
+
+  /** The keys that the response names, besides that of the request's path. */
   private final Set<String> keys = new LinkedHashSet<>();
+
   private final Queue<Version> versions = new ConcurrentLinkedQueue<>();
   private final long startNanos = System.nanoTime();
-  private @Nullable Problem problem;
+  private final @Nullable String tagError;
 
   /** Starts the purges that {@code response} calls for, and completes {@code intent}. */
   ResponsePurge(
       PageServices services, RoutedRequest routed, PurgeIntent intent, HttpHeaders response) {
     this.services = services;
     exchange = routed.exchange();
-    keys.add(intent.getKey());
     for (CharSequence name : List.of(HttpHeaderNames.LOCATION, HttpHeaderNames.CONTENT_LOCATION)) {
       response.getAll(name).forEach(location -> addLocation(routed.path(), location));
     }
-    try {
-      Tags.parseInvalidations(response).forEach(tag -> keys.add(PurgeKeys.forTag(tag)));
-    } catch (IllegalArgumentException e) {
+    Tags.listInvalidations(response).forEach(tag -> keys.add(PurgeKeys.forTag(tag)));
+    keys.remove(intent.getKey());
+    tagError = Tags.findInvalidationError(response);
+    if (tagError != null) {
       services.metrics().recordPurge(false);
-      problem =
-          describeProblem(
-              HttpResponseStatus.BAD_GATEWAY,
-              "its Cache-Group-Invalidation is invalid: " + e.getMessage());
     }
-    keys.forEach(key -> sendPurge(services, key, intent, versions));
+    sendPurges(services, intent, List.copyOf(keys), versions);
   }
 
   /**
@@ -92,11 +91,17 @@ final class ResponsePurge {
   void awaitResult(Consumer<VersionVector> onDurable, Consumer<Problem> onFailure) {
     List<Version> confirmed = List.copyOf(versions);
     boolean hasTimedOut = System.nanoTime() - startNanos > EdgePages.PURGE_TIMEOUT_NANOS;
-    if (problem != null) {
-      onFailure.accept(problem);
-    } else if (confirmed.size() == keys.size()
+    if (confirmed.size() == 1 + keys.size()
         && (hasTimedOut || confirmed.stream().allMatch(this::isReceived))) {
-      onDurable.accept(new VersionVector(confirmed));
+      if (tagError == null) {
+        onDurable.accept(new VersionVector(confirmed));
+      } else {
+        onFailure.accept(
+            describeProblem(
+                HttpResponseStatus.BAD_GATEWAY,
+                "its Cache-Group-Invalidation is invalid, and only the recognizable tags were purged: "
+                    + tagError));
+      }
     } else if (hasTimedOut) {
       onFailure.accept(
           describeProblem(
@@ -111,8 +116,8 @@ final class ResponsePurge {
   }
 
   /** The callback can outlive the exchange by minutes, so it must not refer to it. */
-  private static void sendPurge(
-      PageServices services, String key, PurgeIntent intent, Queue<Version> versions) {
+  private static void sendPurges(
+      PageServices services, PurgeIntent intent, List<String> keys, Queue<Version> versions) {
     Consumer<@Nullable Version> callback =
         version -> {
           if (version != null) {
@@ -121,16 +126,10 @@ final class ResponsePurge {
           }
         };
     services.executeOnMesh(
-        nowNanos -> {
-          if (key.equals(intent.getKey())) {
-            services.pages().completeIntent(intent, callback, nowNanos);
-          } else {
-            services.pages().purge(key, callback, nowNanos);
-          }
-        });
+        nowNanos -> services.pages().completeIntent(intent, keys, callback, nowNanos));
   }
 
-  /** Adds the page that {@code location} names, if it is on the request's host. */
+  /** Adds the page that {@code location} names, if it may be on the request's host. */
   private void addLocation(String basePath, String location) {
     Matcher reference = REFERENCE.matcher(location);
     if (!reference.lookingAt()) {
@@ -142,7 +141,7 @@ final class ResponsePurge {
             reference.group(2).getBytes(StandardCharsets.ISO_8859_1), StandardCharsets.UTF_8);
     if (authority == null
         ? path.isEmpty()
-        : !Authorities.hasSameHost(
+        : !Authorities.mayHaveSameHost(
             authority, exchange.getHeaders().get(HttpHeaderNames.HOST, ""))) {
       return;
     }

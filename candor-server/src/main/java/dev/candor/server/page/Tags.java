@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.greenbytes.http.sfv.ListElement;
 import org.greenbytes.http.sfv.Parser;
 import org.greenbytes.http.sfv.StringItem;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The header fields that name tags. All of them share one case-sensitive namespace. A comma
@@ -25,6 +26,9 @@ public final class Tags {
 
   private static final Pattern COMMA = Pattern.compile(", *");
   private static final Pattern SPACES_OR_COMMAS = Pattern.compile("[ \t,]+");
+  private static final Pattern UNESCAPED_QUOTE_OR_COMMA = Pattern.compile("(?<!\\\\)\"|,");
+  private static final Pattern WORD_SEPARATORS = Pattern.compile("[\\s,;\"'()\\[\\]]+");
+  private static final Pattern ESCAPE = Pattern.compile("\\\\([\"\\\\])");
 
   private Tags() {}
 
@@ -35,7 +39,8 @@ public final class Tags {
    */
   public static List<String> parse(HttpHeaders headers) {
     return hasTagField(headers)
-        ? checkLimits(Stream.concat(parsePlainTags(headers), parseGroups(headers, CACHE_GROUPS)))
+        ? checkLimits(
+            Stream.concat(parsePlainTags(headers), parseGroups(headers, CACHE_GROUPS).stream()))
         : List.of();
   }
 
@@ -48,23 +53,12 @@ public final class Tags {
     }
   }
 
-  /**
-   * Returns the tags of a response that a purge can name, however many. A malformed field has none.
-   */
+  /** Returns the tags of a response that a purge can name, however many. */
   static List<String> listPurgeable(HttpHeaders headers) {
-    if (!hasTagField(headers)) {
-      return List.of();
-    }
-    List<String> groups;
-    try {
-      groups = parseGroups(headers, CACHE_GROUPS).toList();
-    } catch (IllegalArgumentException e) {
-      groups = List.of();
-    }
-    return Stream.concat(parsePlainTags(headers), groups.stream())
-        .filter(tag -> !tag.isEmpty() && tag.length() <= MAX_LENGTH)
-        .distinct()
-        .toList();
+    return hasTagField(headers)
+        ? selectPurgeable(
+            Stream.concat(parsePlainTags(headers), recognizeGroups(headers, CACHE_GROUPS)))
+        : List.of();
   }
 
   static boolean hasTagField(HttpHeaders headers) {
@@ -74,9 +68,41 @@ public final class Tags {
         || headers.contains(CACHE_GROUPS);
   }
 
-  /** As {@link #parse}, for the response to an unsafe request (RFC 9875, 3). */
-  static List<String> parseInvalidations(HttpHeaders headers) {
-    return checkLimits(parseGroups(headers, GROUP_INVALIDATION));
+  /** As {@link #listPurgeable}, for those that an unsafe request invalidates (RFC 9875, 3). */
+  static List<String> listInvalidations(HttpHeaders headers) {
+    return selectPurgeable(recognizeGroups(headers, GROUP_INVALIDATION));
+  }
+
+  /** Returns why {@link #listInvalidations} may lack a tag, or null if it is complete. */
+  static @Nullable String findInvalidationError(HttpHeaders headers) {
+    try {
+      checkLengths(parseGroups(headers, GROUP_INVALIDATION));
+      return null;
+    } catch (IllegalArgumentException e) {
+      return String.valueOf(e.getMessage());
+    }
+  }
+
+  private static List<String> selectPurgeable(Stream<String> tags) {
+    return tags.filter(tag -> !tag.isEmpty() && tag.length() <= MAX_LENGTH).distinct().toList();
+  }
+
+  /**
+   * Returns the groups of a valid field. Of a malformed one, it returns every text between quotes
+   * and commas, and every word, since a needless purge costs only a render.
+   */
+  private static Stream<String> recognizeGroups(HttpHeaders headers, String name) {
+    try {
+      return parseGroups(headers, name).stream();
+    } catch (IllegalArgumentException e) {
+      return headers.getAll(name).stream()
+          .flatMap(
+              value ->
+                  Stream.concat(
+                      UNESCAPED_QUOTE_OR_COMMA.splitAsStream(value),
+                      WORD_SEPARATORS.splitAsStream(value)))
+          .map(text -> ESCAPE.matcher(text.strip()).replaceAll("$1"));
+    }
   }
 
   private static Stream<String> parsePlainTags(HttpHeaders headers) {
@@ -85,10 +111,11 @@ public final class Tags {
         .flatMap(SPACES_OR_COMMAS::splitAsStream);
   }
 
-  private static Stream<String> parseGroups(HttpHeaders headers, String name) {
+  private static List<String> parseGroups(HttpHeaders headers, String name) {
     return Parser.parseList(String.join(",", headers.getAll(name))).get().stream()
         .map(member -> toGroup(member, name))
-        .flatMap(COMMA::splitAsStream);
+        .flatMap(COMMA::splitAsStream)
+        .toList();
   }
 
   private static String toGroup(ListElement<?> member, String name) {
@@ -103,9 +130,13 @@ public final class Tags {
     if (tags.size() > MAX_COUNT) {
       throw new IllegalArgumentException(tags.size() + " tags exceed the limit of " + MAX_COUNT);
     }
+    checkLengths(tags);
+    return tags;
+  }
+
+  private static void checkLengths(List<String> tags) {
     if (tags.stream().anyMatch(tag -> tag.length() > MAX_LENGTH)) {
       throw new IllegalArgumentException("a tag exceeds the limit of " + MAX_LENGTH + " bytes");
     }
-    return tags;
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import com.code_intelligence.jazzer.mutation.annotation.NotNull;
+import dev.candor.core.page.PurgeKeys;
 import dev.candor.server.upstream.ProxyHeaders;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -50,6 +51,8 @@ class PageHeadersFuzzTest {
         assertThat(exception.getMessage()).isNotBlank();
       }
     }
+    assertThat(Tags.listInvalidations(createHeaders("cache-group-invalidation", value)))
+        .allMatch(tag -> !tag.contains(",") && PurgeKeys.isPurgeKey(PurgeKeys.forTag(tag)));
     for (String name : List.of("range", "if-none-match", "if-modified-since")) {
       checkCondition(name, value);
     }
