@@ -1,16 +1,21 @@
 package dev.candor.checker;
 
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The verdict on a history.
  *
  * @param connectedReadCount reads at edges that the fault schedule leaves connected to their shards
  * @param connectedServedCount those of them that were served
+ * @param decisiveCausalCaseCount cases of causal order in which only that promise ruled out the
+ *     previous version: the served one was new to the edge, and acknowledged under 1 s before
  * @param excusedRefetchCounts repeated fills that an exception permits, by exception
  * @param violations the earliest few violations of each promise
  */
@@ -20,6 +25,7 @@ public record CheckReport(
     long faultCount,
     long connectedReadCount,
     long connectedServedCount,
+    long decisiveCausalCaseCount,
     Map<Promise, Tally> promises,
     Map<String, Long> excusedRefetchCounts,
     List<Violation> violations) {
@@ -42,6 +48,35 @@ public record CheckReport(
     return Objects.requireNonNull(promises.get(promise)).checkedCount();
   }
 
+  /**
+   * Combines the reports of two histories that have the same writes and faults, and other reads.
+   */
+  public CheckReport merge(CheckReport other) {
+    Map<Promise, Tally> tallies = new EnumMap<>(promises);
+    other.promises.forEach(
+        (promise, tally) ->
+            tallies.merge(
+                promise,
+                tally,
+                (left, right) ->
+                    new Tally(
+                        left.checkedCount + right.checkedCount,
+                        left.violationCount + right.violationCount)));
+    Map<String, Long> excusedCounts = new TreeMap<>(excusedRefetchCounts);
+    other.excusedRefetchCounts.forEach(
+        (name, count) -> excusedCounts.merge(name, count, Long::sum));
+    return new CheckReport(
+        readCount + other.readCount,
+        Math.max(writeCount, other.writeCount),
+        Math.max(faultCount, other.faultCount),
+        connectedReadCount + other.connectedReadCount,
+        connectedServedCount + other.connectedServedCount,
+        decisiveCausalCaseCount + other.decisiveCausalCaseCount,
+        tallies,
+        excusedCounts,
+        Findings.selectExamples(Stream.concat(violations.stream(), other.violations.stream())));
+  }
+
   /** Returns the report as lines of text; the last one is the verdict. */
   public String format() {
     List<String> lines = new ArrayList<>();
@@ -59,6 +94,11 @@ public record CheckReport(
                     promise.getLabel(),
                     tally.checkedCount,
                     tally.violationCount)));
+    if (decisiveCausalCaseCount > 0) {
+      lines.add(
+          String.format(
+              Locale.ROOT, "decisive cases of causal order: %,d", decisiveCausalCaseCount));
+    }
     if (connectedReadCount > 0) {
       lines.add(
           String.format(

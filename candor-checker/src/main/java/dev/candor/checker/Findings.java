@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Counts checked cases and keeps the earliest violations of each promise. Thread-safe. */
 final class Findings {
@@ -62,6 +64,18 @@ final class Findings {
           promise, new CheckReport.Tally(findings.checkedCount.sum(), findings.violationCount));
     }
     return tallies;
+  }
+
+  /** Returns the earliest few of each promise's {@code violations}. */
+  static List<Violation> selectExamples(Stream<Violation> violations) {
+    return violations
+        .sorted(ORDER)
+        .collect(Collectors.groupingBy(Violation::promise))
+        .values()
+        .stream()
+        .flatMap(examples -> examples.stream().limit(MAX_EXAMPLE_COUNT))
+        .sorted(ORDER)
+        .toList();
   }
 
   List<Violation> getExamples() {

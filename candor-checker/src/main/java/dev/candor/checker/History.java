@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongArrayList;
@@ -30,6 +31,7 @@ final class History {
       long bodyHash,
       List<Version> after) {}
 
+  final IntPredicate isOwnShard;
   final NameTable keys = new NameTable();
   final NameTable nodeNames = new NameTable();
   final Map<String, Node> nodes = new LinkedHashMap<>();
@@ -58,7 +60,8 @@ final class History {
   private long writeCount;
   private int shardCount;
 
-  History(Findings findings) {
+  History(Findings findings, IntPredicate isOwnShard) {
+    this.isOwnShard = isOwnShard;
     this.findings = findings;
   }
 

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /**
  * Checks a history against every {@link Promise}. One thread at a time adds events, in any order;
@@ -12,8 +13,20 @@ import java.util.function.Consumer;
  */
 public final class HistoryChecker implements Consumer<Event> {
   private final Findings findings = new Findings();
-  private final History history = new History(findings);
+  private final History history;
   private boolean isChecked;
+
+  public HistoryChecker() {
+    this(_ -> true);
+  }
+
+  /**
+   * Creates one of several checkers that each get all writes. It compares writes with each other
+   * only in the shards that {@code isOwnShard} selects, so that no case is counted twice.
+   */
+  public HistoryChecker(IntPredicate isOwnShard) {
+    history = new History(findings, isOwnShard);
+  }
 
   /**
    * Checks history files, fill logs and directories of them as one history.
@@ -37,9 +50,12 @@ public final class HistoryChecker implements Consumer<Event> {
     requireUnchecked();
     isChecked = true;
     DependencyGraph graph = new DependencyGraph(history.getShardCount());
-    long[] replacementVersions = new KeyCheck(history, findings, graph).checkKeys();
+    KeyCheck keys = new KeyCheck(history, findings, graph);
+    long[] replacementVersions = keys.checkKeys();
     graph.buildIndex();
-    new OrderCheck(history, findings, graph, replacementVersions).checkEdges();
+    long decisiveCausalCaseCount =
+        new OrderCheck(history, findings, graph, replacementVersions, keys::isRecentVersion)
+            .checkEdges();
     ConnectivityCheck connectivity = new ConnectivityCheck(history, findings);
     connectivity.checkReads();
     Map<String, Long> excusedRefetchCounts = new RefetchCheck(history, findings).checkFills();
@@ -49,6 +65,7 @@ public final class HistoryChecker implements Consumer<Event> {
         history.faults.size(),
         connectivity.getConnectedReadCount(),
         connectivity.getConnectedServedCount(),
+        decisiveCausalCaseCount,
         findings.getTallies(),
         excusedRefetchCounts,
         findings.getExamples());

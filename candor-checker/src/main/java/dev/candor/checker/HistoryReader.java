@@ -23,6 +23,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 
 /** Reads history files and origin fill logs, and moves their times onto the common timeline. */
@@ -38,6 +39,17 @@ public final class HistoryReader {
 
   /** Parses the files in parallel; calls {@code consumer} from one thread at a time. */
   public static void read(List<Path> paths, Consumer<Event> consumer) throws IOException {
+    read(paths, LongUnaryOperator.identity(), consumer);
+  }
+
+  /**
+   * As {@link #read(List, Consumer)}, for a check on another clock than the common one.
+   *
+   * @param convertError maps a file's clock error to its error against that clock
+   */
+  public static void read(
+      List<Path> paths, LongUnaryOperator convertError, Consumer<Event> consumer)
+      throws IOException {
     Set<Path> files = new LinkedHashSet<>();
     for (Path path : paths) {
       for (Path file : listFiles(path)) {
@@ -53,14 +65,16 @@ public final class HistoryReader {
           batch.clear();
         };
     try {
-      List.copyOf(files).parallelStream().forEach(file -> readFile(file, drainBatch));
+      List.copyOf(files).parallelStream().forEach(file -> readFile(file, convertError, drainBatch));
     } catch (UncheckedIOException exception) {
       throw new IOException(exception.getMessage(), exception);
     }
   }
 
   /** Reads one file's bytes. A file that does not start with a header is a fill log. */
-  static void readStream(InputStream stream, Consumer<Event> consumer) throws IOException {
+  static void readStream(
+      InputStream stream, LongUnaryOperator convertError, Consumer<Event> consumer)
+      throws IOException {
     InputStream input = new BufferedInputStream(stream);
     input.mark(1);
     ObjectMapper mapper = input.read() == ':' ? HistoryFormat.SMILE : HistoryFormat.JSON;
@@ -83,7 +97,7 @@ public final class HistoryReader {
         consumer.accept(
             header == null
                 ? parseFill(mapper.readTree(parser))
-                : correctClock(eventReader.readValue(parser), header));
+                : correctClock(eventReader.readValue(parser), header, convertError));
       }
     } catch (JsonProcessingException exception) {
       String problem =
@@ -99,11 +113,13 @@ public final class HistoryReader {
     }
   }
 
-  private static void readFile(Path file, Consumer<List<Event>> drainBatch) {
+  private static void readFile(
+      Path file, LongUnaryOperator convertError, Consumer<List<Event>> drainBatch) {
     List<Event> batch = new ArrayList<>();
     try (InputStream input = Files.newInputStream(file)) {
       readStream(
           input,
+          convertError,
           event -> {
             batch.add(event);
             if (batch.size() == BATCH_SIZE) {
@@ -160,9 +176,10 @@ public final class HistoryReader {
   }
 
   /** Widens each interval by the clock error, so that the error never causes a violation. */
-  private static Event correctClock(Event event, Header header) {
-    long early = header.clockOffsetNanos() - header.clockErrorNanos();
-    long late = header.clockOffsetNanos() + header.clockErrorNanos();
+  private static Event correctClock(Event event, Header header, LongUnaryOperator convertError) {
+    long errorNanos = convertError.applyAsLong(header.clockErrorNanos());
+    long early = header.clockOffsetNanos() - errorNanos;
+    long late = header.clockOffsetNanos() + errorNanos;
     return switch (event) {
       case Read(var node, long invoked, long completed, var outcome, var items, var after) ->
           new Read(node, invoked + early, completed + late, outcome, items, after);

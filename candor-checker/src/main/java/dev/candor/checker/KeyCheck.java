@@ -12,6 +12,7 @@ final class KeyCheck {
   private final DependencyGraph graph;
   private final CommitOrderCheck commitOrder;
   private final long[] replacementVersions;
+  private final boolean[] recentInputs;
 
   KeyCheck(History history, Findings findings, DependencyGraph graph) {
     this.history = history;
@@ -19,6 +20,7 @@ final class KeyCheck {
     this.graph = graph;
     commitOrder = new CommitOrderCheck(history);
     replacementVersions = new long[history.inputKeys.size()];
+    recentInputs = new boolean[replacementVersions.length];
   }
 
   /**
@@ -38,6 +40,13 @@ final class KeyCheck {
         .forEach(keyId -> checkKey(keyId, writes[keyId], inputs[keyId]));
     commitOrder.checkReads(findings);
     return replacementVersions;
+  }
+
+  /**
+   * Returns whether freshness alone would have allowed the version before that of {@code input}.
+   */
+  boolean isRecentVersion(int input) {
+    return recentInputs[input];
   }
 
   private void checkKey(int keyId, int[] writeRows, int[] inputs) {
@@ -67,6 +76,12 @@ final class KeyCheck {
       int missed = Indexes.countBelow(minVersions, history.inputVersions.getLong(input) + 1);
       replacementVersions[input] = lowestVersions[missed];
       checkFreshness(input, earliestBindings[missed]);
+      recentInputs[input] =
+          missed > 0
+              && changes.get(missed - 1).write() != null
+              && earliestBindings[missed - 1]
+                  >= history.readInvocations.getLong(history.inputReads.getInt(input))
+                      - Promise.FRESHNESS_NANOS;
     }
   }
 

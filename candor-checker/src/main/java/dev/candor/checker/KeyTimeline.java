@@ -86,6 +86,9 @@ final class KeyTimeline {
 
   /** Checks that no write is ordered below one that was acknowledged before it began. */
   void checkWriteOrder() {
+    if (!history.isOwnShard.test(shard)) {
+      return;
+    }
     Change latest = null;
     long latestInvokedNanos = Long.MIN_VALUE;
     for (Change change : changes.values()) {
@@ -122,13 +125,15 @@ final class KeyTimeline {
     Change previous =
         changes.put(
             version, new Change(version, version, write.bodyHash(), write.completedNanos(), write));
-    findings.addCase(
-        Promise.INTEGRITY,
-        previous == null || previous.bodyHash() == write.bodyHash(),
-        write.completedNanos(),
-        () ->
-            "two bodies of %s were acknowledged as version %s"
-                .formatted(key, PackedVersions.unpack(shard, version)));
+    if (history.isOwnShard.test(shard)) {
+      findings.addCase(
+          Promise.INTEGRITY,
+          previous == null || previous.bodyHash() == write.bodyHash(),
+          write.completedNanos(),
+          () ->
+              "two bodies of %s were acknowledged as version %s"
+                  .formatted(key, PackedVersions.unpack(shard, version)));
+    }
     graph.addDependencies(shard, version, write.after());
   }
 

@@ -3,8 +3,10 @@ package dev.candor.checker;
 import dev.candor.client.Version;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.agrona.collections.Int2IntHashMap;
 
@@ -17,16 +19,24 @@ final class OrderCheck {
   private final Findings findings;
   private final DependencyGraph graph;
   private final long[] replacementVersions;
+  private final IntPredicate isRecentVersion;
+  private final LongAdder decisiveCaseCount = new LongAdder();
 
   OrderCheck(
-      History history, Findings findings, DependencyGraph graph, long[] replacementVersions) {
+      History history,
+      Findings findings,
+      DependencyGraph graph,
+      long[] replacementVersions,
+      IntPredicate isRecentVersion) {
+    this.isRecentVersion = isRecentVersion;
     this.history = history;
     this.findings = findings;
     this.graph = graph;
     this.replacementVersions = replacementVersions;
   }
 
-  void checkEdges() {
+  /** Returns {@link CheckReport#decisiveCausalCaseCount}. */
+  long checkEdges() {
     int[][] reads =
         Indexes.groupRows(
             history.getReadCount(), history.nodeNames.size(), history.readNodes::getInt);
@@ -35,12 +45,14 @@ final class OrderCheck {
         .filter(nodeId -> !history.isOrigin(nodeId))
         .forEach(
             nodeId -> checkEdge(Arrays.stream(reads[nodeId]).filter(history::isServed).toArray()));
+    return decisiveCaseCount.sum();
   }
 
   private void checkEdge(int[] reads) {
     int[] byCompletion = Indexes.sortRows(reads, history.readCompletions::getLong);
     Past servedPast =
-        new Past(graph, Arrays.stream(reads).mapToLong(this::getLowestReplacement).min().orElse(0));
+        new Past(
+            graph, Arrays.stream(reads).mapToLong(this::getLowestQueriedVersion).min().orElse(0));
     var highestInputByKey = new Int2IntHashMap(-1);
     int completedCount = 0;
     for (int read : Indexes.sortRows(reads, history.readInvocations::getLong)) {
@@ -75,6 +87,11 @@ final class OrderCheck {
             if (isMonotonic) {
               checkInput(Promise.CAUSAL_ORDER, input, servedPast, history::describeInput);
             }
+            if (isRecentVersion.test(input)
+                && (highest < 0 || getVersion(input) > getVersion(highest))
+                && servedPast.containsVersion(history.getInputShard(input), getVersion(input))) {
+              decisiveCaseCount.increment();
+            }
           });
       checkPage(read);
       checkCandorAfter(read);
@@ -83,7 +100,7 @@ final class OrderCheck {
 
   private void checkPage(int read) {
     if (history.getInputEnd(read) - history.getInputStart(read) > 1) {
-      Past past = new Past(graph, getLowestReplacement(read));
+      Past past = new Past(graph, getLowestQueriedVersion(read));
       forEachInput(
           read, input -> past.addVersion(history.getInputShard(input), getVersion(input), input));
       forEachInput(
@@ -96,7 +113,7 @@ final class OrderCheck {
     if (after.isEmpty()) {
       return;
     }
-    Past past = new Past(graph, getLowestReplacement(read));
+    Past past = new Past(graph, getLowestQueriedVersion(read));
     for (int index = 0; index < after.size(); index++) {
       past.addVersion(after.get(index).shard(), PackedVersions.pack(after.get(index)), index);
     }
@@ -122,10 +139,12 @@ final class OrderCheck {
                     describeSource.apply(past.getSource(shard))));
   }
 
-  private long getLowestReplacement(int read) {
+  private long getLowestQueriedVersion(int read) {
     long lowest = PackedVersions.NEVER;
     for (int input = history.getInputStart(read); input < history.getInputEnd(read); input++) {
-      lowest = Math.min(lowest, replacementVersions[input]);
+      lowest =
+          Math.min(
+              lowest, isRecentVersion.test(input) ? getVersion(input) : replacementVersions[input]);
     }
     return lowest;
   }

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.LongRange;
@@ -98,7 +99,9 @@ class HistoryFileTest {
   private static List<Event> readText(String text) throws IOException {
     List<Event> events = new ArrayList<>();
     HistoryReader.readStream(
-        new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)), events::add);
+        new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)),
+        LongUnaryOperator.identity(),
+        events::add);
     return events;
   }
 }

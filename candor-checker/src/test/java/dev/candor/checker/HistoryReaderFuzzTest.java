@@ -6,6 +6,7 @@ import com.code_intelligence.jazzer.junit.FuzzTest;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -29,7 +30,8 @@ class HistoryReaderFuzzTest {
   void checksInputOrReportsIoError(byte[] input) {
     HistoryChecker checker = new HistoryChecker();
     try {
-      HistoryReader.readStream(new ByteArrayInputStream(input), checker);
+      HistoryReader.readStream(
+          new ByteArrayInputStream(input), LongUnaryOperator.identity(), checker);
       assertThat(checker.check().format()).contains("verdict");
     } catch (IOException exception) {
       assertThat(exception.getMessage()).isNotBlank();

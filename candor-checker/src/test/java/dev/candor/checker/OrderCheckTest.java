@@ -35,6 +35,19 @@ class OrderCheckTest {
   }
 
   @Test
+  void countsACaseAsDecisiveOnlyIfNoOtherPromiseImpliesIt() {
+    history
+        .addRead(40, "edge", TOTAL)
+        .addRead(50, "edge", NEW_PRICE)
+        .addRead(60, "edge", NEW_PRICE)
+        .addRead(40, "late", TOTAL)
+        .addRead(2000, "late", NEW_PRICE)
+        .addRead(50, "without-effect", NEW_PRICE);
+
+    assertThat(history.check().decisiveCausalCaseCount()).isOne();
+  }
+
+  @Test
   void allowsOldCauseOnAnotherEdgeAndInConcurrentRead() {
     history
         .addRead(40, "edge", TOTAL)

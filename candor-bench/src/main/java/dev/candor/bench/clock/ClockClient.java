@@ -3,6 +3,7 @@ package dev.candor.bench.clock;
 import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -64,6 +65,10 @@ public final class ClockClient implements AutoCloseable {
   /** Returns the highest bound on the clock's error so far, valid for any asymmetry of the path. */
   public long getMaxErrorNanos() {
     return maxErrorNanos.get();
+  }
+
+  public InetAddress getLocalAddress() {
+    return socket.getLocalAddress();
   }
 
   private void correctClock() {

@@ -52,11 +52,13 @@ public final class RunClock {
     }
   }
 
-  long getLocalNanos() {
+  /** Returns the time of this machine's monotonic clock. */
+  public long getLocalNanos() {
     return localClock.getAsLong();
   }
 
-  long getOffset() {
+  /** Returns the common time less the local time. */
+  public long getOffset() {
     return correction.getOffset(getLocalNanos());
   }
 

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +41,13 @@ public record Cluster(
       String ownHost,
       int collectorPort,
       double collectorRoundTripMs,
-      @Nullable FleetStart start) {}
+      @Nullable FleetStart start) {
+    /** Returns the port on which a worker serves its history, below the collector's two. */
+    @JsonIgnore
+    public int getHistoryPort() {
+      return collectorPort - 2;
+    }
+  }
 
   public Cluster {
     if (origins == null || origins.isEmpty() || edges == null || edges.isEmpty()) {
@@ -105,6 +112,13 @@ public record Cluster(
         .mapToLong(origin -> getRoundTripNanos(origin.region(), edge.region()) / 2)
         .min()
         .orElse(0);
+  }
+
+  /** Returns {@link #getOneWayDelayNanos} of every shard. */
+  public long[] getOneWayDelaysNanos(Node edge) {
+    return IntStream.range(0, getShardCount())
+        .mapToLong(shard -> getOneWayDelayNanos(shard, edge))
+        .toArray();
   }
 
   public long getRoundTripNanos(String fromRegion, String toRegion) {

@@ -1,13 +1,22 @@
 package dev.candor.bench.history;
 
+import dev.candor.checker.CheckReport;
+import dev.candor.checker.Fault;
+import dev.candor.checker.HistoryChecker;
+import dev.candor.checker.HistoryReader;
 import dev.candor.checker.HistoryWriter;
+import dev.candor.checker.Write;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
-/** The history files of one worker, one for each thread. */
+/**
+ * The history of one worker. Its reads and fills stay in one file for each thread. Its writes and
+ * faults are in one more file, of which every other worker checks a copy.
+ */
 public final class HistoryDirectory implements AutoCloseable {
   private final Path directory;
   private final int workerIndex;
@@ -15,6 +24,8 @@ public final class HistoryDirectory implements AutoCloseable {
   private final long clockErrorNanos;
   private final List<HistoryWriter> writers = new ArrayList<>();
   private final List<Path> files = new ArrayList<>();
+  private final HistoryWriter sharedWriter;
+  private volatile boolean hasSharedEvents;
 
   public HistoryDirectory(Path directory, int workerIndex, int samplingPeriod, long clockErrorNanos)
       throws IOException {
@@ -22,22 +33,44 @@ public final class HistoryDirectory implements AutoCloseable {
     this.workerIndex = workerIndex;
     this.samplingPeriod = samplingPeriod;
     this.clockErrorNanos = clockErrorNanos;
-  }
-
-  public static String getFileName(int workerIndex, int fileIndex) {
-    return "worker-" + workerIndex + "-" + fileIndex + ".history";
+    sharedWriter = createWriter();
   }
 
   public HistoryRecorder createRecorder() throws IOException {
-    Path file = directory.resolve(getFileName(workerIndex, files.size()));
-    HistoryWriter writer = new HistoryWriter(file, 0, clockErrorNanos);
-    files.add(file);
-    writers.add(writer);
-    return new HistoryRecorder(writer, samplingPeriod);
+    HistoryWriter writer = createWriter();
+    return new HistoryRecorder(
+        event -> {
+          if (event instanceof Write || event instanceof Fault) {
+            hasSharedEvents = true;
+            sharedWriter.accept(event);
+          } else {
+            writer.accept(event);
+          }
+        },
+        samplingPeriod);
   }
 
-  public List<Path> getFiles() {
-    return List.copyOf(files);
+  /** Returns the file of writes and faults, unless there are none. */
+  public Optional<Path> findSharedFile() {
+    return hasSharedEvents ? Optional.of(files.getFirst()) : Optional.empty();
+  }
+
+  /** Returns where the copy of another worker's shared file belongs. */
+  public Path getPeerFile(int peerIndex) {
+    return directory.resolve("peer-" + peerIndex + ".history");
+  }
+
+  /**
+   * Checks this worker's events with {@code peerFiles}, after {@link #close}. The check uses this
+   * worker's clock, on which the order of its reads is exact, and the peers' events have both
+   * errors.
+   */
+  public CheckReport checkHistory(List<Path> peerFiles, List<Integer> ownShards)
+      throws IOException {
+    HistoryChecker checker = new HistoryChecker(ownShards::contains);
+    HistoryReader.read(files, _ -> 0, checker);
+    HistoryReader.read(peerFiles, errorNanos -> errorNanos + clockErrorNanos, checker);
+    return checker.check();
   }
 
   @Override
@@ -45,5 +78,13 @@ public final class HistoryDirectory implements AutoCloseable {
     for (HistoryWriter writer : writers) {
       writer.close();
     }
+  }
+
+  private synchronized HistoryWriter createWriter() throws IOException {
+    Path file = directory.resolve("worker-" + workerIndex + "-" + files.size() + ".history");
+    HistoryWriter writer = new HistoryWriter(file, 0, clockErrorNanos);
+    files.add(file);
+    writers.add(writer);
+    return writer;
   }
 }

@@ -1,12 +1,8 @@
 package dev.candor.bench.history;
 
 import dev.candor.checker.CheckReport;
-import dev.candor.checker.HistoryChecker;
 import dev.candor.checker.Promise;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 
 /**
@@ -15,13 +11,15 @@ import java.util.Map;
  * @param promises the checked cases and violations of each promise
  */
 public record Verdict(
-    long violationCount, Map<Promise, CheckReport.Tally> promises, String description) {
-  /** Checks history files against every promise. */
-  public static Verdict checkFiles(List<Path> files) throws IOException {
-    CheckReport report = HistoryChecker.checkFiles(files);
+    long violationCount,
+    Map<Promise, CheckReport.Tally> promises,
+    long decisiveCausalCaseCount,
+    String description) {
+  public static Verdict create(CheckReport report) {
     return new Verdict(
         Arrays.stream(Promise.values()).mapToLong(report::getViolationCount).sum(),
         report.promises(),
+        report.decisiveCausalCaseCount(),
         report.format());
   }
 

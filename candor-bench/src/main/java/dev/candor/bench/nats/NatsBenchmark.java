@@ -4,9 +4,11 @@ import dev.candor.bench.clock.RunClock;
 import dev.candor.bench.cluster.Assignment;
 import dev.candor.bench.cluster.Cluster;
 import dev.candor.bench.cluster.Node;
+import dev.candor.bench.probe.PairRecorder;
 import dev.candor.bench.report.Windows;
 import dev.candor.bench.scenario.Scenario;
-import dev.candor.bench.summary.ProbeSample;
+import dev.candor.bench.summary.Acknowledgements;
+import dev.candor.bench.summary.ProbeSummary;
 import dev.candor.bench.summary.Summary;
 import dev.candor.bench.worker.Collector;
 import dev.candor.bench.worker.CollectorClient;
@@ -107,15 +109,20 @@ public final class NatsBenchmark {
       }
       openConnections(resources);
       if (assignment.workerIndex() == 0) {
-        return Optional.of(runAsCollector(collectorAddress, directory));
+        return Optional.of(runAsCollector(collectorAddress));
       }
       CollectorClient collector =
           resources.push(
               new CollectorClient(
-                  collectorAddress, clock, assignment.workerIndex(), WORKER_TIMEOUT));
+                  collectorAddress,
+                  clock,
+                  assignment.workerIndex(),
+                  WORKER_TIMEOUT,
+                  new Acknowledgements()));
       Start start = collector.awaitStart();
       runLoad(start);
-      collector.uploadResults(List.of(), summary);
+      var _ = collector.awaitFinished(null);
+      collector.uploadSummary(summary);
       // Subscribers on other hosts may still be reading from this host's server.
       clock.sleepUntil(getDrainDeadlineNanos(start));
       return Optional.empty();
@@ -128,7 +135,9 @@ public final class NatsBenchmark {
           resources.push(findServer(cluster.getReplicas(shard).getFirst()).openConnection()));
     }
     int[] unmeasured =
-        IntStream.generate(() -> ProbeSample.UNMEASURED).limit(schedule.getProbeCount()).toArray();
+        IntStream.generate(() -> ProbeSummary.INFINITE_MICROS)
+            .limit(schedule.getProbeCount())
+            .toArray();
     for (Node edge : assignment.edges()) {
       Connection connection = resources.push(findServer(edge).openConnection());
       subscribers.add(new Subscriber(edge, connection, new AtomicIntegerArray(unmeasured)));
@@ -142,19 +151,17 @@ public final class NatsBenchmark {
         .orElseThrow();
   }
 
-  private Report runAsCollector(InetSocketAddress address, Path directory)
+  private Report runAsCollector(InetSocketAddress address)
       throws IOException, InterruptedException {
     try (Collector collector =
-        new Collector(address, clock, assignment.workerCount(), summary, directory)) {
+        new Collector(address, clock, assignment.workerCount(), summary, new Acknowledgements())) {
       requireAllWorkers(collector.awaitReady(WORKER_TIMEOUT));
       Start start =
-          new Start(new SplittableRandom().nextLong(), clock.getNanos() + START_DELAY.toNanos());
+          new Start(new SplittableRandom().nextLong(), clock.getNanos() + START_DELAY.toNanos(), 0);
       collector.publishStart(start);
       runLoad(start);
-      requireAllWorkers(collector.awaitSummaries(WORKER_TIMEOUT));
-    }
-    for (int probeIndex = 0; probeIndex < schedule.getProbeCount(); probeIndex++) {
-      summary.recordProbeAcknowledgement(probeIndex, 0);
+      var _ = collector.awaitFinished(null);
+      requireAllWorkers(collector.awaitSummaries());
     }
     return new Report(
         settings.scenario().getName(),
@@ -163,14 +170,12 @@ public final class NatsBenchmark {
         settings.writesPerSecond(),
         summary.getSums().getOrDefault(RECEIVED_BYTES, 0.0)
             / summary.getSums().getOrDefault(RECEIVED_KEYS, 0.0),
-        Windows.compute(schedule.getProbeCount(), summary));
+        Windows.compute(schedule.getProbeCount(), /* usesRecords= */ false, summary));
   }
 
   private static void requireAllWorkers(List<Integer> missingWorkers) throws IOException {
     if (!missingWorkers.isEmpty()) {
-      throw new IOException(
-          "workers %s did not report within %d s"
-              .formatted(missingWorkers, WORKER_TIMEOUT.toSeconds()));
+      throw new IOException("workers " + missingWorkers + " did not report in time");
     }
   }
 
@@ -239,13 +244,9 @@ public final class NatsBenchmark {
       long oneWayNanos =
           cluster.getOneWayDelayNanos(probeIndex % cluster.getShardCount(), subscriber.edge());
       int delayMicros = subscriber.delaysMicros().get(probeIndex);
-      summary.addProbeSample(
-          new ProbeSample(
-              assignment.workerIndex(),
-              probeIndex,
-              (int) (oneWayNanos / 1000),
-              delayMicros,
-              delayMicros));
+      new PairRecorder(summary, probeIndex, subscriber.edge(), 0, (int) (oneWayNanos / 1000))
+          .recordWindow(delayMicros);
+      summary.getProbes().recordMaximum(ProbeSummary.Figure.VISIBLE, probeIndex, delayMicros);
     }
   }
 }

@@ -1,18 +1,20 @@
 package dev.candor.bench.probe;
 
+import static dev.candor.bench.summary.ProbeSummary.INFINITE_MICROS;
+
 import dev.candor.bench.clock.Scheduler;
 import dev.candor.bench.cluster.Connectivity;
 import dev.candor.bench.http.Endpoint;
 import dev.candor.bench.http.Exchange;
 import dev.candor.bench.http.Response;
-import dev.candor.bench.summary.ProbeSample;
+import dev.candor.bench.probe.ProbeSample.Status;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 
 /**
  * Measures probes at one edge: caches each key before its write, then polls it from the earliest
@@ -21,64 +23,134 @@ import java.util.function.Consumer;
  * <p>The result is an upper bound. The stale period ends when the first of the final run of polls
  * that returned the new value or a refusal was sent, and not before any other response has arrived.
  * Polling continues until the new value arrives, so an old value after a refusal extends the
- * period, as does a timeout or another error. A key that was not a hit before the write, or whose
- * new value never arrives, is {@link ProbeSample#UNMEASURED}.
+ * period, as does a timeout or another error. If the new value never arrives, the period is
+ * infinite.
  */
-public final class EdgePoller {
+final class EdgePoller {
   /** How long before its write a probe's key is first read; it allows one refused read. */
-  public static final long LEAD_NANOS = TimeUnit.SECONDS.toNanos(4);
+  static final long LEAD_NANOS = TimeUnit.SECONDS.toNanos(4);
 
   private static final long CONFIRMATION_LEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** A shorter wait in the load generator counts as part of the window. */
+  private static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /** A late invalidation is polled less often, which overstates its delay by at most 1/20. */
   private static final int RESOLUTION_DIVISOR = 20;
 
-  private final int workerIndex;
   private final Scheduler scheduler;
   private final Endpoint endpoint;
   private final Connectivity connectivity;
   private final long pollIntervalNanos;
-  private final Consumer<ProbeSample> samples;
 
-  public EdgePoller(
-      int workerIndex,
-      Scheduler scheduler,
-      Endpoint endpoint,
-      Connectivity connectivity,
-      long pollIntervalNanos,
-      Consumer<ProbeSample> samples) {
-    this.workerIndex = workerIndex;
+  /** Receives one result, which is empty if the fault schedule disconnects the edge. */
+  interface Callback {
+    void onFinished(Optional<ProbeSample> sample);
+  }
+
+  private record Poll(boolean isRefused, boolean isDelayed) {}
+
+  EdgePoller(
+      Scheduler scheduler, Endpoint endpoint, Connectivity connectivity, long pollIntervalNanos) {
     this.scheduler = scheduler;
     this.endpoint = endpoint;
     this.connectivity = connectivity;
     this.pollIntervalNanos = pollIntervalNanos;
-    this.samples = samples;
+  }
+
+  /** Caches the key of {@code probe}, whose shard is {@code delayNanos} away, and polls it. */
+  void startPolls(Probe probe, long delayNanos, Callback callback) {
+    cacheKey(
+        probe,
+        0,
+        callback,
+        () ->
+            new Measurement(probe, delayNanos, callback)
+                .schedulePoll(probe.writeNanos() + delayNanos));
   }
 
   /**
-   * Starts to measure {@code probe}, whose shard is {@code delayNanos} away. Reports one sample,
-   * unless the fault schedule disconnects the edge, and then runs {@code onFinished}.
+   * Caches the key of {@code probe}, and reads it once at {@code dueNanos}.
+   *
+   * @param staggerNanos delays the confirming read, so that a machine's edges do not get it at once
    */
-  public void startProbe(Probe probe, long delayNanos, Runnable onFinished) {
-    if (connectivity.isConnected(probe.writeNanos() - LEAD_NANOS, probe.writeNanos())) {
-      new Measurement(probe, delayNanos, onFinished).cacheKey();
-    } else {
-      onFinished.run();
+  void startSpotRead(Probe probe, long dueNanos, long staggerNanos, Callback callback) {
+    Exchange read =
+        new Exchange(probe.key()) {
+          @Override
+          protected void onResponse(Response response, long nowNanos) {
+            boolean isOld = response.isServed() && !isFresh(probe, response);
+            finish(
+                probe,
+                callback,
+                new ProbeSample(
+                    getSentNanos() - dueNanos > MAX_WAIT_NANOS ? Status.DELAYED : Status.MEASURED,
+                    probe.toMicros(Math.max(dueNanos, getSentNanos())),
+                    isOld ? probe.toMicros(getSendStartNanos()) : ProbeSample.NEVER,
+                    isFresh(probe, response) ? probe.toMicros(nowNanos) : INFINITE_MICROS,
+                    response.isServed() ? 0 : 1,
+                    false));
+          }
+        };
+    cacheKey(
+        probe,
+        staggerNanos,
+        callback,
+        () -> scheduler.scheduleAt(dueNanos, () -> endpoint.submit(read)));
+  }
+
+  /** Reads the key until it is a hit shortly before the write, and then runs {@code onCached}. */
+  private void cacheKey(Probe probe, long staggerNanos, Callback callback, Runnable onCached) {
+    if (!connectivity.isConnected(probe.writeNanos() - LEAD_NANOS, probe.writeNanos())) {
+      callback.onFinished(Optional.empty());
+      return;
     }
+    long confirmationNanos = probe.writeNanos() - CONFIRMATION_LEAD_NANOS;
+    endpoint.submit(
+        new Exchange(probe.key()) {
+          @Override
+          protected void onResponse(Response response, long nowNanos) {
+            if (response.isHit()
+                && !isFresh(probe, response)
+                && getSentNanos() >= confirmationNanos) {
+              onCached.run();
+            } else if (nowNanos + RETRY_NANOS < probe.writeNanos()) {
+              scheduler.scheduleAt(
+                  Math.max(confirmationNanos + staggerNanos, nowNanos + RETRY_NANOS),
+                  () -> cacheKey(probe, staggerNanos, callback, onCached));
+            } else {
+              finish(probe, callback, ProbeSample.NOT_CACHED);
+            }
+          }
+        });
+  }
+
+  private static boolean isFresh(Probe probe, Response response) {
+    return response.status() == 200 && Arrays.equals(response.body(), probe.value());
+  }
+
+  private void finish(Probe probe, Callback callback, ProbeSample sample) {
+    callback.onFinished(
+        Optional.of(sample)
+            .filter(
+                _ ->
+                    connectivity.isConnected(
+                        probe.writeNanos() - LEAD_NANOS, scheduler.getNanos())));
   }
 
   private final class Measurement {
     private final Probe probe;
     private final long delayNanos;
-    private final Runnable onFinished;
+    private final Callback callback;
 
-    /** The send time of each poll that served no old value, and whether it was refused. */
-    private final NavigableMap<Long, Boolean> isRefusedBySentNanos = new TreeMap<>();
+    /** Each poll that served no old value, by its send time. */
+    private final NavigableMap<Long, Poll> pollsBySentNanos = new TreeMap<>();
 
     private long lastFreshSentNanos;
     private int refusalCount;
+    private int oldValueMicros = ProbeSample.NEVER;
     private long lastStaleSentNanos;
     private long lastStaleReceivedNanos;
     private long visibleNanos = Long.MAX_VALUE;
@@ -86,55 +158,37 @@ public final class EdgePoller {
     private int inFlightCount;
     private int timerGeneration;
 
-    Measurement(Probe probe, long delayNanos, Runnable onFinished) {
+    Measurement(Probe probe, long delayNanos, Callback callback) {
       this.probe = probe;
       this.delayNanos = delayNanos;
-      this.onFinished = onFinished;
-    }
-
-    void cacheKey() {
-      long confirmationNanos = probe.writeNanos() - CONFIRMATION_LEAD_NANOS;
-      endpoint.submit(
-          new Exchange(probe.key()) {
-            @Override
-            protected void onResponse(Response response, long nowNanos) {
-              if (response.isHit() && !isFresh(response) && getSentNanos() >= confirmationNanos) {
-                schedulePoll(probe.writeNanos() + delayNanos);
-              } else if (nowNanos + RETRY_NANOS < probe.writeNanos()) {
-                scheduler.scheduleAt(
-                    Math.max(confirmationNanos, nowNanos + RETRY_NANOS),
-                    Measurement.this::cacheKey);
-              } else {
-                finish(ProbeSample.UNMEASURED, ProbeSample.UNMEASURED, false, nowNanos);
-              }
-            }
-          });
-    }
-
-    private boolean isFresh(Response response) {
-      return response.status() == 200 && Arrays.equals(response.body(), probe.value());
+      this.callback = callback;
     }
 
     /** Replaces the pending timer. */
-    private void schedulePoll(long timeNanos) {
+    void schedulePoll(long timeNanos) {
       int generation = ++timerGeneration;
+      long dueNanos = Math.max(timeNanos, scheduler.getNanos());
       scheduler.scheduleAt(
           timeNanos,
           () -> {
             if (generation == timerGeneration) {
-              sendPoll();
+              sendPoll(dueNanos);
             }
           });
     }
 
-    private void sendPoll() {
+    private void sendPoll(long dueNanos) {
       inFlightCount++;
       lastPollNanos = scheduler.getNanos();
       endpoint.submit(
           new Exchange(probe.key()) {
             @Override
             protected void onResponse(Response response, long nowNanos) {
-              onPollResponse(response, getSentNanos(), nowNanos);
+              if (response.isServed() && !isFresh(probe, response)) {
+                oldValueMicros = Math.max(oldValueMicros, probe.toMicros(getSendStartNanos()));
+              }
+              onPollResponse(
+                  response, getSentNanos(), getSentNanos() - dueNanos > MAX_WAIT_NANOS, nowNanos);
             }
           });
       scheduleNextPoll();
@@ -148,19 +202,20 @@ public final class EdgePoller {
       if (elapsedNanos < TIMEOUT_NANOS) {
         schedulePoll(lastPollNanos + intervalNanos);
       } else if (inFlightCount == 0) {
-        finish(ProbeSample.UNMEASURED, ProbeSample.UNMEASURED, false, scheduler.getNanos());
+        finishPolls(new Poll(false, false), INFINITE_MICROS, INFINITE_MICROS);
       }
     }
 
-    private void onPollResponse(Response response, long sentNanos, long nowNanos) {
+    private void onPollResponse(
+        Response response, long sentNanos, boolean isDelayed, long nowNanos) {
       inFlightCount--;
       timerGeneration++;
-      if (isFresh(response)) {
-        isRefusedBySentNanos.put(sentNanos, false);
+      if (isFresh(probe, response)) {
+        pollsBySentNanos.put(sentNanos, new Poll(false, isDelayed));
         lastFreshSentNanos = Math.max(lastFreshSentNanos, sentNanos);
         visibleNanos = Math.min(visibleNanos, nowNanos);
       } else if (response.status() == 503) {
-        isRefusedBySentNanos.put(sentNanos, true);
+        pollsBySentNanos.put(sentNanos, new Poll(true, isDelayed));
         refusalCount++;
       } else {
         lastStaleSentNanos = Math.max(lastStaleSentNanos, sentNanos);
@@ -169,31 +224,27 @@ public final class EdgePoller {
       if (lastFreshSentNanos <= lastStaleSentNanos) {
         scheduleNextPoll();
       } else if (inFlightCount == 0) {
-        Map.Entry<Long, Boolean> firstPoll =
-            Objects.requireNonNull(isRefusedBySentNanos.higherEntry(lastStaleSentNanos));
+        Map.Entry<Long, Poll> firstPoll =
+            Objects.requireNonNull(pollsBySentNanos.higherEntry(lastStaleSentNanos));
         long staleEndNanos = Math.max(firstPoll.getKey(), lastStaleReceivedNanos);
-        finish(
-            probe.toMicros(staleEndNanos),
-            probe.toMicros(Math.max(visibleNanos, staleEndNanos)),
+        finishPolls(
             firstPoll.getValue(),
-            nowNanos);
+            probe.toMicros(staleEndNanos),
+            probe.toMicros(Math.max(visibleNanos, staleEndNanos)));
       }
     }
 
-    private void finish(
-        int staleEndMicros, int visibleMicros, boolean isEndedByRefusal, long nowNanos) {
-      if (connectivity.isConnected(probe.writeNanos() - LEAD_NANOS, nowNanos)) {
-        samples.accept(
-            new ProbeSample(
-                workerIndex,
-                probe.index(),
-                Math.toIntExact(delayNanos / 1000),
-                staleEndMicros,
-                visibleMicros,
-                refusalCount,
-                isEndedByRefusal));
-      }
-      onFinished.run();
+    private void finishPolls(Poll decidingPoll, int staleEndMicros, int visibleMicros) {
+      finish(
+          probe,
+          callback,
+          new ProbeSample(
+              decidingPoll.isDelayed ? Status.DELAYED : Status.MEASURED,
+              staleEndMicros,
+              oldValueMicros,
+              visibleMicros,
+              refusalCount,
+              decidingPoll.isRefused));
     }
   }
 }

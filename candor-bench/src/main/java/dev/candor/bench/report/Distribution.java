@@ -1,5 +1,6 @@
 package dev.candor.bench.report;
 
+import dev.candor.bench.summary.ProbeSummary;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
@@ -21,7 +22,11 @@ public record Distribution(
 
   public static Distribution fromMicros(Histogram histogram) {
     return create(
-        histogram.getTotalCount(), percent -> histogram.getValueAtPercentile(percent) / 1e3);
+        histogram.getTotalCount(), percent -> toMillis(histogram.getValueAtPercentile(percent)));
+  }
+
+  static double toMillis(long micros) {
+    return micros >= ProbeSummary.INFINITE_MICROS ? Double.POSITIVE_INFINITY : micros / 1e3;
   }
 
   private static Distribution create(long count, DoubleUnaryOperator percentile) {

@@ -3,6 +3,7 @@ package dev.candor.bench.report;
 import dev.candor.bench.history.Verdict;
 import dev.candor.bench.summary.Count;
 import dev.candor.bench.summary.Latency;
+import dev.candor.bench.summary.Metrics;
 import dev.candor.bench.summary.Summary;
 import dev.candor.bench.workload.Failover;
 import dev.candor.checker.Promise;
@@ -25,11 +26,14 @@ public record Guard(String name, double value, String limit, boolean passed) {
               Promise.NO_COORDINATOR,
               Promise.COMMIT_ORDER));
 
-  private static final String DROPPED_FILLS =
-      Resources.ORIGIN_PREFIX + "candor_origin_fill_log_dropped_lines_total";
+  private static final String DROPPED_FILLS = Resources.ORIGIN_PREFIX + Metrics.DROPPED_FILLS;
 
   static List<Guard> evaluateGuards(
-      Report.Setup setup, Summary summary, Verdict verdict, int missingWorkerCount) {
+      Report.Setup setup,
+      Summary summary,
+      Windows windows,
+      Verdict verdict,
+      int missingWorkerCount) {
     boolean hasStorm = summary.getCount(Count.STORM_KEYS_SCHEDULED) > 0;
     List<Guard> guards = new ArrayList<>();
     guards.add(requireAtMost("violated promises", (double) verdict.violationCount(), 0));
@@ -38,6 +42,9 @@ public record Guard(String name, double value, String limit, boolean passed) {
           requireAtLeast(
               "cases of " + promise.getLabel(), (double) verdict.getCheckedCount(promise), 1));
     }
+    guards.add(
+        requireAtLeast(
+            "decisive cases of causal order", (double) verdict.decisiveCausalCaseCount(), 1));
     guards.add(
         requireAtMost(
             "fills missing from fill logs", summary.getSums().getOrDefault(DROPPED_FILLS, 0.0), 0));
@@ -108,10 +115,38 @@ public record Guard(String name, double value, String limit, boolean passed) {
       guards.add(requireAtMost("slowest heal, ms", Distribution.fromMicros(heals).max(), 10_000));
     }
     guards.add(requireAtLeast("probe writes", setup.probeCount(), MIN_PROBE_COUNT));
+    guards.addAll(evaluateMeasurement(setup, summary, windows));
     if (setup.workerCount() > 1) {
       guards.add(requireAtMost("workers without a summary", missingWorkerCount, 0));
     }
     return guards;
+  }
+
+  /**
+   * A polled window needs every edge of a probe. Records need only enough reads that check them.
+   */
+  private static List<Guard> evaluateMeasurement(
+      Report.Setup setup, Summary summary, Windows windows) {
+    if (setup.recordChecks() == null) {
+      return List.of(
+          requireAtMost(
+              "probes with a failed measurement, %",
+              100.0 * windows.failedProbeCount() / setup.probeCount(), 1));
+    }
+    long missingCount = summary.getCount(Count.PAIRS_WITHOUT_RECORD);
+    return List.of(
+        requireAtMost(
+            "failed checks of records, %",
+            getPercent(summary, Count.PAIRS_NOT_CACHED, Count.PAIRS_READ)
+                + getPercent(summary, Count.PAIRS_DELAYED_IN_GENERATOR, Count.PAIRS_READ),
+            1),
+        requireAtMost(
+            "records lost in faults, %",
+            100.0 * missingCount / (missingCount + windows.pairExcess().count()), 1),
+        requireAtMost(
+            "records that a read contradicts",
+            (double) summary.getCount(Count.RECORDS_CONTRADICTED),
+            0));
   }
 
   private static double getPercent(Summary summary, Count part, Count total) {

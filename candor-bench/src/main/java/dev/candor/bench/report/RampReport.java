@@ -5,7 +5,6 @@ import dev.candor.bench.summary.Latency;
 import java.util.Formatter;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.Collectors;
 
 /**
  * The runs of a ramp, by ascending read rate.
@@ -33,18 +32,11 @@ public record RampReport(double capacity, List<Report> steps) {
           "%,10.0f%,10.0f%15.1f%12.1f%16.1f  %s%n",
           step.setup().workload().readsPerSecond(),
           step.getCount(Count.READS_SERVED) / step.setup().seconds(),
-          getP99(step, Latency.RECENT_READ),
-          getP99(step, Latency.HIT),
-          getP99(step, Latency.CONNECTED_REFUSAL),
-          step.guards().stream()
-              .filter(guard -> !guard.passed())
-              .map(Guard::name)
-              .collect(Collectors.joining("; ")));
+          step.getP99(Latency.RECENT_READ),
+          step.getP99(Latency.HIT),
+          step.getP99(Latency.CONNECTED_REFUSAL),
+          step.listFailedGuards());
     }
     return text.format("capacity: %,.0f reads/s%n", capacity).toString();
-  }
-
-  private static double getP99(Report step, Latency latency) {
-    return step.findLatency(latency).map(Distribution::p99).orElse(Double.NaN);
   }
 }

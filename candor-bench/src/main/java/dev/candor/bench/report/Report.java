@@ -4,12 +4,16 @@ import dev.candor.bench.history.Verdict;
 import dev.candor.bench.summary.Count;
 import dev.candor.bench.summary.Latency;
 import dev.candor.bench.summary.Summary;
+import dev.candor.bench.summary.WorkerLoad;
 import dev.candor.bench.workload.Workload;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The result of one run over all workers.
@@ -25,7 +29,8 @@ public record Report(
     Map<String, Distribution> latencies,
     Map<String, Long> counts,
     Resources resources,
-    List<Machines.Machine> machines,
+    List<Phase> phases,
+    List<WorkerLoad> machines,
     Map<String, Double> maxima,
     Map<String, Double> metrics,
     Verdict verdict) {
@@ -39,7 +44,11 @@ public record Report(
       Workload workload,
       double seconds,
       int probeCount,
+      @Nullable RecordChecks recordChecks,
       int historySamplingPeriod) {}
+
+  /** The HTTP reads that check the edges' records, if the window comes from those. */
+  public record RecordChecks(double polledPercent, double claimedP99Millis) {}
 
   public static Report create(
       Setup setup, Summary summary, Verdict verdict, int missingWorkerCount) {
@@ -53,16 +62,20 @@ public record Report(
     for (Count count : Count.values()) {
       counts.put(toKey(count), summary.getCount(count));
     }
-    List<Guard> guards = Guard.evaluateGuards(setup, summary, verdict, missingWorkerCount);
+    Windows windows = Windows.compute(setup.probeCount(), setup.recordChecks() != null, summary);
+    List<Guard> guards = Guard.evaluateGuards(setup, summary, windows, verdict, missingWorkerCount);
     return new Report(
         setup,
         guards.stream().allMatch(Guard::passed),
         guards,
-        Windows.compute(setup.probeCount(), summary),
+        windows,
         latencies,
         counts,
         Resources.compute(summary.getSums(), setup.seconds()),
-        Machines.describeMachines(summary),
+        Phase.listPhases(summary),
+        summary.getWorkerLoads().stream()
+            .sorted(Comparator.comparingInt(WorkerLoad::workerIndex))
+            .toList(),
         summary.getMaxima(),
         summary.getSums(),
         verdict);
@@ -74,6 +87,17 @@ public record Report(
 
   public Optional<Distribution> findLatency(Latency latency) {
     return Optional.ofNullable(latencies.get(toKey(latency)));
+  }
+
+  double getP99(Latency latency) {
+    return findLatency(latency).map(Distribution::p99).orElse(Double.NaN);
+  }
+
+  String listFailedGuards() {
+    return guards.stream()
+        .filter(guard -> !guard.passed())
+        .map(Guard::name)
+        .collect(Collectors.joining("; "));
   }
 
   private static String toKey(Enum<?> constant) {

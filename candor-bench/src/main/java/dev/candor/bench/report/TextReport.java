@@ -1,14 +1,23 @@
 package dev.candor.bench.report;
 
+import dev.candor.bench.cluster.MachineTimes;
 import dev.candor.bench.summary.Count;
 import dev.candor.bench.summary.Latency;
+import dev.candor.bench.summary.WorkerLoad;
+import java.util.Comparator;
 import java.util.Formatter;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
 
 /** Formats a report for a terminal. */
 public final class TextReport {
+  private static final int MAX_NAME_COUNT = 3;
+  private static final int MAX_MACHINE_COUNT = 16;
+
   private TextReport() {}
 
   public static String formatReport(Report report) {
@@ -30,6 +39,7 @@ public final class TextReport {
         report.getCount(Count.READS_REFUSED),
         report.getCount(Count.DISCONNECTED_READS_REFUSED));
     appendDistributions(report, text);
+    appendPhases(report.phases(), text);
     Resources resources = report.resources();
     text.format(
         "%nmesh: %.2f B per invalidation (%.0f%% repair and control), %,.0f invalidations/s per edge%n",
@@ -39,25 +49,14 @@ public final class TextReport {
     text.format(
         "CPU cores: %.3f per edge, %.3f per origin, %.2f for the load generator%n",
         resources.coresPerEdge(), resources.coresPerOrigin(), resources.generatorCores());
-    double[] loads =
-        report.machines().stream().mapToDouble(Machines.Machine::cpuPercent).sorted().toArray();
-    if (loads.length > 0) {
-      text.format(
-          "CPU load of the workers' machines: median %.0f%%, highest %.0f%%; highest CPU steal %.0f%%%n",
-          loads[loads.length / 2],
-          loads[loads.length - 1],
-          report.machines().stream()
-              .mapToDouble(Machines.Machine::stealPercent)
-              .max()
-              .orElseThrow());
-    }
+    appendMachines(report.machines(), text);
     report.maxima().forEach((name, value) -> text.format("highest %s: %,.3f%n", name, value));
     text.format(
         "%nhistory of 1 key in %d:%n%s%n%n",
         setup.historySamplingPeriod(), report.verdict().description().strip());
     for (Guard guard : report.guards()) {
       text.format(
-          "%-6s%-34s%12.3f  %s%n",
+          "%-6s%-36s%12.3f  %s%n",
           guard.passed() ? "pass" : "FAIL", guard.name(), guard.value(), guard.limit());
     }
     text.format(
@@ -73,8 +72,15 @@ public final class TextReport {
     Map<String, Distribution> rows = new LinkedHashMap<>();
     rows.put("stale window", windows.staleWindow());
     rows.put("excess", windows.excess());
-    rows.put("excess per write and edge", windows.pairExcess());
-    rows.put("time to visible everywhere", windows.visible());
+    Windows.Comparison comparison = windows.comparison();
+    if (comparison != null) {
+      rows.put("excess from the scheduled write", windows.excessFromSchedule());
+      rows.put("excess of polled edges, by polls", comparison.polledExcess());
+      rows.put("excess of polled edges, by records", comparison.recordedExcess());
+    }
+    rows.put(
+        comparison == null ? "time to visible everywhere" : "time to visible at polled edges",
+        windows.visible());
     for (Latency latency : Latency.values()) {
       report.findLatency(latency).ifPresent(row -> rows.put(latency.getLabel(), row));
     }
@@ -86,8 +92,77 @@ public final class TextReport {
     }
     if (windows.unmeasuredWriteCount() > 0) {
       text.format(
-          "%d probe writes were not measured at every connected edge and count as infinite.%n",
+          "%d probe writes were not acknowledged, or not seen at every connected edge, and count as infinite.%n",
           windows.unmeasuredWriteCount());
     }
+    text.format(
+        "Of %,d pairs of a write and an edge that were read, %,d were not cached and %,d waited in the load generator.%n",
+        report.getCount(Count.PAIRS_READ),
+        report.getCount(Count.PAIRS_NOT_CACHED),
+        report.getCount(Count.PAIRS_DELAYED_IN_GENERATOR));
+    Report.RecordChecks checks = report.setup().recordChecks();
+    if (comparison != null && checks != null) {
+      text.format(
+          "The window is from the edges' records; %.0f%% were polled. %d probes were read at every edge %.1f ms after the scheduled write and the delay: %d were stale somewhere, and the records predict %d.%n",
+          checks.polledPercent(),
+          comparison.spotProbeCount(),
+          checks.claimedP99Millis(),
+          comparison.staleSpotProbeCount(),
+          comparison.predictedSpotProbeCount());
+    }
+  }
+
+  private static void appendPhases(List<Phase> phases, Formatter text) {
+    text.format(
+        "%n%-34s%10s%10s%10s  %s%n",
+        "milliseconds until finished at", "50%", "90%", "all", "last nodes; last hosts");
+    for (Phase phase : phases) {
+      text.format(
+          "%-34s%10.1f%10.1f%10.1f  %s%n",
+          phase.name(),
+          phase.halfMillis(),
+          phase.ninetyPercentMillis(),
+          phase.lastMillis(),
+          phase.lastNodes().isEmpty()
+              ? ""
+              : joinNames(phase.lastNodes()) + "; " + joinNames(phase.lastHosts()));
+    }
+  }
+
+  private static String joinNames(List<Phase.Straggler> stragglers) {
+    return stragglers.stream()
+        .limit(MAX_NAME_COUNT)
+        .map(Phase.Straggler::name)
+        .collect(Collectors.joining(", "));
+  }
+
+  /** Lists the machines from the busiest; of many, only the busiest and the median. */
+  private static void appendMachines(List<WorkerLoad> machines, Formatter text) {
+    List<WorkerLoad> sorted =
+        machines.stream()
+            .sorted(Comparator.comparingDouble(machine -> machine.cpuShares().idle()))
+            .toList();
+    text.format(
+        "%n%-26s%8s%8s%8s%8s%8s%8s%n",
+        "% of the time with probes", "user", "system", "softirq", "iowait", "steal", "idle");
+    for (int index = 0; index < sorted.size(); index++) {
+      WorkerLoad machine = sorted.get(index);
+      MachineTimes.Shares shares = machine.cpuShares();
+      if (index < MAX_MACHINE_COUNT || index == sorted.size() / 2) {
+        text.format(
+            "%-26s%8.1f%8.1f%8.1f%8.1f%8.1f%8.1f%n",
+            Objects.requireNonNullElse(machine.host(), "worker " + machine.workerIndex())
+                + (index < MAX_MACHINE_COUNT ? "" : " (median)"),
+            shares.user(),
+            shares.system(),
+            shares.softirq(),
+            shares.iowait(),
+            shares.steal(),
+            shares.idle());
+      }
+    }
+    text.format(
+        "highest CPU steal: %.0f%%%n",
+        machines.stream().mapToDouble(WorkerLoad::stealPercent).max().orElse(0));
   }
 }

@@ -7,12 +7,14 @@ import dev.candor.bench.cluster.Edge;
 import dev.candor.bench.history.HistoryDirectory;
 import dev.candor.bench.history.HistoryRecorder;
 import dev.candor.bench.http.ClientLoop;
-import dev.candor.bench.probe.ProbeDriver;
+import dev.candor.bench.probe.ProbeWriter;
+import dev.candor.bench.probe.WindowMeter;
 import dev.candor.bench.scenario.Scenario;
 import dev.candor.bench.scenario.ScenarioContext;
 import dev.candor.bench.scenario.TaskGroup;
 import dev.candor.bench.summary.Count;
 import dev.candor.bench.summary.Summary;
+import dev.candor.bench.workload.ChainReader;
 import dev.candor.bench.workload.ClientThread;
 import dev.candor.bench.workload.ReadDriver;
 import dev.candor.bench.workload.RecentVersions;
@@ -37,7 +39,6 @@ final class LoadRun implements AutoCloseable {
   // These rates a second keep a thread under a third of a core (journal/measuring-the-window.md).
   private static final double WRITES_PER_THREAD = 15_000;
   private static final double READS_PER_THREAD = 5000;
-  private static final double POLLED_EDGES_PER_THREAD = 12;
 
   private final RunPlan plan;
   private final RunOptions.Client options;
@@ -61,19 +62,28 @@ final class LoadRun implements AutoCloseable {
     random = new SplittableRandom(plan.seed() + 1 + plan.assignment().workerIndex());
   }
 
-  /** Blocks until the run has ended, and adds its results to {@code summary}. */
-  void execute(Scenario scenario, ProbeDriver probes, Summary summary)
+  /**
+   * Blocks until the load has ended, adds its results to {@code summary}, and returns its meter.
+   */
+  ResourceMeter execute(Scenario scenario, ProbeWriter probes, WindowMeter windows, Summary summary)
       throws IOException, InterruptedException {
-    startDrivers(probes);
+    startDrivers(probes, windows);
     ScenarioContext context =
         new ScenarioContext(
-            plan, clock, createThread("bench-scenario"), this::createScenarioThreads, progress);
+            plan,
+            clock,
+            createThread("bench-scenario"),
+            this::createScenarioThreads,
+            probes.acknowledgements(),
+            progress);
     ResourceMeter meter = new ResourceMeter(plan, context.thread().loop());
     // The first scrape loads classes in every node; that must not happen while measuring.
     meter.readInitialValues();
     clock.sleepUntil(plan.load().startNanos());
     try (TaskGroup tasks = new TaskGroup()) {
       tasks.startTask(() -> scenario.execute(context));
+      tasks.startTask(
+          () -> meter.measureIntervals(scenario.getProbeIntervals(plan.measured()), clock));
       if (!plan.edges().isEmpty() || !plan.assignment().shards().isEmpty()) {
         tasks.startTask(this::reportProgress);
       }
@@ -87,15 +97,15 @@ final class LoadRun implements AutoCloseable {
       tasks.awaitTasks();
     }
     clock.sleepUntil(plan.load().endNanos());
-    probes.awaitSamples();
+    windows.awaitSamples();
     for (ClientThread thread : threads) {
       thread.loop().awaitResponses();
       summary.mergeEncoded(thread.summary().encode());
     }
-    meter.recordWorkerLoad(summary);
+    return meter;
   }
 
-  private void startDrivers(ProbeDriver probes) throws IOException {
+  private void startDrivers(ProbeWriter probes, WindowMeter windows) throws IOException {
     Workload workload = plan.workload();
     List<Integer> ownShards = plan.assignment().shards();
     RecentVersions recentVersions = new RecentVersions(plan.cluster().getShardCount());
@@ -114,11 +124,13 @@ final class LoadRun implements AutoCloseable {
             .start(options.readInterval());
       }
     }
-    for (List<Edge> edges :
-        splitAmongThreads(plan.edges(), plan.edges().size() / POLLED_EDGES_PER_THREAD)) {
-      probes.startPollers(createThread("bench-poll"), edges, options.connectionsPerEdge());
+    if (ChainReader.isNeeded(plan)) {
+      new ChainReader(plan, createThread("bench-chain")).start();
     }
-    probes.startWriter(createThread("bench-probe"));
+    for (List<Edge> edges : splitAmongThreads(plan.edges(), windows.computeThreadCount())) {
+      windows.startReads(createThread("bench-poll").loop(), edges, options.connectionsPerEdge());
+    }
+    probes.startWrites(createThread("bench-probe"));
   }
 
   private <T> List<List<T>> splitAmongThreads(List<T> items, double neededThreadCount) {

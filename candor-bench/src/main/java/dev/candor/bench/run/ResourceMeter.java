@@ -1,7 +1,11 @@
 package dev.candor.bench.run;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.candor.bench.clock.Interval;
+import dev.candor.bench.clock.RunClock;
+import dev.candor.bench.cluster.Cluster;
 import dev.candor.bench.cluster.Edge;
+import dev.candor.bench.cluster.FleetStart;
 import dev.candor.bench.cluster.MachineTimes;
 import dev.candor.bench.cluster.Node;
 import dev.candor.bench.http.ClientLoop;
@@ -16,6 +20,8 @@ import java.lang.management.ManagementFactory;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -32,6 +38,7 @@ final class ResourceMeter {
   private MachineTimes initialTimes = MachineTimes.readTimes();
   private double cpuPercent;
   private double stealPercent;
+  private MachineTimes probedTimes = MachineTimes.ZERO;
 
   ResourceMeter(RunPlan plan, ClientLoop loop) {
     this.plan = plan;
@@ -79,15 +86,40 @@ final class ResourceMeter {
         });
   }
 
+  /** Blocks until the last of {@code intervals} has ended, and sums the machine's times in them. */
+  void measureIntervals(List<Interval> intervals, RunClock clock) throws InterruptedException {
+    for (Interval interval : intervals) {
+      clock.sleepUntil(interval.startNanos());
+      MachineTimes before = MachineTimes.readTimes();
+      clock.sleepUntil(interval.endNanos());
+      probedTimes = probedTimes.add(MachineTimes.readTimes().subtract(before));
+    }
+  }
+
   /** Adds the machine's load, with the latencies that {@code summary} holds by now. */
   void recordWorkerLoad(Summary summary) {
+    Cluster.Fleet fleet = plan.cluster().fleet();
+    FleetStart start = fleet == null ? null : fleet.start();
+    if (start != null) {
+      for (Node edge : plan.assignment().edges()) {
+        long millis = Objects.requireNonNull(start.servingMillis().get(edge.name()));
+        summary.recordFinish(Latency.START_TO_SERVING, edge, TimeUnit.MILLISECONDS.toNanos(millis));
+      }
+    }
     Map<Latency, Double> p99Millis = new EnumMap<>(Latency.class);
     summary
         .getLatencies()
         .forEach(
             (latency, micros) -> p99Millis.put(latency, Distribution.fromMicros(micros).p99()));
     summary.addWorkerLoad(
-        new WorkerLoad(plan.assignment().workerIndex(), cpuPercent, stealPercent, p99Millis));
+        new WorkerLoad(
+            plan.assignment().workerIndex(),
+            fleet == null ? null : fleet.ownHost(),
+            cpuPercent,
+            stealPercent,
+            probedTimes.computeShares(),
+            start == null ? null : start.cpuShares(),
+            p99Millis));
   }
 
   private Map<Node, Metrics> scrapeNodes() {

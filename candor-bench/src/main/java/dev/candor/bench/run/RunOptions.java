@@ -1,7 +1,7 @@
 package dev.candor.bench.run;
 
 import dev.candor.bench.http.Credentials;
-import dev.candor.bench.workload.KeySpace;
+import dev.candor.bench.probe.Probing;
 import dev.candor.bench.workload.Workload;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -26,14 +26,6 @@ public record RunOptions(
    * @param workerTimeout how long to wait for other workers to be ready
    */
   public record Timing(long seed, Duration warmUp, Duration workerTimeout) {}
-
-  /** How the stale window is sampled. */
-  public record Probing(int probeCount, Duration pollInterval) {
-    public Probing {
-      requireRange("the probe count", probeCount, 0, KeySpace.MAX_PROBE_COUNT);
-      requireRange("the poll interval in ms", pollInterval.toMillis(), 1, 100);
-    }
-  }
 
   /**
    * The resources of the HTTP client; {@code maxThreadCount} applies to each of writes, reads and

@@ -11,35 +11,44 @@ import dev.candor.bench.history.HistoryDirectory;
 import dev.candor.bench.history.Verdict;
 import dev.candor.bench.http.ClientLoop;
 import dev.candor.bench.probe.Probe;
-import dev.candor.bench.probe.ProbeDriver;
+import dev.candor.bench.probe.ProbeWriter;
+import dev.candor.bench.probe.Probing;
+import dev.candor.bench.probe.WindowMeter;
 import dev.candor.bench.report.Report;
 import dev.candor.bench.scenario.Scenario;
+import dev.candor.bench.summary.Acknowledgements;
 import dev.candor.bench.summary.Summary;
+import dev.candor.bench.worker.Barriers;
 import dev.candor.bench.worker.Collector;
 import dev.candor.bench.worker.CollectorClient;
+import dev.candor.bench.worker.HistoryTransfer;
 import dev.candor.bench.worker.Start;
 import dev.candor.bench.workload.KeySpace;
 import dev.candor.bench.workload.Preloader;
 import dev.candor.bench.workload.RunPlan;
 import dev.candor.bench.workload.Workload;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One load generator's run, from the preload to the report. Worker 0 collects and checks the
- * results of all workers.
+ * One load generator's run, from the preload to the report. Each worker checks its own edges'
+ * answers, and worker 0 merges their summaries.
  */
 public final class Worker {
   /** Lets every worker learn the start time and cache the first probes' keys. */
   private static final Duration START_DELAY = Duration.ofMillis(2500);
 
-  private static final Duration SUMMARY_TIMEOUT = Duration.ofSeconds(90);
+  /** The other workers, and this machine's address on the path to them. */
+  private record Peers(Barriers barriers, InetAddress localAddress, long clockErrorNanos) {}
 
   private final Cluster cluster;
   private final Assignment assignment;
@@ -48,6 +57,7 @@ public final class Worker {
   private final Consumer<String> progress;
   private final RunClock clock = RunClock.createSystemClock();
   private final Summary summary = new Summary();
+  private final Acknowledgements acknowledgements = new Acknowledgements();
 
   public Worker(
       Cluster cluster,
@@ -73,14 +83,19 @@ public final class Worker {
     if (address == null) {
       preloadShards();
       Start start = chooseStart();
-      return Optional.of(createReport(start, runLoad(start, 0), 0));
+      measureAndCheck(start, null);
+      return Optional.of(createReport(start, 0));
     }
     if (assignment.workerIndex() == 0) {
       return Optional.of(runAsCollector(address));
     }
     try (CollectorClient collector =
         new CollectorClient(
-            address, clock, assignment.workerIndex(), options.timing().workerTimeout())) {
+            address,
+            clock,
+            assignment.workerIndex(),
+            options.timing().workerTimeout(),
+            acknowledgements)) {
       if (!assignment.shards().isEmpty()) {
         collector.reportPreloading();
       }
@@ -89,9 +104,10 @@ public final class Worker {
       if (clock.getNanos() > start.timeNanos() + options.timing().warmUp().toNanos()) {
         throw new IOException("the measurement began before this worker was ready");
       }
-      List<Path> files = runLoad(start, collector.getClockErrorNanos());
+      measureAndCheck(
+          start, new Peers(collector, collector.getLocalAddress(), collector.getClockErrorNanos()));
       recordClockError(collector.getClockErrorNanos());
-      collector.uploadResults(files, summary);
+      collector.uploadSummary(summary);
       return Optional.empty();
     }
   }
@@ -99,12 +115,7 @@ public final class Worker {
   private Report runAsCollector(InetSocketAddress address)
       throws IOException, InterruptedException {
     try (Collector collector =
-        new Collector(
-            address,
-            clock,
-            assignment.workerCount(),
-            summary,
-            options.recording().historyDirectory())) {
+        new Collector(address, clock, assignment.workerCount(), summary, acknowledgements)) {
       preloadShards();
       progress.accept("waiting for " + (assignment.workerCount() - 1) + " workers");
       List<Integer> unready = collector.awaitReady(options.timing().workerTimeout());
@@ -118,13 +129,12 @@ public final class Worker {
       }
       Start start = chooseStart();
       collector.publishStart(start);
-      List<Path> files = new ArrayList<>(runLoad(start, 0));
-      List<Integer> missing = collector.awaitSummaries(SUMMARY_TIMEOUT);
+      measureAndCheck(start, new Peers(collector, address.getAddress(), 0));
+      List<Integer> missing = collector.awaitSummaries();
       if (!missing.isEmpty()) {
         progress.accept("no summary from workers " + missing);
       }
-      files.addAll(collector.getHistoryFiles());
-      return createReport(start, files, missing.size());
+      return createReport(start, missing.size());
     }
   }
 
@@ -136,38 +146,86 @@ public final class Worker {
   }
 
   private Start chooseStart() {
-    return new Start(options.timing().seed(), clock.getNanos() + START_DELAY.toNanos());
+    return new Start(
+        options.timing().seed(),
+        clock.getNanos() + START_DELAY.toNanos(),
+        options.probing().claimedP99().toNanos());
   }
 
-  /** Returns the recorded history files. */
-  private List<Path> runLoad(Start start, long clockErrorNanos)
+  /** Runs the load, and adds this worker's windows and checked promises to the summary. */
+  private void measureAndCheck(Start start, @Nullable Peers peers)
       throws IOException, InterruptedException {
     RunPlan plan = createPlan(start);
+    List<Probe> probes = planProbes(plan);
+    Probing own = options.probing();
+    Probing probing =
+        new Probing(
+            own.probeCount(),
+            own.pollInterval(),
+            own.polledPercent(),
+            Duration.ofNanos(start.claimedP99Nanos()));
+    try (WindowMeter windows =
+        new WindowMeter(
+            plan, probing, probes, acknowledgements, clock, options.client().credentials())) {
+      HistoryDirectory history =
+          new HistoryDirectory(
+              options.recording().historyDirectory(),
+              assignment.workerIndex(),
+              getSamplingPeriod(),
+              peers == null ? 0 : peers.clockErrorNanos());
+      ResourceMeter meter;
+      try (history) {
+        meter = runLoad(plan, new ProbeWriter(plan, probes, acknowledgements), windows, history);
+      }
+      List<Path> peerFiles = peers == null ? List.of() : exchangeHistories(peers, history);
+      windows.recordResults(summary);
+      meter.recordWorkerLoad(summary);
+      progress.accept("checking the history");
+      summary.addCheckReport(history.checkHistory(peerFiles, assignment.shards()));
+    }
+  }
+
+  private ResourceMeter runLoad(
+      RunPlan plan, ProbeWriter probes, WindowMeter windows, HistoryDirectory history)
+      throws IOException, InterruptedException {
+    try (LoadRun run = new LoadRun(plan, options.client(), clock, history, progress)) {
+      history.createRecorder().declareCluster(cluster);
+      FillLogs fillLogs = new FillLogs(plan.getOrigins());
+      progress.accept("warming up for " + options.timing().warmUp().toSeconds() + " s");
+      ResourceMeter meter = run.execute(scenario, probes, windows, summary);
+      fillLogs.copyNewFills(history.createRecorder(), cluster.getEdgeRegions().size());
+      return meter;
+    }
+  }
+
+  /** Returns copies of the other workers' writes and faults, unless this worker has no nodes. */
+  private List<Path> exchangeHistories(Peers peers, HistoryDirectory history)
+      throws IOException, InterruptedException {
+    Cluster.Fleet fleet = cluster.fleet();
+    InetSocketAddress address =
+        fleet == null
+            ? new InetSocketAddress(peers.localAddress(), 0)
+            : new InetSocketAddress(fleet.ownHost(), fleet.getHistoryPort());
+    try (HistoryTransfer transfer = new HistoryTransfer(address, history)) {
+      List<URI> urls = peers.barriers().awaitFinished(transfer.getOwnUrl());
+      progress.accept("downloading the writes and faults of " + urls.size() + " workers");
+      boolean hasNodes = !assignment.edges().isEmpty() || !assignment.shards().isEmpty();
+      List<Path> files = transfer.downloadFiles(hasNodes ? urls : List.of());
+      peers.barriers().awaitDownloaded();
+      return files;
+    }
+  }
+
+  private List<Probe> planProbes(RunPlan plan) {
     int probeCount = options.probing().probeCount();
     List<Interval> intervals = scenario.getProbeIntervals(plan.measured());
     Interval warmUp = new Interval(plan.load().startNanos(), plan.measured().startNanos());
     List<Probe> probes =
         new ArrayList<>(
             Probe.planWarmUpProbes(
-                probeCount, intervals, warmUp, cluster.getShardCount(), start.seed()));
-    probes.addAll(Probe.planProbes(probeCount, intervals, cluster.getShardCount(), start.seed()));
-    try (HistoryDirectory history =
-            new HistoryDirectory(
-                options.recording().historyDirectory(),
-                assignment.workerIndex(),
-                getSamplingPeriod(),
-                clockErrorNanos);
-        LoadRun run = new LoadRun(plan, options.client(), clock, history, progress)) {
-      if (assignment.workerIndex() == 0) {
-        history.createRecorder().declareCluster(cluster);
-      }
-      FillLogs fillLogs = new FillLogs(plan.getOrigins());
-      progress.accept("warming up for " + options.timing().warmUp().toSeconds() + " s");
-      run.execute(
-          scenario, new ProbeDriver(plan, probes, options.probing().pollInterval()), summary);
-      fillLogs.copyNewFills(history.createRecorder(), cluster.getEdgeRegions().size());
-      return history.getFiles();
-    }
+                probeCount, intervals, warmUp, cluster.getShardCount(), plan.seed()));
+    probes.addAll(Probe.planProbes(probeCount, intervals, cluster.getShardCount(), plan.seed()));
+    return probes;
   }
 
   private RunPlan createPlan(Start start) {
@@ -209,10 +267,8 @@ public final class Worker {
     }
   }
 
-  private Report createReport(Start start, List<Path> historyFiles, int missingWorkerCount)
-      throws IOException {
-    progress.accept("checking the history");
-    Verdict verdict = Verdict.checkFiles(historyFiles);
+  private Report createReport(Start start, int missingWorkerCount) {
+    Probing probing = options.probing();
     Report.Setup setup =
         new Report.Setup(
             scenario.getName(),
@@ -222,8 +278,13 @@ public final class Worker {
             assignment.workerCount(),
             options.workload(),
             scenario.getDuration().toMillis() / 1e3,
-            options.probing().probeCount(),
+            probing.probeCount(),
+            probing.usesRecords()
+                ? new Report.RecordChecks(
+                    100.0 / probing.getPollingPeriod(), start.claimedP99Nanos() / 1e6)
+                : null,
             getSamplingPeriod());
-    return Report.create(setup, summary, verdict, missingWorkerCount);
+    return Report.create(
+        setup, summary, Verdict.create(summary.getCheckReport()), missingWorkerCount);
   }
 }

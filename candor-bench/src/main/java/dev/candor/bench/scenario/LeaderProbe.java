@@ -92,7 +92,7 @@ final class LeaderProbe {
       context
           .thread()
           .summary()
-          .recordLatency(Latency.LEADER_LOSS_TO_READS, loop.getNanos() - faultNanos);
+          .recordFinish(Latency.LEADER_LOSS_TO_READS, edge, loop.getNanos() - faultNanos);
     }
   }
 

@@ -92,6 +92,6 @@ record ProcessFault(
     context
         .thread()
         .summary()
-        .recordLatency(Latency.JOIN_TO_SERVING, probe.awaitServing() - listeningNanos);
+        .recordFinish(Latency.JOIN_TO_SERVING, edge, probe.awaitServing() - listeningNanos);
   }
 }

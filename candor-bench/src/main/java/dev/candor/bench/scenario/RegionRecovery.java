@@ -53,13 +53,14 @@ final class RegionRecovery {
   /** Runs from the heal, and blocks until every edge has recovered. */
   void measureFrom(long healNanos) throws IOException, InterruptedException {
     try (TaskGroup tasks = new TaskGroup()) {
-      for (RecoveryProbe probe : probes.values()) {
-        tasks.startTask(
-            () -> {
-              summary.recordLatency(Latency.HEAL_TO_SERVING, probe.awaitServing() - healNanos);
-              summary.recordLatency(Latency.HEAL_TO_HITS, probe.awaitHits() - healNanos);
-            });
-      }
+      probes.forEach(
+          (edge, probe) ->
+              tasks.startTask(
+                  () -> {
+                    summary.recordFinish(
+                        Latency.HEAL_TO_SERVING, edge, probe.awaitServing() - healNanos);
+                    summary.recordFinish(Latency.HEAL_TO_HITS, edge, probe.awaitHits() - healNanos);
+                  }));
       tasks.awaitTasks();
     }
     // A revalidated key hits before its shard has caught up, so the rest waits for the promised

@@ -1,6 +1,7 @@
 package dev.candor.bench.scenario;
 
 import dev.candor.bench.clock.RunClock;
+import dev.candor.bench.summary.Acknowledgements;
 import dev.candor.bench.workload.ClientThread;
 import dev.candor.bench.workload.RunPlan;
 import java.io.IOException;
@@ -14,6 +15,7 @@ public record ScenarioContext(
     RunClock clock,
     ClientThread thread,
     ClientThreadFactory threadFactory,
+    Acknowledgements acknowledgements,
     Consumer<String> progress) {
   /** Creates threads for load that would otherwise delay the measurements on {@code thread}. */
   public interface ClientThreadFactory {

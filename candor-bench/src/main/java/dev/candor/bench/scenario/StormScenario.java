@@ -5,6 +5,7 @@ import dev.candor.bench.cluster.Cluster;
 import dev.candor.bench.http.Endpoint;
 import dev.candor.bench.http.Exchange;
 import dev.candor.bench.http.Response;
+import dev.candor.bench.summary.Acknowledgement;
 import dev.candor.bench.summary.Count;
 import dev.candor.bench.summary.Latency;
 import dev.candor.bench.workload.Batch;
@@ -16,6 +17,7 @@ import dev.candor.bench.workload.Values;
 import dev.candor.bench.workload.Workload;
 import dev.candor.checker.Item;
 import dev.candor.client.Keys;
+import dev.candor.client.Version;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 
 /**
@@ -46,6 +49,25 @@ public record StormScenario(int keyCount, Duration spread, int batchKeyCount, Ro
   private static final double KEYS_PER_THREAD = 750_000;
 
   private record Sender(ClientThread thread, Endpoint endpoint) {}
+
+  private record Round(
+      int index,
+      long startNanos,
+      CountDownLatch unanswered,
+      Map<Integer, Acknowledgement> lastBatchesByShard) {
+    void recordAcknowledgement(Version version, long nowNanos) {
+      lastBatchesByShard.merge(
+          version.shard(),
+          new Acknowledgement(
+              Acknowledgement.Kind.STORM,
+              index,
+              version.shard(),
+              version.tick(),
+              startNanos,
+              nowNanos),
+          (earlier, later) -> later.tick() >= earlier.tick() ? later : earlier);
+    }
+  }
 
   private record ScheduledBatch(int shard, int keyCount, byte[] body, List<Item> sampledItems) {}
 
@@ -84,7 +106,9 @@ public record StormScenario(int keyCount, Duration spread, int batchKeyCount, Ro
     for (int round = 0; round < rounds.count() && !senders.isEmpty(); round++) {
       long startNanos = rounds.getStartNanos(plan.measured(), round);
       List<ScheduledBatch> batches = encodeBatches(context, startNanos);
-      CountDownLatch unanswered = new CountDownLatch(batches.size());
+      Round progress =
+          new Round(
+              round, startNanos, new CountDownLatch(batches.size()), new ConcurrentHashMap<>());
       for (int i = 0; i < batches.size(); i++) {
         ScheduledBatch batch = batches.get(i);
         long scheduledNanos = startNanos + spread.toNanos() * i / batches.size();
@@ -93,13 +117,15 @@ public record StormScenario(int keyCount, Duration spread, int batchKeyCount, Ro
         sender
             .thread()
             .loop()
-            .scheduleAt(scheduledNanos, () -> sendBatch(sender, batch, scheduledNanos, unanswered));
+            .scheduleAt(scheduledNanos, () -> sendBatch(sender, batch, scheduledNanos, progress));
       }
-      unanswered.await();
+      progress.unanswered().await();
+      progress.lastBatchesByShard().values().forEach(context.acknowledgements()::add);
       context
           .thread()
           .summary()
-          .recordLatency(Latency.STORM, context.clock().getNanos() - startNanos);
+          .recordFinish(
+              Latency.STORM, plan.getOrigins().getFirst(), context.clock().getNanos() - startNanos);
     }
   }
 
@@ -173,7 +199,7 @@ public record StormScenario(int keyCount, Duration spread, int batchKeyCount, Ro
   }
 
   private static void sendBatch(
-      Sender sender, ScheduledBatch batch, long scheduledNanos, CountDownLatch unanswered) {
+      Sender sender, ScheduledBatch batch, long scheduledNanos, Round progress) {
     ClientThread thread = sender.thread();
     long invokedNanos = thread.loop().getNanos();
     sender
@@ -199,11 +225,12 @@ public record StormScenario(int keyCount, Duration spread, int batchKeyCount, Ro
                       .loop()
                       .scheduleAt(
                           nowNanos + RETRY_DELAY.toNanos(),
-                          () -> sendBatch(sender, batch, scheduledNanos, unanswered));
+                          () -> sendBatch(sender, batch, scheduledNanos, progress));
                   return;
                 }
                 if (response.isAcknowledged()) {
                   thread.summary().addCount(Count.STORM_KEYS_ACKNOWLEDGED, batch.keyCount());
+                  progress.recordAcknowledgement(response.getVersion(), nowNanos);
                 } else {
                   thread.loop().reportFailure("shard " + batch.shard(), response);
                 }
@@ -213,7 +240,7 @@ public record StormScenario(int keyCount, Duration spread, int batchKeyCount, Ro
                         Latency.STORM_BATCH,
                         response.isAcknowledged() ? nowNanos - scheduledNanos : getTimeoutNanos());
 
-                unanswered.countDown();
+                progress.unanswered().countDown();
               }
             });
   }

@@ -26,10 +26,25 @@ public enum Count {
   FAILOVER_READS,
   /** Rejected writes whose key was then read at its origin, for the history check. */
   REJECTED_WRITES_READ_BACK,
-  /** Probe polls that a connected edge answered with 503. Served polls count as no read. */
+  /**
+   * Polls that a connected edge answered with 503, and failed spot reads. Served polls count as no
+   * read.
+   */
   POLLS_REFUSED,
   /** Pairs of a probe write and an edge whose stale period ended with a refusal. */
   PAIRS_ENDED_BY_REFUSAL,
+  /** Pairs of a probe and a connected edge that was polled or had a spot read. */
+  PAIRS_READ,
+  /** Those of them whose key was no hit before the write. */
+  PAIRS_NOT_CACHED,
+  /** Those of them whose deciding read waited in the load generator. */
+  PAIRS_DELAYED_IN_GENERATOR,
+  /** Pairs whose edge lost its record in a later fault. */
+  PAIRS_WITHOUT_RECORD,
+  /** Pairs whose edge served the old value to a read that was sent after its record. */
+  RECORDS_CONTRADICTED,
+  SPOT_READS,
+  SPOT_READS_STALE,
   STORM_KEYS_SCHEDULED,
   STORM_KEYS_ACKNOWLEDGED,
   STORM_BATCHES_REFUSED,

@@ -17,9 +17,14 @@ import java.util.stream.Stream;
 
 /** The counters of one node, by name and labels, summed over shards and regions. */
 public record Metrics(Map<String, Double> counters) {
+  /** A gauge that only rises. */
+  public static final String DROPPED_FILLS = "candor_origin_fill_log_dropped_lines";
+
   private static final Pattern COUNTER =
       Pattern.compile(
-          "((?:candor|process)_\\w+_total)(?:\\{(.*)})? (\\d+(?:\\.\\d+)?(?:[eE][-+]?\\d+)?)");
+          "((?:candor|process)_\\w+_total|"
+              + DROPPED_FILLS
+              + ")(?:\\{(.*)})? (\\d+(?:\\.\\d+)?(?:[eE][-+]?\\d+)?)");
   private static final Pattern LABEL = Pattern.compile("\\b(\\w+)=\"([^\"]*)\"");
   private static final Set<String> SUMMED_LABELS = Set.of("shard", "region");
 

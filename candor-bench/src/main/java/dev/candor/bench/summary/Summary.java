@@ -1,31 +1,36 @@
 package dev.candor.bench.summary;
 
+import dev.candor.bench.cluster.Node;
+import dev.candor.checker.CheckReport;
 import dev.candor.server.admin.Json;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
-import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
 import org.agrona.collections.MutableLong;
+import org.jspecify.annotations.Nullable;
 
 /** The raw results of one thread, one worker or a whole run. Mergeable and thread-safe. */
 public final class Summary {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+  private static final int FINISHES_PER_HOST = 3;
   private static final int SIGNIFICANT_DIGITS = 3;
 
   private final Map<Count, MutableLong> counts = new EnumMap<>(Count.class);
   private final Map<Latency, Histogram> latencies = new EnumMap<>(Latency.class);
   private final Map<String, Double> sums = new TreeMap<>();
   private final Map<String, Double> maxima = new TreeMap<>();
-  private final Map<Integer, Integer> probeAcknowledgements = new HashMap<>();
-  private final List<ProbeSample> probeSamples = new ArrayList<>();
+  private final Map<Latency, List<Finish>> lastFinishes = new EnumMap<>(Latency.class);
+  private final ProbeSummary probes = new ProbeSummary();
 
   private final List<WorkerLoad> workerLoads = new ArrayList<>();
+  private @Nullable CheckReport checkReport;
 
   private record Encoded(
       int formatVersion,
@@ -33,9 +38,10 @@ public final class Summary {
       Map<Latency, byte[]> latencies,
       Map<String, Double> sums,
       Map<String, Double> maxima,
-      Map<Integer, Integer> probeAcknowledgements,
-      List<ProbeSample> probeSamples,
-      List<WorkerLoad> workerLoads) {}
+      Map<Latency, List<Finish>> lastFinishes,
+      ProbeSummary.Encoded probes,
+      List<WorkerLoad> workerLoads,
+      @Nullable CheckReport checkReport) {}
 
   public void incrementCount(Count count) {
     addCount(count, 1);
@@ -77,21 +83,27 @@ public final class Summary {
     return new TreeMap<>(maxima);
   }
 
-  public synchronized void recordProbeAcknowledgement(int probeIndex, int latencyMicros) {
-    probeAcknowledgements.put(probeIndex, latencyMicros);
+  /** Records how long {@code node} took for a phase, and keeps the names of each host's slowest. */
+  public synchronized void recordFinish(Latency phase, Node node, long nanos) {
+    recordLatency(phase, nanos);
+    addFinish(phase, new Finish(node, Math.max(0, nanos / 1000)));
   }
 
-  /** Returns, by probe index, the microseconds from scheduled time to acknowledgement. */
-  public synchronized Map<Integer, Integer> getProbeAcknowledgements() {
-    return Map.copyOf(probeAcknowledgements);
+  /** Returns the slowest nodes of each host, for each phase. */
+  public synchronized Map<Latency, List<Finish>> getLastFinishes() {
+    return new EnumMap<>(lastFinishes);
   }
 
-  public synchronized void addProbeSample(ProbeSample sample) {
-    probeSamples.add(sample);
+  public ProbeSummary getProbes() {
+    return probes;
   }
 
-  public synchronized List<ProbeSample> getProbeSamples() {
-    return List.copyOf(probeSamples);
+  public synchronized void addCheckReport(CheckReport report) {
+    checkReport = checkReport == null ? report : checkReport.merge(report);
+  }
+
+  public synchronized CheckReport getCheckReport() {
+    return Objects.requireNonNull(checkReport, "no history has been checked");
   }
 
   public synchronized void addWorkerLoad(WorkerLoad load) {
@@ -105,24 +117,17 @@ public final class Summary {
   public synchronized byte[] encode() throws IOException {
     Map<Count, Long> encodedCounts = new EnumMap<>(Count.class);
     counts.forEach((count, value) -> encodedCounts.put(count, value.get()));
-    Map<Latency, byte[]> encodedLatencies = new EnumMap<>(Latency.class);
-    latencies.forEach(
-        (latency, histogram) -> {
-          ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
-          byte[] bytes = new byte[histogram.encodeIntoCompressedByteBuffer(buffer)];
-          buffer.get(0, bytes);
-          encodedLatencies.put(latency, bytes);
-        });
     return Json.MAPPER.writeValueAsBytes(
         new Encoded(
             FORMAT_VERSION,
             encodedCounts,
-            encodedLatencies,
+            Histograms.encodeAll(latencies),
             sums,
             maxima,
-            probeAcknowledgements,
-            probeSamples,
-            workerLoads));
+            lastFinishes,
+            probes.encode(),
+            workerLoads,
+            checkReport));
   }
 
   /** Adds the results of another summary, given as the output of its {@link #encode}. */
@@ -136,20 +141,28 @@ public final class Summary {
               + FORMAT_VERSION);
     }
     synchronized (this) {
-      for (var entry : other.latencies().entrySet()) {
-        try {
-          getHistogram(entry.getKey())
-              .add(Histogram.decodeFromCompressedByteBuffer(ByteBuffer.wrap(entry.getValue()), 0));
-        } catch (DataFormatException e) {
-          throw new IOException("the histogram of " + entry.getKey() + " is corrupt", e);
-        }
-      }
+      Histograms.mergeAll(other.latencies(), this::getHistogram);
       other.counts().forEach(this::addCount);
       other.sums().forEach(this::addToSum);
       other.maxima().forEach(this::recordMaximum);
-      probeAcknowledgements.putAll(other.probeAcknowledgements());
-      probeSamples.addAll(other.probeSamples());
+      other
+          .lastFinishes()
+          .forEach((phase, finishes) -> finishes.forEach(finish -> addFinish(phase, finish)));
+      probes.mergeEncoded(other.probes());
       workerLoads.addAll(other.workerLoads());
+      if (other.checkReport() != null) {
+        addCheckReport(other.checkReport());
+      }
+    }
+  }
+
+  private void addFinish(Latency phase, Finish finish) {
+    List<Finish> finishes = lastFinishes.computeIfAbsent(phase, _ -> new ArrayList<>());
+    finishes.add(finish);
+    List<Finish> ofHost =
+        finishes.stream().filter(other -> other.host().equals(finish.host())).toList();
+    if (ofHost.size() > FINISHES_PER_HOST) {
+      finishes.remove(Collections.min(ofHost, Comparator.comparingLong(Finish::micros)));
     }
   }
 

@@ -1,13 +1,24 @@
 package dev.candor.bench.summary;
 
+import dev.candor.bench.cluster.MachineTimes;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * How busy one worker's machine was during the measured interval.
+ * How busy one worker's machine was. All times are those of the whole machine.
  *
- * @param cpuPercent the share of all its processors in use, by any process
- * @param stealPercent the share of the time that its hypervisor withheld them
+ * @param host its name on a fleet
+ * @param cpuPercent the share of all its processors in use during the measured interval
+ * @param stealPercent the share of that interval in which its hypervisor withheld them
+ * @param cpuShares its time while probes were written: in the storms, after the heal or the fault
+ * @param startCpuShares its time until 90% of its edges had started, on a fleet
  * @param p99Millis the p99 of each latency that this worker recorded
  */
 public record WorkerLoad(
-    int workerIndex, double cpuPercent, double stealPercent, Map<Latency, Double> p99Millis) {}
+    int workerIndex,
+    @Nullable String host,
+    double cpuPercent,
+    double stealPercent,
+    MachineTimes.Shares cpuShares,
+    MachineTimes.@Nullable Shares startCpuShares,
+    Map<Latency, Double> p99Millis) {}

@@ -4,13 +4,13 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.candor.bench.clock.ClockServer;
 import dev.candor.bench.clock.RunClock;
-import dev.candor.bench.history.HistoryDirectory;
+import dev.candor.bench.summary.Acknowledgement;
+import dev.candor.bench.summary.Acknowledgements;
 import dev.candor.bench.summary.Summary;
 import dev.candor.server.admin.Json;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -22,30 +22,39 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Worker 0's server for the other workers: the common clock, the start barrier, and the destination
- * of their summaries and histories. It has no authentication and belongs on a private network.
+ * Worker 0's server for the other workers: the common clock, the barriers, the exchange of
+ * acknowledgements, and the destination of their summaries. It has no authentication and belongs on
+ * a private network.
  */
-public final class Collector implements AutoCloseable {
+public final class Collector implements Barriers, AutoCloseable {
   public static final int DEFAULT_PORT = 7399;
 
   private static final Pattern PATH =
-      Pattern.compile("/workers/(\\d{1,9})/(preloading|ready|summary|history/(\\d{1,3}))");
-  private static final int MAX_UPLOAD_BYTES = 1 << 30;
+      Pattern.compile(
+          "/workers/(\\d{1,9})/(preloading|ready|finished|downloaded|summary|acknowledgements/(\\d{1,9}))");
+  private static final int MAX_UPLOAD_BYTES = 64 << 20;
   private static final int BACKLOG = 4096;
 
   /** Among hundreds of machines one may be lost, so the last 1% get only this much longer. */
   private static final Duration STRAGGLER_TIMEOUT = Duration.ofSeconds(15);
 
+  /** How long after worker 0 another may finish its load, its downloads or its check. */
+  private static final Duration STAGE_TIMEOUT = Duration.ofSeconds(150);
+
   private final int workerCount;
   private final Summary summary;
-  private final Path historyDirectory;
+  private final Acknowledgements acknowledgements;
   private final Set<Integer> preloadingWorkers = ConcurrentHashMap.newKeySet();
   private final Set<Integer> readyWorkers = ConcurrentHashMap.newKeySet();
   private final Set<Integer> reportedWorkers = ConcurrentHashMap.newKeySet();
-  private final Set<Path> historyFiles = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> finishedWorkers = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> downloadedWorkers = ConcurrentHashMap.newKeySet();
+  private final Set<URI> historyUrls = ConcurrentHashMap.newKeySet();
   private final HttpServer server;
   private final ClockServer clockServer;
   private volatile @Nullable Start start;
+  private volatile @Nullable List<URI> finalHistoryUrls;
+  private volatile boolean areDownloadsFinished;
 
   /**
    * Listens on the TCP and UDP port of {@code address}, and merges uploads into {@code summary}.
@@ -55,11 +64,11 @@ public final class Collector implements AutoCloseable {
       RunClock clock,
       int workerCount,
       Summary summary,
-      Path historyDirectory)
+      Acknowledgements acknowledgements)
       throws IOException {
     this.workerCount = workerCount;
     this.summary = summary;
-    this.historyDirectory = historyDirectory;
+    this.acknowledgements = acknowledgements;
     server = HttpServer.create(address, BACKLOG);
     clockServer = new ClockServer(server.getAddress(), clock);
     server.setExecutor(Thread::startVirtualThread);
@@ -87,13 +96,37 @@ public final class Collector implements AutoCloseable {
     this.start = start;
   }
 
-  /** Waits for the summaries of all other workers; returns the missing ones. */
-  public List<Integer> awaitSummaries(Duration timeout) throws InterruptedException {
-    return awaitWorkers(reportedWorkers::contains, timeout);
+  @Override
+  public List<URI> awaitFinished(@Nullable URI historyUrl) throws InterruptedException {
+    addHistoryUrl(historyUrl);
+    awaitWorkers(finishedWorkers::contains, STAGE_TIMEOUT);
+    List<URI> urls = List.copyOf(historyUrls);
+    finalHistoryUrls = urls;
+    return urls;
   }
 
-  public List<Path> getHistoryFiles() {
-    return List.copyOf(historyFiles);
+  @Override
+  public void awaitDownloaded() throws InterruptedException {
+    awaitFinishedWorkers(downloadedWorkers);
+    areDownloadsFinished = true;
+  }
+
+  /** Waits for the summaries of all other workers; returns the missing ones. */
+  public List<Integer> awaitSummaries() throws InterruptedException {
+    awaitFinishedWorkers(reportedWorkers);
+    return awaitWorkers(reportedWorkers::contains, Duration.ZERO);
+  }
+
+  /** A worker whose load did not finish has had its timeout. */
+  private void awaitFinishedWorkers(Set<Integer> doneWorkers) throws InterruptedException {
+    awaitWorkers(
+        index -> doneWorkers.contains(index) || !finishedWorkers.contains(index), STAGE_TIMEOUT);
+  }
+
+  private void addHistoryUrl(@Nullable URI url) {
+    if (url != null) {
+      historyUrls.add(url);
+    }
   }
 
   private List<Integer> awaitWorkers(IntPredicate isDone, Duration timeout)
@@ -125,23 +158,39 @@ public final class Collector implements AutoCloseable {
         exchange.sendResponseHeaders(413, -1);
         return;
       }
-      switch (path.group(2)) {
-        case "preloading" -> preloadingWorkers.add(workerIndex);
-        case "ready" -> readyWorkers.add(workerIndex);
-        case "summary" -> mergeSummary(workerIndex, body);
-        default ->
-            historyFiles.add(
-                Files.write(
-                    historyDirectory.resolve(
-                        HistoryDirectory.getFileName(workerIndex, Integer.parseInt(path.group(3)))),
-                    body));
-      }
-      // A worker that has reported is waiting for the next run on this port.
-      byte[] response =
-          Json.MAPPER.writeValueAsBytes(reportedWorkers.contains(workerIndex) ? null : start);
+      byte[] response = Json.MAPPER.writeValueAsBytes(acceptUpload(workerIndex, path, body));
       exchange.sendResponseHeaders(200, response.length);
       exchange.getResponseBody().write(response);
     }
+  }
+
+  /** Returns the answer, which at a barrier is null until the workers may proceed. */
+  private @Nullable Object acceptUpload(int workerIndex, Matcher path, byte[] body)
+      throws IOException {
+    switch (path.group(2)) {
+      case "preloading" -> preloadingWorkers.add(workerIndex);
+      case "ready" -> {
+        readyWorkers.add(workerIndex);
+        // A worker that has reported is waiting for the next run on this port.
+        return reportedWorkers.contains(workerIndex) ? null : start;
+      }
+      case "finished" -> {
+        addHistoryUrl(Json.MAPPER.readValue(body, URI.class));
+        finishedWorkers.add(workerIndex);
+        return finalHistoryUrls;
+      }
+      case "downloaded" -> {
+        downloadedWorkers.add(workerIndex);
+        return areDownloadsFinished ? true : null;
+      }
+      case "summary" -> mergeSummary(workerIndex, body);
+      default -> {
+        List.of(Json.MAPPER.readValue(body, Acknowledgement[].class))
+            .forEach(acknowledgements::add);
+        return acknowledgements.listFrom(Integer.parseInt(path.group(3)));
+      }
+    }
+    return null;
   }
 
   /** Ignores a repeated upload, which follows a lost response of this run or the previous one. */

@@ -13,13 +13,15 @@ import dev.candor.bench.summary.Summary;
 import dev.candor.bench.workload.ScheduledRead.Kind;
 import dev.candor.client.Keys;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Sends scheduled reads to one edge, and records their results. */
 final class EdgeReader {
   /** A stall of up to this duration finds open connections, and causes no handshakes. */
   private static final double STALL_SECONDS = 0.8;
+
+  private static final int MIN_CONNECTIONS = 2;
 
   private final RunPlan plan;
   private final ClientThread thread;
@@ -46,13 +48,13 @@ final class EdgeReader {
         thread
             .loop()
             .createEndpoint(edge.node().url(), connectionCount)
-            .withMinConnections((int) (readsPerSecond * STALL_SECONDS));
+            .withMinConnections(Math.max(MIN_CONNECTIONS, (int) (readsPerSecond * STALL_SECONDS)));
     keySpace = plan.getKeySpace();
     orders = plan.getOrders();
     orderServedNanos = new long[orders.getReadableCount()];
     roundTripNanosByShard =
-        IntStream.range(0, plan.cluster().getShardCount())
-            .mapToLong(shard -> 2 * plan.cluster().getOneWayDelayNanos(shard, edge.node()))
+        Arrays.stream(plan.cluster().getOneWayDelaysNanos(edge.node()))
+            .map(delay -> 2 * delay)
             .toArray();
   }
 

@@ -11,6 +11,7 @@ public record ScriptedEndpoint(Scheduler scheduler, LongFunction<Reply> script)
 
   @Override
   public void submit(Exchange exchange) {
+    exchange.setSendStartNanos(scheduler.getNanos());
     exchange.setSentNanos(scheduler.getNanos());
     Reply reply = script.apply(scheduler.getNanos());
     scheduler.scheduleAt(

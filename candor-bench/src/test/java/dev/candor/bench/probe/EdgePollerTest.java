@@ -1,5 +1,6 @@
 package dev.candor.bench.probe;
 
+import static dev.candor.bench.summary.ProbeSummary.INFINITE_MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.bench.clock.ManualScheduler;
@@ -8,7 +9,6 @@ import dev.candor.bench.http.Endpoint;
 import dev.candor.bench.http.Response;
 import dev.candor.bench.http.ScriptedEndpoint;
 import dev.candor.bench.http.ScriptedEndpoint.Reply;
-import dev.candor.bench.summary.ProbeSample;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -28,12 +28,15 @@ class EdgePollerTest {
   private final ManualScheduler scheduler = new ManualScheduler();
   private final Connectivity connectivity = new Connectivity();
 
+  /** Requests after the write wait in the client until this time. */
+  private long nextSendNanos;
+
   @Test
   void boundsTheInvalidationWithinOnePollIntervalAndExcludesTheFill() {
     ProbeSample sample = measureProbe(millis -> millis < 61 ? OLD_HIT : NEW_MISS).getFirst();
     assertThat(sample.staleEndMicros()).isBetween(61_000, 63_000);
     assertThat(sample.visibleMicros()).isEqualTo(sample.staleEndMicros() + 100_000);
-    assertThat(sample.delayMicros()).isEqualTo(50_000);
+    assertThat(sample.oldValueMicros()).isBetween(59_000, 61_000);
   }
 
   @Test
@@ -65,9 +68,9 @@ class EdgePollerTest {
   }
 
   @Test
-  void edgeThatOnlyRefusesIsUnmeasured() {
+  void edgeThatOnlyRefusesIsInfinite() {
     assertThat(measureProbe(millis -> millis < 55 ? OLD_HIT : REFUSAL).getFirst().staleEndMicros())
-        .isEqualTo(ProbeSample.UNMEASURED);
+        .isEqualTo(INFINITE_MICROS);
   }
 
   @Test
@@ -90,15 +93,36 @@ class EdgePollerTest {
   }
 
   @Test
-  void lostInvalidationIsUnmeasured() {
-    assertThat(measureProbe(_ -> OLD_HIT).getFirst().staleEndMicros())
-        .isEqualTo(ProbeSample.UNMEASURED);
+  void lostInvalidationIsInfinite() {
+    assertThat(measureProbe(_ -> OLD_HIT).getFirst().staleEndMicros()).isEqualTo(INFINITE_MICROS);
   }
 
   @Test
-  void keyThatWasNeverCachedIsUnmeasured() {
-    assertThat(measureProbe(millis -> millis < 0 ? REFUSAL : NEW_MISS).getFirst().staleEndMicros())
-        .isEqualTo(ProbeSample.UNMEASURED);
+  void keyThatWasNeverCachedIsAFailedMeasurement() {
+    assertThat(measureProbe(millis -> millis < 0 ? REFUSAL : NEW_MISS))
+        .containsExactly(ProbeSample.NOT_CACHED);
+  }
+
+  @Test
+  void decidingPollThatWaitsForAConnectionIsAFailedMeasurement() {
+    nextSendNanos = PROBE.writeNanos() + 3000 * MILLISECOND;
+    ProbeSample sample = measureProbe(millis -> millis < 61 ? OLD_HIT : NEW_MISS).getFirst();
+    assertThat(sample.status()).isEqualTo(ProbeSample.Status.DELAYED);
+  }
+
+  @Test
+  void spotReadShowsWhetherTheOldValueWasServedAtItsTime() {
+    EdgePoller poller = createPoller(millis -> millis < 61 ? OLD_HIT : NEW_MISS);
+    List<Integer> oldValueTimes = new ArrayList<>();
+    for (long millis : List.of(60L, 61L)) {
+      poller.startSpotRead(
+          PROBE,
+          PROBE.writeNanos() + millis * MILLISECOND,
+          0,
+          sample -> oldValueTimes.add(sample.orElseThrow().oldValueMicros()));
+    }
+    scheduler.runAllTasks();
+    assertThat(oldValueTimes).containsExactly(60_000, ProbeSample.NEVER);
   }
 
   @Test
@@ -114,14 +138,32 @@ class EdgePollerTest {
   private List<ProbeSample> measureProbe(LongFunction<Reply> script) {
     List<ProbeSample> samples = new ArrayList<>();
     AtomicLong finishedCount = new AtomicLong();
-    Endpoint endpoint =
-        new ScriptedEndpoint(
-            scheduler,
-            nanos -> script.apply(Math.floorDiv(nanos - PROBE.writeNanos(), MILLISECOND)));
-    new EdgePoller(0, scheduler, endpoint, connectivity, 2 * MILLISECOND, samples::add)
-        .startProbe(PROBE, 50 * MILLISECOND, finishedCount::incrementAndGet);
+    createPoller(script)
+        .startPolls(
+            PROBE,
+            50 * MILLISECOND,
+            sample -> {
+              sample.ifPresent(samples::add);
+              finishedCount.incrementAndGet();
+            });
     scheduler.runAllTasks();
     assertThat(finishedCount).hasValue(1);
     return samples;
+  }
+
+  private EdgePoller createPoller(LongFunction<Reply> script) {
+    Endpoint edge =
+        new ScriptedEndpoint(
+            scheduler,
+            nanos -> script.apply(Math.floorDiv(nanos - PROBE.writeNanos(), MILLISECOND)));
+    Endpoint queue =
+        exchange -> {
+          if (scheduler.getNanos() > PROBE.writeNanos() && scheduler.getNanos() < nextSendNanos) {
+            scheduler.scheduleAt(nextSendNanos, () -> edge.submit(exchange));
+          } else {
+            edge.submit(exchange);
+          }
+        };
+    return new EdgePoller(scheduler, queue, connectivity, 2 * MILLISECOND);
   }
 }

@@ -1,11 +1,16 @@
 package dev.candor.bench.report;
 
+import static dev.candor.bench.cluster.Nodes.createNode;
+import static dev.candor.bench.summary.ProbeSummary.INFINITE_MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.candor.bench.cluster.Node;
 import dev.candor.bench.history.Verdict;
+import dev.candor.bench.probe.PairRecorder;
 import dev.candor.bench.summary.Count;
 import dev.candor.bench.summary.Latency;
-import dev.candor.bench.summary.ProbeSample;
+import dev.candor.bench.summary.Metrics;
+import dev.candor.bench.summary.ProbeSummary;
 import dev.candor.bench.summary.Summary;
 import dev.candor.bench.workload.Workload;
 import dev.candor.checker.CheckReport;
@@ -17,10 +22,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import javax.xml.parsers.DocumentBuilderFactory;
+import org.assertj.core.data.Offset;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class ReportTest {
   private final Summary summary = new Summary();
+  private Report.@Nullable RecordChecks recordChecks;
   private final Map<Promise, CheckReport.Tally> promises =
       Arrays.stream(Promise.values())
           .collect(Collectors.toMap(promise -> promise, _ -> new CheckReport.Tally(1, 0)));
@@ -43,27 +51,82 @@ class ReportTest {
 
   @Test
   void excessSubtractsEachEdgesOwnDelay() {
-    summary.recordProbeAcknowledgement(0, 10_000);
-    summary.addProbeSample(new ProbeSample(0, 0, 0, 30_000, 31_000));
-    summary.addProbeSample(new ProbeSample(0, 0, 50_000, 65_000, 170_000));
-    Windows windows = Windows.compute(1, summary);
+    new PairRecorder(summary, 0, createNode("near", "a"), 10_000, 0).recordWindow(30_000);
+    new PairRecorder(summary, 0, createNode("far", "b"), 10_000, 50_000).recordWindow(65_000);
+    Windows windows = Windows.compute(1, false, summary);
     assertThat(windows.staleWindow().p99()).isEqualTo(55);
     assertThat(windows.excess().p99()).isEqualTo(20);
-    assertThat(windows.visible().p99()).isEqualTo(160);
-    assertThat(windows.pairExcess().p50()).isEqualTo(5);
+    assertThat(windows.excessFromSchedule().p99()).isEqualTo(30);
+    assertThat(windows.pairExcess().p50()).isCloseTo(5, Offset.offset(0.01));
   }
 
   @Test
-  void unacknowledgedUnpolledAndUnmeasuredWritesAreInfinite() {
-    summary.addProbeSample(new ProbeSample(0, 0, 0, 1000, 1000));
-    summary.recordProbeAcknowledgement(1, 0);
-    summary.recordProbeAcknowledgement(2, 0);
-    summary.addProbeSample(new ProbeSample(0, 2, 0, 1000, 1000));
-    summary.addProbeSample(
-        new ProbeSample(0, 2, 0, ProbeSample.UNMEASURED, ProbeSample.UNMEASURED));
-    Windows windows = Windows.compute(3, summary);
+  void unacknowledgedUnpolledAndUnappliedWritesAreInfinite() {
+    Node edge = createNode("edge", "a");
+    new PairRecorder(summary, 0, edge, null, 0).recordWindow(1000);
+    new PairRecorder(summary, 2, edge, 0, 0).recordWindow(1000);
+    new PairRecorder(summary, 2, edge, 0, 0).recordWindow(INFINITE_MICROS);
+    Windows windows = Windows.compute(3, false, summary);
     assertThat(windows.excessesMs()).containsOnly(Double.POSITIVE_INFINITY);
     assertThat(windows.unmeasuredWriteCount()).isEqualTo(3);
+    assertThat(windows.pairExcess().max()).isInfinite();
+  }
+
+  @Test
+  void phasesNameTheLastEdgesAndHosts() {
+    for (int index = 1; index <= 10; index++) {
+      Node edge = createNode("edge-" + index, index > 5 ? "slow" : "fast");
+      summary.recordFinish(Latency.HEAL_TO_SERVING, edge, index * 100_000L);
+      new PairRecorder(summary, 0, edge, 0, 0).recordWindow(index * 10);
+    }
+    List<Phase> phases = Phase.listPhases(summary);
+
+    assertThat(phases.getFirst())
+        .extracting(Phase::halfMillis, Phase::ninetyPercentMillis, Phase::lastMillis)
+        .containsExactly(0.05, 0.09, 0.1);
+    assertThat(phases.getFirst().lastNodes())
+        .containsExactly(new Phase.Straggler("edge-10", "slow", 1, 0.1));
+    assertThat(phases.getLast())
+        .extracting(Phase::halfMillis, Phase::ninetyPercentMillis, Phase::lastMillis)
+        .containsExactly(0.5, 0.9, 1.0);
+    assertThat(phases.getLast().lastNodes())
+        .extracting(Phase.Straggler::name)
+        .startsWith("edge-10", "edge-9");
+    assertThat(phases.getLast().lastHosts())
+        .extracting(Phase.Straggler::name)
+        .containsExactly("slow", "fast");
+  }
+
+  @Test
+  void moreThanOnePercentOfFailedProbesFailsItsGuard() {
+    for (int index = 0; index < 6; index++) {
+      assertThat(getFailedGuards()).doesNotContain("probes with a failed measurement, %");
+      summary.getProbes().recordMaximum(ProbeSummary.Figure.FAILED_MEASUREMENT, index, 1);
+    }
+    assertThat(getFailedGuards()).contains("probes with a failed measurement, %");
+  }
+
+  @Test
+  void recordsNeedChecksThatWorkAndAgree() {
+    recordChecks = new Report.RecordChecks(2, 175);
+    assertThat(getFailedGuards()).contains("failed checks of records, %");
+    summary.addCount(Count.PAIRS_READ, 200);
+    summary.incrementCount(Count.PAIRS_NOT_CACHED);
+    summary.incrementCount(Count.PAIRS_DELAYED_IN_GENERATOR);
+    assertThat(getFailedGuards())
+        .doesNotContain("failed checks of records, %", "records that a read contradicts");
+    summary.incrementCount(Count.PAIRS_NOT_CACHED);
+    summary.incrementCount(Count.RECORDS_CONTRADICTED);
+    assertThat(getFailedGuards())
+        .contains("failed checks of records, %", "records that a read contradicts");
+  }
+
+  @Test
+  void droppedFillLogLinesFailTheirGuard() {
+    Metrics.parse("candor_origin_fill_log_dropped_lines 3.0")
+        .counters()
+        .forEach((name, value) -> summary.addToSum(Resources.ORIGIN_PREFIX + name, value));
+    assertThat(getFailedGuards()).contains("fills missing from fill logs");
   }
 
   @Test
@@ -119,8 +182,9 @@ class ReportTest {
 
   private List<String> getFailedGuards() {
     Report.Setup setup =
-        new Report.Setup("steady", 1, 1, 1, 1, new Workload(100, 1, 1, 1, false, 0, 0), 1, 500, 1);
-    return Report.create(setup, summary, new Verdict(0, promises, ""), 0).guards().stream()
+        new Report.Setup(
+            "steady", 1, 1, 1, 1, new Workload(100, 1, 1, 1, false, 0, 0), 1, 500, recordChecks, 1);
+    return Report.create(setup, summary, new Verdict(0, promises, 1, ""), 0).guards().stream()
         .filter(guard -> !guard.passed())
         .map(Guard::name)
         .toList();

@@ -1,12 +1,15 @@
 package dev.candor.bench.summary;
 
+import static dev.candor.bench.cluster.Nodes.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.candor.bench.cluster.Node;
 import java.io.IOException;
 import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
 
 class SummaryTest {
   @Property(seed = "1", tries = 50)
@@ -26,9 +29,27 @@ class SummaryTest {
     assertThat(merged.getLatencies()).isEqualTo(expected.getLatencies());
     assertThat(merged.getSums()).isEqualTo(expected.getSums());
     assertThat(merged.getMaxima()).isEqualTo(expected.getMaxima());
-    assertThat(merged.getProbeAcknowledgements()).isEqualTo(expected.getProbeAcknowledgements());
-    assertThat(merged.getProbeSamples())
-        .containsExactlyInAnyOrderElementsOf(expected.getProbeSamples());
+    assertThat(merged.getProbes().getMaxima(ProbeSummary.Figure.WINDOW))
+        .isEqualTo(expected.getProbes().getMaxima(ProbeSummary.Figure.WINDOW));
+    assertThat(merged.getProbes().getWindows()).isEqualTo(expected.getProbes().getWindows());
+    assertThat(merged.getProbes().getLastEdges()).isEqualTo(expected.getProbes().getLastEdges());
+  }
+
+  @Test
+  void encodedSizeDoesNotGrowWithTheEdges() throws IOException {
+    assertThat(encodeEdges(10_000).length).isLessThan(2 * encodeEdges(100).length);
+  }
+
+  private static byte[] encodeEdges(int edgeCount) throws IOException {
+    Summary summary = new Summary();
+    for (int index = 0; index < edgeCount; index++) {
+      Node edge = createNode("edge-" + index, "host");
+      summary.recordFinish(Latency.HEAL_TO_SERVING, edge, index % 100 * 1_000_000L);
+      for (int probeIndex = 0; probeIndex < 20; probeIndex++) {
+        summary.getProbes().recordPair(probeIndex, edge, index % 100 * 1000, index);
+      }
+    }
+    return summary.encode();
   }
 
   private static void recordValue(Summary summary, int index, int value) {
@@ -36,7 +57,6 @@ class SummaryTest {
     summary.recordLatency(Latency.READ, value);
     summary.addToSum("sum", value);
     summary.recordMaximum("maximum", value);
-    summary.recordProbeAcknowledgement(index, value);
-    summary.addProbeSample(new ProbeSample(0, index, 1, value, ProbeSample.UNMEASURED));
+    summary.getProbes().recordPair(index % 3, createNode("edge-" + value, "host"), value, value);
   }
 }

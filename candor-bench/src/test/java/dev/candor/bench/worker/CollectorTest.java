@@ -3,29 +3,36 @@ package dev.candor.bench.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.bench.clock.RunClock;
+import dev.candor.bench.scenario.TaskGroup;
+import dev.candor.bench.summary.Acknowledgement;
+import dev.candor.bench.summary.Acknowledgements;
 import dev.candor.bench.summary.Count;
 import dev.candor.bench.summary.Summary;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 class CollectorTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   @Test
-  void runWaitsForAStragglerThatPreloads(@TempDir Path directory) throws Exception {
+  void runWaitsForAStragglerThatPreloads() throws Exception {
     RunClock clock = new RunClock(System::nanoTime);
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    try (Collector collector = new Collector(address, clock, 100, new Summary(), directory);
+    try (Collector collector =
+            new Collector(address, clock, 100, new Summary(), new Acknowledgements());
         CollectorClient client =
             new CollectorClient(
-                collector.getAddress(), new RunClock(System::nanoTime), 1, TIMEOUT)) {
+                collector.getAddress(),
+                new RunClock(System::nanoTime),
+                1,
+                TIMEOUT,
+                new Acknowledgements())) {
       client.reportPreloading();
 
       assertThat(collector.canProceedWithout(List.of(1))).isFalse();
@@ -34,16 +41,18 @@ class CollectorTest {
   }
 
   @Test
-  void synchronizesClocksAndMergesEachWorkerOnce(@TempDir Path directory) throws Exception {
+  void synchronizesClocksAndMergesEachWorkerOnce() throws Exception {
     RunClock collectorClock = new RunClock(System::nanoTime);
     RunClock workerClock = new RunClock(() -> System.nanoTime() - TimeUnit.HOURS.toNanos(1));
     Summary merged = new Summary();
     Summary part = new Summary();
     part.addCount(Count.READS_SERVED, 5);
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    try (Collector collector = new Collector(address, collectorClock, 3, merged, directory);
+    try (Collector collector =
+            new Collector(address, collectorClock, 3, merged, new Acknowledgements());
         CollectorClient client =
-            new CollectorClient(collector.getAddress(), workerClock, 1, TIMEOUT)) {
+            new CollectorClient(
+                collector.getAddress(), workerClock, 1, TIMEOUT, new Acknowledgements())) {
       long beforeNanos = collectorClock.getNanos();
       long workerNanos = workerClock.getNanos();
       assertThat(workerNanos)
@@ -51,18 +60,39 @@ class CollectorTest {
               beforeNanos - client.getClockErrorNanos(),
               collectorClock.getNanos() + client.getClockErrorNanos());
 
-      collector.publishStart(new Start(7, 8));
-      assertThat(client.awaitStart()).isEqualTo(new Start(7, 8));
+      collector.publishStart(new Start(7, 8, 9));
+      assertThat(client.awaitStart()).isEqualTo(new Start(7, 8, 9));
       assertThat(collector.awaitReady(Duration.ZERO)).containsExactly(2);
 
-      List<Path> history = List.of(Files.writeString(directory.resolve("source"), "events"));
-      client.uploadResults(history, part);
-      client.uploadResults(history, part);
+      client.uploadSummary(part);
+      client.uploadSummary(part);
       assertThat(merged.getCount(Count.READS_SERVED)).isEqualTo(5);
-      assertThat(collector.getHistoryFiles())
-          .singleElement()
-          .satisfies(file -> assertThat(file).hasContent("events"));
-      assertThat(collector.awaitSummaries(Duration.ZERO)).containsExactly(2);
+      assertThat(collector.awaitSummaries()).containsExactly(2);
     }
+  }
+
+  @Test
+  void workersHaveEachOthersAcknowledgementsAndHistoriesOnceAllHaveFinished() throws Exception {
+    RunClock clock = new RunClock(System::nanoTime);
+    List<Acknowledgements> known = List.of(new Acknowledgements(), new Acknowledgements());
+    List<Acknowledgement> writes =
+        IntStream.range(0, 2)
+            .mapToObj(index -> new Acknowledgement(Acknowledgement.Kind.PROBE, index, 0, 1, 2, 3))
+            .toList();
+    known.get(0).add(writes.get(0));
+    known.get(1).add(writes.get(1));
+    URI url = URI.create("http://127.0.0.1:1/");
+    InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    try (Collector collector = new Collector(address, clock, 2, new Summary(), known.get(0));
+        CollectorClient client =
+            new CollectorClient(
+                collector.getAddress(), new RunClock(System::nanoTime), 1, TIMEOUT, known.get(1));
+        TaskGroup tasks = new TaskGroup()) {
+      tasks.startTask(() -> assertThat(collector.awaitFinished(null)).containsExactly(url));
+      assertThat(client.awaitFinished(url)).containsExactly(url);
+      tasks.awaitTasks();
+    }
+    assertThat(known.get(0).listFrom(0)).isEqualTo(writes);
+    assertThat(known.get(1).listFrom(0)).isEqualTo(writes.reversed());
   }
 }

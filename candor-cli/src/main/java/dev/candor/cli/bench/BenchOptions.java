@@ -3,6 +3,7 @@ package dev.candor.cli.bench;
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.candor.bench.cluster.Assignment;
 import dev.candor.bench.cluster.Cluster;
+import dev.candor.bench.probe.Probing;
 import dev.candor.bench.report.Report;
 import dev.candor.bench.report.TextReport;
 import dev.candor.bench.run.RunOptions;
@@ -84,6 +85,20 @@ final class BenchOptions {
       paramLabel = "DURATION",
       description = "Time between a probe's reads (default: 2ms; on a fleet 5ms).")
   @Nullable Duration pollInterval;
+
+  @Option(
+      names = "--polled-percent",
+      paramLabel = "N",
+      description =
+          "Take the window from every edge's own records, and poll only this share of the edges to check them (default: 2 above 200 edges; otherwise no records).")
+  @Nullable Double polledPercent;
+
+  @Option(
+      names = "--claimed-p99",
+      paramLabel = "DURATION",
+      description =
+          "With records, read 50 probes at every edge this long after the scheduled write and the edge's delay (default: 175ms).")
+  Duration claimedP99 = Duration.ofMillis(175);
 
   @Option(
       names = "--threads",
@@ -182,10 +197,7 @@ final class BenchOptions {
           new RunOptions(
               workload,
               new RunOptions.Timing(seed, load.warmUp, workerTimeout),
-              new RunOptions.Probing(
-                  probeCount,
-                  Objects.requireNonNullElse(
-                      pollInterval, Duration.ofMillis(fleet == null ? 2 : 5))),
+              chooseProbing(cluster),
               chooseClientOptions(cluster, assignment),
               new RunOptions.Recording(directory, historySize),
               getCollectorAddress(fleet));
@@ -199,6 +211,18 @@ final class BenchOptions {
         IoUtil.delete(directory.toFile(), true);
       }
     }
+  }
+
+  private Probing chooseProbing(Cluster cluster) {
+    boolean needsRecords = cluster.edges().size() > Probing.MAX_FULLY_POLLED_EDGES;
+    return new Probing(
+        probeCount,
+        Objects.requireNonNullElse(
+            pollInterval, Duration.ofMillis(cluster.fleet() == null ? 2 : 5)),
+        polledPercent == null && needsRecords
+            ? Double.valueOf(Probing.DEFAULT_POLLED_PERCENT)
+            : polledPercent,
+        claimedP99);
   }
 
   private RunOptions.Client chooseClientOptions(Cluster cluster, Assignment assignment)

@@ -3,6 +3,10 @@ package dev.candor.cli.bench;
 import dev.candor.bench.cluster.Cluster;
 import dev.candor.bench.fleet.FleetFiles;
 import dev.candor.bench.fleet.FleetFiles.Step;
+import dev.candor.bench.report.FleetReport;
+import dev.candor.bench.report.Report;
+import dev.candor.cli.support.JsonFiles;
+import dev.candor.server.admin.Json;
 import dev.candor.server.config.ConfigException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,7 +15,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -27,6 +33,9 @@ import picocli.CommandLine.ParentCommand;
     sortOptions = false,
     description = "Run this machine's worker for each scenario of a plan, in order.")
 final class FleetRunCommand implements Callable<Integer> {
+  private static final String REPORT_NAME = "report";
+  private static final String CLAIM_FLAG = "--claimed-p99";
+  private static final double MAX_CLAIM_MILLIS = 5000;
 
   @Option(
       names = "--data-dir",
@@ -46,7 +55,8 @@ final class FleetRunCommand implements Callable<Integer> {
       names = "--output-dir",
       required = true,
       paramLabel = "DIR",
-      description = "Where the first host writes NAME.json.")
+      description =
+          "Where the first host writes report.json, and NAME.json with each scenario's part of it.")
   Path outputDirectory = Path.of("");
 
   @Parameters(
@@ -58,28 +68,73 @@ final class FleetRunCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Cluster.Fleet fleet = Cluster.read(dataDirectory).fleet();
-    ConfigException.require(fleet != null, "--data-dir", "was not created by 'candor fleet up'");
+    Cluster cluster = Cluster.read(dataDirectory);
+    ConfigException.require(
+        cluster.fleet() != null, "--data-dir", "was not created by 'candor fleet up'");
+    Cluster.Fleet fleet = Objects.requireNonNull(cluster.fleet());
     List<Step> steps = FleetFiles.parseSteps(Files.readString(planFile));
-
-    int exitCode = 0;
-    for (int index = 0; index < steps.size(); index++) {
-      System.err.println(Instant.now() + " starting " + steps.get(index).name());
-      String[] arguments = createArguments(steps.get(index), Objects.requireNonNull(fleet), index);
-      exitCode = Math.max(exitCode, Objects.requireNonNull(parent).execute(arguments));
+    ConfigException.require(
+        Stream.concat(Stream.of(REPORT_NAME), steps.stream().map(Step::name)).distinct().count()
+            == steps.size() + 1,
+        "--plan",
+        "the names of the steps must differ from each other and from '" + REPORT_NAME + "'");
+    boolean isCollector = fleet.ownHost().equals(fleet.hosts().getFirst());
+    List<FleetReport.Step> results = new ArrayList<>();
+    for (Step step : steps) {
+      System.err.println(Instant.now() + " starting " + step.name());
+      Path file = getReportFile(step.name());
+      if (isCollector) {
+        Files.createDirectories(outputDirectory);
+        Files.deleteIfExists(file);
+      }
+      int exitCode = Objects.requireNonNull(parent).execute(createArguments(step, fleet, results));
+      Report report = isCollector && Files.exists(file) ? JsonFiles.read(file, Report.class) : null;
+      results.add(new FleetReport.Step(step.name(), step.arguments(), exitCode, report));
+      if (isCollector) {
+        // Written after each step, so that an interrupted plan keeps its results.
+        FleetReport fleetReport = FleetReport.create(cluster, fleet.hosts().size(), results);
+        Files.write(getReportFile(REPORT_NAME), Json.MAPPER.writeValueAsBytes(fleetReport));
+        System.out.print(results.size() == steps.size() ? "\n" + fleetReport.formatTable() : "");
+      }
     }
-    return exitCode;
+    return results.stream().mapToInt(FleetReport.Step::exitCode).max().orElse(0);
+  }
+
+  private Path getReportFile(String name) {
+    return outputDirectory.resolve(name + ".json");
+  }
+
+  /** Returns the p99 that the latest earlier step of the same scenario measured. */
+  private static Optional<Double> findClaimMillis(Step step, List<FleetReport.Step> earlierSteps) {
+    return earlierSteps.reversed().stream()
+        .filter(earlier -> getScenario(earlier.arguments()).equals(getScenario(step.arguments())))
+        .flatMap(earlier -> Stream.ofNullable(earlier.report()))
+        .map(report -> report.windows().excessFromSchedule().p99())
+        .findFirst()
+        .filter(millis -> millis < MAX_CLAIM_MILLIS);
+  }
+
+  private static String getScenario(List<String> arguments) {
+    return arguments.getFirst().startsWith("-") ? "steady" : arguments.getFirst();
   }
 
   /** Alternates two ports, since workers start a step while the previous collector still runs. */
-  private String[] createArguments(Step step, Cluster.Fleet fleet, int stepIndex) {
+  private String[] createArguments(
+      Step step, Cluster.Fleet fleet, List<FleetReport.Step> earlierSteps) {
     List<String> arguments = new ArrayList<>(List.of("bench"));
     arguments.addAll(step.arguments());
     arguments.addAll(commonArguments);
+    if (arguments.stream().noneMatch(argument -> argument.startsWith(CLAIM_FLAG))) {
+      findClaimMillis(step, earlierSteps)
+          .ifPresent(millis -> arguments.add(CLAIM_FLAG + "=" + (long) Math.ceil(millis) + "ms"));
+    }
     arguments.add("--data-dir=" + dataDirectory);
-    arguments.add("--output=" + outputDirectory.resolve(step.name() + ".json"));
+    arguments.add("--output=" + getReportFile(step.name()));
     arguments.add(
-        "--collector=" + fleet.hosts().getFirst() + ":" + (fleet.collectorPort() - stepIndex % 2));
+        "--collector="
+            + fleet.hosts().getFirst()
+            + ":"
+            + (fleet.collectorPort() - earlierSteps.size() % 2));
     return arguments.toArray(String[]::new);
   }
 }

@@ -132,7 +132,7 @@ final class FleetUpCommand implements Callable<Integer> {
       names = "--first-port",
       paramLabel = "PORT",
       description =
-          "The higher of the collector's two ports; each node takes 4 of the ports above it (default: 7399).")
+          "The highest of the workers' three ports; each node takes 4 of the ports above it (default: 7399).")
   int firstPort = Collector.DEFAULT_PORT;
 
   @Option(

@@ -30,6 +30,7 @@ public final class CausalState {
   private long revision;
   private long appliedRevision;
   private long nextScanNanos = Stamps.NONE;
+  private TickListener tickListener = (_, _) -> {};
 
   public CausalState(int shardCount, long startNanos) {
     streams = new ShardStream[shardCount];
@@ -37,6 +38,11 @@ public final class CausalState {
     Arrays.setAll(streams, shard -> new ShardStream(logs, startNanos));
     applied = new AppliedVector(streams);
     dependencies = new DependencyHistory(streams);
+  }
+
+  /** Replaces the listener. Call it before the first delta. */
+  public void setTickListener(TickListener listener) {
+    tickListener = listener;
   }
 
   public int getShardCount() {
@@ -170,6 +176,7 @@ public final class CausalState {
     }
     stream.advancedNanos = nowNanos;
     stream.publishReceived(tick, stampNanos);
+    tickListener.onTick(delta.shard(), tick);
     if (hasNewTicks && applied.add(delta, previousTick, floor) > MAX_UNAPPLIED_COUNT) {
       raiseFloor(previousTick);
       applied.update(floor);

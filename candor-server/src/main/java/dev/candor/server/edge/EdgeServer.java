@@ -61,6 +61,7 @@ public final class EdgeServer implements ManagedNode {
   private @Nullable PageHandler pageHandler;
   private final SharedLoop sharedLoop;
   private final SeedResolver seedResolver;
+  private final TickRecorder tickRecorder;
 
   private EdgeServer(NodeContext context) {
     this.context = context;
@@ -80,6 +81,8 @@ public final class EdgeServer implements ManagedNode {
                 Math.min(
                     EdgeSettings.LARGEST_SNAPSHOT_BYTES, Runtime.getRuntime().maxMemory() / 8)),
             context.clock().readNanos());
+    tickRecorder = new TickRecorder(topology.shardCount(), System::nanoTime);
+    node.getCausalState().setTickListener(tickRecorder);
     edgeStream = node.detachStream();
     sharedLoop =
         SharedLoop.start(
@@ -133,6 +136,11 @@ public final class EdgeServer implements ManagedNode {
   @Override
   public HttpHandler getHttpHandler() {
     return handler;
+  }
+
+  @Override
+  public Map<String, HttpHandler> getAdminHandlers() {
+    return Map.of(TickRecorder.PATH, tickRecorder);
   }
 
   @Override

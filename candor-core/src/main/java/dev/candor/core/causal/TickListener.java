@@ -1,0 +1,7 @@
+package dev.candor.core.causal;
+
+/** Observes the progress of an edge's streams. */
+public interface TickListener {
+  /** Runs once the keys of all ticks of {@code shard} through {@code tick} are invalidated. */
+  void onTick(int shard, long tick);
+}
