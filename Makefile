@@ -6,7 +6,7 @@ TEST_THREADS = $$(($$(nproc 2>/dev/null || sysctl -n hw.ncpu) >= 16 ? 3 : 1))
 MAVEN_PREBUILT = $(MAVEN) --threads $(TEST_THREADS) --fail-at-end -Dmaven.main.skip -Dmaven.resources.skip compile
 
 .DEFAULT_GOAL = build
-.PHONY: build demo test test-fast audit run-unit-tests run-integration-tests run-postgres-14-tests dist install-client format clean check-maven
+.PHONY: build demo test test-fast audit run-unit-tests run-integration-tests dist install-client format clean check-maven
 
 # A changed POM may replace a jar, and the launcher would load both versions.
 candor-cli/target/lib: $(wildcard pom.xml */pom.xml)
@@ -25,7 +25,6 @@ test: check-maven
 	@$(MAVEN) --threads $(TEST_THREADS) -DskipTests clean spotless:check package
 	@bin/candor aot-cache
 	@$(MAKE) --no-print-directory --keep-going --jobs=$(TEST_THREADS) run-unit-tests run-integration-tests
-	@$(MAKE) --no-print-directory run-postgres-14-tests
 
 # The core and the simulator, concurrently, without a clean, the linters or the fuzz tests.
 test-fast: check-maven
@@ -42,11 +41,6 @@ run-unit-tests:
 
 run-integration-tests:
 	@$(MAVEN_PREBUILT) failsafe:integration-test failsafe:verify
-
-# PostgreSQL 14 caches an attached partition as unpublished, which needs its own handling.
-run-postgres-14-tests:
-	@$(MAVEN_PREBUILT) failsafe:integration-test failsafe:verify -Dpostgres.version=14.22.0 \
-	  -Dit.test='PostgresTablesIT#partitionThatWas*' -Dfailsafe.failIfNoSpecifiedTests=false
 
 # The long fault audit (docs/contributing/checking.md). MAVEN_FLAGS takes its properties, such as -Daudit.seed=2.
 AUDIT_ROUNDS = 1

@@ -6,7 +6,7 @@
 
 **Cause.** In version 14's `pgoutput.c`, `rel_sync_cache_relation_cb` does not reset `replicate_valid`, so the table stays cached as unpublished.
 
-**Fix.** There, an attached partition withholds its table, the stream reopens at a later fence, and then the table is copied.
+**Fix.** Version 14 was dropped with the [event trigger](../postgres-event-trigger.md), and this fix with it. There, an attached partition withholds its table, the stream reopens at a later fence, and then the table is copied.
 
 **Tests.** `PostgresTablesIT.partitionThatWasLoadedBeforeItsAttachmentIsFollowed`, which `make test` also runs on version 14. Expected to fail
 there: `PostgresTablesIT.partitionThatWasEmptyAtItsAttachmentKeepsTheStreamOpen`.

@@ -9,7 +9,7 @@ partition was empty when it was attached.
 
 **Fix.** One new enum label needs no copy. A TRUNCATE of over 100,000 rows is stored by a copy, beside the other tables.
 
-**Open.** That TRUNCATE and the other three cases refuse their table for one copy. On version 15, each of the three changed the same columns of
+The other three cases needed the [event trigger](../postgres-event-trigger.md). On version 15, each of them changed the same columns of
 `pg_class` and `pg_attribute` as a history that changes rows without a message in the stream:
 
 | Harmless | Needs a copy |
@@ -18,7 +18,7 @@ partition was empty when it was attached.
 | `SET DEFAULT` and a new column with a volatile default | `TYPE int USING amount * 2` and that column |
 | ATTACH, then INSERT | INSERT, then ATTACH |
 
-A probe can see a TRUNCATE before the stream delivers it, so using its message would mean storing all transactions up to it as one. A large TRUNCATE needs a stored
-rule that makes a range of keys absent, which changes the store's format. Neither was built, since a mistake in either is a wrong answer and today's cost is a refusal.
+**Open.** A TRUNCATE of over 100,000 rows refuses its table for one copy. It needs a stored rule that makes a range of keys absent, which changes the store's format.
 
-**Tests.** `PostgresTablesIT.labelThatIsUsedAtOnceNeedsNoCopy`; expected to fail: `PostgresTablesIT.emptyPartitionThatIsUsedAtOnceNeedsNoCopy`.
+**Tests.** `PostgresTablesIT.labelThatIsUsedAtOnceNeedsNoCopy` and `emptyPartitionThatIsUsedAtOnceNeedsNoCopy`; `PostgresTriggerIT.truncationOfAPartitionedTableNeedsNoCopy` and
+`rewriteNeedsACopyOnlyIfItConvertsAServedColumn`.

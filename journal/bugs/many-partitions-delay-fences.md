@@ -10,4 +10,4 @@
 
 **Test.** `PostgresManyPartitionsIT`.
 
-**Cost.** None. The query still grows with the number of partitions, and delays each transaction by its duration.
+**Cost.** None. The query still grows with the number of partitions, but [now runs only after DDL](many-tables-refuse-the-shard.md).

@@ -8,7 +8,7 @@
 
 **Fix.** Each copy unpublishes the tables that are no longer mapped.
 
-**Open.** The first two fail inside the application's transaction, before an origin can see the DDL. These were tried on version 15:
+The first two fail inside the application's transaction, before an origin can see the DDL. These were tried on version 15:
 
 | Attempt | Result |
 | --- | --- |
@@ -16,6 +16,6 @@
 | `publish_via_partition_root`, or `REPLICA IDENTITY FULL` on the parent | The new partition's own identity is checked, and it inherits none. |
 | An event trigger that sets `REPLICA IDENTITY FULL` | Both statements succeed. It needs a superuser, and leaves the table at `FULL` after the new key. The database's owner can then no longer restore a dump without an error. |
 
-The origin does not install that trigger: it would run in every DDL statement of the application, and most origins have no superuser.
+The [event trigger](../postgres-event-trigger.md) now does that, and restores the default after the new key. A database without it still has the first case.
 
-**Tests.** `PostgresCopyIT.tableThatLosesTheMappedNameIsUnpublished`; expected to fail: `PostgresCopyIT.migrationCanUpdateRowsBetweenTwoPrimaryKeys`.
+**Tests.** `PostgresCopyIT.tableThatLosesTheMappedNameIsUnpublished` and `PostgresCopyIT.migrationCanUpdateRowsBetweenTwoPrimaryKeys`.

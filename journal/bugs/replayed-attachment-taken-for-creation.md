@@ -7,7 +7,7 @@
 **Cause.** Equal command IDs in `pg_attribute` proved that a relation was created as a partition. WAL replay sets every command ID to 0.
 
 **Fix.** That proof counts only for a transaction that began after the origin's connection, which no recovery survives. Any other new partition is
-treated as attached.
+treated as attached. The [event trigger](../postgres-event-trigger.md) has since replaced that proof and its cost.
 
 **Tests.** `PostgresHiddenDdlIT.partitionThatWasLoadedAndAttachedBeforeACrashIsCopied`.
 

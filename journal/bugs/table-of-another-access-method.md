@@ -12,5 +12,5 @@ which a database may revoke from the role.
 
 **Test.** `PostgresCheckIT.partitionOfAnotherAccessMethodIsRefused`, and without `pg_proc` `printedStatementsPrepareADatabaseForAnUnprivilegedRole`.
 
-**Cost.** An access method with its own decoding is refused too. pg_tde was not run; its handler returns the heap's routines. A table that takes another access method and returns to the heap
-between two probes is not copied.
+**Cost.** An access method with its own decoding is refused too. pg_tde was not run; its handler returns the heap's routines. A table that took another access method and returned to the heap
+between two probes was not copied; such a database now needs the [event trigger](../postgres-event-trigger.md).

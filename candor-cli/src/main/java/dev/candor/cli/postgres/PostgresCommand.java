@@ -4,6 +4,7 @@ import dev.candor.cli.support.ConfigOptions;
 import dev.candor.server.admin.Json;
 import dev.candor.server.postgres.DatabaseCheck;
 import dev.candor.server.postgres.TableMapping;
+import dev.candor.server.postgres.catalog.DdlTrigger;
 import dev.candor.server.postgres.sql.Database;
 import dev.candor.server.postgres.sql.Finding;
 import java.io.IOException;
@@ -19,9 +20,19 @@ import picocli.CommandLine.Option;
 @Command(
     name = "postgres",
     description = "Work with the PostgreSQL databases that origins follow.",
-    subcommands = PostgresCommand.Check.class)
+    subcommands = {PostgresCommand.Check.class, PostgresCommand.Trigger.class})
 public final class PostgresCommand {
   private record ShardReport(int shard, String database, List<Finding> findings) {}
+
+  @Command(
+      name = "trigger",
+      description = "Print the SQL with which a superuser installs Candor's event triggers.")
+  static final class Trigger implements Runnable {
+    @Override
+    public void run() {
+      System.out.print(DdlTrigger.INSTALL_SQL);
+    }
+  }
 
   @Command(
       name = "check",
@@ -64,8 +75,8 @@ public final class PostgresCommand {
           Finding.selectErrors(report.findings()).isEmpty() ? "ready" : "NOT READY");
       for (Finding finding : report.findings()) {
         System.out.printf(
-            "  %s %s: %s%n    %s%n",
-            finding.severity(), finding.cause(), finding.detail(), finding.fix());
+            "  %s %s: %s%n%s",
+            finding.severity(), finding.cause(), finding.detail(), finding.fix().indent(4));
       }
     }
   }

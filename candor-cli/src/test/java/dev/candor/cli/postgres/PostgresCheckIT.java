@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -63,11 +64,7 @@ class PostgresCheckIT {
               "replica_identity",
               "ambiguous_key",
               "publication");
-      for (String fix : report.findValuesAsText("fix")) {
-        for (String statement : fix.split(";", -1)) {
-          database.execute(statement);
-        }
-      }
+      applyFixes(database, report);
       database.execute("CHECKPOINT");
       server.killServer();
       server.startServer();
@@ -93,11 +90,7 @@ class PostgresCheckIT {
       Path config =
           PostgresCluster.writeConfig(
               directory, List.of(database), "postgres", PostgresCluster.ITEM_SETTINGS);
-      for (String fix : runFailingCheck(config).findValuesAsText("fix")) {
-        for (String statement : fix.split(";", -1)) {
-          database.execute(statement);
-        }
-      }
+      applyFixes(database, runFailingCheck(config));
       try (PostgresCluster cluster = PostgresCluster.start(config, 1, 1)) {
         database.execute("UPDATE items SET value = 'second'");
         cluster.assertFresh("/items/1", "{\"id\":1,\"at\":\"2027-01-09\",\"value\":\"second\"}");
@@ -124,8 +117,8 @@ class PostgresCheckIT {
               directory, List.of(database), "postgres", PostgresCluster.ITEM_SETTINGS);
       JsonNode report = runFailingCheck(config);
       List<String> causes = report.findValuesAsText("cause");
-      assertThat(causes).containsOnlyOnce("access_method");
-      database.execute(report.findValuesAsText("fix").get(causes.indexOf("access_method")));
+      assertThat(causes).containsOnlyOnce("access_method", "event_trigger");
+      applyFixes(database, report);
       Candor.Result result = Candor.run("postgres", "check", "--config", config);
       assertThat(result.exitCode()).as(result.toString()).isZero();
     }
@@ -182,6 +175,10 @@ class PostgresCheckIT {
                   "CREATE TABLE items (serial int, id int UNIQUE, PRIMARY KEY (serial) INCLUDE (id))",
                   "synchronous_commit",
                   "ALTER DATABASE synchronous_commit SET synchronous_commit = off"));
+      schemasByCause.put(
+          "event_trigger",
+          PostgresCluster.ITEM_SCHEMA
+              + "CREATE FUNCTION columnar_handler(internal) RETURNS table_am_handler LANGUAGE internal AS 'heap_tableam_handler'; CREATE ACCESS METHOD columnar TYPE TABLE HANDLER columnar_handler");
       schemasByCause.put(
           "unsupported_type", "CREATE TABLE items (id int PRIMARY KEY, sources regclass[])");
       if (Integer.parseInt(
@@ -316,6 +313,16 @@ class PostgresCheckIT {
                     "postgres:\n  shards: [" + entry + "]\n" + PostgresCluster.ITEM_SETTINGS))
         .hasMessageContaining("postgres.shards[0]")
         .hasMessageNotContaining("SECRET");
+  }
+
+  /** ALTER SYSTEM needs a transaction of its own. A script of several lines is one transaction. */
+  private static void applyFixes(TestDatabase database, JsonNode report) throws SQLException {
+    for (String fix : report.findValuesAsText("fix")) {
+      for (String statement :
+          fix.contains("\n") ? List.of(fix.indent(4)) : List.of(fix.split(";", -1))) {
+        database.execute(statement);
+      }
+    }
   }
 
   private static JsonNode runFailingCheck(Path config) throws IOException {

@@ -135,6 +135,17 @@ record PostgresCluster(LocalCluster nodes) implements AutoCloseable {
     return getCounter("snapshots") + getCounter("table_copies");
   }
 
+  /** Waits until the first origin of shard 0 has streamed a fence that starts after this call. */
+  void awaitFence() {
+    await()
+        .atMost(TIMEOUT)
+        .pollInterval(Duration.ofMillis(1))
+        .until(
+            () ->
+                nodes.get(nodes.getOrigin(0), "/_candor/postgres/version?shard=0").statusCode()
+                    == 200);
+  }
+
   void awaitAllTables() {
     await("no withheld table")
         .atMost(TIMEOUT)

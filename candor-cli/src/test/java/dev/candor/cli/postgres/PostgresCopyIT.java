@@ -61,6 +61,7 @@ class PostgresCopyIT {
         CREATE TABLE parted (LIKE parted_1 INCLUDING ALL) PARTITION BY LIST (id);
         ALTER TABLE parted ATTACH PARTITION parted_1 FOR VALUES IN (1)
         """);
+    database.installTrigger();
     String settings =
         TABLES.stream()
             .map(table -> "{table: %1$s, key: '/%1$s/{id}'}".formatted(table))
@@ -161,9 +162,6 @@ class PostgresCopyIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "PostgreSQL rejects an UPDATE of a published table without a replica identity",
-      withExceptions = AssertionError.class)
   void migrationCanUpdateRowsBetweenTwoPrimaryKeys() {
     assertThatCode(
             () ->

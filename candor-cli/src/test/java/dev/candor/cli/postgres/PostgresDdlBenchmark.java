@@ -42,6 +42,7 @@ class PostgresDdlBenchmark {
     try (var server = new PostgresServer("shared_buffers = 1GB", "max_wal_size = 4GB")) {
       database = server.createDatabase("shard0");
       database.execute(SCHEMA);
+      database.installTrigger();
       database.execute("VACUUM ANALYZE");
       String settings =
           Stream.of("items", "balances", "small", "trades")

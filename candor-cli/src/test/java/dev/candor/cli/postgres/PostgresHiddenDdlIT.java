@@ -17,7 +17,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** DDL that leaves little trace in the catalog, for example because it was reverted or replayed. */
 class PostgresHiddenDdlIT {
@@ -71,6 +70,7 @@ class PostgresHiddenDdlIT {
         INSERT INTO drafts VALUES (1, 'secret');
         INSERT INTO trades VALUES (1, 'first')
         """);
+    database.installTrigger();
     String settings =
         """
           tables:
@@ -251,9 +251,6 @@ class PostgresHiddenDdlIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A partition that is attached and dropped leaves no trace in the stream or catalog",
-      withExceptions = AssertionError.class)
   void loadedPartitionThatIsAttachedAndDroppedUnobservedWithholdsItsTable() throws Exception {
     database.execute(
         "CREATE TABLE trades_14 (LIKE trades INCLUDING ALL); INSERT INTO trades_14 VALUES (14)");

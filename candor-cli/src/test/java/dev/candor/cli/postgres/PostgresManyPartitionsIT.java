@@ -29,6 +29,7 @@ class PostgresManyPartitionsIT {
           END LOOP; END $$;
           ANALYZE pg_class, pg_index, pg_inherits
           """);
+      database.installTrigger();
       Path config =
           PostgresCluster.writeConfig(
               directory, List.of(database), "postgres", PostgresCluster.ITEM_SETTINGS);
@@ -60,6 +61,7 @@ class PostgresManyPartitionsIT {
                   .queryText(
                       "SELECT string_agg(inhrelid::text, ',') FROM pg_inherits WHERE inhparent = 'events'::regclass")
                   .split(","));
+      database.installTrigger();
       Path config =
           PostgresCluster.writeConfig(
               directory,

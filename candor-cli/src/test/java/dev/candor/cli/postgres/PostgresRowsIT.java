@@ -47,10 +47,7 @@ class PostgresRowsIT {
         f timestamptz, g timestamp[], h date, i bytea, j side, k interval, l quantity[], m text,
         n box[], o words[], p int2vector[], q oidvector);
       CREATE TABLE altered (id int PRIMARY KEY, amount int, side side);
-      CREATE TABLE parts (id int PRIMARY KEY, value text) PARTITION BY RANGE (id);
-      CREATE TABLE parts_low PARTITION OF parts FOR VALUES FROM (0) TO (10);
-      CREATE TABLE parts_high (value text, id int NOT NULL);
-      ALTER TABLE parts ATTACH PARTITION parts_high FOR VALUES FROM (10) TO (20);
+      CREATE TABLE copied_last (id int PRIMARY KEY);
       """;
 
   private static final String TYPED_ROW =
@@ -74,7 +71,7 @@ class PostgresRowsIT {
           - {table: '"Odd; schema"."a""b?"', key: "/local/odd/{Name}", columns: [Name, 'x", y']}
           - {table: typed, key: "/local/typed/{id}"}
           - {table: altered, key: "/local/altered/{id}"}
-          - {table: parts, key: "/local/parts/{id}"}
+          - {table: copied_last, key: "/local/copied_last/{id}"}
       routes:
         - {path: "/items/{id}", access: public, placement: {modulo: id}}
         - {path: "/regional/{id}", access: public, placement: {modulo: id}}
@@ -292,22 +289,6 @@ class PostgresRowsIT {
     assertThat(cluster.countCopies()).isEqualTo(snapshotCount);
   }
 
-  @Test
-  void partitionsAreFollowed() throws Exception {
-    for (String statement :
-        List.of(
-            "INSERT INTO parts VALUES (1, 'a'), (2, 'b')",
-            "UPDATE parts SET id = 11 WHERE id = 2",
-            "ALTER TABLE parts_low SET UNLOGGED; UPDATE parts_low SET value = 'c'; ALTER TABLE parts_low SET LOGGED",
-            "TRUNCATE parts_low",
-            "ALTER TABLE parts DETACH PARTITION parts_high")) {
-      database.execute(statement);
-      for (String id : List.of("1", "2", "11")) {
-        assertRow("parts", id);
-      }
-    }
-  }
-
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -348,7 +329,7 @@ class PostgresRowsIT {
           pauseAfterExport(
               "ALTER TYPE side ADD VALUE 'early'",
               "INSERT INTO typed (id, j) VALUES (9, 'early')")) {
-        TestDatabase.execute(holder, "BEGIN; LOCK parts");
+        TestDatabase.execute(holder, "BEGIN; LOCK copied_last");
       }
       await()
           .atMost(PostgresCluster.TIMEOUT)

@@ -22,16 +22,15 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
- * DDL and bad data in one table, beside a table that must stay served. No superuser is involved:
- * the role {@code admin} owns the tables and the publication, and the database has short timeouts.
+ * DDL and bad data in one table, beside a table that must stay served. A superuser only installs
+ * the event trigger: the role {@code admin} owns the tables and the publication, and the database
+ * has short timeouts.
  */
 class PostgresTablesIT {
   private static final String SCHEMA =
@@ -75,6 +74,7 @@ class PostgresTablesIT {
     postgres.execute("CREATE DATABASE shard0 OWNER admin ENCODING SQL_ASCII TEMPLATE template0");
     database = new TestDatabase(server, "shard0");
     executeAsAdmin(SCHEMA);
+    database.installTrigger();
     String settings =
         Stream.of("balances", "prices", "busy", "trades", "orders", "added")
             .map(table -> "    - {table: %1$s, key: '/%1$s/{id}'}\n".formatted(table))
@@ -110,8 +110,8 @@ class PostgresTablesIT {
             "ALTER TYPE side ADD VALUE 'hold'",
             "UPDATE prices SET side = 'hold' WHERE id = 2; INSERT INTO trades VALUES (4, 4, 'e')")) {
       executeAsAdmin(statements);
-      awaitFence();
-      awaitFence();
+      cluster.awaitFence();
+      cluster.awaitFence();
     }
     assertRow("trades", 3);
     assertRow("trades", 4);
@@ -129,9 +129,6 @@ class PostgresTablesIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Nothing proves that the partition was empty when it was attached",
-      withExceptions = AssertionError.class)
   void emptyPartitionThatIsUsedAtOnceNeedsNoCopy() throws Exception {
     assertNoCopy(
         "trades",
@@ -189,9 +186,6 @@ class PostgresTablesIT {
     assertRow("trades", 7);
   }
 
-  /**
-   * Needs its own handling only on version 14, which the property {@code postgres.version} selects.
-   */
   @Test
   void partitionThatWasLoadedBeforeItsAttachmentIsFollowed() throws Exception {
     executeAsAdmin(
@@ -203,10 +197,6 @@ class PostgresTablesIT {
   }
 
   @Test
-  @EnabledIfSystemProperty(named = "postgres.version", matches = "14\\..*")
-  @ExpectedToFail(
-      value = "Version 14 streams an attached partition only after the stream is reopened",
-      withExceptions = AssertionError.class)
   void partitionThatWasEmptyAtItsAttachmentKeepsTheStreamOpen() throws Exception {
     String query = "SELECT active_pid FROM pg_replication_slots";
     assertRow("trades", 10);
@@ -218,7 +208,6 @@ class PostgresTablesIT {
     assertThat(database.queryText(query)).isEqualTo(walSenderPid);
   }
 
-  /** Version 14 goes on streaming the changes of a detached partition. */
   @Test
   void partitionThatWasDetachedCausesNoCopyForEachWrite() throws Exception {
     executeAsAdmin(
@@ -226,15 +215,14 @@ class PostgresTablesIT {
     assertRow("trades", 11);
     executeAsAdmin("ALTER TABLE trades DETACH PARTITION trades_11");
     assertRow("trades", 11);
-    Thread.sleep(Duration.ofSeconds(3)); // The origin lists the published relations every second.
     long copyCount = cluster.countCopies();
     for (int count = 0; count < 4; count++) {
       executeAsAdmin("UPDATE trades_11 SET note = 'detached'");
-      awaitFence();
+      cluster.awaitFence();
       executeAsAdmin("INSERT INTO trades VALUES (" + (110 + count) + ", 1, 'later')");
       assertRow("trades", 110 + count);
     }
-    assertThat(cluster.countCopies()).isLessThanOrEqualTo(copyCount + 1);
+    assertThat(cluster.countCopies()).isEqualTo(copyCount);
   }
 
   @Test
@@ -265,7 +253,7 @@ class PostgresTablesIT {
                         .formatted(count));
                 return cluster.readKey("/busy/30000").body().contains("\"extra\"");
               });
-      awaitFence();
+      cluster.awaitFence();
       try (var statement = writer.createStatement();
           CandorClient client = cluster.buildClient().timeout(PostgresCluster.TIMEOUT).build()) {
         Session session = client.openSession();
@@ -369,8 +357,8 @@ class PostgresTablesIT {
   private static void assertNoCopy(String table, int insertedId, String... transactions)
       throws SQLException {
     assertRow(table, insertedId);
-    awaitFence();
-    awaitFence();
+    cluster.awaitFence();
+    cluster.awaitFence();
     long copyCount = cluster.countCopies();
     executeUnobserved(transactions);
     assertRow(table, insertedId);
@@ -383,19 +371,6 @@ class PostgresTablesIT {
             Candor.run("postgres", "check", "--json", "--config", config).stdout());
     executeAsAdmin(
         report.findValuesAsText("fix").get(report.findValuesAsText("cause").indexOf(cause)));
-  }
-
-  private static void awaitFence() {
-    await()
-        .atMost(PostgresCluster.TIMEOUT)
-        .pollInterval(Duration.ofMillis(1))
-        .until(
-            () ->
-                cluster
-                        .nodes()
-                        .get(cluster.nodes().getOrigin(0), "/_candor/postgres/version?shard=0")
-                        .statusCode()
-                    == 200);
   }
 
   /** Also asserts that another table is followed while {@code key} is refused. */

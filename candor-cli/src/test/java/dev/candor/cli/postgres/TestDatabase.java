@@ -1,5 +1,6 @@
 package dev.candor.cli.postgres;
 
+import dev.candor.server.postgres.catalog.DdlTrigger;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -25,6 +26,10 @@ record TestDatabase(PostgresServer server, String name) {
     try (Connection connection = openConnection()) {
       execute(connection, sql);
     }
+  }
+
+  void installTrigger() throws SQLException {
+    execute(DdlTrigger.INSTALL_SQL);
   }
 
   /** Returns the number of rows that the first statement changed. */

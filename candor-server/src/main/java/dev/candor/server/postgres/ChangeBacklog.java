@@ -49,6 +49,12 @@ final class ChangeBacklog {
     snapshot = copied;
   }
 
+  /** Returns whether the copy's snapshot is known to show the transaction {@code xid}. */
+  boolean isInSnapshot(int xid) {
+    XidSnapshot copied = snapshot;
+    return copied != null && copied.isVisible(xid);
+  }
+
   synchronized void appendChange(
       int xid, WalMessage.Relation relation, WalMessage.RowChange change) {
     if (abortReason != null) {

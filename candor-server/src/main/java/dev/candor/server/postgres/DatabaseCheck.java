@@ -40,7 +40,9 @@ public final class DatabaseCheck {
     List<TableSchema> tables = new ArrayList<>();
     for (PostgresConfig.Table mapping : mappings) {
       TableCheck check = new TableCheck(publication, mapping);
-      findings.addAll(check.getFindings());
+      check.getFindings().stream()
+          .filter(finding -> !findings.contains(finding))
+          .forEach(findings::add);
       Optional.ofNullable(check.findSchema()).ifPresent(tables::add);
     }
     Optional.ofNullable(publication.findProblem(tables)).ifPresent(this::addShardError);

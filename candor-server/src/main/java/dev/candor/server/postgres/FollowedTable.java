@@ -3,13 +3,14 @@ package dev.candor.server.postgres;
 import dev.candor.server.config.KeyTemplate;
 import dev.candor.server.config.PostgresConfig;
 import dev.candor.server.postgres.catalog.CatalogProbe;
+import dev.candor.server.postgres.catalog.DdlMessage;
+import dev.candor.server.postgres.catalog.DdlTrigger;
 import dev.candor.server.postgres.catalog.Publication;
-import dev.candor.server.postgres.catalog.StreamedPartitions;
 import dev.candor.server.postgres.catalog.TableCheck;
 import dev.candor.server.postgres.catalog.TableSchema;
 import dev.candor.server.postgres.catalog.TableSignature;
+import dev.candor.server.postgres.catalog.UnconfirmedDdl;
 import dev.candor.server.postgres.rows.ChangeMapper;
-import dev.candor.server.postgres.rows.PartitionAncestry;
 import dev.candor.server.postgres.sql.SourceException;
 import dev.candor.server.postgres.sql.SqlConnection;
 import dev.candor.server.postgres.wal.WalMessage;
@@ -24,11 +25,17 @@ import org.jspecify.annotations.Nullable;
  * or withheld until a {@link TableCopy} has completed. The stream's thread calls it.
  */
 final class FollowedTable {
+  /** Called when {@link #isServed}, {@link #isPending} or {@link #getMapper} has changed. */
+  interface StateListener {
+    void onChange(boolean hasNewSchema);
+  }
+
   private final SourceContext context;
   private final Publication publication;
   private final PostgresConfig.Table mapping;
   private final Semaphore copyPermits;
   private final MisplacedRows misplacedRows;
+  private final StateListener listener;
 
   /** Not null while the table is served. */
   private @Nullable ChangeMapper mapper;
@@ -37,14 +44,18 @@ final class FollowedTable {
   private String publishedReason = "";
   private String catalogHash = "";
   private long inspectionNanos;
-  private boolean needsReconnect;
+
+  /** Not null from an inspection of the catalog to the fence that confirms it. */
+  private @Nullable UnconfirmedDdl unconfirmed;
 
   FollowedTable(
       SourceContext context,
       Publication publication,
       PostgresConfig.Table mapping,
       Semaphore copyPermits,
-      MisplacedRows misplacedRows) {
+      MisplacedRows misplacedRows,
+      StateListener listener) {
+    this.listener = listener;
     this.misplacedRows = misplacedRows;
     this.context = context;
     this.publication = publication;
@@ -64,9 +75,9 @@ final class FollowedTable {
     return mapper != null;
   }
 
-  /** Returns whether its copy needs a new stream that starts at the last fence. */
-  boolean needsReconnect() {
-    return needsReconnect;
+  /** Returns whether {@link #applyFence} has anything to do. */
+  boolean isPending() {
+    return mapper == null || unconfirmed != null;
   }
 
   /** The table must be served. */
@@ -95,12 +106,22 @@ final class FollowedTable {
     }
   }
 
+  /** Reads the table's definition again if it was read under another state of the trigger. */
+  void checkTrigger(DdlTrigger trigger, TransactionBuffer transaction) throws SQLException {
+    if (!getMapper().getTable().trigger().equals(trigger)) {
+      resumeTable(getMapper().getSignature(), transaction);
+    }
+  }
+
   void applyRowChange(
       WalMessage.Relation relation, WalMessage.RowChange change, TransactionBuffer transaction)
       throws InterruptedException {
     ChangeBacklog backlog = copy == null ? null : copy.getBacklog();
     if (mapper != null && mapper.hasLeaf(relation.oid())) {
       try {
+        if (unconfirmed != null) {
+          unconfirmed.applyRowChange(relation.oid());
+        }
         transaction.addTable(mapping);
         mapper.applyRowChange(relation, change, transaction);
       } catch (SourceException.CopyRequired e) {
@@ -111,36 +132,24 @@ final class FollowedTable {
     }
   }
 
-  boolean isServedFrom(long relationOid) {
-    return mapper != null && mapper.hasLeaf(relationOid);
-  }
-
-  /**
-   * Withholds the table, or restarts its copy, if {@code relation} may have been its partition
-   * between two probes. The rest of the transaction would otherwise be served without that row.
-   *
-   * @param owners see {@link PartitionAncestry#mayHaveBelonged}
-   */
-  void checkAncestry(
-      WalMessage.Relation relation,
-      PartitionAncestry ancestry,
-      List<ChangeMapper> owners,
-      TransactionBuffer transaction)
-      throws SQLException {
+  /** Withholds the table, or restarts its copy, if the DDL of {@code message} can change rows. */
+  void applyDdlMessage(DdlMessage message, TransactionBuffer transaction) {
     ChangeBacklog backlog = copy == null ? null : copy.getBacklog();
     // A copy without a backlog takes its snapshot later, and ends at a fence after that.
     ChangeMapper current = backlog == null ? mapper : backlog.getMapper();
-    if (current != null
-        && !current.hasLeaf(relation.oid())
-        && current.getTable().relations().getFirst().isPartitioned()
-        && relation.columns().stream()
-            .map(WalMessage.Column::name)
-            .toList()
-            .containsAll(current.getTable().listColumnNames())
-        && ancestry.mayHaveBelonged(relation.oid(), current.getTable(), owners)) {
-      withholdTable(
-          new SourceException.CopyRequired("a row may be from a partition that was removed"),
-          transaction);
+    if (current == null || !message.tableOids().contains(current.getTable().getOid())) {
+      return;
+    }
+    try {
+      if (backlog == null) {
+        Objects.requireNonNullElseGet(unconfirmed, UnconfirmedDdl::new)
+            .applyMessage(
+                message, transaction.getXid(), current.getTable(), current.getSignature());
+      } else if (!backlog.isInSnapshot(transaction.getXid())) {
+        throw new SourceException.CopyRequired("it was altered during its last copy");
+      }
+    } catch (SourceException.CopyRequired e) {
+      withholdTable(e, transaction);
     }
   }
 
@@ -150,6 +159,9 @@ final class FollowedTable {
     if (backlog != null
         && truncate.relationOids().stream().anyMatch(backlog.getMapper()::hasLeaf)) {
       backlog.abortBacklog("it was truncated during its copy");
+    }
+    if (unconfirmed != null) {
+      unconfirmed.applyTruncate(truncate.relationOids());
     }
     long leafCount =
         mapper == null ? 0 : truncate.relationOids().stream().filter(mapper::hasLeaf).count();
@@ -169,18 +181,11 @@ final class FollowedTable {
   void applyFence(long startNanos, TransactionBuffer transaction)
       throws SQLException, InterruptedException {
     if (mapper != null) {
-      TableSignature confirmed = mapper.getSignature().toConfirmed();
-      if (inspectionNanos < startNanos && !confirmed.equals(mapper.getSignature())) {
-        mapper = new ChangeMapper(context.createMapperContext(), mapper.getTable(), confirmed);
+      if (unconfirmed != null && inspectionNanos < startNanos) {
+        confirmDefinition(unconfirmed, transaction);
       }
     } else if (copy != null && copy.isCompleteBefore(startNanos)) {
-      TableSchema unstreamed = copy.getUnstreamedTable();
-      if (unstreamed == null) {
-        finishCopy(Objects.requireNonNull(copy.getBacklog()), transaction);
-      } else {
-        needsReconnect = true;
-        transaction.runWhenSealed(() -> context.partitions().addTable(unstreamed));
-      }
+      finishCopy(Objects.requireNonNull(copy.getBacklog()), transaction);
     } else if (copy != null && !copy.getReason().equals(publishedReason)) {
       publishedReason = copy.getReason();
       transaction.setWithheld(mapping, publishedReason);
@@ -191,6 +196,17 @@ final class FollowedTable {
     if (copy != null) {
       copy.cancelCopy();
       copy = null;
+    }
+  }
+
+  private void confirmDefinition(UnconfirmedDdl ddl, TransactionBuffer transaction) {
+    try {
+      ddl.requireAllMessages();
+      unconfirmed = null;
+      setMapper(getMapper().getTable(), getMapper().getSignature().toConfirmed());
+      listener.onChange(false);
+    } catch (SourceException.CopyRequired e) {
+      withholdTable(e, transaction);
     }
   }
 
@@ -215,6 +231,8 @@ final class FollowedTable {
   private void withholdTable(SourceException.CopyRequired cause, TransactionBuffer transaction) {
     cancelCopy();
     mapper = null;
+    unconfirmed = null;
+    listener.onChange(false);
     copy = new TableCopy(context, mapping, SourceException.describeFailure(cause), copyPermits);
     context.status().recordTableCopy(mapping, SourceException.describeFailure(cause));
     publishedReason = copy.getReason();
@@ -229,47 +247,42 @@ final class FollowedTable {
     try {
       publication.requireAllOperations();
       TableSchema table = new TableCheck(publication, mapping).requireSchema();
-      catalogHash =
-          CatalogProbe.queryState(connection, context.database(), List.of(table))
-              .hashes()
-              .getFirst();
-      TableSignature current = context.createSignature(table);
-      String difference = old.findDifference(table, current);
-      if (difference != null) {
-        throw new SourceException.CopyRequired(difference);
+      catalogHash = CatalogProbe.queryState(publication, List.of(table)).hashes().getFirst();
+      UnconfirmedDdl ddl = Objects.requireNonNullElseGet(unconfirmed, UnconfirmedDdl::new);
+      TableSchema previous = mapper == null ? null : mapper.getTable();
+      List<TableSchema.Relation> added;
+      if (previous != null
+          && table.trigger().isInstalled()
+          && table.trigger().equals(previous.trigger())) {
+        // The trigger's messages decide whether the new partitions and files change a row.
+        requireSameRows(old, table.withFilesOf(previous));
+        added = table.listPartitionsNotIn(previous);
+        added.forEach(ddl::expectMessage);
+        table.listRewrittenSince(previous).forEach(ddl::expectMessage);
+      } else {
+        requireSameRows(old, table);
+        added = table.listPartitionsAbove(old.confirmed().maxPartitionOid());
+        table.listPartitionsAbove(old.partitions().maxOid()).forEach(ddl::expectMessage);
       }
-      requireNoAttachedRows(table.listPartitionsAbove(old.partitions().maxOid()));
-      mapper =
-          new ChangeMapper(
-              context.createMapperContext(), table, current.withConfirmed(old.confirmed()));
+      added.forEach(ddl::addPartition);
+      unconfirmed = ddl;
+      setMapper(
+          table, context.createSignature(table).withConfirmed(old.confirmed().without(added)));
+      listener.onChange(true);
       inspectionNanos = context.clock().getAsLong();
-      context.partitions().addTable(table);
     } finally {
       connection.execute("ROLLBACK");
     }
   }
 
-  private void requireNoAttachedRows(List<TableSchema.Relation> added) throws SQLException {
-    if (added.stream().allMatch(relation -> relation.storage().isCreatedAsPartition())) {
-      return;
-    } else if (!StreamedPartitions.followsAttachments(publication.connection())) {
-      throw new SourceException.CopyRequired("a partition was attached");
+  private void requireSameRows(TableSignature old, TableSchema table) {
+    String difference = old.findDifference(table, context.createSignature(table));
+    if (difference != null) {
+      throw new SourceException.CopyRequired(difference);
     }
-    boolean isEmpty;
-    try {
-      // The size needs a lock, for which the other tables must not wait.
-      publication.connection().execute("SET LOCAL lock_timeout = '50ms'");
-      isEmpty =
-          publication
-              .connection()
-              .queryBoolean(
-                  "SELECT sum(pg_relation_size(oid)) = 0 FROM unnest(?::oid[]) oid",
-                  (Object) added.stream().mapToLong(TableSchema.Relation::oid).toArray());
-    } catch (SQLException _) {
-      isEmpty = false;
-    }
-    if (!isEmpty) {
-      throw new SourceException.CopyRequired("a partition with rows was attached");
-    }
+  }
+
+  private void setMapper(TableSchema table, TableSignature signature) {
+    mapper = new ChangeMapper(context.createMapperContext(), table, signature);
   }
 }

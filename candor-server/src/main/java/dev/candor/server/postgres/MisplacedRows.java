@@ -178,7 +178,7 @@ public final class MisplacedRows implements AutoCloseable {
   }
 
   /** Stores another shard's message. A table that is being copied requests its keys afterward. */
-  void applyMessage(String content, List<FollowedTable> tables, TransactionBuffer transaction)
+  void applyMessage(String content, List<FollowedTable> withheld, TransactionBuffer transaction)
       throws InterruptedException {
     List<String> lines = content.lines().filter(line -> !line.isEmpty()).toList();
     int sender =
@@ -201,7 +201,7 @@ public final class MisplacedRows implements AutoCloseable {
             .forEach(tablesToScan::add);
       } else if (mapping != null
           && placement.applyAsInt(key) == ownShard
-          && tables.stream().noneMatch(table -> !table.isServed() && table.hasKey(key))) {
+          && withheld.stream().noneMatch(table -> table.hasKey(key))) {
         Change marker = RowMapper.createMarker(key, REASON_PREFIX + sender);
         verifier.recordHolder(mapping, sender);
         Change stored = transaction.findContent(key);

@@ -8,7 +8,6 @@ import dev.candor.server.config.NodeConfig;
 import dev.candor.server.config.PostgresConfig;
 import dev.candor.server.http.Problem;
 import dev.candor.server.http.ProblemException;
-import dev.candor.server.postgres.catalog.StreamedPartitions;
 import dev.candor.server.postgres.failover.FenceAuthority;
 import dev.candor.server.postgres.failover.PrimaryWatcher;
 import dev.candor.server.postgres.sql.Database;
@@ -97,16 +96,7 @@ public final class PostgresSource implements AutoCloseable {
     FenceAuthority authority = new FenceAuthority(leader.authority(), clock);
     SessionLoop loop =
         new SessionLoop(
-            new SourceContext(
-                node,
-                config,
-                database,
-                primaries,
-                clock,
-                leader,
-                authority,
-                new StreamedPartitions(),
-                status),
+            new SourceContext(node, config, database, primaries, clock, leader, authority, status),
             lastLoop);
     lastLoop = loop;
     loop.startThread();

@@ -106,8 +106,6 @@ final class SessionLoop {
       }
     } catch (SourceException.SnapshotRequired e) {
       return e.getMessage();
-    } catch (SourceException.ReconnectRequired e) {
-      context.status().setState(SourceStatus.State.CONNECTING, SourceException.describeFailure(e));
     } catch (SQLException | RuntimeException e) {
       if (!isCancelled()) {
         context.status().setState(SourceStatus.State.FAILED, SourceException.describeFailure(e));

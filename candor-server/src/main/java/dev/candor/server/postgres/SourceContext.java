@@ -2,7 +2,6 @@ package dev.candor.server.postgres;
 
 import dev.candor.server.config.NodeConfig;
 import dev.candor.server.config.PostgresConfig;
-import dev.candor.server.postgres.catalog.StreamedPartitions;
 import dev.candor.server.postgres.catalog.TableSchema;
 import dev.candor.server.postgres.catalog.TableSignature;
 import dev.candor.server.postgres.failover.FenceAuthority;
@@ -25,7 +24,6 @@ record SourceContext(
     LongSupplier clock,
     ShardLeader leader,
     FenceAuthority authority,
-    StreamedPartitions partitions,
     SourceStatus status) {
   /** Returns the tables that this shard follows. */
   List<PostgresConfig.Table> listTables() {

@@ -80,7 +80,6 @@ final class SourceSession {
           startLsn = Objects.requireNonNull(start.transaction()).commitLsn();
         } else {
           context.status().recordSnapshot(reason);
-          context.partitions().clear();
           List<TableSchema> tables = publishTables(publication);
           var watchdog =
               new SnapshotWatchdog(context, control, source.timeline(), this::abortSession);

@@ -30,10 +30,12 @@ final class TableCopy {
   private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final Duration LOCK_POLL_INTERVAL = Duration.ofMillis(20);
 
+  /** ATTACH PARTITION locks the parent in the second mode, and autovacuum only other relations. */
   private static final String WRITERS_QUERY =
       """
       SELECT virtualtransaction FROM pg_locks JOIN pg_database d ON d.oid = database
-      WHERE datname = current_database() AND relation = ANY (?::oid[]) AND mode = 'RowExclusiveLock'
+      WHERE datname = current_database() AND relation = ANY (?::oid[]) AND (mode = 'RowExclusiveLock'
+        OR mode = 'ShareUpdateExclusiveLock' AND relation IN (SELECT partrelid FROM pg_partitioned_table))
       """;
 
   private final SourceContext context;
@@ -42,7 +44,6 @@ final class TableCopy {
   private final Thread thread;
   private volatile @Nullable SqlConnection connection;
   private volatile @Nullable ChangeBacklog backlog;
-  private volatile @Nullable TableSchema unstreamedTable;
   private volatile String reason;
   private volatile long completionNanos = Long.MAX_VALUE;
   private volatile boolean isCancelled;
@@ -88,11 +89,6 @@ final class TableCopy {
     return backlog;
   }
 
-  /** Returns the table if nothing was copied, because it is not in {@code StreamedPartitions}. */
-  @Nullable TableSchema getUnstreamedTable() {
-    return unstreamedTable;
-  }
-
   /** Returns whether the fence follows every transaction that the completed copy shows. */
   boolean isCompleteBefore(long fenceStartNanos) {
     return completionNanos < fenceStartNanos;
@@ -129,10 +125,7 @@ final class TableCopy {
       var publication = new Publication(opened, context.database());
       removeRenamedTables(publication);
       TableSchema table = TableCheck.publishTable(publication, mapping);
-      if (!context.partitions().includesTable(opened, table)) {
-        unstreamedTable = table;
-        return true;
-      } else if (!awaitWriters(opened, table, permits)) {
+      if (!awaitWriters(opened, table, permits)) {
         return false;
       }
       ChangeBacklog changes = new ChangeBacklog(context, table, opened.getRowEncoding());
@@ -173,8 +166,9 @@ final class TableCopy {
   }
 
   /**
-   * An open transaction may have changed rows before the table was published. Returns false if one
-   * remains while another copy needs the permit; the next attempt waits for no later transaction.
+   * An open transaction may have changed rows before the table was published, or attached a
+   * partition before the trigger was installed. Returns false if one remains while another copy
+   * needs the permit; the next attempt waits for no later transaction.
    */
   private boolean awaitWriters(SqlConnection opened, TableSchema table, Semaphore permits)
       throws SQLException, InterruptedException {

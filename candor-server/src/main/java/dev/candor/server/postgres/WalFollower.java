@@ -1,14 +1,11 @@
 package dev.candor.server.postgres;
 
 import dev.candor.core.lease.Stamps;
-import dev.candor.server.postgres.catalog.CatalogProbe;
+import dev.candor.server.postgres.catalog.DdlMessage;
 import dev.candor.server.postgres.catalog.Publication;
-import dev.candor.server.postgres.catalog.TableSignature;
 import dev.candor.server.postgres.failover.DatabaseClock;
 import dev.candor.server.postgres.failover.FenceAuthority;
 import dev.candor.server.postgres.failover.StandbyMonitor;
-import dev.candor.server.postgres.rows.ChangeMapper;
-import dev.candor.server.postgres.rows.PartitionAncestry;
 import dev.candor.server.postgres.sql.DataError;
 import dev.candor.server.postgres.sql.SourceException;
 import dev.candor.server.postgres.sql.SqlConnection;
@@ -17,21 +14,17 @@ import dev.candor.server.postgres.wal.WalMessage;
 import dev.candor.server.postgres.wal.WalReader;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.replication.LogSequenceNumber;
 
 /**
  * Stores the transactions of a replication stream, and turns its fences into stamps.
  *
- * <p>The server streams a commit before its own sessions can see it, and streams no DDL. A
- * transaction is therefore stored only after a {@link CatalogProbe} has seen it, which shows all
- * DDL up to it, and once it is among the {@code ReplicatedCommits}.
+ * <p>The server streams a commit before its own sessions can see it. A transaction is therefore
+ * stored only after a poll of the catalog has seen it, so that {@link FollowedTables} has all DDL
+ * up to it, and once it is among the {@link ReplicatedCommits}.
  *
  * <p>The slot is confirmed only up to the start of the last durable commit record. A resumed stream
  * therefore begins with the stored transaction again. If it begins with any other, the slot, the
@@ -39,7 +32,6 @@ import org.postgresql.replication.LogSequenceNumber;
  */
 final class WalFollower implements AutoCloseable {
   private static final String DEPENDENCY_PREFIX = "candor.after";
-  private static final int MAX_RUNNING_COPY_COUNT = 4;
 
   /** How often the slot advances, also while no mapped row changes. */
   private static final long CONFIRM_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -55,8 +47,7 @@ final class WalFollower implements AutoCloseable {
   private final FenceWriter fences;
   private final PendingFences pendingFences;
   private final MisplacedRows misplacedRows;
-  private final List<FollowedTable> tables;
-  private final PartitionAncestry ancestry;
+  private final FollowedTables tables;
   private @Nullable XidSnapshot visibleXids;
   private long probeNanos;
   private long nextProbeNanos = System.nanoTime();
@@ -81,14 +72,7 @@ final class WalFollower implements AutoCloseable {
         new PendingFences(fences.standbys(), context.status(), context.clock().getAsLong());
     misplacedRows = new MisplacedRows(context);
     publication = new Publication(connection, context.database());
-    ancestry = new PartitionAncestry(connection, context.clock());
-    var copyPermits = new Semaphore(MAX_RUNNING_COPY_COUNT, true);
-    tables =
-        context.listTables().stream()
-            .map(
-                mapping ->
-                    new FollowedTable(context, publication, mapping, copyPermits, misplacedRows))
-            .toList();
+    tables = new FollowedTables(context, publication, misplacedRows);
   }
 
   /** Ends only with an exception. {@code start} has no transaction directly after a snapshot. */
@@ -97,10 +81,7 @@ final class WalFollower implements AutoCloseable {
       skipStoredTransaction(start.transaction());
     }
     var transaction = new TransactionBuffer(context, writer, misplacedRows, start, readBegin());
-    for (FollowedTable table : tables) {
-      table.resumeTable(start.tables().get(table.getKeyPattern()), transaction);
-    }
-    ancestry.loadHorizon(fences.slotName());
+    tables.resumeTables(start.tables(), transaction);
     misplacedRows.startThread();
     Checkpoint stored = start;
     long confirmedNanos = Stamps.NONE;
@@ -122,21 +103,13 @@ final class WalFollower implements AutoCloseable {
         reader.confirmLsn(writer.getDurableLsn());
       }
       StandbyMonitor.Members members = fences.standbys().getMembers();
-      String reconnectReason = fence == null ? null : findReconnectReason();
-      if (isConfirmDue
-          || reconnectReason != null
-          || !transaction.isEmpty()
-          || !stored.members().equals(members)) {
-        stored = transaction.commitChanges(collectSignatures(), members);
+      if (isConfirmDue || !transaction.isEmpty() || !stored.members().equals(members)) {
+        stored = transaction.commitChanges(tables.getSignatures(), members);
       }
       if (fence != null) {
         writer.runWhenSealed(
             version ->
                 context.authority().completeFence(fence.startNanos(), fence.instant(), version));
-      }
-      if (reconnectReason != null) {
-        writer.awaitSealed();
-        throw new SourceException.ReconnectRequired(reconnectReason);
       }
       transaction = new TransactionBuffer(context, writer, misplacedRows, stored, readBegin());
     }
@@ -144,32 +117,15 @@ final class WalFollower implements AutoCloseable {
 
   @Override
   public void close() {
-    tables.forEach(FollowedTable::cancelCopy);
+    tables.cancelCopies();
     misplacedRows.close();
-  }
-
-  private @Nullable String findReconnectReason() {
-
-    return tables.stream().anyMatch(FollowedTable::needsReconnect)
-        ? "a partition was attached"
-        : null;
   }
 
   private void awaitVisibility(TransactionBuffer transaction)
       throws SQLException, InterruptedException {
     while (visibleXids == null || !visibleXids.isVisible(transaction.getXid())) {
       Thread.sleep(Duration.ofNanos(nextProbeNanos - System.nanoTime()));
-      List<FollowedTable> served = tables.stream().filter(FollowedTable::isServed).toList();
-      CatalogProbe.Result state =
-          CatalogProbe.queryState(
-              connection,
-              context.database(),
-              served.stream().map(table -> table.getMapper().getTable()).toList());
-      for (int index = 0; index < served.size(); index++) {
-        served.get(index).checkHash(state.hashes().get(index), transaction);
-      }
-      visibleXids = state.snapshot();
-      ancestry.applyProbe(visibleXids);
+      visibleXids = tables.pollCatalog(transaction);
       probeNanos = context.clock().getAsLong();
       nextProbeNanos = System.nanoTime() + PROBE_PAUSE_NANOS;
     }
@@ -189,6 +145,7 @@ final class WalFollower implements AutoCloseable {
         message = reader.readMessage()) {
       if (!isFromApplication && isApplicationMessage(message)) {
         isFromApplication = true;
+        tables.beginChanges(transaction);
         pendingFences.awaitProof(
             new PendingFences.Fence(probeNanos, commitLsn, transaction.getInstant()),
             context.clock());
@@ -199,19 +156,12 @@ final class WalFollower implements AutoCloseable {
       }
       switch (message) {
         case WalMessage.RowChange change -> {
-          WalMessage.Relation relation = reader.getRelation(change.relationOid());
-          for (FollowedTable table : tables) {
-            table.applyRowChange(relation, change, transaction);
-          }
-          checkRelation(relation, transaction);
+          tables.applyRowChange(reader.getRelation(change.relationOid()), change, transaction);
           context.status().recordRowChange();
         }
-        case WalMessage.Relation relation -> ancestry.applyDescription(relation);
-        case WalMessage.Truncate truncate -> {
-          for (FollowedTable table : tables) {
-            table.applyTruncate(truncate, transaction);
-          }
-        }
+        case WalMessage.Truncate truncate -> tables.applyTruncate(truncate, transaction);
+        case WalMessage.Logical logical when logical.prefix().equals(DdlMessage.PREFIX) ->
+            tables.applyDdlMessage(logical.content(), transaction);
         case WalMessage.Logical logical when logical.prefix().equals(DEPENDENCY_PREFIX) -> {
           hasUnknownDependency |=
               !transaction.addDependencies(
@@ -221,17 +171,14 @@ final class WalFollower implements AutoCloseable {
                       || (hasSilentShard && findExpiryNanos(transaction) - System.nanoTime() <= 0));
         }
         case WalMessage.Logical logical when logical.prefix().equals(misplacedRows.getPrefix()) ->
-            misplacedRows.applyMessage(logical.content(), tables, transaction);
+            misplacedRows.applyMessage(logical.content(), tables.listWithheld(), transaction);
         case WalMessage.Logical logical when logical.prefix().equals(fences.prefix()) -> {
           pendingFences.addFence(
               new PendingFences.Fence(
                   Long.parseLong(logical.content()), commitLsn, transaction.getInstant()));
           completed = pendingFences.takeCompleted();
           transaction.setInstant(pendingFences.getProvenInstant());
-          ancestry.applyFence(pendingFences.getCompletedNanos());
-          for (FollowedTable table : tables) {
-            table.applyFence(pendingFences.getCompletedNanos(), transaction);
-          }
+          tables.applyFence(pendingFences.getCompletedNanos(), transaction);
         }
         case WalMessage.Origin _ -> hasOrigin = true;
         default -> {}
@@ -243,21 +190,6 @@ final class WalFollower implements AutoCloseable {
       context.authority().getDatabaseClock().recordUndatedCommit();
     }
     return completed;
-  }
-
-  /** A table that still serves {@code relation} after its change has proven that it had it then. */
-  private void checkRelation(WalMessage.Relation relation, TransactionBuffer transaction)
-      throws SQLException {
-    if (ancestry.recordChange(relation)) {
-      List<ChangeMapper> owners =
-          tables.stream()
-              .filter(table -> table.isServedFrom(relation.oid()))
-              .map(FollowedTable::getMapper)
-              .toList();
-      for (FollowedTable table : tables) {
-        table.checkAncestry(relation, ancestry, owners, transaction);
-      }
-    }
   }
 
   /**
@@ -282,15 +214,8 @@ final class WalFollower implements AutoCloseable {
     return message instanceof WalMessage.RowChange
         || message instanceof WalMessage.Truncate
         || (message instanceof WalMessage.Logical logical
-            && logical.prefix().equals(DEPENDENCY_PREFIX));
-  }
-
-  private Map<String, TableSignature> collectSignatures() {
-    return tables.stream()
-        .filter(FollowedTable::isServed)
-        .collect(
-            Collectors.toMap(
-                FollowedTable::getKeyPattern, table -> table.getMapper().getSignature()));
+            && (logical.prefix().equals(DEPENDENCY_PREFIX)
+                || logical.prefix().equals(DdlMessage.PREFIX)));
   }
 
   private void skipStoredTransaction(WalMessage.Begin stored) throws SQLException {

@@ -30,32 +30,21 @@ public final class Catalog {
         ELSE to_regclass(name)::oid END
       """;
 
-  /**
-   * ATTACH and DETACH PARTITION update every column's row, so a row {@code a} that has the command
-   * ID of a {@code system} column's row proves that neither has happened. WAL replay resets command
-   * IDs, so that holds only for a transaction that began after this connection.
-   */
-  public static final String IS_ORIGINAL_COLUMN =
-      """
-      system.attnum = -1 AND a.xmin = system.xmin AND a.cmin = system.cmin AND a.xmax = 0 AND system.xmax = 0
-        AND age(a.xmin) <= age(current_setting('candor.first_xid')::xid8::xid)
-      """;
-
+  /** Only CREATE TABLE writes the dependency of a relation's row type. */
   private static final String RELATIONS_QUERY =
       """
-      WITH RECURSIVE parameters(name, generated) AS (VALUES (?::text, ?::text)), tree(oid, depth, attach_xmin) AS (
-        SELECT $TABLE_OID, 0, '0'
+      WITH RECURSIVE parameters(name, generated) AS (VALUES (?::text, ?::text)), tree(oid, depth, parent, attach_xmin) AS (
+        SELECT $TABLE_OID, 0, 0::oid, '0'
         FROM parameters, parse_ident(name) parts
         UNION ALL
-        SELECT inhrelid, depth + 1, i.xmin::text FROM tree JOIN pg_inherits i ON inhparent = tree.oid
+        SELECT inhrelid, depth + 1, inhparent, i.xmin::text FROM tree JOIN pg_inherits i ON inhparent = tree.oid
           JOIN pg_class child ON child.oid = inhrelid AND child.relispartition AND NOT inhdetachpending)
       SELECT c.oid, format('%I.%I', nspname, relname), relkind, relpersistence = 'p', relfilenode, attach_xmin,
-        relfilenode IN (0, c.oid) AND EXISTS (
-          SELECT FROM pg_attribute a JOIN pg_attribute system USING (attrelid)
-          WHERE attrelid = c.oid AND a.attinhcount > 0 AND $IS_ORIGINAL),
+        attach_xmin = ANY (ARRAY(SELECT xmin::text FROM pg_depend
+          WHERE classid = 'pg_type'::regclass AND objid = reltype AND deptype = 'i')),
         ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0
           AND NOT attisdropped AND attgenerated::text IN ('', generated) ORDER BY attnum),
-        coalesce(names, '{}'), is_generated AND current_setting('server_version_num')::int >= 180000
+        coalesce(names, '{}'), is_generated AND current_setting('server_version_num')::int >= 180000, parent
       FROM parameters, tree JOIN pg_class c USING (oid) JOIN pg_namespace n ON n.oid = relnamespace, LATERAL (
           SELECT array_agg(attname::text ORDER BY attnum), bool_or(attgenerated::text NOT IN ('', generated))
           FROM pg_attribute
@@ -67,8 +56,7 @@ public final class Catalog {
           ) identity(names, is_generated)
       ORDER BY depth, c.oid
       """
-          .replace("$TABLE_OID", TABLE_OID)
-          .replace("$IS_ORIGINAL", IS_ORIGINAL_COLUMN);
+          .replace("$TABLE_OID", TABLE_OID);
 
   private static final String PARTITION_COLUMNS_QUERY =
       """
@@ -77,29 +65,28 @@ public final class Catalog {
       WHERE partrelid = ANY (?::oid[]) AND coalesce(attname, '') <> ALL (?::name[]) ORDER BY 1
       """;
 
-  /** Row filters and column lists are absent from the catalog of PostgreSQL 14. */
   private static final String PUBLICATION_QUERY =
       """
       SELECT coalesce(max((p.oid, p.xmin, r.oid)::text), '')
       FROM pg_publication p JOIN pg_publication_rel r ON prpubid = p.oid
-      WHERE pubname = ? AND prrelid = ?::oid
-        AND to_jsonb(r) ->> 'prqual' IS NULL AND to_jsonb(r) ->> 'prattrs' IS NULL
+      WHERE pubname = ? AND prrelid = ?::oid AND prqual IS NULL AND prattrs IS NULL
       """;
 
   /** Resolves domains and arrays to the underlying type. */
   private static final String COLUMNS_QUERY =
       """
       WITH RECURSIVE resolved AS (
-        SELECT attnum, attname, xmin::text AS altered, atttypid, atttypid AS base, '' AS delimiters, 0 AS depth
+        SELECT attnum, attname, xmin::text AS altered, attgenerated, atttypid, atttypid AS base, '' AS delimiters, 0 AS depth
         FROM pg_attribute
         WHERE attrelid = ?::oid AND attnum > 0 AND NOT attisdropped AND attgenerated::text IN ('', ?)
         UNION ALL
-        SELECT attnum, attname, altered, atttypid, CASE typtype WHEN 'd' THEN typbasetype ELSE typelem END,
+        SELECT attnum, attname, altered, attgenerated, atttypid, CASE typtype WHEN 'd' THEN typbasetype ELSE typelem END,
           delimiters || CASE WHEN typtype = 'd' THEN '' WHEN typoutput = 'array_out'::regproc THEN typdelim::text ELSE ' ' END,
           depth + 1
         FROM resolved JOIN pg_type ON oid = base
         WHERE typtype = 'd' OR typoutput::text IN ('array_out', 'int2vectorout', 'oidvectorout'))
-      SELECT DISTINCT ON (attnum) attname, quote_ident(attname), attnum, altered, atttypid, base, delimiters
+      SELECT DISTINCT ON (attnum) attname, quote_ident(attname), attnum, altered, atttypid, base, delimiters,
+        attgenerated <> ''
       FROM resolved ORDER BY attnum, depth DESC
       """;
 
@@ -193,7 +180,8 @@ public final class Catalog {
         partitionColumns,
         connection.queryRows(UNIQUE_QUERY, row -> row.getLong(1), oid, uniqueColumns).getFirst(),
         connection.queryText(PUBLICATION_QUERY, publication.database().getPublicationName(), oid),
-        hasTextKey && connection.getRowEncoding().isAmbiguous());
+        hasTextKey && connection.getRowEncoding().isAmbiguous(),
+        DdlTrigger.queryState(connection));
   }
 
   private static TableSchema.Relation readRelation(ResultSet row) throws SQLException {
@@ -202,7 +190,7 @@ public final class Catalog {
         row.getString(2),
         row.getString(3),
         new TableSchema.Storage(
-            row.getBoolean(4), row.getLong(5), row.getLong(6), row.getBoolean(7)),
+            row.getBoolean(4), row.getLong(5), row.getLong(11), row.getLong(6), row.getBoolean(7)),
         List.of((String[]) row.getArray(8).getArray()),
         List.of((String[]) row.getArray(9).getArray()),
         row.getBoolean(10));
@@ -217,7 +205,8 @@ public final class Catalog {
         row.getLong(5),
         JsonFormat.forType(row.getLong(6)),
         row.getString(7),
-        row.getLong(6) >= FIRST_USER_OID ? row.getLong(6) : 0);
+        row.getLong(6) >= FIRST_USER_OID ? row.getLong(6) : 0,
+        row.getBoolean(8));
   }
 
   private static TableSchema.Types readTypes(

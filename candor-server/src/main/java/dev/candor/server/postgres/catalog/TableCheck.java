@@ -17,15 +17,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds what one mapped table lacks. An error stops only that table. */
 public final class TableCheck {
-  /** The handler of pg_tde returns the heap's routines. The role may lack access to pg_proc. */
   private static final String ACCESS_METHOD_QUERY =
       """
       SELECT format('%s.%I', relnamespace::regnamespace, relname), amname
       FROM pg_class c JOIN pg_am a ON a.oid = relam
-      WHERE c.oid IN (SELECT unnest(?::oid[])) AND relkind = 'r'
-        AND amhandler::text !~ '(^|[.])(heap_tableam_handler|pg_tdeam_handler)$'
+      WHERE c.oid IN (SELECT unnest(?::oid[])) AND relkind = 'r' AND $IS_OTHER
       ORDER BY c.oid
-      """;
+      """
+          .replace("$IS_OTHER", DdlTrigger.IS_OTHER_ACCESS_METHOD);
 
   private final SqlConnection connection;
   private final Publication publication;
@@ -44,6 +43,7 @@ public final class TableCheck {
     } else if (checkRelations(schema)) {
       checkPrivileges(schema);
       checkColumns(schema);
+      checkTrigger(schema);
       Optional.ofNullable(publication.findTableProblem(schema)).ifPresent(findings::add);
     }
   }
@@ -116,9 +116,7 @@ public final class TableCheck {
                         + " uses the access method "
                         + leaf.getValue()
                         + ", whose rows logical decoding may omit",
-                    "ALTER TABLE "
-                        + leaf.getKey()
-                        + " SET ACCESS METHOD heap; -- on version 14, recreate it"));
+                    "ALTER TABLE " + leaf.getKey() + " SET ACCESS METHOD heap;"));
     for (String child :
         connection.queryRows(
             "SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_inherits JOIN pg_class ON oid = inhrelid WHERE inhparent = ?::oid AND NOT relispartition",
@@ -214,6 +212,33 @@ public final class TableCheck {
               omittedKinds.contains("s") && publication.supportsGeneratedColumns()
                   ? publication.formatOptionsChange()
                   : "-- list the other columns in postgres.tables"));
+    }
+  }
+
+  /** The finding names no table, so that the report has it once. */
+  private void checkTrigger(TableSchema table) throws SQLException {
+    if (!table.needsTrigger() || table.trigger().isInstalled()) {
+      return;
+    }
+    String requirement =
+        table.trigger().hasOtherAccessMethods()
+            ? "the database has a table access method other than heap, so every table needs Candor's event triggers"
+            : "a partitioned table needs Candor's event triggers";
+    if (connection.queryBoolean("SELECT current_setting('event_triggers', true) = 'off'")) {
+      addError(
+          "event_trigger",
+          requirement + ", and event_triggers is off",
+          "-- set event_triggers = on for the server, the database and every role");
+    } else if (!DdlTrigger.canReadFunctions(connection)) {
+      addError(
+          "event_trigger",
+          requirement + ", which the role cannot verify without pg_proc",
+          connection.queryText("SELECT format('GRANT SELECT ON pg_proc TO %I;', current_user)"));
+    } else {
+      addError(
+          "event_trigger",
+          requirement + ", which are missing, disabled or altered",
+          DdlTrigger.INSTALL_SQL.strip());
     }
   }
 

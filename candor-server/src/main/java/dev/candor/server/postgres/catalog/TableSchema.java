@@ -17,6 +17,7 @@ import java.util.stream.Collectors;
  *     its changes are published
  * @param hasAmbiguousKeys whether values of those columns that the constraint distinguishes can
  *     have one UTF-8 form
+ * @param trigger the state of the database's event triggers
  */
 public record TableSchema(
     PostgresConfig.Table mapping,
@@ -26,7 +27,8 @@ public record TableSchema(
     List<String> partitionColumns,
     long uniqueOid,
     String publicationState,
-    boolean hasAmbiguousKeys) {
+    boolean hasAmbiguousKeys,
+    DdlTrigger trigger) {
 
   /**
    * A column. In an array, {@code format} applies to the elements.
@@ -43,7 +45,8 @@ public record TableSchema(
       long typeOid,
       JsonFormat format,
       String delimiters,
-      long userTypeOid) {}
+      long userTypeOid,
+      boolean isGenerated) {}
 
   /**
    * The columns' types, and the types that those are built from.
@@ -87,17 +90,34 @@ public record TableSchema(
     public boolean isPartitioned() {
       return kind.equals("p");
     }
+
+    private Relation withFileNode(long fileNode) {
+      var replaced =
+          new Storage(
+              storage.isLogged,
+              fileNode,
+              storage.parentOid,
+              storage.attachXmin,
+              storage.isCreatedAsPartition);
+      return new Relation(
+          oid, name, kind, replaced, columnNames, identityColumns, hasGeneratedIdentity);
+    }
   }
 
   /**
    * How a relation got its rows.
    *
    * @param fileNode changes when the relation is rewritten or truncated
+   * @param parentOid 0 for the table itself
    * @param attachXmin the transaction that made it a partition
-   * @param isCreatedAsPartition whether every row that it ever had was logged for its parent
+   * @param isCreatedAsPartition whether the subtransaction {@code attachXmin} also created it
    */
   public record Storage(
-      boolean isLogged, long fileNode, long attachXmin, boolean isCreatedAsPartition) {}
+      boolean isLogged,
+      long fileNode,
+      long parentOid,
+      long attachXmin,
+      boolean isCreatedAsPartition) {}
 
   public long getOid() {
     return relations.getFirst().oid();
@@ -105,6 +125,15 @@ public record TableSchema(
 
   public String getName() {
     return relations.getFirst().name();
+  }
+
+  public boolean isPartitioned() {
+    return relations.getFirst().isPartitioned();
+  }
+
+  /** Returns whether DDL can hide its rows from the WAL and leave no trace in the catalog. */
+  boolean needsTrigger() {
+    return isPartitioned() || trigger.hasOtherAccessMethods();
   }
 
   /** Returns whether several rows can have one key, so that each needs a {@code SharedKey}. */
@@ -122,6 +151,51 @@ public record TableSchema(
     return relations.stream().skip(1).filter(relation -> relation.oid() > maxOid).toList();
   }
 
+  public List<Relation> listPartitionsNotIn(TableSchema earlier) {
+    Map<Long, Long> fileNodes = earlier.collectFileNodes();
+    return relations.stream()
+        .skip(1)
+        .filter(relation -> !fileNodes.containsKey(relation.oid))
+        .toList();
+  }
+
+  /**
+   * Returns the relations with a new file whose rows may differ from those in {@code earlier}. A
+   * partition may have been unlogged, but the table's own values change only with a column.
+   */
+  public List<Relation> listRewrittenSince(TableSchema earlier) {
+    Map<Long, Long> fileNodes = earlier.collectFileNodes();
+    return relations.stream()
+        .skip(columns.equals(earlier.columns) ? 1 : 0)
+        .filter(
+            relation ->
+                relation.storage.fileNode
+                    != fileNodes.getOrDefault(relation.oid, relation.storage.fileNode))
+        .toList();
+  }
+
+  /**
+   * Returns this definition without the partitions and files that are new since {@code earlier}.
+   */
+  public TableSchema withFilesOf(TableSchema earlier) {
+    Map<Long, Long> fileNodes = earlier.collectFileNodes();
+    List<Relation> retained =
+        relations.stream()
+            .filter(relation -> relation.oid == getOid() || fileNodes.containsKey(relation.oid))
+            .map(relation -> relation.withFileNode(fileNodes.getOrDefault(relation.oid, 0L)))
+            .toList();
+    return new TableSchema(
+        mapping,
+        columns,
+        retained,
+        types,
+        partitionColumns,
+        uniqueOid,
+        publicationState,
+        hasAmbiguousKeys,
+        trigger);
+  }
+
   public long[] listRelationOids() {
     return relations.stream().mapToLong(Relation::oid).toArray();
   }
@@ -136,5 +210,10 @@ public record TableSchema(
     return names.stream()
         .map(name -> columns.get(allNames.indexOf(name)).quotedName() + suffix)
         .collect(Collectors.joining(", "));
+  }
+
+  private Map<Long, Long> collectFileNodes() {
+    return relations.stream()
+        .collect(Collectors.toMap(Relation::oid, relation -> relation.storage.fileNode));
   }
 }

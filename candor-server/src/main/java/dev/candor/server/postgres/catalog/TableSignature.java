@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * {@code xmin}, so a change that was reverted is detected too.
  *
  * @param shapeHash covers the mapping, the served columns' names and types, their conversion to
- *     text, and the publication
+ *     text, the publication, and the {@link DdlTrigger} if the table needs it
  * @param columnsHash covers every alteration of a served column, such as SET DEFAULT. Only one that
  *     also changes {@code fileNode} can have changed values
  * @param confirmed the state at a fence. A row that follows that fence in the WAL may have been
@@ -39,7 +39,17 @@ public record TableSignature(
     }
   }
 
-  public record Confirmed(long columnsHash, long maxLabelOid, long maxPartitionOid) {}
+  public record Confirmed(long columnsHash, long maxLabelOid, long maxPartitionOid) {
+    /** Returns a state in which all of {@code partitions} are above {@code maxPartitionOid}. */
+    public Confirmed without(List<TableSchema.Relation> partitions) {
+      return new Confirmed(
+          columnsHash,
+          maxLabelOid,
+          partitions.stream()
+              .mapToLong(partition -> partition.oid() - 1)
+              .reduce(maxPartitionOid, Math::min));
+    }
+  }
 
   /** Returns a confirmed signature. {@code placement} describes the rules for the table's keys. */
   public static TableSignature of(TableSchema table, String placement) {
@@ -49,7 +59,7 @@ public record TableSignature(
     return new TableSignature(
         computeHash(
             List.of(
-                placement + describeConversion(table),
+                placement + describeOptionalState(table),
                 table.getOid(),
                 table.uniqueOid(),
                 table.partitionColumns(),
@@ -68,7 +78,7 @@ public record TableSignature(
   /** Returns why stored rows may differ from {@code table}, or null. It ignores new partitions. */
   public @Nullable String findDifference(TableSchema table, TableSignature current) {
     if (shapeHash != current.shapeHash) {
-      return "its columns, key, text format, mapping or publication changed";
+      return "its columns, key, text format, mapping, publication or event trigger changed";
     } else if (columnsHash != current.columnsHash && fileNode != current.fileNode) {
       return "a served column was rewritten";
     } else if (!partitions.isUnchangedIn(describePartitions(table))) {
@@ -114,8 +124,10 @@ public record TableSignature(
   }
 
   /** Empty for most tables, whose stored signatures from before these fields thus stay valid. */
-  private static String describeConversion(TableSchema table) {
-    return (table.hasAmbiguousKeys() ? " ambiguous " : "") + table.types().monetaryLocale();
+  private static String describeOptionalState(TableSchema table) {
+    return (table.hasAmbiguousKeys() ? " ambiguous " : "")
+        + table.types().monetaryLocale()
+        + (table.needsTrigger() ? table.trigger().version() : "");
   }
 
   private static NavigableMap<Long, String> describePartitions(TableSchema table) {

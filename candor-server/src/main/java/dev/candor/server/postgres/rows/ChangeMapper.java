@@ -170,18 +170,7 @@ public final class ChangeMapper {
         .collect(Collectors.toSet());
   }
 
-  /** A partition that was found empty may have lost the rows of an earlier attachment. */
-  private void requireConfirmedAttachment(long leafOid) {
-    List<TableSchema.Relation> added =
-        table.listPartitionsAbove(signature.confirmed().maxPartitionOid());
-    if (added.stream().anyMatch(relation -> relation.oid() == leafOid)
-        && !added.stream().allMatch(relation -> relation.storage().isCreatedAsPartition())) {
-      throw new SourceException.CopyRequired("a row may precede the attachment of its partition");
-    }
-  }
-
   private Layout createLayout(WalMessage.Relation relation) {
-    requireConfirmedAttachment(relation.oid());
     List<String> names = relation.columns().stream().map(WalMessage.Column::name).toList();
     List<String> currentNames =
         Objects.requireNonNull(leavesByOid.get(relation.oid())).columnNames();

@@ -16,8 +16,7 @@ public final class Database {
   /**
    * Makes COPY and pgoutput print equal text whatever the role's defaults are. No timeout may end a
    * long copy, except that of a paused or lost origin; those that are set by name do not exist in
-   * every version. No recovery has replayed a transaction from {@code candor.first_xid} on, since
-   * it would have ended the connection.
+   * every version.
    */
   private static final String SESSION_SETTINGS =
       """
@@ -29,8 +28,7 @@ public final class Database {
       SET idle_in_transaction_session_timeout = '30s';
       SET default_transaction_isolation = 'read committed'; SET wal_sender_timeout = '30s';
       SET plan_cache_mode = force_generic_plan; SET logical_decoding_work_mem = '1MB';
-      SET quote_all_identifiers = off;
-      SELECT set_config('candor.first_xid', pg_snapshot_xmax(pg_current_snapshot())::text, false)
+      SET quote_all_identifiers = off
       """;
 
   private static final int TIMEOUT_SECONDS = 5;

@@ -23,8 +23,11 @@ public record Finding(Severity severity, String cause, String detail, String fix
     return new Finding(Severity.WARNING, cause, detail, fix);
   }
 
+  /** Returns one line, for the log and for refused clients. */
   public String formatMessage() {
-    return detail + ". Fix: " + fix;
+    return detail
+        + ". Fix: "
+        + (fix.contains("\n") ? "run the SQL that 'candor postgres check' prints" : fix);
   }
 
   public static List<Finding> selectErrors(List<Finding> findings) {

@@ -11,8 +11,7 @@ public final class ServerCheck {
   private static final String RESTART = " -- then restart PostgreSQL";
 
   /** Earlier ones decode with a stale catalog after DDL that ran beside an open transaction. */
-  private static final Map<Integer, Integer> MIN_MINOR_VERSIONS =
-      Map.of(14, 18, 15, 13, 16, 9, 17, 5);
+  private static final Map<Integer, Integer> MIN_MINOR_VERSIONS = Map.of(15, 13, 16, 9, 17, 5);
 
   private final SqlConnection connection;
   private final List<Finding> findings;
@@ -27,11 +26,11 @@ public final class ServerCheck {
     int major = versionNumber / 10_000;
     int minor = versionNumber % 10_000;
     int minMinor = MIN_MINOR_VERSIONS.getOrDefault(major, 0);
-    if (major < 14) {
+    if (major < 15) {
       return Finding.createError(
           "server_version",
-          "pgoutput streams logical messages only from PostgreSQL 14",
-          "-- upgrade PostgreSQL");
+          "the server runs PostgreSQL " + major + ", and Candor needs version 15 or later",
+          "-- upgrade PostgreSQL to 15.13, 16.9, 17.5, 18 or later");
     }
     return minor >= minMinor
         ? null

@@ -18,13 +18,6 @@ public class SourceException extends RuntimeException {
     }
   }
 
-  /** The next session continues from the stored transaction. */
-  public static final class ReconnectRequired extends SourceException {
-    public ReconnectRequired(String reason) {
-      super(reason);
-    }
-  }
-
   public SourceException(String message) {
     super(message);
   }

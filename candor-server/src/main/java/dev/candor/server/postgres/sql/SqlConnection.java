@@ -50,6 +50,22 @@ public final class SqlConnection implements AutoCloseable {
     return queryRows(sql, row -> row.getString(1), parameters).getFirst();
   }
 
+  /** Runs {@code statements} in one round trip, and returns the first value of each result. */
+  public synchronized List<String> queryTexts(String statements) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(statements)) {
+      List<String> texts = new ArrayList<>();
+      for (boolean hasRows = statement.execute();
+          hasRows || statement.getUpdateCount() >= 0;
+          hasRows = statement.getMoreResults()) {
+        ResultSet result = statement.getResultSet();
+        if (hasRows && result.next()) {
+          texts.add(result.getString(1));
+        }
+      }
+      return texts;
+    }
+  }
+
   /** Returns false also if the result is empty or NULL. */
   public boolean queryBoolean(String sql, Object... parameters) throws SQLException {
     return queryRows(sql, row -> row.getBoolean(1), parameters).contains(true);

@@ -1,0 +1,210 @@
+package dev.candor.server.postgres;
+
+import dev.candor.server.postgres.catalog.CatalogProbe;
+import dev.candor.server.postgres.catalog.CatalogWatch;
+import dev.candor.server.postgres.catalog.DdlMessage;
+import dev.candor.server.postgres.catalog.DdlTrigger;
+import dev.candor.server.postgres.catalog.Publication;
+import dev.candor.server.postgres.catalog.TableSchema;
+import dev.candor.server.postgres.catalog.TableSignature;
+import dev.candor.server.postgres.sql.XidSnapshot;
+import dev.candor.server.postgres.wal.WalMessage;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The mapped tables of one session. Without DDL, a fence visits none of the served ones, and a row
+ * change only those of its relation. The stream's thread calls it.
+ *
+ * <p>The {@link CatalogWatch} covers the DDL that preceded a transaction. The DDL within one needs
+ * a {@link CatalogProbe}: after a message of the {@link DdlTrigger}, or without the trigger always.
+ */
+final class FollowedTables {
+  private static final int MAX_RUNNING_COPY_COUNT = 4;
+
+  /**
+   * The tables as of their last change of state.
+   *
+   * @param pending those that are withheld, or whose definition no fence has confirmed
+   */
+  private record Index(
+      List<FollowedTable> served,
+      List<FollowedTable> withheld,
+      List<FollowedTable> pending,
+      Map<Long, List<FollowedTable>> servedByRelationOid,
+      Map<String, TableSignature> signaturesByKeyPattern) {}
+
+  private final Publication publication;
+  private final CatalogWatch watch;
+  private final List<FollowedTable> tables;
+  private @Nullable Index index;
+  private boolean isWatchCurrent;
+  private boolean hasTrigger;
+
+  /** The snapshot of the last {@link CatalogProbe}. */
+  private @Nullable XidSnapshot probedXids;
+
+  FollowedTables(SourceContext context, Publication publication, MisplacedRows misplacedRows) {
+    this.publication = publication;
+    watch = new CatalogWatch(publication);
+    var copyPermits = new Semaphore(MAX_RUNNING_COPY_COUNT, true);
+    tables =
+        context.listTables().stream()
+            .map(
+                mapping ->
+                    new FollowedTable(
+                        context,
+                        publication,
+                        mapping,
+                        copyPermits,
+                        misplacedRows,
+                        this::recordChange))
+            .toList();
+  }
+
+  void resumeTables(Map<String, TableSignature> stored, TransactionBuffer transaction)
+      throws SQLException {
+    for (FollowedTable table : tables) {
+      table.resumeTable(stored.get(table.getKeyPattern()), transaction);
+    }
+  }
+
+  /** Applies all DDL that has returned, and returns the transactions that were visible before. */
+  XidSnapshot pollCatalog(TransactionBuffer transaction) throws SQLException {
+    if (isWatchCurrent) {
+      CatalogWatch.Poll poll = watch.pollChanges();
+      if (!poll.isChanged()) {
+        return poll.snapshot();
+      }
+    }
+    watch.watchTables(listSchemas(getIndex().served));
+    isWatchCurrent = true;
+    XidSnapshot snapshot = probeCatalog(transaction);
+    DdlTrigger trigger = DdlTrigger.queryState(publication.connection());
+    hasTrigger = trigger.isInstalled();
+    for (FollowedTable table : getIndex().served) {
+      table.checkTrigger(trigger, transaction);
+    }
+    return snapshot;
+  }
+
+  /** Must precede the first change of {@code transaction}, which is visible. */
+  void beginChanges(TransactionBuffer transaction) throws SQLException {
+    if (!hasTrigger) {
+      applyOwnDdl(transaction);
+    }
+  }
+
+  void applyRowChange(
+      WalMessage.Relation relation, WalMessage.RowChange change, TransactionBuffer transaction)
+      throws InterruptedException {
+    Index current = getIndex();
+    for (FollowedTable table :
+        current.servedByRelationOid.getOrDefault(relation.oid(), List.of())) {
+      table.applyRowChange(relation, change, transaction);
+    }
+    for (FollowedTable table : current.withheld) {
+      table.applyRowChange(relation, change, transaction);
+    }
+  }
+
+  void applyTruncate(WalMessage.Truncate truncate, TransactionBuffer transaction)
+      throws SQLException, InterruptedException {
+    applyOwnDdl(transaction);
+    for (FollowedTable table : listCandidates(truncate.relationOids())) {
+      table.applyTruncate(truncate, transaction);
+    }
+  }
+
+  /** {@code content} is that of a message with the prefix {@link DdlMessage#PREFIX}. */
+  void applyDdlMessage(String content, TransactionBuffer transaction) throws SQLException {
+    applyOwnDdl(transaction);
+    DdlMessage message = DdlMessage.parse(content);
+    if (message != null) {
+      for (FollowedTable table : listCandidates(message.tableOids())) {
+        table.applyDdlMessage(message, transaction);
+      }
+    }
+  }
+
+  /** Called when the stream has delivered every transaction before {@code startNanos}. */
+  void applyFence(long startNanos, TransactionBuffer transaction)
+      throws SQLException, InterruptedException {
+    for (FollowedTable table : getIndex().pending) {
+      table.applyFence(startNanos, transaction);
+    }
+  }
+
+  List<FollowedTable> listWithheld() {
+    return getIndex().withheld;
+  }
+
+  /** Returns the signatures of the served tables, by key pattern. */
+  Map<String, TableSignature> getSignatures() {
+    return getIndex().signaturesByKeyPattern;
+  }
+
+  void cancelCopies() {
+    tables.forEach(FollowedTable::cancelCopy);
+  }
+
+  private void recordChange(boolean hasNewSchema) {
+    index = null;
+    isWatchCurrent &= !hasNewSchema;
+  }
+
+  private void applyOwnDdl(TransactionBuffer transaction) throws SQLException {
+    if (probedXids == null || !probedXids.isVisible(transaction.getXid())) {
+      probeCatalog(transaction);
+    }
+  }
+
+  private XidSnapshot probeCatalog(TransactionBuffer transaction) throws SQLException {
+    List<FollowedTable> served = getIndex().served;
+    CatalogProbe.Result state = CatalogProbe.queryState(publication, listSchemas(served));
+    for (int position = 0; position < served.size(); position++) {
+      served.get(position).checkHash(state.hashes().get(position), transaction);
+    }
+    probedXids = state.snapshot();
+    return probedXids;
+  }
+
+  /** Returns the served tables that have one of {@code relationOids}, and the withheld ones. */
+  private List<FollowedTable> listCandidates(List<Long> relationOids) {
+    Index current = getIndex();
+    List<FollowedTable> candidates = new ArrayList<>(current.withheld);
+    relationOids.stream()
+        .flatMap(oid -> current.servedByRelationOid.getOrDefault(oid, List.of()).stream())
+        .distinct()
+        .forEach(candidates::add);
+    return candidates;
+  }
+
+  private static List<TableSchema> listSchemas(List<FollowedTable> served) {
+    return served.stream().map(table -> table.getMapper().getTable()).toList();
+  }
+
+  private Index getIndex() {
+    if (index == null) {
+      index =
+          new Index(
+              tables.stream().filter(FollowedTable::isServed).toList(),
+              tables.stream().filter(table -> !table.isServed()).toList(),
+              tables.stream().filter(FollowedTable::isPending).toList(),
+              new HashMap<>(),
+              new HashMap<>());
+      for (FollowedTable table : index.served) {
+        index.signaturesByKeyPattern.put(table.getKeyPattern(), table.getMapper().getSignature());
+        for (long oid : table.getMapper().getTable().listRelationOids()) {
+          index.servedByRelationOid.computeIfAbsent(oid, _ -> new ArrayList<>()).add(table);
+        }
+      }
+    }
+    return index;
+  }
+}

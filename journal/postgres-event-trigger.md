@@ -1,0 +1,75 @@
+# PostgreSQL: DDL in the stream
+
+The problem: the origin inferred the history of a partition tree from the present catalog. `PartitionAncestry` and the command IDs in `pg_attribute` closed one
+sequence of DDL after another, and two had no trace to find: a loaded table that is attached and dropped between two reads of the catalog, and a table that takes
+another access method and returns to the heap. The same lack of history made three harmless statements cause a copy.
+
+## The mechanism
+
+An `ENABLE ALWAYS` event trigger writes a transactional logical message for each attachment, each rewrite and, without content, all other DDL. The catalog remains
+the only source of a table's definition. The messages say only *where* in the stream a change happened and whether it can have hidden rows.
+
+| The stream has | The catalog, read after that commit, has | Result |
+| --- | --- | --- |
+| An attachment with rows, or of an unlogged or non-heap relation | | Copy, withheld in the same write |
+| An empty attachment | No such partition | Copy: it was removed again |
+| An empty attachment | The partition | Its rows count from the attaching transaction |
+| A change of persistence or access method | | Copy |
+| A conversion of a column | An altered served column | Copy |
+| No message by the next fence | A new partition or file | Copy |
+| | Another `xmin` of the trigger or its function | Copy of each table that needs the trigger |
+
+A removal needs no message: the signature shows that of a known partition, and the second row that of any other.
+
+## Forged messages
+
+Any role can call `pg_logical_emit_message`.
+
+| Option | Result |
+| --- | --- |
+| The message lists the tree and sizes, and the origin keeps that as its state | The prototype. A forged "empty" makes a partition known, and the true "has rows" is then ignored. |
+| A secret in the message | Not built. A function's body is public, so the secret needs a table, which makes `pg_dump` fail for every role but a superuser. |
+| The trigger inserts into a published table | Not built. The origin's role does not own that table, so it cannot publish it. |
+| No message cancels another | Chosen. A forged one can cause a copy, and revoking the function prevents that too. |
+
+One effect of a message is not conservative: it lets a partition's rows count. Forged early, it would serve the rows that the partition had under its previous parent. It
+therefore counts only in the transaction whose ID is the `xmin` of the partition's row in `pg_inherits`. The stream does not name subtransactions, so an ATTACH inside
+a savepoint counts from the next fence. A partition that was created in the subtransaction that attached it has no earlier rows, and counts at once.
+
+## Not breaking the application's DDL
+
+- The prototype called `pg_partition_tree` and `pg_relation_size` on the whole tree. Both lock each partition, so ATTACH would wait for a lock on any other one. The trigger
+  visits only the attached relation, which it finds as the row of `pg_inherits` whose `xmin` this backend has locked. `age(xmin)` alone also matches frozen rows after a wraparound.
+- The messages come from a `SECURITY DEFINER` function, so a revoked privilege neither fails the DDL nor suppresses them. The replica identity is set by a second function with
+  the caller's privileges, since it resolves a table's name.
+- The script drops its schema first. `CREATE OR REPLACE` would keep the owner of a function that another role had planted.
+- FULL is reverted only in the session that caused it. A durable mark would need a table, or a dummy constraint that schema comparison tools report.
+
+## What remains
+
+`event_triggers = off`, which needs a superuser, suppresses the messages and changes no catalog row. The sixth row of the table covers it, one fence late. A partition that
+such a session attaches and removes between two reads of the catalog has no trace.
+
+## Cost
+
+A partitioned table needs a superuser once, and is copied once after the upgrade. Version 14 is no longer supported: it needed its own reconnect after each ATTACH, and a CI stage.
+
+Medians of 15 statements in each of three alternating runs, on PostgreSQL 18 with `synchronous_commit = off` and three shared cores:
+
+| Statement | Without the triggers, ms | With them, ms |
+| --- | --- | --- |
+| ADD COLUMN, among 1,000 published tables | 0.20 to 0.23 | 1.4 to 1.7 |
+| CREATE TEMPORARY TABLE | 0.32 to 0.48 | 1.4 to 1.5 |
+| CREATE TABLE PARTITION OF, with 6,000 partitions | 12 to 18 | 18 to 22 |
+| CREATE TABLE and ATTACH, with 6,000 partitions | 23 to 33 | 105 to 120 |
+
+ALTER TABLE of a parent makes the second function visit each partition, which is the likely cause of the last row.
+
+Together with [the watch](bugs/many-tables-refuse-the-shard.md), the main code gained 990 lines, 100 of them SQL, and lost 523: `PartitionAncestry`, `StreamedPartitions`, the
+reconnect, the command-ID proof and the size query under a lock timeout. The design review's estimate of 350 fewer lines was wrong. It assumed that messages can be trusted, and
+that enum tables would need the trigger too; they keep their label checks so that they need no superuser.
+
+## Tests
+
+`PostgresTriggerIT`, and these, which were expected to fail: `PostgresHiddenDdlIT.loadedPartitionThatIsAttachedAndDroppedUnobservedWithholdsItsTable`,
+`PostgresTablesIT.emptyPartitionThatIsUsedAtOnceNeedsNoCopy` and `PostgresCopyIT.migrationCanUpdateRowsBetweenTwoPrimaryKeys`.
