@@ -440,10 +440,13 @@ class AccessControlTest {
             "{access: {allow_anonymous: true}, shards: [[origin.example.com]], routes: [{path: /open, access: public}, {path: /pages/**, access: public, upstream: 'http://localhost:1'}]}")) {
       assertThat(getVerdict(headers -> local.checkAdmin(headers.set("Host", host)), null))
           .isEqualTo(isLocal ? "allowed" : "403 no_tokens_configured");
-      for (String key : List.of("/unrouted", "/pages/stored")) {
-        assertThat(getVerdict(headers -> local.checkRead(key, headers.set("Host", host)), null))
-            .isEqualTo(mayRead ? "allowed" : "403 no_route");
-      }
+      assertThat(
+              getVerdict(headers -> local.checkRead("/unrouted", headers.set("Host", host)), null))
+          .isEqualTo(mayRead ? "allowed" : "403 no_route");
+      assertThat(
+              getVerdict(
+                  headers -> local.checkRead("/pages/stored", headers.set("Host", host)), null))
+          .isEqualTo("403 no_route");
 
       assertThat(getVerdict(headers -> local.checkRead("/open", headers.set("Host", host)), null))
           .isEqualTo("allowed");
