@@ -14,3 +14,5 @@ connections have shown one of them.
 **Test.** `ConnectedStandbysTest.hiddenNameIsForgottenOnlyIfAllItsConnectionsWereBackups`.
 
 **Cost.** None.
+
+**Later.** The [closed set of hosts](../postgres-hosts.md) replaced this mechanism and its unit tests.

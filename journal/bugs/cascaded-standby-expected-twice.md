@@ -12,3 +12,5 @@
 `PostgresListedStandbyIT.promotedStandbyIsNotExpectedBecauseOfItsDeadUpstream`.
 
 **Cost.** None.
+
+**Later.** The [closed set of hosts](../postgres-hosts.md) replaced this mechanism and its unit tests.

@@ -19,3 +19,5 @@ unlisted standby has no proof but its acknowledgement.
 `listedStandbyOnALaterTimelineStopsTheFences`, and `ConnectedStandbysTest`.
 
 **Cost.** One more query in each poll of a standby. The checkpoint has format 4.
+
+**Later.** The [closed set of hosts](../postgres-hosts.md) replaced this mechanism and its unit tests.

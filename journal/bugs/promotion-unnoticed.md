@@ -30,3 +30,5 @@ covers both. Expected to fail: `PostgresUnlistedStandbyIT.promotionOfAStandbyOfA
 **Cost.** The role needs `pg_read_all_stats`. A shard is refused while a standby [gives no proof](lagging-standby-refuses-shard.md), and after an unlisted one
 without a slot changes its address. With standbys, fences and
 commits take effect one or two fence intervals later.
+
+**Later.** The [closed set of hosts](../postgres-hosts.md) replaced this mechanism and its unit tests.

@@ -13,3 +13,5 @@ address. After a reconnect of the origin, while the listed one did not replicate
 `ignoredNameRetiresTheFormerOneOnlyIfNothingElseHasChanged`, `PostgresListedStandbyIT.listedStandbyMayTakeAnIgnoredName`.
 
 **Cost.** If a session ends between the two polls that show a rename on the standby and on its upstream, the old name counts as missing.
+
+**Later.** The [closed set of hosts](../postgres-hosts.md) replaced this mechanism and its unit tests.

@@ -97,7 +97,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "A PostgreSQL standby of {{ $labels.instance }} has stopped answering or replicating, so its shard is refused."
+          summary: "A PostgreSQL standby of {{ $labels.instance }} does not answer or is not listed, so its shard is refused."
       - alert: CandorCommitOrderLost
         expr: sum(rate(candor_edge_refusals_total{cause="clock_skew"}[1m])) > 0
         labels: {severity: critical}

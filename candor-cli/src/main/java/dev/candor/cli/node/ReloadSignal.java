@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Makes SIGHUP reload a node's routes and reopen its logs. The JVM's own handler would exit. */
+/** Makes SIGHUP reload a node's settings and reopen its logs. The JVM's own handler would exit. */
 final class ReloadSignal {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReloadSignal.class);
 
@@ -53,7 +53,7 @@ final class ReloadSignal {
     isPending = nodes == null;
     if (nodes != null) {
       nodes.reopenLogs();
-      nodes.reloadRoutes(settings);
+      nodes.reloadSettings(settings);
     }
   }
 }

@@ -8,6 +8,7 @@ import static dev.candor.cli.postgres.StandbyFixtures.ignoreStandby;
 import static dev.candor.cli.postgres.StandbyFixtures.listStandby;
 import static dev.candor.cli.postgres.StandbyFixtures.prepareDatabase;
 import static dev.candor.cli.postgres.StandbyFixtures.promoteAndUpdate;
+import static dev.candor.cli.postgres.StandbyFixtures.rejectOrigins;
 import static dev.candor.cli.postgres.StandbyFixtures.startCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -31,12 +32,12 @@ class PostgresFailoverIT {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
 
-  @ParameterizedTest
-  @ValueSource(strings = {"other", "standby"})
-  void primaryThatLostItsSynchronousStandbyIsNotServed(String ignoredName) throws Exception {
+  /** The standby is ignored, so only the fence's wait for it can stop the shard. */
+  @Test
+  void primaryThatLostItsSynchronousStandbyIsNotServed() throws Exception {
     try (var primary = new PostgresServer("synchronous_standby_names = standby");
         var standby = primary.createStandby();
-        var cluster = startClusterIgnoring(ignoredName, primary)) {
+        var cluster = startClusterIgnoringStandby(primary)) {
       promoteAndUpdate(standby);
       cluster.assertRefusedAfterLease(KEY);
       await()
@@ -99,16 +100,22 @@ class PostgresFailoverIT {
         databases
             .get(shard)
             .execute(
-                PostgresCluster.ITEM_SCHEMA + "INSERT INTO items VALUES (" + shard + ", 'old')");
+                "CREATE ROLE candor LOGIN SUPERUSER;"
+                    + PostgresCluster.ITEM_SCHEMA
+                    + "INSERT INTO items VALUES ("
+                    + shard
+                    + ", 'old')");
       }
       Path config =
           PostgresCluster.writeConfig(
-              directory, databases, "postgres", PostgresCluster.ITEM_SETTINGS);
+              directory, databases, "candor", PostgresCluster.ITEM_SETTINGS);
+      listStandby(config, standby);
       String target = "/_candor/snapshot?key=/items/0&key=" + KEY;
       try (var cluster = PostgresCluster.start(config, 2, 1)) {
         await()
             .atMost(PostgresCluster.TIMEOUT)
             .until(() -> cluster.readKey(target).statusCode() == 200);
+        rejectOrigins(standby);
         promoteAndUpdate(standby);
         databases.getLast().execute("SELECT pg_sleep(0.05); UPDATE items SET value = 'new'");
         var snapshot =
@@ -181,14 +188,17 @@ class PostgresFailoverIT {
 
   /** Such a commit is visible at once, like one whose wait the client has cancelled. */
   @ParameterizedTest
-  @ValueSource(strings = {"other", "standby"})
-  void commitThatSkipsItsSynchronousStandbyIsServedOnlyOnceReplicated(String ignoredName)
+  @ValueSource(booleans = {true, false})
+  void commitThatSkipsItsSynchronousStandbyIsServedOnlyOnceReplicated(boolean isListed)
       throws Exception {
     try (var primary =
             new PostgresServer(
                 "synchronous_standby_names = standby", "client_min_messages = error");
         var standby = primary.createStandby();
-        var cluster = startClusterIgnoring(ignoredName, primary);
+        var cluster =
+            isListed
+                ? startCluster(directory, primary, standby)
+                : startClusterIgnoringStandby(primary);
         Connection writer = new TestDatabase(primary, "shard0").openConnection()) {
       standby.sendSignal("STOP");
       TestDatabase.execute(
@@ -211,11 +221,9 @@ class PostgresFailoverIT {
     }
   }
 
-  /** If the standby is ignored, only the fence's wait for it can stop the shard. */
-  private PostgresCluster startClusterIgnoring(String ignoredName, PostgresServer primary)
-      throws Exception {
+  private PostgresCluster startClusterIgnoringStandby(PostgresServer primary) throws Exception {
     Path config = prepareDatabase(directory, primary);
-    ignoreStandby(config, ignoredName);
+    ignoreStandby(config, "standby");
     return startCluster(config, List.of());
   }
 

@@ -1,16 +1,20 @@
 package dev.candor.cli.postgres;
 
 import static dev.candor.cli.postgres.StandbyFixtures.KEY;
+import static dev.candor.cli.postgres.StandbyFixtures.assertCheckFails;
 import static dev.candor.cli.postgres.StandbyFixtures.awaitProblem;
 import static dev.candor.cli.postgres.StandbyFixtures.awaitRow;
 import static dev.candor.cli.postgres.StandbyFixtures.disconnectStandby;
+import static dev.candor.cli.postgres.StandbyFixtures.formatHost;
 import static dev.candor.cli.postgres.StandbyFixtures.ignoreStandby;
 import static dev.candor.cli.postgres.StandbyFixtures.listStandby;
 import static dev.candor.cli.postgres.StandbyFixtures.prepareDatabase;
 import static dev.candor.cli.postgres.StandbyFixtures.promoteAndUpdate;
+import static dev.candor.cli.postgres.StandbyFixtures.reloadSettings;
 import static dev.candor.cli.postgres.StandbyFixtures.renameStandby;
 import static dev.candor.cli.postgres.StandbyFixtures.setAuthenticationMethod;
 import static dev.candor.cli.postgres.StandbyFixtures.startCluster;
+import static dev.candor.cli.postgres.StandbyFixtures.startClusterBesideUnlistedStandby;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -56,16 +60,47 @@ class PostgresListedStandbyIT {
   void listedStandbyDoesNotVouchForItsUnlistedUpstreamOfTheSameName() throws Exception {
     try (var primary = new PostgresServer();
         var unlisted = primary.createStandby();
-        var listed = unlisted.createStandby();
-        var cluster = startCluster(directory, primary, listed)) {
-      disconnectStandby(listed);
-      promoteAndUpdate(unlisted);
-      cluster.assertRefusedAfterLease(KEY);
+        var listed = unlisted.createStandby()) {
+      Path config = prepareDatabase(directory, primary);
+      listStandby(config, listed);
+      assertCheckFails(config, "unlisted_standby");
+      try (var cluster = startClusterBesideUnlistedStandby(config)) {
+        awaitProblem(cluster, "the standby 'standby' is not");
+        disconnectStandby(listed);
+        promoteAndUpdate(unlisted);
+        cluster.assertRefusedAfterLease(KEY);
+      }
     }
   }
 
   @Test
-  void listedStandbyMayTakeAnIgnoredName() throws Exception {
+  void plannedRestartOfAListedStandbyRefusesNoRead() throws Exception {
+    try (var primary = new PostgresServer();
+        var standby = primary.createStandby()) {
+      Path config = prepareDatabase(directory, primary);
+      try (var cluster = startCluster(config, List.of(standby))) {
+        TestDatabase database = new TestDatabase(primary, "shard0");
+        String senderQuery = "SELECT active_pid FROM pg_replication_slots";
+        String senderPid = database.queryText(senderQuery);
+        String originalSettings = Files.readString(config);
+        ignoreStandby(config, "standby");
+        reloadSettings(cluster, config, formatHost(standby), "");
+        standby.killServer();
+        assertServedAfterLease(cluster);
+        standby.startServer();
+        awaitRow(standby, "SELECT pid FROM pg_stat_wal_receiver WHERE status = 'streaming'");
+        Files.writeString(config, originalSettings);
+        reloadSettings(cluster);
+        assertServedAfterLease(cluster);
+        assertThat(database.queryText(senderQuery)).isEqualTo(senderPid);
+        promoteAndUpdate(standby);
+        cluster.assertFresh(KEY, PostgresCluster.formatItem(1, "new"));
+      }
+    }
+  }
+
+  @Test
+  void formerNameOfAListedStandbyMustBeIgnoredOnce() throws Exception {
     try (var primary = new PostgresServer();
         var standby = primary.createStandby()) {
       Path config = prepareDatabase(directory, primary);
@@ -73,8 +108,12 @@ class PostgresListedStandbyIT {
       try (var cluster = startCluster(config, List.of(standby))) {
         renameStandby(standby, primary, "reports");
         new TestDatabase(primary, "shard0").execute("UPDATE items SET value = 'renamed'");
-        Thread.sleep(Duration.ofNanos(Promise.FRESHNESS_NANOS));
+        awaitProblem(cluster, "the standby 'standby' is not");
+        reloadSettings(cluster, config, "[reports]", "[standby]");
         cluster.assertFresh(KEY, PostgresCluster.formatItem(1, "renamed"));
+        reloadSettings(cluster, config, "[standby]", "[]");
+        Thread.sleep(Duration.ofNanos(Promise.FRESHNESS_NANOS));
+        assertThat(cluster.readKey(KEY).body()).isEqualTo(PostgresCluster.formatItem(1, "renamed"));
       }
     }
   }
@@ -156,6 +195,13 @@ class PostgresListedStandbyIT {
         cluster.assertFresh(KEY, PostgresCluster.formatItem(1, "restarted"));
       }
       assertThat(report).contains("NOT READY", grant);
+    }
+  }
+
+  private static void assertServedAfterLease(PostgresCluster cluster) throws InterruptedException {
+    for (int count = 0; count < 25; count++) {
+      Thread.sleep(Duration.ofMillis(50));
+      assertThat(cluster.readKey(KEY).body()).isEqualTo(PostgresCluster.formatItem(1, "old"));
     }
   }
 }

@@ -3,6 +3,7 @@ package dev.candor.cli.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.candor.cli.Candor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,11 +39,59 @@ final class StandbyFixtures {
     }
   }
 
+  /** A cluster starts only if its shard is served, so it ignores the standbys until then. */
+  static PostgresCluster startClusterBesideUnlistedStandby(Path config) throws IOException {
+    String settings = Files.readString(config);
+    ignoreStandby(config, "standby");
+    PostgresCluster cluster = startCluster(config, List.of());
+    try {
+      Files.writeString(config, settings);
+      reloadSettings(cluster);
+      return cluster;
+    } catch (IOException | RuntimeException e) {
+      cluster.close();
+      throw e;
+    }
+  }
+
   static void ignoreStandby(Path config, String name) throws IOException {
     Files.writeString(
         config,
         Files.readString(config)
             .replace("  tables:", "  ignored_standbys: [" + name + "]\n  tables:"));
+  }
+
+  /** Replaces {@code oldText} in {@code config}, and returns once the origin has handled SIGHUP. */
+  static void reloadSettings(PostgresCluster cluster, Path config, String oldText, String newText)
+      throws IOException {
+    assertThat(Files.readString(config)).contains(oldText);
+    Files.writeString(config, Files.readString(config).replace(oldText, newText));
+    reloadSettings(cluster);
+  }
+
+  static void reloadSettings(PostgresCluster cluster) throws IOException {
+    int previousCount = countReloads(cluster);
+    Candor.run(new ProcessBuilder("sh", "-c", "kill -HUP " + cluster.nodes().getOrigin(0).pid()));
+    await().atMost(PostgresCluster.TIMEOUT).until(() -> countReloads(cluster) > previousCount);
+  }
+
+  private static int countReloads(PostgresCluster cluster) throws IOException {
+    return cluster.nodes().readLog("origin-0").split("Reloaded |Cannot reload ", -1).length;
+  }
+
+  static void assertCheckFails(Path config, String expectedCause) {
+    Candor.Result result = Candor.run("postgres", "check", "--config", config);
+    assertThat(result.stdout()).contains("ERROR " + expectedCause + ":");
+    assertThat(result.exitCode()).isEqualTo(1);
+  }
+
+  /** Ends the connections of the role {@code candor}, and accepts no new one. */
+  static void rejectOrigins(PostgresServer server) throws IOException, SQLException {
+    Path rules = server.getDataDirectory().resolve("pg_hba.conf");
+    Files.writeString(rules, "host all candor all reject\n" + Files.readString(rules));
+    new TestDatabase(server, "postgres")
+        .execute(
+            "SELECT pg_reload_conf(); SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'candor'");
   }
 
   /** Waits until {@code query} returns a row whose first column is not NULL. */
@@ -59,9 +108,17 @@ final class StandbyFixtures {
         // The division fails while the table is empty.
         .untilAsserted(
             () -> new TestDatabase(standby, "shard0").execute("SELECT 1 / count(*) FROM items"));
+    listHost(config, standby);
+  }
+
+  static void listHost(Path config, PostgresServer server) throws IOException {
     Files.writeString(
-        config,
-        Files.readString(config).replace("/shard0", ",127.0.0.1:" + standby.getPort() + "/shard0"));
+        config, Files.readString(config).replace("/shard0", formatHost(server) + "/shard0"));
+  }
+
+  /** Returns the text that {@link #listHost} adds to the URL. */
+  static String formatHost(PostgresServer server) {
+    return ",127.0.0.1:" + server.getPort();
   }
 
   static void disconnectStandby(PostgresServer standby) throws SQLException {

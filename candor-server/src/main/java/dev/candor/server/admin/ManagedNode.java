@@ -2,6 +2,7 @@ package dev.candor.server.admin;
 
 import dev.candor.core.membership.Membership;
 import dev.candor.core.node.StateMachine;
+import dev.candor.server.config.NodeConfig;
 import dev.candor.server.config.RouteConfig;
 import dev.candor.server.http.HttpHandler;
 import dev.candor.server.http.Problem;
@@ -38,6 +39,11 @@ public interface ManagedNode extends AutoCloseable {
 
   /** Returns an action that puts {@code routes} in force, and neither fails nor blocks. */
   Runnable prepareRoutes(List<RouteConfig> routes);
+
+  /** Like {@link #prepareRoutes}, for the other settings of {@code reloaded} that can change. */
+  default Runnable prepareSettings(NodeConfig reloaded) {
+    return () -> {};
+  }
 
   /** Reopens the node's own log files, after their rotation. */
   default void reopenLogs() {}

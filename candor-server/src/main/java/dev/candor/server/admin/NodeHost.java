@@ -122,18 +122,24 @@ public final class NodeHost implements AutoCloseable {
   }
 
   /**
-   * Puts the routes of {@code settings} in force at every node, at one moment. Other settings keep
-   * their values. If the routes cannot be used, it logs the cause and changes nothing.
+   * Puts the routes of {@code settings} in force at every node, at one moment, and then its
+   * PostgreSQL hosts. Other settings keep their values. If either cannot be used, it logs the cause
+   * and changes nothing.
    */
-  public synchronized void reloadRoutes(Callable<NodeConfig> settings) {
+  public synchronized void reloadSettings(Callable<NodeConfig> settings) {
     try {
-      replaceRoutes(settings.call());
+      NodeConfig reloaded = settings.call();
+      List<Runnable> commits =
+          getNodes().stream().map(node -> node.prepareSettings(reloaded)).toList();
+      replaceRoutes(reloaded);
+      commits.forEach(Runnable::run);
       hasReloadFailed = false;
       LOGGER.info(
-          "Reloaded {} routes; a change of any other setting needs a restart", routes.size());
+          "Reloaded {} routes and any PostgreSQL hosts; a change of any other setting needs a restart",
+          routes.size());
     } catch (Exception e) {
       hasReloadFailed = true;
-      LOGGER.error("Cannot reload the routes; the old ones stay in force: {}", e.getMessage());
+      LOGGER.error("Cannot reload the settings; the old ones stay in force: {}", e.getMessage());
     }
   }
 
@@ -213,7 +219,7 @@ public final class NodeHost implements AutoCloseable {
             Meters.registerGauge(
                 metrics,
                 "candor_reload_failed",
-                "1 if the last SIGHUP left the old routes in force",
+                "1 if the last SIGHUP left the old settings in force",
                 () -> hasReloadFailed ? 1 : 0);
             return new NodeContext(
                 config.withRoutes(routes),

@@ -127,6 +127,10 @@ public final class NodeRuntime implements AutoCloseable {
         context.self().address());
   }
 
+  Runnable prepareSettings(NodeConfig reloaded) {
+    return node.prepareSettings(reloaded);
+  }
+
   Runnable prepareRoutes(List<RouteConfig> routes) {
     Runnable commit = node.prepareRoutes(routes);
     return () -> {

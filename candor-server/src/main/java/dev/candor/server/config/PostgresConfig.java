@@ -3,6 +3,7 @@ package dev.candor.server.config;
 import dev.candor.client.Keys;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
@@ -15,6 +16,7 @@ import org.postgresql.Driver;
  * @param name distinguishes the slots and publications of clusters that follow the same database
  * @param ignoredStandbys the application names of standbys that never replace a running primary, or
  *     {@code *}
+ * @param systemIdentifiers by shard, the system that it must follow in place of the stored one
  * @param fenceInterval the interval between the transactions that prove freshness
  * @param transactionBuffer a larger transaction is stored in parts while its tables are refused
  */
@@ -23,6 +25,7 @@ public record PostgresConfig(
     @Default("null") List<Table> tables,
     @Default("main") String name,
     List<String> ignoredStandbys,
+    Map<String, String> systemIdentifiers,
     @Default("25ms") Duration fenceInterval,
     @Nullable ByteSize transactionBuffer) {
 
@@ -78,6 +81,14 @@ public record PostgresConfig(
             "can produce the same keys as " + earlier.key());
       }
     }
+    systemIdentifiers.forEach(
+        (shard, identifier) ->
+            ConfigException.require(
+                shard.matches("0|[1-9][0-9]{0,3}")
+                    && Integer.parseInt(shard) < shards.size()
+                    && String.valueOf(identifier).matches("[1-9][0-9]{0,19}"),
+                "system_identifiers",
+                "must map shard numbers to the identifiers that pg_controldata prints, such as {0: 7412345678901234567}"));
     ConfigException.require(
         name.matches("[a-z0-9]{1,32}"), "name", "must be 1 to 32 lower-case letters or digits");
     ConfigException.require(
@@ -99,6 +110,39 @@ public record PostgresConfig(
     return transactionBuffer != null
         ? Math.min(transactionBuffer.bytes(), heapBytes / 8)
         : Math.min(64 << 20, heapBytes / 16);
+  }
+
+  public boolean isIgnored(String standbyName) {
+    return ignoredStandbys.contains(standbyName) || ignoredStandbys.contains("*");
+  }
+
+  /** Returns the entry of {@code shard} in {@code systemIdentifiers}, or else {@code defaultId}. */
+  public String getSystemId(int shard, String defaultId) {
+    return systemIdentifiers.getOrDefault(Integer.toString(shard), defaultId);
+  }
+
+  /**
+   * Returns these settings with those of {@code reloaded} that may change while an origin runs.
+   *
+   * @throws ConfigException if a shard's database name differs
+   */
+  public PostgresConfig withHostsOf(@Nullable PostgresConfig reloaded) {
+    if (reloaded == null || !reloaded.listDatabaseNames().equals(listDatabaseNames())) {
+      throw new ConfigException(
+          "postgres.shards", "the shards and their database names can change only with a restart");
+    }
+    return new PostgresConfig(
+        reloaded.shards,
+        tables,
+        name,
+        reloaded.ignoredStandbys,
+        reloaded.systemIdentifiers,
+        fenceInterval,
+        transactionBuffer);
+  }
+
+  private List<String> listDatabaseNames() {
+    return shards.stream().map(url -> url.replaceFirst(".*?//[^/]+/([^?]*).*", "$1")).toList();
   }
 
   /** Omits the URLs. */

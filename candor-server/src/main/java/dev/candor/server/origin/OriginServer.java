@@ -145,6 +145,12 @@ public final class OriginServer implements ManagedNode {
   }
 
   @Override
+  public Runnable prepareSettings(NodeConfig reloaded) {
+    PostgresSource source = localShard.getSource();
+    return source == null ? () -> {} : source.prepareReload(reloaded.postgres());
+  }
+
+  @Override
   public void reopenLogs() {
     if (fillLogFile != null) {
       fillLogFile.reopen();

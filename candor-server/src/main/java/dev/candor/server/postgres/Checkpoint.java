@@ -5,14 +5,13 @@ import dev.candor.core.origin.StoreView;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
 import dev.candor.server.postgres.catalog.TableSignature;
-import dev.candor.server.postgres.failover.ConnectedStandbys;
-import dev.candor.server.postgres.failover.StandbyIdentity;
-import dev.candor.server.postgres.failover.StandbyMonitor;
+import dev.candor.server.postgres.failover.Members;
 import dev.candor.server.postgres.sql.SourceException;
 import dev.candor.server.postgres.wal.WalMessage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -35,9 +34,9 @@ record Checkpoint(
     @Nullable List<String> markerPatterns,
     long mappingFingerprint,
     Map<String, TableSignature> tables,
-    StandbyMonitor.Members members,
+    Members members,
     WalMessage.@Nullable Begin transaction) {
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
   private static final int FORMAT_2_SIGNATURE_BYTES = 9 * Long.BYTES;
 
   /** What identifies a stream. After any change, the WAL does not continue the store. */
@@ -82,12 +81,7 @@ record Checkpoint(
         version > 3 && reader.readBoolean() ? reader.readList(WireReader::readString) : null,
         reader.readLong(),
         readMap(reader, TableSignature::decode),
-        version == 3
-            ? readFormat3Members(reader)
-            : new StandbyMonitor.Members(
-                reader.readList(StandbyIdentity::decode),
-                reader.readList(WireReader::readString),
-                readMap(reader, ConnectedStandbys.ListedStandby::decode)),
+        readMembers(reader, version),
         reader.readBoolean()
             ? new WalMessage.Begin(reader.readLong(), reader.readLong(), reader.readInt())
             : null);
@@ -117,7 +111,7 @@ record Checkpoint(
         source, newPatterns, newMarkerPatterns, newFingerprint, tables, members, transaction);
   }
 
-  Checkpoint withMembers(StandbyMonitor.Members newMembers) {
+  Checkpoint withMembers(Members newMembers) {
     return new Checkpoint(
         source, keyPatterns, markerPatterns, mappingFingerprint, tables, newMembers, transaction);
   }
@@ -135,9 +129,16 @@ record Checkpoint(
     }
     writer.writeLong(mappingFingerprint);
     writeMap(writer, tables, TableSignature::encode);
-    writer.writeList(members.standbys(), StandbyIdentity::encode);
+    writer.writeString(members.systemId());
+    writer.writeList(members.standbyNames(), (name, output) -> output.writeString(name));
     writer.writeList(members.primaryHosts(), (host, output) -> output.writeString(host));
-    writeMap(writer, members.standbysByHost(), ConnectedStandbys.ListedStandby::encode);
+    writeMap(
+        writer,
+        members.standbysByHost(),
+        (standby, output) -> {
+          output.writeString(standby.name());
+          output.writeString(standby.endpoint());
+        });
     writer.writeBoolean(transaction != null);
     if (transaction != null) {
       writer.writeLong(transaction.commitLsn());
@@ -147,12 +148,42 @@ record Checkpoint(
     return writer.toByteArray();
   }
 
-  private static StandbyMonitor.Members readFormat3Members(WireReader reader) {
-    List<String> standbyNames = reader.readList(WireReader::readString);
+  private static Members readMembers(WireReader reader, int version) {
+    if (version > 4) {
+      return new Members(
+          reader.readString(),
+          reader.readList(WireReader::readString),
+          reader.readList(WireReader::readString),
+          readMap(
+              reader, input -> new Members.ListedStandby(input.readString(), input.readString())));
+    }
+    List<String> standbyNames =
+        reader.readList(version == 3 ? WireReader::readString : Checkpoint::readFormat4Name);
     List<String> primaryHosts = reader.readList(WireReader::readString);
-    readMap(reader, WireReader::readString); // Each host's name, which identifies no connection.
-    return new StandbyMonitor.Members(List.of(), primaryHosts, Map.of())
-        .withStandbyNames(standbyNames);
+    Map<String, Members.ListedStandby> standbysByHost = new HashMap<>();
+    if (version == 3) {
+      readMap(reader, WireReader::readString); // Each host's name, whatever its upstream was.
+    } else {
+      readMap(reader, Checkpoint::readFormat4Standby)
+          .forEach(
+              (host, proven) -> proven.ifPresent(standby -> standbysByHost.put(host, standby)));
+    }
+    return new Members("", standbyNames, primaryHosts, standbysByHost);
+  }
+
+  private static String readFormat4Name(WireReader reader) {
+    String name = reader.readString();
+    reader.readString(); // The address.
+    reader.readString(); // The slot.
+    return name;
+  }
+
+  /** Returns the standby if its upstream was proven to be a listed server. */
+  private static Optional<Members.ListedStandby> readFormat4Standby(WireReader reader) {
+    String endpoint = reader.readString();
+    reader.readString(); // The upstream.
+    var standby = new Members.ListedStandby(readFormat4Name(reader), endpoint);
+    return reader.readBoolean() ? Optional.of(standby) : Optional.empty();
   }
 
   private static <T> Map<String, T> readMap(WireReader reader, Function<WireReader, T> decoder) {
@@ -178,7 +209,7 @@ record Checkpoint(
         null,
         0,
         Map.of(),
-        StandbyMonitor.Members.NONE.withStandbyNames(standbyNames),
+        new Members("", standbyNames, List.of(), Map.of()),
         null);
   }
 }

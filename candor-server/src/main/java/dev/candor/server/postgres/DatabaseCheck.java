@@ -4,8 +4,8 @@ import dev.candor.server.config.PostgresConfig;
 import dev.candor.server.postgres.catalog.Publication;
 import dev.candor.server.postgres.catalog.TableCheck;
 import dev.candor.server.postgres.catalog.TableSchema;
+import dev.candor.server.postgres.failover.HostCheck;
 import dev.candor.server.postgres.failover.ReplicationSlot;
-import dev.candor.server.postgres.failover.StandbyMonitor;
 import dev.candor.server.postgres.sql.Database;
 import dev.candor.server.postgres.sql.Finding;
 import dev.candor.server.postgres.sql.ServerCheck;
@@ -68,8 +68,7 @@ public final class DatabaseCheck {
     try (SqlConnection connection = database.openConnection()) {
       List<Finding> findings =
           new DatabaseCheck(connection, database, mapping.listTables(shard)).findings;
-      StandbyMonitor.checkStandbys(connection, database, mapping.postgres())
-          .ifPresent(findings::add);
+      findings.addAll(HostCheck.checkHosts(connection, mapping.postgres(), shard));
       return findings;
     } catch (SQLException e) {
       return List.of(

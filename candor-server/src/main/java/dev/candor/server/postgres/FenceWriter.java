@@ -2,9 +2,12 @@ package dev.candor.server.postgres;
 
 import dev.candor.server.postgres.failover.DatabaseClock;
 import dev.candor.server.postgres.failover.PrimaryWatcher;
+import dev.candor.server.postgres.failover.ServerState;
 import dev.candor.server.postgres.failover.StandbyMonitor;
 import dev.candor.server.postgres.sql.CopyLocks;
 import dev.candor.server.postgres.sql.Database;
+import dev.candor.server.postgres.sql.Finding;
+import dev.candor.server.postgres.sql.ServerCheck;
 import dev.candor.server.postgres.sql.SourceException;
 import dev.candor.server.postgres.sql.SqlConnection;
 import dev.candor.server.postgres.wal.ReplicatedCommits;
@@ -12,6 +15,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.postgresql.util.PSQLWarning;
@@ -31,7 +35,7 @@ record FenceWriter(
     ReplicatedCommits commits,
     String slotName,
     String prefix,
-    long timeline,
+    ServerState primary,
     int senderPid) {
   /** Limits the fences that version requests cause. */
   private static final Duration MIN_INTERVAL = Duration.ofMillis(5);
@@ -39,13 +43,16 @@ record FenceWriter(
   /** The server releases the slot before the stream reports why. That cause must not be lost. */
   private static final Duration STREAM_ERROR_TIMEOUT = Duration.ofSeconds(2);
 
+  private static final Duration SETTINGS_CHECK_INTERVAL = Duration.ofSeconds(1);
+
   private static final String QUERY =
       """
       SELECT (extract(epoch FROM clock_timestamp()) * 1000000)::int8,
         pg_logical_emit_message(true, ?::text, ?::text) - '0/0', pg_current_xact_id()::text,
         current_setting('synchronous_standby_names') <> ''
-      FROM pg_replication_slots WHERE active_pid = ?
-      """;
+      FROM pg_replication_slots WHERE active_pid = ? AND NOT
+      """
+          + ServerCheck.READ_ONLY_CONDITION;
 
   /**
    * Ends the server processes that still wait for a standby to confirm the fence of an earlier
@@ -68,9 +75,10 @@ record FenceWriter(
     String query = formatComment(slotName) + QUERY;
     DatabaseClock clock = context.authority().getDatabaseClock();
     long nextLockPollNanos = Long.MIN_VALUE;
+    long nextSettingsCheckNanos = Long.MIN_VALUE;
     while (true) {
       long startNanos = context.clock().getAsLong();
-      context.primaries().requireLatest(timeline);
+      context.primaries().requireCurrent(primary);
       commits.startFence();
       standbys.pollStandbys(connection);
       Duration interval = context.config().fenceInterval();
@@ -81,6 +89,10 @@ record FenceWriter(
       List<Long> results =
           connection.queryRows(
               query, this::recordResult, prefix, Long.toString(startNanos), senderPid);
+      if (results.isEmpty() || startNanos >= nextSettingsCheckNanos) {
+        nextSettingsCheckNanos = startNanos + SETTINGS_CHECK_INTERVAL.toNanos();
+        requireCommitSettings();
+      }
       if (results.isEmpty()) {
         Thread.sleep(STREAM_ERROR_TIMEOUT);
         throw new SourceException("the server ended the replication connection");
@@ -99,6 +111,14 @@ record FenceWriter(
       context
           .authority()
           .awaitFetchRequest(delay.minusNanos(context.clock().getAsLong() - startNanos));
+    }
+  }
+
+  private void requireCommitSettings() throws SQLException {
+    List<Finding> errors = new ArrayList<>();
+    new ServerCheck(connection, errors).checkCommitSettings();
+    if (!errors.isEmpty()) {
+      throw new SourceException(errors.getFirst().formatMessage());
     }
   }
 

@@ -72,7 +72,7 @@ public final class MisplacedRows implements AutoCloseable {
     ownShard = context.node().origin().shard();
     placement = context.node().toTopology()::getShard;
     thread = Thread.ofPlatform().name("postgres-placement").daemon().unstarted(this::runRounds);
-    locator = new PrimaryLocator(context.config());
+    locator = new PrimaryLocator(context.primaries()::getConfig);
     verifier = new MarkerVerifier(context, locator, tablesToRequest::add);
     IntStream.range(0, context.config().shards().size())
         .filter(shard -> shard != ownShard)

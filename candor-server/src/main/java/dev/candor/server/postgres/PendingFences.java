@@ -42,7 +42,9 @@ final class PendingFences {
     fences.addLast(fence);
     Fence oldest = fences.getFirst();
     status.setMissingStandby(
-        fence.startNanos - oldest.startNanos > REPORT_DELAY_NANOS ? findProblem(oldest) : null);
+        fence.startNanos - oldest.startNanos > REPORT_DELAY_NANOS
+            ? standbys.findProblem(oldest.startNanos)
+            : null);
   }
 
   /** Returns the start of the latest fence that counts, or {@link Stamps#NONE}. */
@@ -65,14 +67,10 @@ final class PendingFences {
     // The lease of an earlier session or leader may still be live.
     long deadlineNanos =
         Math.max(completedNanos, sessionStartNanos) + FenceAuthority.LEASE_EXPIRY_WAIT.toNanos();
-    while (findProblem(commit) != null && clock.getAsLong() < deadlineNanos) {
+    while (standbys.findProblem(commit.startNanos) != null && clock.getAsLong() < deadlineNanos) {
       Thread.sleep(1);
     }
     recordProvenCommit(commit.commitLsn, commit.instant);
-  }
-
-  private @Nullable String findProblem(Fence fence) {
-    return standbys.findProblem(fence.startNanos, fence.commitLsn);
   }
 
   /** Records a commit that was made while this server was the application's primary. */
@@ -86,7 +84,7 @@ final class PendingFences {
   /** Returns the latest fence that counts, or null if it has been returned before. */
   @Nullable Fence takeCompleted() {
     Fence latest = null;
-    while (!fences.isEmpty() && findProblem(fences.getFirst()) == null) {
+    while (!fences.isEmpty() && standbys.findProblem(fences.getFirst().startNanos) == null) {
       latest = fences.removeFirst();
     }
     if (latest == null) {

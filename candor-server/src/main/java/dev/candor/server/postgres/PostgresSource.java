@@ -11,7 +11,6 @@ import dev.candor.server.http.ProblemException;
 import dev.candor.server.postgres.failover.FenceAuthority;
 import dev.candor.server.postgres.failover.PrimaryWatcher;
 import dev.candor.server.postgres.sql.Database;
-import dev.candor.server.postgres.sql.DatabaseProbe;
 import dev.candor.server.postgres.sql.Finding;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
@@ -43,7 +42,6 @@ public final class PostgresSource implements AutoCloseable {
   private final PostgresConfig config;
   private final Database database;
   private final PrimaryWatcher primaries;
-  private final @Nullable DatabaseProbe probe;
   private final LongSupplier clock;
 
   private final SourceStatus status;
@@ -56,9 +54,8 @@ public final class PostgresSource implements AutoCloseable {
     database = new Database(config, node.origin().shard());
 
     clock = leaseClock::readNanos;
-    primaries = new PrimaryWatcher(database, config.fenceInterval(), clock);
     boolean isReplicated = node.shards().get(node.origin().shard()).size() > 1;
-    probe = isReplicated && !primaries.hasHosts() ? new DatabaseProbe(database, clock) : null;
+    primaries = new PrimaryWatcher(database, config, node.origin().shard(), isReplicated, clock);
     status = new SourceStatus(database, clock, metrics);
     GaugeWithCallback.builder()
         .name("candor_postgres_fence_age_seconds")
@@ -108,6 +105,12 @@ public final class PostgresSource implements AutoCloseable {
     if (loop != null) {
       loop.cancelSessions();
     }
+  }
+
+  /** Returns an action that puts the hosts of {@code reloaded} in force, and does not block. */
+  public Runnable prepareReload(@Nullable PostgresConfig reloaded) {
+    PostgresConfig updated = config.withHostsOf(reloaded);
+    return () -> primaries.replaceConfig(updated);
   }
 
   /** Throws a {@code ProblemException} if {@code key} belongs to a table. */
@@ -175,8 +178,7 @@ public final class PostgresSource implements AutoCloseable {
   public boolean reachesPrimary() {
     SessionLoop loop = findActiveLoop();
     long nowNanos = clock.getAsLong();
-    long answerNanos = probe != null ? probe.getAnswerNanos() : primaries.getPrimaryAnswerNanos();
-    return answerNanos > nowNanos - ANSWER_TIMEOUT_NANOS
+    return primaries.getPrimaryAnswerNanos() > nowNanos - ANSWER_TIMEOUT_NANOS
         || (loop != null && Stamps.isFresh(loop.getAuthority().getStampNanos(nowNanos), nowNanos));
   }
 
@@ -198,7 +200,6 @@ public final class PostgresSource implements AutoCloseable {
   @Override
   public void close() {
     primaries.close();
-    Optional.ofNullable(probe).ifPresent(DatabaseProbe::close);
     stopLeading();
   }
 

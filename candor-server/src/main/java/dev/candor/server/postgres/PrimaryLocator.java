@@ -1,7 +1,7 @@
 package dev.candor.server.postgres;
 
 import dev.candor.server.config.PostgresConfig;
-import dev.candor.server.postgres.failover.PrimaryWatcher;
+import dev.candor.server.postgres.failover.ServerState;
 import dev.candor.server.postgres.sql.Database;
 import dev.candor.server.postgres.sql.SourceException;
 import dev.candor.server.postgres.sql.SqlConnection;
@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -46,16 +47,16 @@ final class PrimaryLocator {
   private record Answer(
       String host,
       boolean hasRecentFence,
-      PrimaryWatcher.@Nullable Server server,
+      @Nullable ServerState server,
       boolean hasActiveSlot,
       @Nullable String failure) {}
 
-  private final PostgresConfig config;
+  private final Supplier<PostgresConfig> config;
 
   /** Callers share a pending probe, so that a silent host has only one connection attempt. */
   private final Map<Address, CompletableFuture<Answer>> probesByAddress = new ConcurrentHashMap<>();
 
-  PrimaryLocator(PostgresConfig config) {
+  PrimaryLocator(Supplier<PostgresConfig> config) {
     this.config = config;
   }
 
@@ -65,7 +66,7 @@ final class PrimaryLocator {
    * @throws SQLException if every reachable primary may have been replaced
    */
   Database findDatabase(int shard) throws SQLException {
-    Database database = new Database(config, shard);
+    Database database = new Database(config.get(), shard);
     if (database.listHosts().size() > 1) {
       try {
         database.selectHosts(List.of(findHost(shard, database)));
@@ -118,7 +119,7 @@ final class PrimaryLocator {
           : new Answer(
               host,
               false,
-              PrimaryWatcher.Server.query(connection),
+              ServerState.query(connection),
               connection.queryBoolean(ACTIVE_SLOT_QUERY, database.getPublicationName() + "_"),
               null);
     } catch (SQLException | RuntimeException e) {
@@ -133,7 +134,7 @@ final class PrimaryLocator {
             .map(answer -> "; " + answer.host + ": " + answer.failure)
             .collect(Collectors.joining());
     for (Answer answer : answers) {
-      PrimaryWatcher.Server server = answer.server;
+      ServerState server = answer.server;
       if (server != null
           && server.isPrimary()
           && (failures.isEmpty() || answer.hasActiveSlot)

@@ -1,5 +1,6 @@
 package dev.candor.server.postgres;
 
+import dev.candor.server.postgres.failover.ServerState;
 import dev.candor.server.postgres.sql.CopyLocks;
 import dev.candor.server.postgres.sql.SourceException;
 import dev.candor.server.postgres.sql.SqlConnection;
@@ -17,7 +18,7 @@ final class SnapshotWatchdog {
   SnapshotWatchdog(
       SourceContext context,
       SqlConnection connection,
-      long timeline,
+      ServerState primary,
       Consumer<SourceException> failureListener) {
     thread =
         Thread.ofPlatform()
@@ -28,7 +29,7 @@ final class SnapshotWatchdog {
                   try {
                     while (true) {
                       Thread.sleep(CopyLocks.POLL_INTERVAL);
-                      context.primaries().requireLatest(timeline);
+                      context.primaries().requireCurrent(primary);
                       CopyLocks.cancelBlockers(connection, context.database());
                     }
                   } catch (SQLException | SourceException e) {

@@ -6,8 +6,10 @@ import dev.candor.server.postgres.catalog.Publication;
 import dev.candor.server.postgres.catalog.TableCheck;
 import dev.candor.server.postgres.catalog.TableSchema;
 import dev.candor.server.postgres.catalog.TableSignature;
+import dev.candor.server.postgres.failover.Members;
 import dev.candor.server.postgres.failover.PrimaryWatcher;
 import dev.candor.server.postgres.failover.ReplicationSlot;
+import dev.candor.server.postgres.failover.ServerState;
 import dev.candor.server.postgres.failover.StandbyMonitor;
 import dev.candor.server.postgres.sql.Database;
 import dev.candor.server.postgres.sql.SourceException;
@@ -63,14 +65,24 @@ final class SourceSession {
    */
   void followDatabase(@Nullable String snapshotReason) throws SQLException, InterruptedException {
     Database database = context.database();
-    context.primaries().selectPrimary(stored == null ? 0 : stored.source().timeline());
+    PrimaryWatcher primaries = context.primaries();
+    String boundSystemId = stored == null ? "" : stored.members().systemId();
+    primaries.selectPrimary(
+        boundSystemId,
+        stored == null ? Map.of() : Map.of(stored.source().systemId(), stored.source().timeline()));
     try (SqlConnection control = addConnection(database.openControlConnection())) {
+      ServerState primary = ServerState.query(control);
+      primaries.requireSystem(primary, boundSystemId);
       ReplicationSlot slot =
           new ReplicationSlot(control, database, context.node().requireClusterId());
       Publication publication = new Publication(control, database);
       prepareDatabase(publication, slot);
       try (SqlConnection replication = addConnection(database.openReplicationConnection())) {
         Checkpoint.Source source = identifySource(replication, publication.queryOid());
+        if (!source.systemId().equals(primary.systemId())
+            || source.timeline() != primary.timeline()) {
+          throw new SourceException("the host has led to two different servers");
+        }
         String reason =
             snapshotReason != null ? snapshotReason : findSnapshotReason(source, control);
         Checkpoint start;
@@ -81,8 +93,7 @@ final class SourceSession {
         } else {
           context.status().recordSnapshot(reason);
           List<TableSchema> tables = publishTables(publication);
-          var watchdog =
-              new SnapshotWatchdog(context, control, source.timeline(), this::abortSession);
+          var watchdog = new SnapshotWatchdog(context, control, primary, this::abortSession);
           try {
             ReplicationSlotInfo created = slot.recreateSlot(replication);
             start =
@@ -99,7 +110,7 @@ final class SourceSession {
             slot.requirePosition(startLsn);
           }
           slot.recordOwner();
-          context.primaries().setFollowedSlot(slot.getName(), source.timeline());
+          primaries.setFollowedSlot(slot.getName(), primary);
           int senderPid = replication.getDriverApi().getBackendPID();
           String prefix = "candor.fence." + UUID.randomUUID();
           followStream(
@@ -108,10 +119,9 @@ final class SourceSession {
                   context,
                   fenceConnection,
                   new StandbyMonitor(
-                      context.config(),
-                      context.primaries(),
-                      context.clock().getAsLong(),
-                      PrimaryWatcher.Server.query(fenceConnection),
+                      primaries,
+                      context.clock(),
+                      ServerState.query(fenceConnection),
                       start.members()),
                   new ReplicatedCommits(
                       () -> {
@@ -119,7 +129,7 @@ final class SourceSession {
                       }),
                   slot.getName(),
                   prefix,
-                  source.timeline(),
+                  primary,
                   senderPid),
               control,
               start);
@@ -137,7 +147,7 @@ final class SourceSession {
       throwIfAborted();
       throw e;
     } finally {
-      context.primaries().clearFollowedSlot();
+      primaries.clearFollowedSlot();
     }
   }
 
@@ -219,13 +229,14 @@ final class SourceSession {
       List<TableSchema> tables,
       Checkpoint.Source source)
       throws SQLException, InterruptedException {
-    StandbyMonitor.Members members =
-        stored == null ? StandbyMonitor.Members.NONE : stored.members();
-    if (stored != null
-        && (!stored.source().systemId().equals(source.systemId())
-            || stored.source().timeline() != source.timeline())) {
-      members = members.withStandbyNames(List.of());
+    Members members = Members.NONE;
+    if (stored != null && stored.source().systemId().equals(source.systemId())) {
+      members =
+          stored.source().timeline() == source.timeline()
+              ? stored.members()
+              : stored.members().withoutStandbyNames();
     }
+    members = members.withSystemId(source.systemId());
     long fingerprint = context.computeMappingFingerprint();
     List<String> patterns = context.listKeyPatterns();
     List<String> allPatterns =
@@ -295,6 +306,8 @@ final class SourceSession {
   private void writeFences(FenceWriter fences) {
     try {
       fences.writeFences();
+    } catch (SourceException e) {
+      abortSession(e);
     } catch (SQLException | RuntimeException e) {
       if (!Thread.currentThread().isInterrupted()) {
         abortSession(

@@ -71,7 +71,7 @@ final class SourceStatus {
         .register(registry);
     GaugeWithCallback.builder()
         .name("candor_postgres_standby_missing")
-        .help("1 while a standby does not answer or replicate, and so may have been promoted")
+        .help("1 while a host does not answer as a standby, or a standby is not listed")
         .callback(callback -> callback.call(isStandbyMissing() ? 1 : 0))
         .register(registry);
     splitTransactions =

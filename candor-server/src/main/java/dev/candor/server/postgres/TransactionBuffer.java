@@ -8,7 +8,7 @@ import dev.candor.core.origin.WithheldKeys;
 import dev.candor.server.config.KeyTemplate;
 import dev.candor.server.config.PostgresConfig;
 import dev.candor.server.postgres.catalog.TableSignature;
-import dev.candor.server.postgres.failover.StandbyMonitor;
+import dev.candor.server.postgres.failover.Members;
 import dev.candor.server.postgres.rows.ChangeSink;
 import dev.candor.server.postgres.sql.DataError;
 import dev.candor.server.postgres.wal.WalMessage;
@@ -248,7 +248,7 @@ final class TransactionBuffer implements ChangeSink {
   }
 
   /** Returns the new checkpoint. {@code servedTables} has the signatures by key pattern. */
-  Checkpoint commitChanges(Map<String, TableSignature> servedTables, StandbyMonitor.Members members)
+  Checkpoint commitChanges(Map<String, TableSignature> servedTables, Members members)
       throws InterruptedException {
     if (isSplit) {
       tablesByKeyPattern.keySet().retainAll(servedTables.keySet());

@@ -5,7 +5,7 @@ import dev.candor.server.postgres.catalog.DdlMessage;
 import dev.candor.server.postgres.catalog.Publication;
 import dev.candor.server.postgres.failover.DatabaseClock;
 import dev.candor.server.postgres.failover.FenceAuthority;
-import dev.candor.server.postgres.failover.StandbyMonitor;
+import dev.candor.server.postgres.failover.Members;
 import dev.candor.server.postgres.sql.DataError;
 import dev.candor.server.postgres.sql.SourceException;
 import dev.candor.server.postgres.sql.SqlConnection;
@@ -102,7 +102,7 @@ final class WalFollower implements AutoCloseable {
         publication.requireAllOperations();
         reader.confirmLsn(writer.getDurableLsn());
       }
-      StandbyMonitor.Members members = fences.standbys().getMembers();
+      Members members = fences.standbys().getMembers();
       if (isConfirmDue || !transaction.isEmpty() || !stored.members().equals(members)) {
         stored = transaction.commitChanges(tables.getSignatures(), members);
       }

@@ -6,9 +6,7 @@ import dev.candor.core.origin.MemoryStore;
 import dev.candor.core.origin.Mutations;
 import dev.candor.core.origin.StoreKeys;
 import dev.candor.core.wire.WireWriter;
-import dev.candor.server.postgres.failover.ConnectedStandbys;
-import dev.candor.server.postgres.failover.StandbyIdentity;
-import dev.candor.server.postgres.failover.StandbyMonitor;
+import dev.candor.server.postgres.failover.Members;
 import dev.candor.server.postgres.wal.WalMessage;
 import java.util.List;
 import java.util.Map;
@@ -46,14 +44,51 @@ class CheckpointTest {
                 null,
                 77,
                 Map.of(),
-                new StandbyMonitor.Members(
-                    List.of(StandbyIdentity.fromName("standby")), List.of("first:5432"), Map.of()),
+                new Members("", List.of("standby"), List.of("first:5432"), Map.of()),
                 new WalMessage.Begin(1, 2, 3)));
   }
 
   @Test
+  void format4KeepsItsStandbysAndProvenHostsAndIsBoundToNoSystem() {
+    WireWriter writer = new WireWriter();
+    writer.writeByte(4);
+    writer.writeString("system");
+    writer.writeVarLong(3);
+    writer.writeVarLong(16_400);
+    writer.writeList(List.of("/items/{id}"), (pattern, output) -> output.writeString(pattern));
+    writer.writeBoolean(false);
+    writer.writeLong(77);
+    writer.writeList(List.<String>of(), (pattern, output) -> output.writeString(pattern));
+    writer.writeList(
+        List.of("a", "b"),
+        (name, output) -> List.of(name, "10.0.0.2", "slot").forEach(output::writeString));
+    writer.writeList(List.of("first"), (host, output) -> output.writeString(host));
+    writer.writeList(
+        List.of("a", "b"),
+        (name, output) -> {
+          List.of("host-" + name, "10.0.0.2:5432", "first:5432", name, "10.0.0.2", "slot")
+              .forEach(output::writeString);
+          output.writeBoolean(name.equals("a"));
+        });
+    writer.writeBoolean(true);
+    writer.writeLong(1);
+    writer.writeLong(2);
+    writer.writeInt(3);
+
+    Checkpoint checkpoint = loadCheckpoint(writer.toByteArray());
+
+    assertThat(checkpoint.transaction()).isEqualTo(new WalMessage.Begin(1, 2, 3));
+    assertThat(checkpoint.members())
+        .isEqualTo(
+            new Members(
+                "",
+                List.of("a", "b"),
+                List.of("first"),
+                Map.of("host-a", new Members.ListedStandby("a", "10.0.0.2:5432"))));
+  }
+
+  @Test
   void currentFormatKeepsEveryField() {
-    var standby = new StandbyIdentity("standby", "10.0.0.2", "slot");
     var checkpoint =
         new Checkpoint(
             new Checkpoint.Source("system", 3, 16_400),
@@ -61,13 +96,11 @@ class CheckpointTest {
             List.of("/others/{id}"),
             77,
             Map.of(),
-            new StandbyMonitor.Members(
-                List.of(standby),
+            new Members(
+                "system",
+                List.of("standby", "standby"),
                 List.of("first"),
-                Map.of(
-                    "second",
-                    new ConnectedStandbys.ListedStandby(
-                        "10.0.0.2:5432", "first:5432", standby, true))),
+                Map.of("second", new Members.ListedStandby("standby", "10.0.0.2:5432"))),
             new WalMessage.Begin(1, 2, 3));
 
     assertThat(loadCheckpoint(checkpoint.encode())).isEqualTo(checkpoint);
@@ -103,7 +136,7 @@ class CheckpointTest {
                 null,
                 0,
                 Map.of(),
-                StandbyMonitor.Members.NONE.withStandbyNames(List.of("standby")),
+                new Members("", List.of("standby"), List.of(), Map.of()),
                 null));
   }
 

@@ -9,7 +9,7 @@ import dev.candor.core.origin.OriginMessage;
 import dev.candor.core.origin.StoreKeys;
 import dev.candor.server.config.ConfigLoader;
 import dev.candor.server.config.NodeConfig;
-import dev.candor.server.postgres.failover.StandbyMonitor;
+import dev.candor.server.postgres.failover.Members;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +36,7 @@ class MappingAgreementTest {
                 List.of(),
                 createReport(PRICES + ", " + USERS).fingerprint(),
                 Map.of(),
-                new StandbyMonitor.Members(List.of(), List.of(), Map.of()),
+                Members.NONE,
                 null)
             .encode());
     store.apply(mutations);
@@ -107,7 +107,7 @@ class MappingAgreementTest {
                 null,
                 1,
                 Map.of(),
-                StandbyMonitor.Members.NONE,
+                Members.NONE,
                 null)
             .encode());
     httpStore.apply(mutations);

@@ -205,13 +205,12 @@ public final class TableCheck {
             table.getOid(),
             table.listColumnNames().toArray(String[]::new));
     if (table.mapping().columns().isEmpty() && !omittedKinds.isEmpty()) {
-      findings.add(
-          Finding.createWarning(
-              "generated_column",
-              "bodies omit the generated columns of " + table.getName() + " that the WAL lacks",
-              omittedKinds.contains("s") && publication.supportsGeneratedColumns()
-                  ? publication.formatOptionsChange()
-                  : "-- list the other columns in postgres.tables"));
+      addError(
+          "generated_column",
+          "bodies would omit the generated columns of " + table.getName() + " that the WAL lacks",
+          omittedKinds.contains("s") && publication.supportsGeneratedColumns()
+              ? publication.formatOptionsChange()
+              : "-- list the other columns in postgres.tables");
     }
   }
 

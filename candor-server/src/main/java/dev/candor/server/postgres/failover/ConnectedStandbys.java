@@ -1,307 +1,173 @@
 package dev.candor.server.postgres.failover;
 
-import dev.candor.core.wire.WireReader;
-import dev.candor.core.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The standbys that have been connected to the primary on its timeline. A promotion ends the WAL
- * receiver, so a standby that acknowledges a commit was not promoted before it. Thread-safe.
+ * Decides whether every standby that has been connected to a listed server is itself listed. It
+ * counts the standbys of each name, and that count must not exceed the listed hosts with the name.
+ * A count falls only if its name is ignored, since a standby that has left may have been promoted.
  *
- * <p>Two connections with one {@link StandbyIdentity} are two standbys only if the older one
- * acknowledges WAL from after the newer one appeared. Otherwise the standby has reconnected, and
- * the older one awaits {@code wal_sender_timeout}.
+ * <p>A connection proves one standby. More than one needs a {@link Census}, because a standby that
+ * reconnects leaves its old connection behind until {@code wal_sender_timeout}. Thread-safe.
  */
-public final class ConnectedStandbys {
-  /** {@code startMicros} is on the clock of its server, or 0 if the role may not see it. */
-  record ConnectionId(int pid, long startMicros) {}
+final class ConnectedStandbys {
+  /**
+   * Taken once for each connection, after all hosts with its name have answered since it appeared.
+   * A connection that acknowledges WAL after {@code lsn} was live during those answers. It is thus
+   * another standby than each other such connection, and than each host that had none.
+   */
+  private record Census(long lsn, int disconnectedHostCount) {}
+
+  private record Connection(WalSender sender, long firstSeenNanos, @Nullable Census census) {}
+
+  private final ServerState primary;
+  private final Map<String, Integer> countsByName = new TreeMap<>();
+  private Map<String, Members.ListedStandby> standbysByHost;
+  private Map<String, Connection> connectionsById = Map.of();
+  private List<WalSender> senders = List.of();
+
+  /** The last result of {@link #listUnlistedNames}, which runs for each transaction. */
+  private Map.@Nullable Entry<ListedHosts, List<String>> cachedNames;
+
+  ConnectedStandbys(
+      ServerState primary, List<String> names, Map<String, Members.ListedStandby> standbysByHost) {
+    this.primary = primary;
+    this.standbysByHost = standbysByHost;
+    names.forEach(name -> countsByName.merge(name, 1, Integer::sum));
+  }
 
   /**
-   * A row of {@code pg_stat_replication}.
+   * Records the connections of all listed servers, as queried before {@code nowNanos}.
    *
-   * @param writeLsn 0 if the role may not see it
-   * @param isBackup whether a role without that privilege can tell by now that it is no standby
+   * @param primaryLsn the end of the WAL, queried after all answers of {@code listed}
    */
-  record Sender(
-      ConnectionId connectionId,
-      StandbyIdentity identity,
-      long writeLsn,
+  synchronized void recordPoll(
+      ListedHosts listed,
+      List<WalSender> allSenders,
+      Predicate<String> isIgnored,
       long primaryLsn,
-      boolean isBackup) {}
-
-  /**
-   * The standby to which a host of the URL has led.
-   *
-   * @param endpoint see {@link PrimaryWatcher.Server#endpoint}
-   * @param upstream the {@code HOST:PORT} from which it replicates
-   * @param isProven false if {@code identity} may be that of the standby's upstream server
-   */
-  public record ListedStandby(
-      String endpoint, String upstream, StandbyIdentity identity, boolean isProven) {
-    public static ListedStandby decode(WireReader reader) {
-      return new ListedStandby(
-          reader.readString(),
-          reader.readString(),
-          StandbyIdentity.decode(reader),
-          reader.readBoolean());
+      long nowNanos) {
+    cachedNames = null;
+    countsByName.keySet().removeIf(isIgnored);
+    senders = allSenders.stream().filter(sender -> !isIgnored.test(sender.name())).toList();
+    standbysByHost = identifyHosts(listed);
+    Map<String, Connection> current = new HashMap<>();
+    for (WalSender sender : senders) {
+      Connection previous =
+          connectionsById.getOrDefault(
+              sender.connectionId(), new Connection(sender, nowNanos, null));
+      current.put(
+          sender.connectionId(),
+          new Connection(
+              sender,
+              previous.firstSeenNanos,
+              previous.census != null
+                  ? previous.census
+                  : takeCensus(previous, listed, primaryLsn)));
     }
-
-    public void encode(WireWriter writer) {
-      writer.writeString(endpoint);
-      writer.writeString(upstream);
-      identity.encode(writer);
-      writer.writeBoolean(isProven);
-    }
-
-    /** Returns whether {@code later} may be this server. A load balancer can lead to another. */
-    private boolean mayBeContinuedBy(ListedStandby later) {
-      boolean isReconfigured = !identity.hasNameAndSlotOf(later.identity);
-      return endpoint.equals(later.endpoint)
-          ? (isReconfigured && upstream.equals(later.upstream))
-          : (isProven && !isReconfigured);
+    connectionsById = current;
+    for (Connection connection : current.values()) {
+      countsByName.merge(connection.sender.name(), countStandbys(connection), Math::max);
     }
   }
 
-  private final List<StandbyIdentity> expected;
-  private final Map<String, ListedStandby> standbysByHost;
-
-  /** The hosts whose last receiver had another name or slot than their {@link ListedStandby}. */
-  private final Set<String> changedHosts = new HashSet<>();
-
-  private final Set<ConnectionId> backupIds = new HashSet<>();
-
-  /** The connections of this session that the role could not tell from a backup. */
-  private final Map<String, Set<ConnectionId>> hiddenIdsByName = new HashMap<>();
-
-  /** The primary's LSN when an identity became expected, if that was in this session. */
-  private final Map<StandbyIdentity, Long> additionLsns = new HashMap<>();
-
-  /** The highest LSN that all standbys with an identity have exceeded in this session. */
-  private final Map<StandbyIdentity, Long> acknowledgedLsns = new HashMap<>();
-
-  /** Each has the identity and the {@code primaryLsn} of its first poll. The oldest is first. */
-  private List<Sender> senders = List.of();
-
-  ConnectedStandbys(List<StandbyIdentity> stored, Map<String, ListedStandby> storedByHost) {
-    expected = new ArrayList<>(stored);
-    standbysByHost = new HashMap<>(storedByHost);
+  /** Returns each name that more standbys have had than hosts of {@code listed} have. */
+  synchronized List<String> listUnlistedNames(ListedHosts listed) {
+    if (cachedNames == null || !cachedNames.getKey().equals(listed)) {
+      List<String> listedNames =
+          identifyHosts(listed).values().stream().map(Members.ListedStandby::name).toList();
+      cachedNames =
+          Map.entry(
+              listed,
+              countsByName.entrySet().stream()
+                  .filter(
+                      entry ->
+                          entry.getValue() > Collections.frequency(listedNames, entry.getKey()))
+                  .map(Map.Entry::getKey)
+                  .toList());
+    }
+    return cachedNames.getValue();
   }
 
-  /** Returns the {@code current} senders that are no backups. */
-  synchronized List<Sender> recordSenders(List<Sender> current) {
-    recordBackups(current);
-    Map<ConnectionId, Sender> previousById = new HashMap<>();
-    senders.forEach(sender -> previousById.put(sender.connectionId, sender));
-    long primaryLsn = current.stream().mapToLong(Sender::primaryLsn).max().orElse(0);
-    senders =
-        current.stream()
-            .filter(sender -> !backupIds.contains(sender.connectionId))
-            .map(
-                sender -> {
-                  // A sender releases its slot before its row disappears.
-                  Sender first = previousById.get(sender.connectionId);
-                  return first == null
-                      ? new Sender(
-                          sender.connectionId, sender.identity, sender.writeLsn, primaryLsn, false)
-                      : new Sender(
-                          first.connectionId,
-                          first.identity,
-                          sender.writeLsn,
-                          first.primaryLsn,
-                          false);
-                })
-            .sorted(
-                Comparator.comparingLong(Sender::primaryLsn)
-                    .thenComparingLong(sender -> sender.connectionId.startMicros))
-            .toList();
-    for (int index = 0; index < senders.size(); index++) {
-      Sender sender = senders.get(index);
-      Sender previous = previousById.get(sender.connectionId);
-      long olderCount =
-          countAcknowledging(senders.subList(0, index), sender.identity, sender.primaryLsn);
-      boolean mayBeLive = previous == null || previous.writeLsn < sender.writeLsn || olderCount > 0;
-      if (mayBeLive && Collections.frequency(expected, sender.identity) <= olderCount) {
-        addStandby(sender);
-      }
-    }
-    for (Sender sender : senders) {
-      if (isAcknowledged(sender.identity, sender.writeLsn - 1)) {
-        acknowledgedLsns.merge(sender.identity, sender.writeLsn, Math::max);
-      }
-    }
-    return senders;
+  synchronized Members getMembers(List<String> primaryHosts) {
+    List<String> names = new ArrayList<>();
+    countsByName.forEach((name, count) -> names.addAll(Collections.nCopies(count, name)));
+    return new Members(primary.systemId(), names, primaryHosts, standbysByHost);
   }
 
   /**
-   * Matches the {@code receiver} of {@code host} with a connection. If the host's server has
-   * changed its identity, the earlier one is forgotten.
-   *
-   * @param endpoints see {@link WalReceiver#isSeenAs}
+   * Returns the standbys of {@code listed}, with one host for each server. A disconnected one keeps
+   * its name while its host leads to the same endpoint.
    */
-  synchronized void recordHost(String host, WalReceiver receiver, Set<String> endpoints) {
-    StandbyIdentity proven = findOnlyIdentity(client -> receiver.isSeenAs(client, endpoints));
-    StandbyIdentity identity =
-        proven != null ? proven : findOnlyIdentity(receiver.identity()::hasNameAndSlotOf);
-    ListedStandby earlier = standbysByHost.get(host);
-    if (identity == null
-        && earlier != null
-        && !earlier.identity.hasNameAndSlotOf(receiver.identity())) {
-      changedHosts.add(host);
-    } else {
-      changedHosts.remove(host);
-    }
-    if (identity == null
-        || (proven == null
-            && earlier != null
-            && earlier.isProven
-            && earlier.identity.hasNameAndSlotOf(identity))) {
-      return;
-    }
-    var current =
-        new ListedStandby(
-            receiver.formatEndpoint(), receiver.formatUpstream(), identity, proven != null);
-    standbysByHost.put(host, current);
-    if (earlier == null || earlier.identity.equals(identity)) {
-      return;
-    }
-    boolean isSameServer = earlier.isProven && earlier.endpoint.equals(current.endpoint);
-    boolean wereLiveAtOnce =
-        acknowledgedLsns.getOrDefault(earlier.identity, 0L)
-            > additionLsns.getOrDefault(identity, -1L);
-    // Containers can share an endpoint, but a match without a slot has proven that address unique.
-    boolean isUnique =
-        earlier.identity.slotName().isEmpty()
-            || (current.isProven && identity.slotName().isEmpty());
-    if ((isSameServer && isUnique)
-        || ((isSameServer || earlier.mayBeContinuedBy(current)) && !wereLiveAtOnce)) {
-      expected.remove(earlier.identity);
-    }
-  }
-
-  /**
-   * Like {@link #recordHost}, for a {@code receiver} with an ignored name, whose connection is not
-   * recorded. The earlier identity is forgotten if nothing but the name has changed.
-   */
-  synchronized void recordIgnoredHost(String host, WalReceiver receiver) {
-    ListedStandby earlier = standbysByHost.get(host);
-    if (earlier != null
-        && earlier.isProven
-        && !changedHosts.contains(host)
-        && earlier.endpoint.equals(receiver.formatEndpoint())
-        && earlier.upstream.equals(receiver.formatUpstream())
-        && earlier.identity.slotName().equals(receiver.identity().slotName())) {
-      expected.remove(earlier.identity);
-      standbysByHost.remove(host);
-    } else {
-      changedHosts.add(host);
-    }
-  }
-
-  /** Returns one identity for each standby. */
-  synchronized List<StandbyIdentity> getExpected() {
-    return List.copyOf(expected);
-  }
-
-  /** Omits {@link #changedHosts}: a later session sees no receiver of one that does not stream. */
-  synchronized Map<String, ListedStandby> getStandbysByHost() {
-    Map<String, ListedStandby> unchanged = new HashMap<>(standbysByHost);
-    unchanged.keySet().removeAll(changedHosts);
-    return unchanged;
-  }
-
-  /**
-   * Returns a standby that has acknowledged no WAL after {@code lsn}, or null.
-   *
-   * @param recoveringEndpointsByHost distinct servers that have answered in recovery since then
-   */
-  synchronized @Nullable StandbyIdentity findMissing(
-      long lsn, Map<String, String> recoveringEndpointsByHost) {
-    List<StandbyIdentity> recovering = new ArrayList<>();
-    standbysByHost.forEach(
-        (host, standby) -> {
-          if (standby.isProven
-              && !changedHosts.contains(host)
-              && standby.endpoint.equals(recoveringEndpointsByHost.get(host))) {
-            recovering.add(standby.identity);
-          }
-        });
-    // If only some standbys of an identity are listed, an acknowledgement may come from those.
-    return expected.stream()
-        .filter(
-            identity ->
-                !isAcknowledged(identity, lsn)
-                    && Collections.frequency(recovering, identity)
-                        < Collections.frequency(expected, identity))
-        .findFirst()
-        .orElse(null);
-  }
-
-  /** Forgets a name once every connection that had it has turned out to be a backup. */
-  private void recordBackups(List<Sender> current) {
-    backupIds.retainAll(current.stream().map(Sender::connectionId).toList());
-    for (Sender sender : current) {
-      if (sender.writeLsn != 0 || backupIds.contains(sender.connectionId)) {
-        continue;
+  private Map<String, Members.ListedStandby> identifyHosts(ListedHosts listed) {
+    Set<String> endpoints = listed.listEndpoints(primary);
+    Set<String> startTimes = new HashSet<>();
+    Map<String, Members.ListedStandby> standbys = new HashMap<>();
+    for (String host : listed.hosts()) {
+      HostAnswer answer = listed.answersByHost().get(host);
+      Members.ListedStandby standby = standbysByHost.get(host);
+      if (answer != null) {
+        ServerState server = answer.server();
+        WalReceiver receiver = answer.receiver();
+        if (server.isPrimary() || !startTimes.add(server.startTime())) {
+          continue;
+        } else if (receiver != null && receiver.hasListedUpstream(endpoints, senders)) {
+          standby = new Members.ListedStandby(receiver.name(), server.endpoint());
+        } else if (standby != null
+            && (!standby.endpoint().equals(server.endpoint())
+                || (receiver != null && !receiver.name().equals(standby.name())))) {
+          continue;
+        }
       }
-      String name = sender.identity.name();
-      Set<ConnectionId> hiddenIds = hiddenIdsByName.computeIfAbsent(name, _ -> new HashSet<>());
-      if (!sender.isBackup) {
-        hiddenIds.add(sender.connectionId);
-        continue;
-      }
-      backupIds.add(sender.connectionId);
-      if (hiddenIds.remove(sender.connectionId) && hiddenIds.isEmpty()) {
-        expected.removeIf(
-            identity ->
-                identity.name().equals(name)
-                    && additionLsns.containsKey(identity)
-                    && acknowledgedLsns.getOrDefault(identity, 0L) == 0);
+      if (standby != null) {
+        standbys.put(host, standby);
       }
     }
+    return standbys;
   }
 
-  private @Nullable StandbyIdentity findOnlyIdentity(Predicate<StandbyIdentity> condition) {
-    List<StandbyIdentity> matches =
-        senders.stream().map(Sender::identity).filter(condition).distinct().toList();
-    return matches.size() == 1 ? matches.getFirst() : null;
-  }
-
-  private void addStandby(Sender sender) {
-    StandbyIdentity added = sender.identity;
-    if (added.address().isEmpty()
-        && expected.stream().anyMatch(identity -> identity.name().equals(added.name()))) {
-      return; // No fence counts until the role can see which standby this is.
+  /** Returns null while a host with the name of {@code connection} has not answered since. */
+  private @Nullable Census takeCensus(Connection connection, ListedHosts listed, long primaryLsn) {
+    Set<String> endpoints = listed.listEndpoints(primary);
+    int disconnectedHostCount = 0;
+    for (var entry : standbysByHost.entrySet()) {
+      if (entry.getValue().name().equals(connection.sender.name())) {
+        HostAnswer answer = listed.answersByHost().get(entry.getKey());
+        if (answer == null || answer.sentNanos() < connection.firstSeenNanos) {
+          return null;
+        }
+        WalReceiver receiver = answer.receiver();
+        if (receiver == null || !receiver.hasListedUpstream(endpoints, senders)) {
+          disconnectedHostCount++;
+        }
+      }
     }
-    expected.stream()
-        .filter(identity -> !identity.equals(added) && identity.isContinuedBy(added))
-        .filter(identity -> !isAcknowledged(identity, -1))
-        .findFirst()
-        .ifPresent(
-            replaced -> {
-              expected.remove(replaced);
-              standbysByHost.values().removeIf(standby -> standby.identity.equals(replaced));
-            });
-    expected.add(added);
-    additionLsns.put(added, sender.primaryLsn);
+    return new Census(primaryLsn, disconnectedHostCount);
   }
 
-  private boolean isAcknowledged(StandbyIdentity identity, long lsn) {
-    return countAcknowledging(senders, identity, lsn) >= Collections.frequency(expected, identity);
-  }
-
-  private static long countAcknowledging(
-      List<Sender> candidates, StandbyIdentity identity, long lsn) {
-    return candidates.stream()
-        .filter(sender -> sender.identity.equals(identity) && sender.writeLsn > lsn)
-        .count();
+  /** Returns how many standbys with its name {@code connection} proves. */
+  private int countStandbys(Connection connection) {
+    Census census = connection.census;
+    if (census == null || connection.sender.writeLsn() <= census.lsn) {
+      return 1;
+    }
+    return census.disconnectedHostCount
+        + (int)
+            connectionsById.values().stream()
+                .filter(
+                    other ->
+                        other.sender.name().equals(connection.sender.name())
+                            && other.firstSeenNanos <= connection.firstSeenNanos
+                            && other.sender.writeLsn() > census.lsn)
+                .count();
   }
 }

@@ -169,7 +169,7 @@ public final class ReplicationSlot {
     return "followed with the slot "
         + slotName
         + " on timeline "
-        + PrimaryWatcher.Server.query(connection).timeline();
+        + ServerState.query(connection).timeline();
   }
 
   private String queryComment() throws SQLException {

@@ -13,18 +13,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * A listed standby's own view of its replication connection.
  *
- * @param identity has the address at which the origin reached the standby
+ * @param name its {@code application_name}
+ * @param address the address at which the origin reached the standby
  * @param port the port on which the standby listens
  */
-record WalReceiver(StandbyIdentity identity, int port, String senderHost, int senderPort) {
-  /** A temporary slot is named after the server's process. */
+record WalReceiver(String name, String address, int port, String senderHost, int senderPort) {
   private static final String QUERY =
       """
       SELECT conninfo, coalesce(nullif(current_setting('cluster_name'), ''), 'walreceiver'),
-        host(inet_server_addr()), regexp_replace(coalesce(slot_name, ''), '^pg_walreceiver_[0-9]+$', ''),
-        inet_server_port(), sender_host, sender_port
-      FROM pg_stat_wal_receiver
-      WHERE status = 'streaming' AND sender_host IS NOT NULL AND inet_server_addr() IS NOT NULL
+        host(inet_server_addr()), inet_server_port(), sender_host, sender_port
+      FROM pg_stat_wal_receiver WHERE sender_host IS NOT NULL AND inet_server_addr() IS NOT NULL
       """;
 
   /** The server's own form of the settings quotes nothing. */
@@ -36,7 +34,7 @@ record WalReceiver(StandbyIdentity identity, int port, String senderHost, int se
       Pattern.compile(
           "(?:^|[\\s?&])application_name\\s*=\\s*(?:('?)([^\\s&'\\\\%]+)\\1(?=[\\s&]|$))?");
 
-  /** Returns null if the server does not stream, or if its name is unknown or hidden. */
+  /** Returns null if the server is not connected, or if its name is unknown or hidden. */
   static @Nullable WalReceiver queryReceiver(SqlConnection connection) throws SQLException {
     return connection
         .queryRows(
@@ -47,10 +45,7 @@ record WalReceiver(StandbyIdentity identity, int port, String senderHost, int se
                   ? Optional.<WalReceiver>empty()
                   : Optional.of(
                       new WalReceiver(
-                          new StandbyIdentity(name, row.getString(3), row.getString(4)),
-                          row.getInt(5),
-                          row.getString(6),
-                          row.getInt(7)));
+                          name, row.getString(3), row.getInt(4), row.getString(5), row.getInt(6)));
             })
         .stream()
         .flatMap(Optional::stream)
@@ -69,29 +64,25 @@ record WalReceiver(StandbyIdentity identity, int port, String senderHost, int se
   }
 
   /**
-   * Returns whether a listed server sees this receiver as {@code client}. Equal names prove
-   * nothing: the receiver may cascade from an unlisted standby with its name.
+   * Returns whether this receiver is connected to a listed server. A sender with its name proves
+   * nothing: the receiver may cascade from an unlisted standby with that name.
    *
-   * @param endpoints each {@code HOST:PORT} of the servers whose connections are known
+   * @param endpoints each {@code HOST:PORT} of the listed servers
+   * @param senders the connections of those servers
    */
-  boolean isSeenAs(StandbyIdentity client, Set<String> endpoints) {
-    boolean isRemote = !isLoopback(identity.address());
+  boolean hasListedUpstream(Set<String> endpoints, List<WalSender> senders) {
+    boolean isRemote = !isLoopback(address);
     boolean isListed =
-        endpoints.contains(formatUpstream())
+        endpoints.contains(senderHost + ":" + senderPort)
             || (senderHost.equals("localhost") && endpoints.contains("127.0.0.1:" + senderPort));
     if (isListed && !(isRemote && isLoopback(senderHost))) {
-      return identity.isContinuedBy(client) && identity.hasNameAndSlotOf(client);
+      return true;
     }
     // A server with this one's port is on another machine, so it does not have this address.
-    return isRemote && senderPort == port && identity.equals(client);
-  }
-
-  String formatUpstream() {
-    return senderHost + ":" + senderPort;
-  }
-
-  String formatEndpoint() {
-    return identity.address() + ":" + port;
+    return isRemote
+        && senderPort == port
+        && senders.stream()
+            .anyMatch(sender -> sender.name().equals(name) && sender.address().equals(address));
   }
 
   private static boolean isLoopback(String host) {

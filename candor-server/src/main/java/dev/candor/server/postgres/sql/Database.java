@@ -22,7 +22,9 @@ public final class Database {
       """
       SET TimeZone = 'UTC'; SET IntervalStyle = postgres; SET bytea_output = hex;
       SET extra_float_digits = 3; SET synchronous_commit = on; SET row_security = off;
-      SET default_transaction_read_only = off; SET jit = off; SET client_min_messages = warning;
+      SET jit = off; SET client_min_messages = warning;
+      SELECT set_config(name, 'off', false) FROM pg_settings
+        WHERE name = 'default_transaction_read_only' AND source IN ('user', 'database user', 'client');
       SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN ('statement_timeout',
         'idle_session_timeout', 'transaction_timeout');
       SET idle_in_transaction_session_timeout = '30s';
@@ -33,16 +35,16 @@ public final class Database {
 
   private static final int TIMEOUT_SECONDS = 5;
 
-  private final String url;
   private final String publicationName;
-  private volatile String selectedUrl;
+  private volatile String url;
+  private volatile List<String> selectedHosts;
 
   /** The statement that sets {@code lc_monetary} as of the last control connection, or empty. */
   private volatile String localeSetting = "";
 
   public Database(PostgresConfig config, int shard) {
     url = addTlsDefault(config.shards().get(shard));
-    selectedUrl = url;
+    selectedHosts = listHosts();
     publicationName = "candor_" + config.name() + "_" + shard;
   }
 
@@ -55,22 +57,28 @@ public final class Database {
     return Arrays.stream(toString().replaceFirst("/.*", "").split(",")).distinct().toList();
   }
 
+  /** Leaves the selected hosts as they are, even if {@code newUrl} lacks them. */
+  public void replaceUrl(String newUrl) {
+    url = addTlsDefault(newUrl);
+  }
+
   /** Restricts later connections to {@code hosts}. */
   public void selectHosts(List<String> hosts) {
-    selectedUrl = formatUrl(hosts);
+    selectedHosts = hosts;
+  }
+
+  public List<String> listSelectedHosts() {
+    return selectedHosts;
   }
 
   /** Connects to {@code host}, even if it is a standby. */
   public SqlConnection openHostConnection(String host) throws SQLException {
-    String hostUrl =
-        formatUrl(List.of(host)) + (url.contains("?") ? "&" : "?") + "targetServerType=any";
-    return openConnection(hostUrl, new Properties(), _ -> "");
+    return openConnection(formatUrl(host), new Properties(), _ -> "");
   }
 
   public SqlConnection openConnection() throws SQLException {
     // The server must abandon a lock wait before the client abandons the connection.
-    return openConnection(
-        selectedUrl, new Properties(), _ -> localeSetting + "SET lock_timeout = '3s'");
+    return openPrimaryConnection(new Properties(), _ -> localeSetting + "SET lock_timeout = '3s'");
   }
 
   /**
@@ -96,8 +104,7 @@ public final class Database {
     PGProperty.REPLICATION.set(properties, "database");
     PGProperty.PREFER_QUERY_MODE.set(properties, "simple");
     PGProperty.ALLOW_ENCODING_CHANGES.set(properties, true);
-    return openConnection(
-        selectedUrl,
+    return openPrimaryConnection(
         properties,
         opened ->
             localeSetting
@@ -118,8 +125,32 @@ public final class Database {
         : url + (url.contains("?") ? "&" : "?") + "sslmode=verify-full";
   }
 
-  private String formatUrl(List<String> hosts) {
-    return url.replaceFirst("//[^/]+", Matcher.quoteReplacement("//" + String.join(",", hosts)));
+  private String formatUrl(String host) {
+    String hostUrl = url.replaceFirst("//[^/]+", Matcher.quoteReplacement("//" + host));
+    return hostUrl + (hostUrl.contains("?") ? "&" : "?") + "targetServerType=any";
+  }
+
+  /**
+   * Connects to the first selected host that is not in recovery. The driver's {@code
+   * targetServerType=primary} would also reject a role whose transactions are read-only by default.
+   */
+  private SqlConnection openPrimaryConnection(
+      Properties properties, Function<SqlConnection, String> settings) throws SQLException {
+    SQLException failure = null;
+    for (String host : selectedHosts) {
+      try {
+        SqlConnection connection = openConnection(formatUrl(host), properties, settings);
+        if (!"on".equals(connection.getDriverApi().getParameterStatus("in_hot_standby"))) {
+          return connection;
+        }
+        connection.close();
+      } catch (SQLException e) {
+        failure = e;
+      }
+    }
+    throw failure != null
+        ? failure
+        : new SQLException("none of the hosts " + selectedHosts + " is a primary");
   }
 
   private static SqlConnection openConnection(
@@ -127,7 +158,6 @@ public final class Database {
       throws SQLException {
     PGProperty.APPLICATION_NAME.set(properties, "candor");
     PGProperty.ASSUME_MIN_SERVER_VERSION.set(properties, "10");
-    PGProperty.TARGET_SERVER_TYPE.set(properties, "primary");
     PGProperty.HOST_RECHECK_SECONDS.set(properties, 0);
     PGProperty.CONNECT_TIMEOUT.set(properties, TIMEOUT_SECONDS);
     PGProperty.SOCKET_TIMEOUT.set(properties, TIMEOUT_SECONDS);

@@ -8,6 +8,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks the server's settings and the role's attributes. */
 public final class ServerCheck {
+  /**
+   * Whether the server or the database makes transactions read-only by default, as a cutover does
+   * to the database that it leaves. A database's setting does not reach the open sessions.
+   */
+  public static final String READ_ONLY_CONDITION =
+      """
+      (current_setting('default_transaction_read_only')::bool OR EXISTS (
+        SELECT FROM pg_db_role_setting LEFT JOIN pg_database d ON d.oid = setdatabase
+        WHERE setrole = 0 AND (setdatabase = 0 OR datname = current_database())
+          AND setconfig::text ~* '[{,]default_transaction_read_only=(on|t|y|1)'))
+      """;
+
   private static final String RESTART = " -- then restart PostgreSQL";
 
   /** Earlier ones decode with a stale catalog after DDL that ran beside an open transaction. */
@@ -73,7 +85,7 @@ public final class ServerCheck {
             "SELECT count(*) FROM pg_stat_replication WHERE NOT EXISTS (SELECT FROM pg_replication_slots WHERE active_pid = pid AND starts_with(slot_name || '_', ?))",
             slotPrefix + "_"));
     checkStandbyNames();
-    checkSynchronousCommit();
+    checkCommitSettings();
     if (getSetting("max_slot_wal_keep_size").equals("-1")) {
       findings.add(
           Finding.createWarning(
@@ -81,9 +93,21 @@ public final class ServerCheck {
               "max_slot_wal_keep_size is unlimited, so the slot of a stopped origin can fill the disk",
               formatReload("max_slot_wal_keep_size = '10GB'")));
     }
+  }
+
+  /** Checks the settings that can change while a session runs. Each finding is an error. */
+  public void checkCommitSettings() throws SQLException {
+    if (connection.queryBoolean("SELECT " + READ_ONLY_CONDITION)) {
+      findings.add(
+          Finding.createError(
+              "default_transaction_read_only",
+              "default_transaction_read_only is on, so the application may be writing to another database",
+              "-- list the new database in the URL, or reset the setting for this server and database"));
+    }
+    checkSynchronousCommit();
     if (getSetting("fsync").equals("off")) {
       findings.add(
-          Finding.createWarning(
+          Finding.createError(
               "fsync",
               "fsync is off, so a power loss can undo commits that edges have served",
               formatReload("fsync = on")));
@@ -136,9 +160,9 @@ public final class ServerCheck {
     }
     if (!fixes.isEmpty()) {
       findings.add(
-          Finding.createWarning(
+          Finding.createError(
               "synchronous_commit",
-              "synchronous_commit is off, so a crash can lose acknowledged commits, and a commit reaches edges up to one fence interval later",
+              "synchronous_commit is off, so a crash can lose acknowledged commits",
               String.join(" ", fixes)));
     }
   }

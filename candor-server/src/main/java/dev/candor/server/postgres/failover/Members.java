@@ -1,0 +1,37 @@
+package dev.candor.server.postgres.failover;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What a shard's store remembers of the servers of its database.
+ *
+ * @param systemId the system identifier that all hosts must have; empty if any one will do, as in a
+ *     new store or a checkpoint of an earlier format
+ * @param standbyNames the name of each standby that has been seen on this timeline
+ * @param primaryHosts the hosts that last answered as the followed primary or as an earlier one.
+ *     They cannot be promoted, so they need not answer
+ */
+public record Members(
+    String systemId,
+    List<String> standbyNames,
+    List<String> primaryHosts,
+    Map<String, ListedStandby> standbysByHost) {
+  public static final Members NONE = new Members("", List.of(), List.of(), Map.of());
+
+  /**
+   * The standby to which a host led when it was last connected to a listed server.
+   *
+   * @param endpoint see {@link ServerState#endpoint}
+   */
+  public record ListedStandby(String name, String endpoint) {}
+
+  /** Returns the members on a new timeline of the same system. */
+  public Members withoutStandbyNames() {
+    return new Members(systemId, List.of(), primaryHosts, standbysByHost);
+  }
+
+  public Members withSystemId(String newSystemId) {
+    return new Members(newSystemId, standbyNames, primaryHosts, standbysByHost);
+  }
+}
