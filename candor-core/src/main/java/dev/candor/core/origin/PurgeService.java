@@ -20,7 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
  * Writes the purges that edges ask for, and those of the unsafe requests whose edges have fallen
@@ -49,12 +49,16 @@ final class PurgeService {
   private final PurgeOutbox outbox;
   private final IntentTable intents = new IntentTable();
 
+  /** By ascending number, when each requested purge whose write has no result is overdue. */
+  private final Map<Long, Long> pendingPurges = new LinkedHashMap<>();
+
   /** By key, when each requested purge that could not be stored is overdue. */
   private final Map<String, Long> failedPurges = new LinkedHashMap<>();
 
   /** The store may hold an overdue purge, so no stamp precedes its load. */
   private long stampLimitNanos = Stamps.NONE;
 
+  private long nextPurgeNumber;
   private long scanNanos = Stamps.NONE;
   private long polledNanos = Stamps.NONE;
   private boolean isLoading;
@@ -142,14 +146,18 @@ final class PurgeService {
 
   private void writeRequestedPurge(
       List<String> keys, Consumer<WriteResult> callback, long nowNanos) {
+    long purgeNumber = nextPurgeNumber++;
+    long overdueNanos = nowNanos + REQUEST_OVERDUE_NANOS;
+    pendingPurges.put(purgeNumber, overdueNanos);
+    stampLimitNanos = Math.min(stampLimitNanos, overdueNanos);
     write(
         keys,
-        null,
+        new Mutations(),
         result -> {
+          pendingPurges.remove(purgeNumber);
           if (!(result instanceof WriteResult.Written)
               && failedPurges.size() < MAX_FAILED_PURGE_COUNT) {
-            keys.forEach(key -> failedPurges.putIfAbsent(key, nowNanos + REQUEST_OVERDUE_NANOS));
-            stampLimitNanos = Math.min(stampLimitNanos, nowNanos + REQUEST_OVERDUE_NANOS);
+            keys.forEach(key -> failedPurges.merge(key, overdueNanos, Math::min));
           }
           callback.accept(result);
         },
@@ -280,7 +288,8 @@ final class PurgeService {
 
   private void updateStampLimit() {
     stampLimitNanos =
-        failedPurges.values().stream().reduce(intents.findFirstOverdueNanos(), Math::min);
+        Stream.concat(pendingPurges.values().stream().limit(1), failedPurges.values().stream())
+            .reduce(intents.findFirstOverdueNanos(), Math::min);
   }
 
   private boolean isOwnKey(String purgeKey) {
@@ -289,7 +298,7 @@ final class PurgeService {
 
   private void write(
       Collection<String> purgeKeys,
-      @Nullable Mutations ownRecords,
+      Mutations ownRecords,
       Consumer<WriteResult> callback,
       long nowNanos) {
     List<Change> purges = purgeKeys.stream().map(Change::createDelete).toList();

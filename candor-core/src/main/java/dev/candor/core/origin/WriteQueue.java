@@ -123,9 +123,7 @@ final class WriteQueue {
     write.complete(new WriteResult.Refused(cause));
   }
 
-  /**
-   * Delaying a source's writes, or the purges that the shard itself begins, would age the leases.
-   */
+  /** Delaying a source's writes, or those of the {@link PurgeService}, would age the leases. */
   private static boolean isClientBatch(PendingWrite write) {
     WriteRequest request = write.getRequest();
     return request.sourcePosition() == null

@@ -49,7 +49,7 @@ public record WriteRequest(
         changes, after, Precondition.NONE, position, Delivery.LOCAL, instant, null);
   }
 
-  static WriteRequest createInternal(List<Change> changes, @Nullable Mutations ownRecords) {
+  static WriteRequest createInternal(List<Change> changes, Mutations ownRecords) {
     return new WriteRequest(
         changes, List.of(), Precondition.NONE, null, Delivery.LOCAL, 0, ownRecords);
   }

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PurgeServiceTest {
@@ -146,14 +147,19 @@ class PurgeServiceTest {
     assertThat(getStampAgeMillis()).isZero();
   }
 
-  @Test
-  void noStampPassesARequestedPurgeThatAFullDiskRefused() {
+  /** After a delay, the purge waits behind a commit of ticks, which is never rejected. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 500})
+  void noStampPassesARequestedPurgeOnAFullDisk(int delayMillis) {
     storage.isFull = true;
+    advanceMillis(delayMillis);
     node.onMessage(EDGE, new PageMessage.Purge(1, PurgeKeys.forTag("a"), 0, null), nowNanos);
     advanceMillis(3_000);
     assertThat(getStampAgeMillis()).isZero();
-    advanceMillis(2_000);
-    assertThat(getStampAgeMillis()).isGreaterThanOrEqualTo(900);
+    for (int count = 0; count < 20; count++) {
+      advanceMillis(100);
+      assertThat(getStampAgeMillis()).isGreaterThanOrEqualTo(100L * (count - 9));
+    }
     storage.isFull = false;
     assertThat(countPurges(1_000)).isEqualTo(1);
     assertThat(getStampAgeMillis()).isZero();
