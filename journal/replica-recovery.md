@@ -39,6 +39,8 @@ three things lower it: a leader's truncation, another history, or an operator's 
 
 A lost `raft-meta` is an old disk as far as votes go, and a log that ends before its snapshot holds nothing, so both are repaired in place. Only a missing or unreadable entry or table needs a rebuild.
 
+A majority that loses both disk and memory can continue from an earlier state. [Branch lists](forks.md) keep the two histories apart.
+
 ## What Ratis needed
 
 Every vote must pass the rule above, so Ratis runs on a small transport of ours instead of its gRPC module.

@@ -29,14 +29,11 @@ the follower deletes the transfer, refuses that leader, and says so in `/status`
 
 **Cost.** The shard has no service until the returning replica gets its current directory or an empty one. A diverged follower is no longer repaired by a snapshot, even if its own epochs had no writes. Each received snapshot is opened once more.
 
-## What remains (open)
+## What remained
 
-The abandoned log still wins the election. Both histories hold acknowledged writes, and nothing on the disks says which one the operator wants, so the outage stays.
+The abandoned log still won the election, and served if the other members of its majority were abandoned or empty too.
+A chain also proved nothing if the abandoned history had accepted a loss, or had 32 further epochs at ticks above the follower's. After a power loss, a follower compared without its last two entries.
 
-If the other members of its majority are abandoned or empty too, it also serves: their disks are the same as if the remaining replica had run on an old copy. That replica keeps its files.
-
-A chain also proves nothing if the abandoned history accepted a loss, or had 32 further epochs at ticks above the follower's. A follower that was merely stopped meanwhile has the same inputs, and must install that snapshot.
 The first version compared the tick of the acceptance too. A model showed that a healthy follower, stopped across a second `accept-loss`, then refused its leader's snapshot, so that was removed; see `StoredHistoryTest.copyPrecedesAnAcceptedLossWhoseTickLacksTheDowntime`.
-After a power loss, a follower also compares without its last two entries, which it cannot know to be committed. A running edge or another shard reports such a loss as a rollback.
 
-**Tests,** expected to fail: `AbandonedLogTest.abandonedLogWithALaterTermLosesTheElectionAfterAPowerLoss` and `StoredHistoryTest.forkIsFoundBeyondTheOtherChain`.
+[Branch lists](../forks.md) closed these cases, and replaced the first fix above. The comparison of snapshots stays.

@@ -34,6 +34,7 @@ That also leaves the index 999999999 unused, which stood for a whole tick; it is
 
 A cache entry keeps its size, because its shard became a `short`. A record could omit the tag and find it in the chain by its tick.
 That would save 8 bytes, but `accept-loss` clears the chain, and every reader of a record would need it. Java clients of 0.6.0 cannot parse the new versions.
+Together with the [survey before `accept-loss`](accepted-loss-below-unseen-jumps.md), 268 lines of the product are added and 66 removed.
 
 **The list of cold starts has no bound,** because a dropped one would either serve its lost versions or refuse its saved ones. A chain above one datagram is fragmented or takes TCP.
 After 130 restarts of a real origin, an edge and another shard still refused the first lost version. `LostVersionTest.longChainReachesEdgesAndOtherShards` has 5,000.

@@ -164,6 +164,11 @@ public final class StoreKeys {
     return createKey('m', 20);
   }
 
+  /** Maps to the list of the Raft log's branches. */
+  public static byte[] forBranchList() {
+    return createKey('m', 21);
+  }
+
   /** Returns the tick or index of a key that has one. */
   public static long getNumber(byte[] storeKey) {
     return ByteBuffer.wrap(storeKey).getLong(1);

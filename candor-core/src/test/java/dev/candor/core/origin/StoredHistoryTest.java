@@ -10,7 +10,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StoredHistoryTest {
   private static final long NOW_TICK = 1_800_000_000_000L;
@@ -79,21 +78,6 @@ class StoredHistoryTest {
     beginEpoch(copy, NOW_TICK + 2 * DAY_TICKS, 0);
 
     assertThat(holdsLastWrite(store, copy)).isEqualTo(!hasWrite);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "The chain is the same as if the copy's epoch had been dropped from it",
-      withExceptions = AssertionError.class)
-  void forkIsFoundBeyondTheOtherChain() {
-    for (int count = 0; count < 2 * EpochChain.MAX_LINK_COUNT; count++) {
-      beginEpoch(store, NOW_TICK + DAY_TICKS, 0);
-      write(store);
-    }
-    beginEpoch(copy, NOW_TICK, 0);
-    write(copy);
-
-    assertThat(mayPrecede(copy, store)).isFalse();
   }
 
   /** A barrier of the PostgreSQL source raises only the tick, and a placement only the count. */

@@ -1,5 +1,6 @@
 package dev.candor.server.replication;
 
+import dev.candor.core.replication.BranchList;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.locks.Lock;
@@ -52,6 +53,9 @@ final class CallHandler implements ReplicaLinks.Handler {
 
     /** Returns whether the received {@code checkpoint} provably lacks an applied commit. */
     boolean contradictsSnapshot(Path checkpoint) throws IOException;
+
+    /** Lists the leader's branches durably, or throws if they contradict this replica's. */
+    void adoptBranches(BranchList leaderList) throws IOException;
   }
 
   private final RecoveryGate gate;
@@ -82,11 +86,8 @@ final class CallHandler implements ReplicaLinks.Handler {
   }
 
   @Override
-  public byte[] handle(int type, byte[] payload) throws IOException {
-    if (gate.isAbandoned()) {
-      throw new IOException("the replica's log has a term that the others have abandoned");
-    }
-    if (!gate.hasCheckedMemory()) {
+  public byte[] handle(int type, byte[] payload, BranchList callerList) throws IOException {
+    if (!gate.hasReplayedLog()) {
       throw new IOException("the replica is replaying its log");
     }
     if (type == RaftTransport.PROBE) {
@@ -97,7 +98,7 @@ final class CallHandler implements ReplicaLinks.Handler {
     }
     callLock.lock();
     try {
-      byte[] reply = handleRaftCall(type, payload);
+      byte[] reply = handleRaftCall(type, payload, callerList);
       gate.rememberBounds(disk.getSyncedBounds());
       return reply;
     } finally {
@@ -125,7 +126,8 @@ final class CallHandler implements ReplicaLinks.Handler {
     return reply.setTerm(gate.selectRejectionTerm(getElectionTerm(request))).build();
   }
 
-  private byte[] handleRaftCall(int type, byte[] payload) throws IOException {
+  private byte[] handleRaftCall(int type, byte[] payload, BranchList callerList)
+      throws IOException {
     RaftServerProtocol server = raftServer.get();
     return switch (type) {
       case RaftTransport.VOTE -> {
@@ -135,9 +137,11 @@ final class CallHandler implements ReplicaLinks.Handler {
         yield new VoteReply(gate.listMemoryIds(ReplicaGroup.toIndex(ownId)), reply).encode();
       }
       case RaftTransport.APPEND ->
-          handleAppend(server, AppendEntriesRequestProto.parseFrom(payload)).toByteArray();
+          handleAppend(server, AppendEntriesRequestProto.parseFrom(payload), callerList)
+              .toByteArray();
       case RaftTransport.SNAPSHOT ->
-          handleSnapshot(server, InstallSnapshotRequestProto.parseFrom(payload)).toByteArray();
+          handleSnapshot(server, InstallSnapshotRequestProto.parseFrom(payload), callerList)
+              .toByteArray();
       case RaftTransport.ELECT ->
           server
               .startLeaderElection(StartLeaderElectionRequestProto.parseFrom(payload))
@@ -157,8 +161,9 @@ final class CallHandler implements ReplicaLinks.Handler {
 
   /** Splits the last chunk, so that Ratis stores its data before it replaces any file. */
   private InstallSnapshotReplyProto handleSnapshot(
-      RaftServerProtocol server, InstallSnapshotRequestProto request) throws IOException {
-    checkLeader(request.getLeaderTerm());
+      RaftServerProtocol server, InstallSnapshotRequestProto request, BranchList leaderList)
+      throws IOException {
+    checkLeader(request.getLeaderTerm(), leaderList);
     SnapshotChunkProto chunk = request.getSnapshotChunk();
     InstallSnapshotReplyProto reply =
         server.installSnapshot(
@@ -182,13 +187,14 @@ final class CallHandler implements ReplicaLinks.Handler {
   }
 
   private AppendEntriesReplyProto handleAppend(
-      RaftServerProtocol server, AppendEntriesRequestProto request) throws IOException {
+      RaftServerProtocol server, AppendEntriesRequestProto request, BranchList leaderList)
+      throws IOException {
     long term =
         gate.mayHaveSuccessor(request.getLeaderTerm())
             ? gate.selectRejectionTerm(request.getLeaderTerm())
             : gate.getTerm();
     if (request.getLeaderTerm() >= term) {
-      checkLeader(request.getLeaderTerm());
+      checkLeader(request.getLeaderTerm(), leaderList);
       for (LogEntryProto entry : request.getEntriesList()) {
         if (entry.getTerm() == request.getLeaderTerm() && CommitFragment.changesKeys(entry)) {
           gate.recordWrite();
@@ -232,10 +238,11 @@ final class CallHandler implements ReplicaLinks.Handler {
     return request.getPreVote() ? Long.MAX_VALUE : request.getCandidateTerm();
   }
 
-  private void checkLeader(long term) throws IOException {
+  private void checkLeader(long term, BranchList leaderList) throws IOException {
     if (!gate.allowsLeader(term) || gate.mayHaveSuccessor(term)) {
       throw new IOException("the replica has restarted, and its disk may lack votes or entries");
     }
+    disk.adoptBranches(leaderList);
     gate.recordLeader(term);
   }
 }

@@ -88,7 +88,8 @@ final class DamageRepair {
     VolatileReplicaState memory = group.memory();
     RecoveryGate gate = new RecoveryGate(group.getReplicaCount(), memory);
     List<ReplicaReport> reports = new ArrayList<>();
-    try (ReplicaLinks links = new ReplicaLinks(group)) {
+    var forks = new ForkGuard(group.getOwnIndex(), new BranchFile(directory), null);
+    try (ReplicaLinks links = new ReplicaLinks(group, forks)) {
       for (int peerIndex : group.getPeerIndexes()) {
         try {
           reports.add(
@@ -98,6 +99,10 @@ final class DamageRepair {
           LOGGER.debug("Replica {} gave no report", peerIndex, e);
         }
       }
+    }
+    String fork = forks.findProblem();
+    if (fork != null) {
+      throw new IOException(damage.getMessage() + "; and " + fork, damage);
     }
     LogSegments.LastEntry diskEntry =
         LogSegments.findLastEntry(directory.resolve(DataDirectory.RAFT_DIRECTORY));

@@ -4,6 +4,7 @@ import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.origin.StampAuthority;
 import dev.candor.core.origin.StoreSnapshot;
 import dev.candor.core.origin.StoredHistory;
+import dev.candor.core.replication.BranchList;
 import dev.candor.server.store.CommitLog;
 import dev.candor.server.store.DamagedStoreException;
 import dev.candor.server.store.DataDirectory;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -45,6 +47,8 @@ final class RaftReplica implements AutoCloseable {
   private final ReplicationLag lag;
   private final RecoveryGate gate;
   private final ShardStateMachine stateMachine;
+  private final ForkGuard forks;
+  private final BranchCommitter branchCommitter;
   private final ReplicaLinks links;
   private final RaftTransport transport;
   private final QuorumProber prober;
@@ -70,9 +74,13 @@ final class RaftReplica implements AutoCloseable {
             .resolve(group.getGroupId().getUuid().toString());
     MetadataFiles.repairFiles(directory, groupDirectory);
     gate = new RecoveryGate(group.getReplicaCount(), group.memory());
+    BranchFile branchFile = new BranchFile(directory);
     stateMachine =
-        new ShardStateMachine(group.config(), directory, changeListener, gate::recordTruncation);
-    links = new ReplicaLinks(group);
+        new ShardStateMachine(
+            group.config(), directory, branchFile, changeListener, gate::recordTruncation);
+    forks = new ForkGuard(group.getOwnIndex(), branchFile, stateMachine);
+    branchCommitter = new BranchCommitter(this, stateMachine, branchFile, changeListener);
+    links = new ReplicaLinks(group, forks);
     fitness = new LeaderFitness(group.getOwnIndex());
     electionTimer =
         new ElectionTimer(getElectionTimeoutNanos(), clock::readNanos, this::claimsLeadership);
@@ -221,6 +229,11 @@ final class RaftReplica implements AutoCloseable {
     return isReady && division.getInfo().getCurrentTerm() == term ? term : 0;
   }
 
+  /** See {@link BranchCommitter#pollPreparedTerm}. */
+  long pollPreparedTerm() {
+    return branchCommitter.pollPreparedTerm();
+  }
+
   int getLeaderIndex() {
     RaftPeerId leaderId = division.getInfo().getLeaderId();
     boolean isSilent = electionTimer.isExpired() && !division.getInfo().isLeader();
@@ -255,6 +268,10 @@ final class RaftReplica implements AutoCloseable {
         "replica_state", isCurrent() ? "current" : isRecovering ? "recovering" : "catching_up");
     details.put("term", division.getInfo().getCurrentTerm());
     details.put("applied_index", stateMachine.getLastAppliedTermIndex().getIndex());
+    List<BranchList.Branch> branches = forks.getList().branches();
+    if (!branches.isEmpty()) {
+      details.put("branch_id", "%016x".formatted(branches.getLast().id()));
+    }
     details.put("unreachable_replicas", prober.getUnreachableIndexes());
     if (!isCaughtUp
         && division.getInfo().getLeaderId() == null
@@ -264,7 +281,7 @@ final class RaftReplica implements AutoCloseable {
           "this replica cannot prove that its disk is current until the replicas %s answer; start them, with empty data directories if their disks are lost"
               .formatted(prober.getUnreachableIndexes()));
     }
-    if (gate.isAbandoned() || (transport.isDiverged() && !division.getInfo().isLeader())) {
+    if (transport.isDiverged() && !division.getInfo().isLeader()) {
       details.put(
           "problem",
           "this replica's directory has committed entries that the leader's log lacks, because the others continued from older disks. If it is the current one, stop all replicas and start each on its current directory; otherwise start this one on an empty directory");
@@ -272,6 +289,10 @@ final class RaftReplica implements AutoCloseable {
     String loss = findLoss();
     if (loss != null) {
       details.put("problem", loss);
+    }
+    String fork = forks.findProblem();
+    if (fork != null) {
+      details.put("problem", fork);
     }
     return details;
   }

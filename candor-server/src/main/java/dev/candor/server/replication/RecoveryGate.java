@@ -2,6 +2,7 @@ package dev.candor.server.replication;
 
 import dev.candor.core.causal.Position;
 import dev.candor.core.origin.StoredHistory;
+import dev.candor.core.replication.BranchList;
 import dev.candor.server.store.ShardStore;
 import java.time.Instant;
 import java.util.HashMap;
@@ -37,8 +38,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>If a majority has lost both disk and memory, later terms may have existed that no report
  * shows, and a disk with their entries may return. A replica without memory therefore elects its
- * first leader only in a term that cannot have been used; see {@link #selectRejectionTerm}. With a
- * wrong clock that term can be the earlier one; see {@link #isAbandoned}.
+ * first leader only in a term that cannot have been used; see {@link #selectRejectionTerm}. That
+ * leader begins a branch, and a peer of another branch gives no report; see {@link ForkGuard}.
  */
 final class RecoveryGate {
   enum State {
@@ -48,17 +49,13 @@ final class RecoveryGate {
     CURRENT
   }
 
-  /** The terms of one second of the wall clock. Elections raise the term by far less. */
-  private static final long TERMS_PER_SECOND = 1 << 20;
-
   private final int majority;
   private final VolatileReplicaState memory;
   private final Map<Integer, ReplicaReport> reports = new HashMap<>();
   private @Nullable LogBounds bounds;
   private LogBounds lastDisk = new LogBounds(0, LogBounds.NO_ENTRY);
   private boolean isCurrent;
-  private boolean isAbandoned;
-  private boolean hasCheckedMemory;
+  private boolean hasReplayedLog;
   private boolean isLeaving;
   private long votedTerm;
   private int votedIndex;
@@ -68,7 +65,6 @@ final class RecoveryGate {
   RecoveryGate(int replicaCount, VolatileReplicaState memory) {
     this.majority = replicaCount / 2 + 1;
     this.memory = memory;
-    hasCheckedMemory = !memory.isRolledBack();
   }
 
   /**
@@ -80,10 +76,10 @@ final class RecoveryGate {
    * @param history the store's history after the replay of its log, or null if it is empty
    */
   synchronized void checkMemory(@Nullable StoredHistory history, LogBounds disk) {
-    if (hasCheckedMemory) {
+    hasReplayedLog = true;
+    if (!memory.isRolledBack()) {
       return;
     }
-    hasCheckedMemory = true;
     Position lastWrite = memory.getLastWrite();
     boolean hasAllWrites =
         history != null && lastWrite.isKnown() && history.mayHavePassed(lastWrite);
@@ -103,9 +99,9 @@ final class RecoveryGate {
     memory.setRolledBack(memory.isDiscardable());
   }
 
-  /** Returns false while {@link #checkMemory} may still change what a report would name. */
-  synchronized boolean hasCheckedMemory() {
-    return hasCheckedMemory;
+  /** Returns false until {@link #checkMemory}. A report could miss a loss or a fork before. */
+  synchronized boolean hasReplayedLog() {
+    return hasReplayedLog;
   }
 
   /** Records the position that {@link #checkMemory} needs at the next start. */
@@ -149,8 +145,7 @@ final class RecoveryGate {
           memory.getPeerId(probe.senderIndex()),
           isLeaving,
           fitness,
-          leaderView,
-          memory.getSyncedEntry().getTerm() < memory.getMinElectionTerm());
+          leaderView);
     }
   }
 
@@ -182,20 +177,12 @@ final class RecoveryGate {
         reports.clear();
       }
     }
-    long entryTerm = disk.lastEntry().getTerm();
-    isAbandoned =
-        bounds == null
-            && (isAbandoned
-                || isUnknownToMajority(entryTerm)
-                || isMissingFromRunningShard(entryTerm))
-            && reports.values().stream()
-                .noneMatch(peer -> peer.bounds().lastEntry().getTerm() > entryTerm);
-    LogBounds proven = isCurrent || isAbandoned ? null : findBounds(disk);
+    LogBounds proven = isCurrent ? null : findBounds(disk);
     if (proven != null) {
       if (bounds == null && memory.getBounds() == null) {
         long recoveredCount =
             reports.values().stream().filter(peer -> peer.state() != State.RECOVERING).count();
-        memory.setMinElectionTerm(proven.term() + TERMS_PER_SECOND);
+        memory.setMinElectionTerm(proven.term() + BranchList.JUMP_TERMS);
         memory.setMinLeaderTerm(recoveredCount < majority ? memory.getMinElectionTerm() : 0);
       }
       if (memory.getBounds() == null && disk.lastEntry().getIndex() == 0) {
@@ -213,15 +200,6 @@ final class RecoveryGate {
       }
     }
     isCurrent |= isReachedBy(disk.lastEntry());
-  }
-
-  /**
-   * Returns whether the others have forgotten the election of this disk's last term, and continued
-   * without it. Its log would win the next election, so it takes no part until another log has a
-   * later term.
-   */
-  synchronized boolean isAbandoned() {
-    return isAbandoned;
   }
 
   /** Must run before a vote in the term of {@code synced}, or one of its entries, is counted. */
@@ -329,8 +307,8 @@ final class RecoveryGate {
   synchronized long selectRejectionTerm(long term) {
     long minTerm = Math.max(memory.getMinElectionTerm(), memory.getMinLeaderTerm());
     return term < minTerm
-        ? Math.max(minTerm, Instant.now().getEpochSecond() * TERMS_PER_SECOND)
-            + ThreadLocalRandom.current().nextLong(TERMS_PER_SECOND)
+        ? Math.max(minTerm, Instant.now().getEpochSecond() * BranchList.JUMP_TERMS)
+            + ThreadLocalRandom.current().nextLong(BranchList.JUMP_TERMS)
         : getTerm();
   }
 
@@ -373,33 +351,6 @@ final class RecoveryGate {
     return hasAllReports()
         && reports.values().stream()
             .allMatch(report -> report.evidence().acceptedLossTerm() >= entry.getTerm());
-  }
-
-  /** Any majority has a voter of each election, whose recovered term is at least that one. */
-  private boolean isUnknownToMajority(long term) {
-    return reports.values().stream()
-            .filter(report -> report.state() != State.RECOVERING && report.bounds().term() < term)
-            .count()
-        >= majority;
-  }
-
-  /**
-   * A restarting peer takes its term from this replica's report, so only its entries count. A
-   * current one whose log lacks the whole jump to {@code term} has recovered without this disk,
-   * unless it still awaits a leader and so may have missed that jump. If a host remembers an entry
-   * of that term, the other disks are the old ones.
-   */
-  private boolean isMissingFromRunningShard(long term) {
-    List<ReplicaReport> earlier =
-        reports.values().stream()
-            .filter(report -> report.bounds().lastEntry().getTerm() < term - TERMS_PER_SECOND)
-            .toList();
-    return memory.getTerm() < term
-        && reports.values().stream()
-            .allMatch(report -> report.evidence().syncedEntry().getTerm() < term)
-        && earlier.size() >= majority
-        && earlier.stream()
-            .anyMatch(report -> report.state() == State.CURRENT && !report.awaitsFirstLeader());
   }
 
   /**

@@ -1,6 +1,8 @@
 package dev.candor.server.replication;
 
 import dev.candor.core.node.Address;
+import dev.candor.core.replication.BranchList;
+import dev.candor.core.wire.MalformedMessageException;
 import dev.candor.server.security.Credentials;
 import dev.candor.server.transport.LinkRule;
 import dev.candor.server.transport.LinkShaper;
@@ -28,7 +30,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicIntegerArray;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLServerSocket;
@@ -43,7 +44,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A connection begins with the protocol version, the shard, the replica count, the receiver's
  * index and the sender's index. Both ends then send a {@link HistoryClaim}. Each request and reply
- * is a type byte, a length and a payload.
+ * is a type byte, a length and a payload. The sender's {@link BranchList} precedes it if that is
+ * new to the connection, and both ends pass every call through the {@link ForkGuard}.
  */
 final class ReplicaLinks implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaLinks.class);
@@ -57,10 +59,12 @@ final class ReplicaLinks implements AutoCloseable {
   private static final Duration CONFLICT_DELAY = Duration.ofMillis(500);
   private static final int REPLY = 0;
   private static final int ERROR = 1;
+  private static final int FORK = 2;
+  private static final int BRANCH_LIST = 0xFF;
 
   /** Answers a request. The message of an exception is sent to the caller. */
   interface Handler {
-    byte[] handle(int type, byte[] payload) throws IOException;
+    byte[] handle(int type, byte[] payload, BranchList callerList) throws IOException;
   }
 
   /** A request or a reply. */
@@ -85,27 +89,53 @@ final class ReplicaLinks implements AutoCloseable {
     }
   }
 
-  /** A socket, and the generation of the credentials under which its peer was last verified. */
-  private record Connection(
-      Socket socket,
-      DataInputStream input,
-      DataOutputStream output,
-      AtomicLong verifiedGeneration) {
-    static Connection create(Socket socket) throws IOException {
+  /** A socket, which one thread uses at a time. */
+  private static final class Connection {
+    final Socket socket;
+    final DataInputStream input;
+    final DataOutputStream output;
+
+    /** The generation of the credentials under which the peer was last verified. */
+    long verifiedGeneration;
+
+    BranchList receivedList = BranchList.EMPTY;
+    private BranchList sentList = BranchList.EMPTY;
+
+    Connection(Socket socket) throws IOException {
       socket.setTcpNoDelay(true);
       // Closing a TLS socket would otherwise wait for a blocked writer.
       socket.setSoLinger(true, 0);
-      return new Connection(
-          socket,
-          new DataInputStream(new BufferedInputStream(socket.getInputStream())),
-          new DataOutputStream(new BufferedOutputStream(socket.getOutputStream(), 1 << 16)),
-          new AtomicLong());
+      this.socket = socket;
+      input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+      output = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream(), 1 << 16));
+    }
+
+    void writeFrame(Frame frame, BranchList ownList) throws IOException {
+      if (ownList.size() != sentList.size()) {
+        new Frame(BRANCH_LIST, ownList.encode()).write(output);
+        sentList = ownList;
+      }
+      frame.write(output);
+    }
+
+    Frame readFrame() throws IOException {
+      Frame frame = Frame.read(input);
+      if (frame.type != BRANCH_LIST) {
+        return frame;
+      }
+      try {
+        receivedList = BranchList.decode(frame.payload);
+      } catch (MalformedMessageException e) {
+        throw new IOException("the peer's branch list is malformed: " + e.getMessage(), e);
+      }
+      return Frame.read(input);
     }
   }
 
   private record IdleConnection(Connection connection, long idleNanos) {}
 
   private final ReplicaGroup group;
+  private final ForkGuard forks;
   private final @Nullable SSLContext tls;
   private final ServerSocket listener;
   private final List<Queue<IdleConnection>> idleConnections = new ArrayList<>();
@@ -119,7 +149,8 @@ final class ReplicaLinks implements AutoCloseable {
 
   private final Semaphore inboundPermits = new Semaphore(MAX_INBOUND_COUNT);
 
-  ReplicaLinks(ReplicaGroup group) throws IOException {
+  ReplicaLinks(ReplicaGroup group, ForkGuard forks) throws IOException {
+    this.forks = forks;
     this.group = group;
     for (int index = 0; index < group.getReplicaCount(); index++) {
       idleConnections.add(new ConcurrentLinkedQueue<>());
@@ -153,13 +184,15 @@ final class ReplicaLinks implements AutoCloseable {
   byte[] call(int peerIndex, Frame request, Duration timeout) throws IOException {
     Connection connection = null;
     Frame reply;
+    String fork;
     try {
       applyLinkRule(peerIndex, request);
       connection = acquireConnection(peerIndex, timeout);
       connection.socket.setSoTimeout((int) timeout.toMillis());
       verifyPeer(connection);
-      request.write(connection.output);
-      reply = Frame.read(connection.input);
+      connection.writeFrame(request, forks.getList());
+      reply = connection.readFrame();
+      fork = forks.findFork(peerIndex, connection.receivedList);
     } catch (IOException e) {
       if (connection != null) {
         closeSocket(connection.socket);
@@ -167,6 +200,14 @@ final class ReplicaLinks implements AutoCloseable {
       throw new IOException("replica " + peerIndex + " did not answer: " + e, e);
     }
     idleConnections.get(peerIndex).add(new IdleConnection(connection, System.nanoTime()));
+    if (fork == null && reply.type == FORK) {
+      fork = new String(reply.payload, StandardCharsets.UTF_8);
+    }
+    forks.recordOutcome(peerIndex, fork);
+    if (fork != null) {
+      LockSupport.parkNanos(CONFLICT_DELAY.toNanos());
+      throw new IOException("the data directories have forked: " + fork);
+    }
     if (reply.type != REPLY) {
       String cause = new String(reply.payload, StandardCharsets.UTF_8);
       throw new IOException("replica " + peerIndex + " refused the call: " + cause);
@@ -207,7 +248,7 @@ final class ReplicaLinks implements AutoCloseable {
       InetAddress ipAddress =
           ipAddresses[Math.floorMod(failedDialCounts.get(peerIndex), ipAddresses.length)];
       socket.connect(new InetSocketAddress(ipAddress, address.port()), CONNECT_TIMEOUT_MILLIS);
-      Connection connection = Connection.create(socket);
+      Connection connection = new Connection(socket);
       connection.output.write(createPreface(peerIndex));
       connection.output.writeByte(group.getOwnIndex());
       socket.setSoTimeout((int) timeout.toMillis());
@@ -227,7 +268,8 @@ final class ReplicaLinks implements AutoCloseable {
     Credentials credentials = group.credentials();
     if (credentials != null) {
       long generation = credentials.getGeneration();
-      if (connection.verifiedGeneration.getAndSet(generation) != generation) {
+      if (connection.verifiedGeneration != generation) {
+        connection.verifiedGeneration = generation;
         credentials.verifyOrigin(((SSLSocket) connection.socket).getSession());
       }
     }
@@ -289,7 +331,7 @@ final class ReplicaLinks implements AutoCloseable {
     try {
       registerSocket(socket, -1);
       socket.setSoTimeout(HANDSHAKE_TIMEOUT_MILLIS);
-      Connection connection = Connection.create(socket);
+      Connection connection = new Connection(socket);
       byte[] preface = createPreface(group.getOwnIndex());
       if (!Arrays.equals(connection.input.readNBytes(preface.length), preface)) {
         throw new IOException("the caller has another protocol version or list of replicas");
@@ -305,11 +347,11 @@ final class ReplicaLinks implements AutoCloseable {
       }
       socket.setSoTimeout(IDLE_TIMEOUT_MILLIS);
       while (true) {
-        Frame request = Frame.read(connection.input);
+        Frame request = connection.readFrame();
         verifyPeer(connection);
-        Frame reply = createReply(request, handler);
+        Frame reply = createReply(peerIndex, request, connection.receivedList, handler);
         applyLinkRule(peerIndex, reply);
-        reply.write(connection.output);
+        connection.writeFrame(reply, forks.getList());
       }
     } catch (IOException | IndexOutOfBoundsException e) {
       LOGGER.debug("The replication link from {} ended", socket.getRemoteSocketAddress(), e);
@@ -319,9 +361,12 @@ final class ReplicaLinks implements AutoCloseable {
     }
   }
 
-  private static Frame createReply(Frame request, Handler handler) {
+  private Frame createReply(int peerIndex, Frame request, BranchList callerList, Handler handler) {
     try {
-      return new Frame(REPLY, handler.handle(request.type, request.payload));
+      String fork = forks.findFork(peerIndex, callerList);
+      return fork == null
+          ? new Frame(REPLY, handler.handle(request.type, request.payload, callerList))
+          : new Frame(FORK, fork.getBytes(StandardCharsets.UTF_8));
     } catch (IOException | RuntimeException e) {
       return new Frame(ERROR, e.toString().getBytes(StandardCharsets.UTF_8));
     }

@@ -11,8 +11,6 @@ import org.apache.ratis.server.protocol.TermIndex;
  *     registered, or 0
  * @param isLeaving whether the replica is about to stop
  * @param fitness see {@link LeaderFitness}
- * @param awaitsFirstLeader whether the replica has had no leader since it recovered without its
- *     memory; version 0.5.0 omits it
  */
 record ReplicaReport(
     RecoveryGate.State state,
@@ -21,8 +19,7 @@ record ReplicaReport(
     long registeredMemoryId,
     boolean isLeaving,
     int fitness,
-    LeaderView leaderView,
-    boolean awaitsFirstLeader) {
+    LeaderView leaderView) {
   /**
    * What the sender knows beyond its disk. An unknown value is 0, or {@link LogBounds#NO_ENTRY}.
    *
@@ -49,8 +46,7 @@ record ReplicaReport(
         reader.readLong(),
         reader.readBoolean(),
         reader.readVarInt(Integer.MAX_VALUE) + LeaderFitness.IN_CONFLICT,
-        reader.readEnum(LeaderView.values()),
-        reader.getRemainingBytes() > 0 && reader.readBoolean());
+        reader.readEnum(LeaderView.values()));
   }
 
   byte[] encode() {
@@ -65,7 +61,6 @@ record ReplicaReport(
     writer.writeBoolean(isLeaving);
     writer.writeVarLong((long) fitness - LeaderFitness.IN_CONFLICT);
     writer.writeEnum(leaderView);
-    writer.writeBoolean(awaitsFirstLeader);
     return writer.toByteArray();
   }
 

@@ -222,7 +222,7 @@ public final class ReplicatedStore implements ShardStore {
     String reportedLoss = null;
     try {
       while (closed.getCount() > 0) {
-        long term = current.getLeadingTerm();
+        long term = current.pollPreparedTerm();
         current.checkProgress();
         if (!wasCurrent && current.isCurrent()) {
           wasCurrent = true;

@@ -7,6 +7,8 @@ import dev.candor.core.origin.StoreKeys;
 import dev.candor.core.origin.StoreSnapshot;
 import dev.candor.core.origin.StoreView;
 import dev.candor.core.origin.StoredHistory;
+import dev.candor.core.replication.BranchList;
+import dev.candor.core.replication.ForkDetector;
 import dev.candor.server.config.NodeConfig;
 import dev.candor.server.store.DamagedStoreException;
 import dev.candor.server.store.DataDirectory;
@@ -54,7 +56,8 @@ import org.slf4j.LoggerFactory;
  * start, so it needs no write-ahead log, and a commit is synced once on each replica. Snapshots are
  * taken in the background, because each commit waits until this class has applied the previous one.
  */
-final class ShardStateMachine extends BaseStateMachine implements CallHandler.Disk {
+final class ShardStateMachine extends BaseStateMachine
+    implements CallHandler.Disk, ForkDetector.Log {
   /** The term of a group's first snapshot. Every election has a later one. */
   static final long FIRST_TERM = 1;
 
@@ -73,6 +76,7 @@ final class ShardStateMachine extends BaseStateMachine implements CallHandler.Di
 
   private final NodeConfig config;
   private final DataDirectory directory;
+  private final BranchFile branchFile;
   private final Runnable changeListener;
   private final Consumer<LogBounds> truncationListener;
   private final ExecutorService snapshotThread = StorageThreads.createPool("replica-snapshot", 1);
@@ -84,6 +88,7 @@ final class ShardStateMachine extends BaseStateMachine implements CallHandler.Di
   private volatile @Nullable RocksStore store;
   private volatile @Nullable IOException failure;
   private volatile long earliestSnapshotNanos = System.nanoTime();
+  private long lastCommitTerm;
   private long snapshotIndex;
   private long entriesSinceSnapshot;
   private long bytesSinceSnapshot;
@@ -98,11 +103,13 @@ final class ShardStateMachine extends BaseStateMachine implements CallHandler.Di
   ShardStateMachine(
       NodeConfig config,
       DataDirectory directory,
+      BranchFile branchFile,
       Runnable changeListener,
       Consumer<LogBounds> truncationListener) {
     this.truncationListener = truncationListener;
     this.config = config;
     this.directory = directory;
+    this.branchFile = branchFile;
     this.changeListener = changeListener;
   }
 
@@ -133,6 +140,7 @@ final class ShardStateMachine extends BaseStateMachine implements CallHandler.Di
     getSnapshots().refresh();
     getSnapshots().restoreLatest(directory.resolve(DataDirectory.STORE_DIRECTORY));
     store = openStore();
+    saveStoredBranches();
     pendingData = ByteString.EMPTY;
     var _ = standbyIndex.takeIndex();
     setLastAppliedTermIndex(Objects.requireNonNull(getLatestSnapshot()).getTermIndex());
@@ -320,6 +328,35 @@ final class ShardStateMachine extends BaseStateMachine implements CallHandler.Di
     }
   }
 
+  @Override
+  public void adoptBranches(BranchList leaderList) throws IOException {
+    branchFile.extendList(leaderList);
+    if (branchFile.getList().contradicts(leaderList)) {
+      throw new IOException("the replica has listed another branch than its leader");
+    }
+  }
+
+  @Override
+  public long getLastTerm() {
+    return getBounds().lastEntry().getTerm();
+  }
+
+  @Override
+  public long getCommitIndex() {
+    return getDivision().getRaftLog().getLastCommittedIndex();
+  }
+
+  @Override
+  public long getSnapshotTerm() {
+    return Objects.requireNonNull(getLatestSnapshot()).getTerm();
+  }
+
+  @Override
+  public long findTerm(long index) {
+    TermIndex entry = getDivision().getRaftLog().getTermIndex(index);
+    return entry == null ? 0 : entry.getTerm();
+  }
+
   /** Returns the history of the applied entries, or null if no epoch has begun. */
   synchronized @Nullable StoredHistory loadHistory() {
     try (StoreSnapshot view = getStore().openSnapshot()) {
@@ -357,6 +394,11 @@ final class ShardStateMachine extends BaseStateMachine implements CallHandler.Di
               false,
               ByteBuffer.wrap(mutations),
               encodePosition(position));
+      // Only the first commit of a term can add a branch; see BranchCommitter.
+      if (position.getTerm() != lastCommitTerm) {
+        lastCommitTerm = position.getTerm();
+        saveStoredBranches();
+      }
       RaftServer.Division division = getDivision();
       boolean isStandby =
           !division.getInfo().isLeader()
@@ -364,9 +406,16 @@ final class ShardStateMachine extends BaseStateMachine implements CallHandler.Di
       try (StoreSnapshot view = isStandby ? getStore().openSnapshot() : null) {
         standbyIndex.applyCommit(mutations, view);
       }
-    } catch (UncheckedIOException e) {
-      recordFailure(new IOException(e.getMessage(), e));
-      throw e;
+    } catch (IOException | UncheckedIOException e) {
+      IOException cause = new IOException(e.getMessage(), e);
+      recordFailure(cause);
+      throw new UncheckedIOException(e.getMessage(), cause);
+    }
+  }
+
+  private void saveStoredBranches() throws IOException {
+    try (StoreSnapshot view = getStore().openSnapshot()) {
+      branchFile.extendList(BranchList.load(view));
     }
   }
 

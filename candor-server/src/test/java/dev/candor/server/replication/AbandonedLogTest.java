@@ -11,12 +11,15 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -51,13 +54,7 @@ class AbandonedLogTest extends ReplicaCluster {
     returning.path = abandonedPath;
     returning.start();
 
-    await()
-        .atMost(TIMEOUT)
-        .failFast(returning.store::isCurrent)
-        .untilAsserted(
-            () ->
-                assertThat(returning.store.getDetails().toString())
-                    .contains("committed entries that the leader's log lacks"));
+    await().atMost(TIMEOUT).failFast(returning.store::isCurrent).until(() -> hasFork(returning));
     assertThat(read(3)).hasSize(10);
   }
 
@@ -75,8 +72,7 @@ class AbandonedLogTest extends ReplicaCluster {
     returning.path = abandonedPath;
     returning.start();
 
-    await().atMost(TIMEOUT).until(() -> replicas.stream().anyMatch(AbandonedLogTest::isDiverged));
-    assertThat(replicas).filteredOn(AbandonedLogTest::isDiverged).containsExactly(returning);
+    await().atMost(TIMEOUT).failFast(returning.store::isCurrent).until(() -> hasFork(returning));
     assertThat(writeEntries(4, 5) - term).isLessThan(1 << 20);
     assertThat(read(3)).hasSize(10);
   }
@@ -100,60 +96,95 @@ class AbandonedLogTest extends ReplicaCluster {
     returning.start();
     restarted.start();
 
-    await().atMost(TIMEOUT).until(() -> replicas.stream().anyMatch(AbandonedLogTest::isDiverged));
-    assertThat(replicas).filteredOn(AbandonedLogTest::isDiverged).containsExactly(returning);
+    await().atMost(TIMEOUT).failFast(returning.store::isCurrent).until(() -> hasFork(returning));
     returning.stop();
     returning.path = root.resolve("empty");
     returning.start();
     assertThat(read(3)).hasSize(10);
   }
 
-  @Test
-  void snapshotOfAnAbandonedLogReplacesNoAcknowledgedWrite() throws Exception {
-    beginEpochs(1);
-    Path abandonedPath = abandonLogWithALaterTerm(this::purgeLogInAnotherEpoch);
-    beginEpochs(1, 3);
-    writeEntries(3, 5);
-    waitUntilApplied();
-    rebootAll();
-    Replica returning = replicas.get(1);
-
-    returning.path = abandonedPath;
-    for (Replica replica : replicas) {
-      replica.start();
-    }
-
-    await()
-        .atMost(TIMEOUT)
-        .failFast(() -> replicas.stream().anyMatch(replica -> replica.log != null))
-        .until(() -> isDiverged(replicas.get(0)) && isDiverged(replicas.get(2)));
-    returning.stop();
-    returning.path = root.resolve("empty");
-    returning.start();
-    assertThat(read(3)).hasSize(10);
-    await()
-        .atMost(TIMEOUT)
-        .until(() -> replicas.stream().allMatch(replica -> replica.store.isCurrent()));
-    assertThat(replicas).noneMatch(AbandonedLogTest::isDiverged);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "After a reboot of all hosts, only the terms order two logs",
-      withExceptions = AssertionError.class)
-  void abandonedLogWithALaterTermLosesTheElectionAfterAPowerLoss() throws Exception {
-    Path abandonedPath = abandonLogWithALaterTerm();
-    writeEntries(3, 5);
+  /** The abandoned log is purged, so its leader would send a snapshot. */
+  @ParameterizedTest
+  @CsvSource({"1, 1, 2, 6", "2, 10, 1, 6", "1, 10, 32, 6", "1, 1, 2, 1"})
+  void snapshotOfAnAbandonedLogReplacesNoAcknowledgedWrite(
+      long abandonedIncarnation, long firstEpoch, int epochCount, int laterWriteCount)
+      throws Exception {
+    beginEpochs(1, 1);
+    long[] epochs = LongStream.range(firstEpoch, firstEpoch + epochCount).toArray();
+    Path abandonedPath = abandonLogWithALaterTerm(() -> purgeLogIn(abandonedIncarnation, epochs));
+    beginEpochs(1, 1, 3);
+    writeEntries(3, laterWriteCount);
     waitUntilApplied();
     rebootAll();
 
     replicas.get(1).path = abandonedPath;
-    for (Replica replica : replicas) {
-      replica.start();
-    }
+    startAll();
 
-    await().atMost(TIMEOUT).until(() -> replicas.stream().anyMatch(AbandonedLogTest::isDiverged));
-    assertThat(replicas).filteredOn(AbandonedLogTest::isDiverged).containsExactly(replicas.get(1));
+    assertForkElectsNobody();
+    restartEmpty(replicas.get(1));
+    assertThat(read(3)).hasSize(10);
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> replicas.stream().allMatch(each -> each.store.isCurrent() && !hasFork(each)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"empty", "replica-2"})
+  void abandonedLogIsNotServedWithAnEmptyOrAbandonedReplica(String thirdDirectoryName)
+      throws Exception {
+    Path abandonedPath = abandonLogWithALaterTerm();
+    writeEntries(3, 1);
+    waitUntilApplied();
+    rebootAll();
+
+    replicas.get(1).path = abandonedPath;
+    replicas.get(2).path = root.resolve(thirdDirectoryName);
+    startAll();
+
+    assertForkElectsNobody();
+    replicas.get(2).stop();
+    restartEmpty(replicas.get(1));
+    replicas.get(2).path = root.resolve("emptied-2");
+    replicas.get(2).start();
+    assertThat(read(3)).hasSize(10);
+  }
+
+  @Test
+  void onlyAPowerLossBeginsABranchAndNoOrdinaryEventIsAFork() throws Exception {
+    Object firstId = write(1, 10).store.getDetails().get("branch_id");
+    writeEntries(1, 40);
+    Replica lagging = replicas.get(2);
+    lagging.stop();
+    Path oldPath = copyDirectory(lagging.path, root.resolve("old"));
+    lagging.reboot();
+    lagging.start();
+    assertThat(waitForCommonBranchId()).isNotNull().isEqualTo(firstId);
+
+    rebootAll();
+    Files.writeString(replicas.get(0).path.resolve(BranchFile.NAME), "01ff 00000000\n");
+    lagging.path = oldPath;
+    startAll();
+    Object secondId = waitForCommonBranchId();
+    restartEmpty(lagging);
+
+    assertThat(waitForCommonBranchId()).isEqualTo(secondId).isNotEqualTo(firstId);
+    assertThat(read(1)).hasSize(10);
+  }
+
+  @Test
+  void operatorCanKeepTheAbandonedSide() throws Exception {
+    Path abandonedPath = abandonLogWithALaterTerm();
+    writeEntries(3, 1);
+    rebootAll();
+    replicas.get(1).path = abandonedPath;
+    startAll();
+    assertForkElectsNobody();
+
+    restartEmpty(replicas.get(0));
+    restartEmpty(replicas.get(2));
+
+    assertThat(read(2)).hasSize(10);
+    assertThat(read(3)).isNull();
   }
 
   @Test
@@ -222,8 +253,8 @@ class AbandonedLogTest extends ReplicaCluster {
   }
 
   /** Ratis purges only closed segments, and closes one at each restart. */
-  private void purgeLogInAnotherEpoch() {
-    beginEpochs(1, 2);
+  private void purgeLogIn(long incarnation, long[] epochs) {
+    beginEpochs(incarnation, epochs);
     writeEntries(2, 60);
     snapshotEntries = 16;
     try {
@@ -239,10 +270,10 @@ class AbandonedLogTest extends ReplicaCluster {
   }
 
   /** Stores a chain of {@code epochs}, as each leader of an origin does first. */
-  private void beginEpochs(long... epochs) {
+  private void beginEpochs(long incarnation, long... epochs) {
     WireWriter writer = new WireWriter();
     new EpochChain(
-            1,
+            incarnation,
             Arrays.stream(epochs).mapToObj(epoch -> new EpochChain.Link(epoch, epoch, 0)).toList())
         .encode(writer);
     Mutations mutations = new Mutations();
@@ -257,8 +288,43 @@ class AbandonedLogTest extends ReplicaCluster {
     }
   }
 
-  private static boolean isDiverged(Replica replica) {
-    return replica.store.getDetails().toString().contains("entries that the leader's log lacks");
+  private void startAll() throws IOException {
+    for (Replica replica : replicas) {
+      replica.start();
+    }
+  }
+
+  private void restartEmpty(Replica replica) throws IOException {
+    replica.stop();
+    replica.path = root.resolve("emptied-" + replica.index);
+    replica.start();
+  }
+
+  private Object waitForCommonBranchId() {
+    Object branchId = write(9, 10).store.getDetails().get("branch_id");
+    await()
+        .atMost(TIMEOUT)
+        .failFast(() -> replicas.stream().anyMatch(AbandonedLogTest::hasFork))
+        .until(() -> replicas.stream().allMatch(replica -> replica.store.isCurrent()));
+    await()
+        .untilAsserted(
+            () ->
+                assertThat(replicas)
+                    .extracting(replica -> replica.store.getDetails().get("branch_id"))
+                    .containsOnly(branchId));
+    return branchId;
+  }
+
+  private void assertForkElectsNobody() {
+    await()
+        .atMost(TIMEOUT)
+        .during(Duration.ofSeconds(1))
+        .failFast(() -> replicas.stream().anyMatch(replica -> replica.log != null))
+        .until(() -> replicas.stream().allMatch(AbandonedLogTest::hasFork));
+  }
+
+  private static boolean hasFork(Replica replica) {
+    return replica.store.getDetails().toString().contains("data directories have forked");
   }
 
   private static Path copyDirectory(Path source, Path target) throws Exception {

@@ -3,6 +3,7 @@ package dev.candor.server.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.candor.core.replication.BranchList;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Future;
@@ -85,6 +86,9 @@ class CallHandlerTest {
     }
 
     @Override
+    public void adoptBranches(BranchList leaderList) {}
+
+    @Override
     public LogBounds getBounds() {
       return new LogBounds(term, TermIndex.valueOf(TERM, lastIndex));
     }
@@ -126,7 +130,8 @@ class CallHandlerTest {
   void candidateGivesNoSecondVoteInItsTerm() throws IOException {
     assertThat(handler.castVote(createVoteRequest(0))).isTrue();
 
-    byte[] reply = handler.handle(RaftTransport.VOTE, createVoteRequest(2).toByteArray());
+    byte[] reply =
+        handler.handle(RaftTransport.VOTE, createVoteRequest(2).toByteArray(), BranchList.EMPTY);
 
     assertThat(VoteReply.decode(reply).message().getServerReply().getSuccess()).isFalse();
   }
@@ -145,13 +150,15 @@ class CallHandlerTest {
 
     var reply =
         AppendEntriesReplyProto.parseFrom(
-            createHandler(gate, directory).handle(RaftTransport.APPEND, request.toByteArray()));
+            createHandler(gate, directory)
+                .handle(RaftTransport.APPEND, request.toByteArray(), BranchList.EMPTY));
 
     assertThat(reply.getResult()).isEqualTo(expected);
     assertThat(reply.getTerm() > TERM + 1_000_000).isEqualTo(expected == AppendResult.NOT_LEADER);
   }
 
   private CallHandler createHandler(RecoveryGate gate, Path directory) {
+    gate.checkMemory(null, follower.getBounds());
     return new CallHandler(
         gate,
         new ElectionTimer(1, () -> 0, () -> false),
@@ -172,7 +179,8 @@ class CallHandlerTest {
 
   /** Returns once the call has ended or is blocked. */
   private Future<byte[]> startCall(int type, MessageLite request) {
-    FutureTask<byte[]> call = new FutureTask<>(() -> handler.handle(type, request.toByteArray()));
+    FutureTask<byte[]> call =
+        new FutureTask<>(() -> handler.handle(type, request.toByteArray(), BranchList.EMPTY));
     Thread thread = Thread.ofPlatform().daemon().start(call);
     await().until(() -> call.isDone() || thread.getState() == Thread.State.WAITING);
     return call;

@@ -96,6 +96,8 @@ class LeaderHandoverTest extends ReplicaCluster {
   /** The successor's election deposes the leader, but gets no vote until that one leads again. */
   @Test
   void departingLeaderThatWinsItsOwnHandoverTransfersAgain() {
+    // Among equal logs, only the preferred replica is the next candidate.
+    waitUntilStableLeader(replicas.getFirst());
     Replica leader = write(1, 10);
     waitUntilApplied();
     RaftServer.Division division =

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecoveryGateTest {
   @TempDir Path directory;
@@ -139,18 +138,6 @@ class RecoveryGateTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A rebooted replica needs both reports, and cannot tell which log is the current one",
-      withExceptions = AssertionError.class)
-  void rebootedReplicaFollowsItsLeaderBesideAnAbandonedDirectory() throws IOException {
-    Run leader = startGroup(3)[0];
-    Run abandoned = new Run(3, 1, "host-1", 1L << 30, 50);
-    Run rebooted = new Run(3, 2, "rebooted", 2, 10);
-
-    assertThat(rebooted.probePeers(leader, abandoned)).isEqualTo(State.CURRENT);
-  }
-
-  @Test
   void onlyCurrentDiskRecoversBesideAReplicaThatMissedTheFirstElection() throws IOException {
     Run lagging = startGroup(3)[2];
 
@@ -158,9 +145,6 @@ class RecoveryGateTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The reports are the same as if the shard had continued without that disk",
-      withExceptions = AssertionError.class)
   void onlyCurrentDiskRecoversBesideAReplicaThatMissedALaterElection() throws IOException {
     Run lagging = startGroup(3)[2];
     lagging.gate.recordLeader(2);

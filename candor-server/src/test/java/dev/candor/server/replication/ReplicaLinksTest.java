@@ -43,7 +43,7 @@ class ReplicaLinksTest {
       receiver = createLinks(0, 0, credentials);
     }
     receiver.listen(
-        (_, payload) -> {
+        (_, payload, _) -> {
           handledCallCount.incrementAndGet();
           return payload;
         });
@@ -135,7 +135,9 @@ class ReplicaLinksTest {
               settings + "cluster_id: test\nreplication: {memory_dir: '" + directory + "'}");
       StoreBootstrap bootstrap = StoreBootstrap.open(data, config);
       bootstrap.getIdentity().saveHistoryId(1);
-      return new ReplicaLinks(ReplicaGroup.create(config, bootstrap, credentials, null));
+      return new ReplicaLinks(
+          ReplicaGroup.create(config, bootstrap, credentials, null),
+          new ForkGuard(replicaIndex, new BranchFile(data), null));
     }
   }
 }

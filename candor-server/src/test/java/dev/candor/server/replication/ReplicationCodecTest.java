@@ -62,8 +62,7 @@ class ReplicationCodecTest {
             memoryId,
             index % 2 == 0,
             (int) (term % 40) + LeaderFitness.IN_CONFLICT,
-            leaderView,
-            index % 3 == 0);
+            leaderView);
     var probe =
         new ReplicaProbe(
             (int) (index % 5),
