@@ -289,7 +289,7 @@ class PageProxyIT {
             .mapToObj(
                 index ->
                     CompletableFuture.supplyAsync(
-                        () -> pages.get("/pages/busy?" + index), Thread::startVirtualThread))
+                        () -> pages.get("/pages/busy/" + index), Thread::startVirtualThread))
             .toList();
     await().until(() -> requestCount.get() == reads.size());
 

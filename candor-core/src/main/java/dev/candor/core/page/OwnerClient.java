@@ -70,7 +70,12 @@ final class OwnerClient {
         context.send(
             sender, new PageMessage.Outcome(message.id(), false, new RenderOutcome.Abandoned(), 0));
       }
-    } else if (!query.isRendering) {
+      return;
+    }
+    if (message instanceof PageMessage.Grant grant) {
+      query.flight.setHasRemoteFollowers(grant.hasFollowers());
+    }
+    if (!query.isRendering) {
       query.activityNanos = nowNanos;
       switch (message) {
         case PageMessage.Grant grant -> render(query, grant.ticks(), grant.sentNanos() - nowNanos);
@@ -87,7 +92,10 @@ final class OwnerClient {
       if (query.isRendering && query.flight.resumeOverdueFollowers(nowNanos)) {
         byVariantKey.remove(query.variantKey, query);
       }
-      if (!query.isRendering
+      if (!query.isRendering && query.flight.endIfAbandoned()) {
+        // The owner stops counting it as a follower once its heartbeats end.
+        remove(query);
+      } else if (!query.isRendering
           && nowNanos - query.activityNanos > PageContext.SILENCE_TIMEOUT_NANOS) {
         replaceOwner(query, nowNanos);
       } else if (nowNanos - query.sentNanos >= PageContext.HEARTBEAT_NANOS) {

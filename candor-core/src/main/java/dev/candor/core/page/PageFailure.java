@@ -8,7 +8,8 @@ public enum PageFailure {
       "the application server's response is not valid HTTP/1.1, or its head is too large"),
   MALFORMED_INPUTS(
       "the application server's Candor-Inputs is not that of a snapshot of this cluster"),
-  UPSTREAM_OVERLOADED("the limit on waiting page reads or on pages.max_requests is reached"),
+  UPSTREAM_OVERLOADED(
+      "pages.max_requests is reached and its queue is full or too slow, or the limit on waiting page reads is reached"),
   STALE_RENDER(
       "each render was outdated; the application must forward Candor-After to its snapshot read");
 

@@ -54,8 +54,10 @@ public sealed interface PageMessage extends Message {
    * Tells the sender of a query to render the page for its region.
    *
    * @param sentNanos on the sender's clock
+   * @param hasFollowers whether other reads wait at the owner; each heartbeat's reply updates it
    */
-  record Grant(long id, SealedTicks ticks, long sentNanos) implements PageMessage {
+  record Grant(long id, SealedTicks ticks, long sentNanos, boolean hasFollowers)
+      implements PageMessage {
     private static final int TYPE = 2;
 
     @Override
@@ -63,6 +65,7 @@ public sealed interface PageMessage extends Message {
       encodeHeader(TYPE, id, writer);
       ticks.encode(writer);
       writer.writeLong(sentNanos);
+      writer.writeBoolean(hasFollowers);
     }
   }
 
@@ -209,7 +212,8 @@ public sealed interface PageMessage extends Message {
       case Query.TYPE ->
           new Query(id, PageRequest.decode(reader), SealedTicks.decode(reader), reader.readLong());
       case Pending.TYPE -> new Pending(id);
-      case Grant.TYPE -> new Grant(id, SealedTicks.decode(reader), reader.readLong());
+      case Grant.TYPE ->
+          new Grant(id, SealedTicks.decode(reader), reader.readLong(), reader.readBoolean());
       case Outcome.TYPE ->
           new Outcome(id, reader.readBoolean(), RenderOutcome.decode(reader), reader.readLong());
       case Purge.TYPE ->

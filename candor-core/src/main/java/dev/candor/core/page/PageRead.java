@@ -137,7 +137,7 @@ final class PageRead {
   /** Ends a read whose result nobody awaits, and returns whether it has ended. */
   boolean endIfAbandoned() {
     if (client.renderer.isClientGone()) {
-      earlyResult = new PageResult.Failed(PageFailure.UPSTREAM_TIMEOUT);
+      earlyResult = new PageResult.Failed(PageFailure.UPSTREAM_OVERLOADED);
       resume();
       return true;
     }
@@ -221,6 +221,9 @@ final class PageRead {
       if (validation != null) {
         return result;
       }
+    }
+    if (client.renderer.isClientGone()) {
+      return new PageResult.Failed(PageFailure.UPSTREAM_OVERLOADED);
     }
     if (renderCount >= MAX_RENDER_COUNT) {
       return new PageResult.Failed(PageFailure.STALE_RENDER);

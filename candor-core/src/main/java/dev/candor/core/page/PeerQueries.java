@@ -34,6 +34,7 @@ final class PeerQueries {
     /** A lower bound of the sender's clock minus this edge's. */
     long offsetNanos = Long.MIN_VALUE;
 
+    boolean hasFollowers;
     boolean isClosed;
 
     PeerQuery(QueryKey key, int weight, long startNanos) {
@@ -46,8 +47,16 @@ final class PeerQueries {
     @Override
     public void render(SealedTicks ticks, @Nullable Page expired, Renderer.Callback callback) {
       renderCallback = callback;
-      reply = new PageMessage.Grant(key.id, ticks, pollNanos);
+      reply = new PageMessage.Grant(key.id, ticks, pollNanos, hasFollowers);
       context.send(key.sender, reply);
+    }
+
+    @Override
+    public void setHasFollowers(boolean hasFollowers) {
+      this.hasFollowers = hasFollowers;
+      if (reply instanceof PageMessage.Grant grant) {
+        reply = new PageMessage.Grant(key.id, grant.ticks(), grant.sentNanos(), hasFollowers);
+      }
     }
   }
 

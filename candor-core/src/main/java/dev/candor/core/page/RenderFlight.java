@@ -28,6 +28,12 @@ final class RenderFlight {
   /** When the followers timed out, and went on to another flight. */
   private long replacedNanos = Long.MIN_VALUE;
 
+  private boolean isRendering;
+  private boolean hasRemoteFollowers;
+
+  /** What the leader's renderer was last told. */
+  private boolean hasFollowers;
+
   RenderFlight(PageStore store, long startNanos) {
     this.startNanos = startNanos;
     this.store = store;
@@ -35,6 +41,13 @@ final class RenderFlight {
 
   void add(PageRead read) {
     waiters.put(read, PageRead.RenderSource.OTHER);
+    updateHasFollowers();
+  }
+
+  /** Sets whether reads at the owner that has granted the render wait for it. */
+  void setHasRemoteFollowers(boolean hasRemoteFollowers) {
+    this.hasRemoteFollowers = hasRemoteFollowers;
+    updateHasFollowers();
   }
 
   void forEachWaiter(Consumer<PageRead> action) {
@@ -43,6 +56,13 @@ final class RenderFlight {
 
   void removeAbandonedFollowers() {
     var _ = removeFollowers(PageRead::endIfAbandoned);
+  }
+
+  /**
+   * Ends the leader's read if it is the only one and is abandoned. Call it before {@link #render}.
+   */
+  boolean endIfAbandoned() {
+    return waiters.size() == 1 && getLeader().endIfAbandoned();
   }
 
   /**
@@ -86,6 +106,8 @@ final class RenderFlight {
     for (PageRead read : waiters.keySet()) {
       merged = merged.merge(read.client.peerTicks());
     }
+    isRendering = true;
+    updateHasFollowers();
     getLeader().render(merged, callback);
   }
 
@@ -113,6 +135,8 @@ final class RenderFlight {
         successor.removeFollowers(_ -> true).forEach(PageRead::resume);
       }
     }
+    isRendering = false;
+    updateHasFollowers();
     waiters.forEach(
         (read, source) ->
             read.onRendered(
@@ -125,7 +149,15 @@ final class RenderFlight {
   private List<PageRead> removeFollowers(Predicate<PageRead> condition) {
     List<PageRead> removed = waiters.keySet().stream().skip(1).filter(condition).toList();
     removed.forEach(waiters::remove);
+    updateHasFollowers();
     return removed;
+  }
+
+  private void updateHasFollowers() {
+    if (hasFollowers != (isRendering && (hasRemoteFollowers || waiters.size() > 1))) {
+      hasFollowers = !hasFollowers;
+      getLeader().client.renderer().setHasFollowers(hasFollowers);
+    }
   }
 
   private long getTimeoutMillis(PageRead follower) {

@@ -58,7 +58,10 @@ public sealed interface RenderOutcome {
     }
   }
 
-  /** The other edge is silent or cannot answer. The reads that were waiting for it try another. */
+  /**
+   * The other edge is silent or cannot answer, or the render was cancelled for lack of a client.
+   * The reads that were waiting for it try another.
+   */
   record Abandoned() implements RenderOutcome {
     private static final int TYPE = 3;
 

@@ -19,8 +19,14 @@ public interface Renderer {
    */
   void render(SealedTicks ticks, @Nullable Page expired, Callback callback);
 
-  /** Returns whether the client has gone, so that its read need not wait for another's render. */
+  /** Returns whether the client has gone, so that its read neither starts nor joins a render. */
   default boolean isClientGone() {
     return false;
   }
+
+  /**
+   * Tells whether other reads wait for the present render. Without those and without its client, a
+   * render may end as {@link RenderOutcome.Abandoned}.
+   */
+  default void setHasFollowers(boolean hasFollowers) {}
 }

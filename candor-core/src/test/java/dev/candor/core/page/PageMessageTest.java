@@ -32,7 +32,7 @@ class PageMessageTest {
     return List.of(
         new PageMessage.Query(-1, new PageRequest("/p", FIELDS), SealedTicks.of(0, 7), -5),
         new PageMessage.Pending(2),
-        new PageMessage.Grant(3, SealedTicks.of(9), 6),
+        new PageMessage.Grant(3, SealedTicks.of(9), 6, true),
         new PageMessage.Outcome(4, true, new RenderOutcome.Storable(page, 12), 7),
         new PageMessage.Outcome(
             5, false, new RenderOutcome.Failed(PageFailure.UPSTREAM_TIMEOUT), 0),

@@ -32,6 +32,7 @@ final class PageRegion {
   final class Read implements Renderer {
     PageResult result;
     boolean isClientGone;
+    boolean hasFollowers;
     private Renderer.Callback callback;
 
     @Override
@@ -43,6 +44,11 @@ final class PageRegion {
     @Override
     public boolean isClientGone() {
       return isClientGone;
+    }
+
+    @Override
+    public void setHasFollowers(boolean hasFollowers) {
+      this.hasFollowers = hasFollowers;
     }
 
     void completeRender(RenderOutcome outcome) {

@@ -71,6 +71,34 @@ class RenderSharingTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"0, 0", "1, 1", "0, 1", "1, 0", "1, 2"})
+  void leaderKnowsWhetherAnyClientOfTheRegionFollows(int leaderIndex, int followerIndex) {
+    Read leader = region.startRead(leaderIndex, REQUEST);
+    assertThat(leader.hasFollowers).isFalse();
+
+    Read follower = region.startRead(followerIndex, REQUEST);
+    region.advanceMillis(300);
+    assertThat(leader.hasFollowers).isTrue();
+
+    follower.isClientGone = true;
+    region.advanceMillis(1_300);
+    assertThat(leader.hasFollowers).isFalse();
+    assertThat(follower.result).isNotNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "1, 1", "0, 1", "1, 0", "1, 2"})
+  void followerRendersAfterItsLeadersRenderIsCancelled(int leaderIndex, int followerIndex) {
+    Read leader = region.startRead(leaderIndex, REQUEST);
+    Read follower = region.startRead(followerIndex, REQUEST);
+    leader.isClientGone = true;
+    leader.completeRender(new RenderOutcome.Abandoned());
+
+    assertThat(leader.result).isInstanceOf(PageResult.Failed.class);
+    assertThat(region.renders).containsExactly(leader, follower);
+  }
+
+  @ParameterizedTest
   @CsvSource({"0, 1", "1, 0", "1, 2"})
   void anotherEdgeRendersWhileTheLeadersApplicationStalls(int stalledIndex, int healthyIndex) {
     region.startRead(stalledIndex, REQUEST).completeRender(PAGE);

@@ -27,6 +27,7 @@ import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -222,7 +223,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event == Event.DRAIN || event instanceof ChannelInputShutdownEvent) {
       closeWhenIdle = true;
-      inputEnded |= event != Event.DRAIN;
+      if (event != Event.DRAIN) {
+        inputEnded = true;
+        List.copyOf(exchanges).forEach(HttpExchange::onDisconnected);
+      }
       updateActivity();
       if (closing && inputEnded) {
         closeAfterOutput(false);
@@ -375,6 +379,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     updateActivity();
     if (exchanges.size() == 1) {
       exchange.getWriter().activate();
+    }
+    if (inputEnded && channel instanceof DuplexChannel socket && socket.isInputShutdown()) {
+      exchange.onDisconnected();
     }
     exchange.start(handler);
     return true;

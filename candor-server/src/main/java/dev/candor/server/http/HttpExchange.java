@@ -61,6 +61,8 @@ public final class HttpExchange {
   private final ResponseWriter writer;
   private @Nullable BodyListener bodyListener;
   private @Nullable Runnable abortListener;
+  private @Nullable Runnable disconnectListener;
+  private boolean isDisconnected;
   private boolean bodyPaused;
   private long waitNanos;
   private long arrivalNanos;
@@ -184,6 +186,24 @@ public final class HttpExchange {
   /** Sets the action to run if the connection closes before the response ends. */
   public void setAbortListener(Runnable listener) {
     abortListener = listener;
+  }
+
+  /**
+   * Sets the action to run if the connection closes, or the client closes its side, before the
+   * response ends. A client that has sent FIN has usually gone, but may still be reading.
+   */
+  public void setDisconnectListener(Runnable listener) {
+    disconnectListener = listener;
+    if (isDisconnected) {
+      execute(listener);
+    }
+  }
+
+  void onDisconnected() {
+    isDisconnected = true;
+    if (disconnectListener != null) {
+      execute(disconnectListener);
+    }
   }
 
   /** Runs {@code task} on the event loop, treating its exceptions like a handler's. */
@@ -450,6 +470,9 @@ public final class HttpExchange {
     }
     if (aborted && abortListener != null) {
       execute(abortListener);
+    }
+    if (aborted) {
+      onDisconnected();
     }
   }
 

@@ -24,7 +24,8 @@ final class PageMetrics {
             registry,
             "candor_edge_purges_total",
             "Purges that followed unsafe requests, by result");
-    Stream.of("stored", "not_modified", "unshared", "forwarded").forEach(requests::initLabelValues);
+    Stream.of("stored", "not_modified", "unshared", "abandoned", "forwarded")
+        .forEach(requests::initLabelValues);
     Stream.of(PageFailure.values()).map(Meters::formatLabel).forEach(requests::initLabelValues);
     Stream.of("confirmed", "dropped").forEach(purges::initLabelValues);
     Meters.registerGauge(
@@ -39,7 +40,8 @@ final class PageMetrics {
         switch (outcome) {
           case RenderOutcome.Failed(PageFailure failure) -> Meters.formatLabel(failure);
           case RenderOutcome.Storable _ -> isNotModified ? "not_modified" : "stored";
-          default -> "unshared";
+          case RenderOutcome.Abandoned _ -> "abandoned";
+          case RenderOutcome.Unshared _ -> "unshared";
         };
     requests.labelValues(result).inc();
   }

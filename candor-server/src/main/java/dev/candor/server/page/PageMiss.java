@@ -40,6 +40,11 @@ final class PageMiss implements Renderer {
   /** Whether the client has gone, or its response has begun. */
   private volatile boolean isFinished;
 
+  /** Whether the client has gone, or has at least closed its side. */
+  private volatile boolean isDisconnected;
+
+  private volatile boolean hasFollowers;
+
   /** Creates a read that bypasses the cache if {@code request} is null. */
   PageMiss(PageServices services, RoutedRequest routed, @Nullable PageRequest request) {
     this.services = services;
@@ -59,6 +64,11 @@ final class PageMiss implements Renderer {
   void start(List<Version> after, List<Version> tagVersions, Runnable endListener) {
     // A render goes on without its client, because other reads may be waiting for it.
     exchange.setAbortListener(() -> isFinished = true);
+    exchange.setDisconnectListener(
+        () -> {
+          isDisconnected = true;
+          updateAbandoned();
+        });
     List<Version> required = concatenateVersions(after, tagVersions);
     this.after = required;
     Consumer<PageResult> callback =
@@ -118,12 +128,28 @@ final class PageMiss implements Renderer {
                   callback,
                   this::startStreaming);
           lastRender.start(forwardedHeaders, isShared ? expired : null);
+          updateAbandoned();
         });
   }
 
+  /** A client that has only closed its side is served while that delays no other. */
   @Override
   public boolean isClientGone() {
-    return isFinished;
+    return isFinished || (isDisconnected && routed.upstream().isContended());
+  }
+
+  @Override
+  public void setHasFollowers(boolean hasFollowers) {
+    this.hasFollowers = hasFollowers;
+    if (isDisconnected) {
+      exchange.execute(this::updateAbandoned);
+    }
+  }
+
+  private void updateAbandoned() {
+    if (lastRender != null && isDisconnected) {
+      lastRender.setAbandoned(!hasFollowers);
+    }
   }
 
   /** Answers from a stored page, and counts the read. */

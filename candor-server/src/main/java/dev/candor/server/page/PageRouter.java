@@ -8,6 +8,7 @@ import dev.candor.server.config.NodeConfig;
 import dev.candor.server.config.PagesConfig;
 import dev.candor.server.config.RouteConfig;
 import dev.candor.server.http.HttpExchange;
+import dev.candor.server.http.HttpOptions;
 import dev.candor.server.http.Problem;
 import dev.candor.server.http.ProblemException;
 import dev.candor.server.http.Requests;
@@ -42,6 +43,7 @@ final class PageRouter {
   private final boolean isSecurePort;
   private final String issuerKey;
   private final int port;
+  private final int maxConnections;
   private final List<String> ownAuthorities;
   private volatile Map<URI, UpstreamServer> upstreams = Map.of();
   private final AtomicInteger revision = new AtomicInteger();
@@ -49,6 +51,7 @@ final class PageRouter {
   PageRouter(NodeConfig node, AccessControl access) {
     this.access = access;
     config = node.pages();
+    maxConnections = HttpOptions.create(node.http()).maxConnections();
     isSecurePort = node.hasClientTls();
     JwtConfig jwt = node.access().jwt();
     issuerKey =
@@ -71,7 +74,7 @@ final class PageRouter {
             route.upstream(),
             url ->
                 Objects.requireNonNullElseGet(
-                    upstreams.get(url), () -> new UpstreamServer(url, config)));
+                    upstreams.get(url), () -> new UpstreamServer(url, config, maxConnections)));
       }
     }
     return () -> {

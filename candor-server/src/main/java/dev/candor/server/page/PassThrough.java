@@ -134,7 +134,7 @@ final class PassThrough implements UpstreamCall.Listener, Renderer {
         && ProxyHeaders.isWebSocketUpgrade(exchange.getHeaders())) {
       ProxyHeaders.addWebSocketUpgrade(request.headers());
     }
-    call =
+    UpstreamCall sent =
         routed
             .upstream()
             .send(
@@ -142,6 +142,11 @@ final class PassThrough implements UpstreamCall.Listener, Renderer {
                 routed.getResponseTimeout(services.getConfig()),
                 exchange.getEventLoop(),
                 this);
+    call = sent;
+    // An unsafe request needs its response even without a client, for the purges that it names.
+    if (isSafe) {
+      exchange.setDisconnectListener(() -> sent.setAbandoned(true));
+    }
   }
 
   private void onAborted() {

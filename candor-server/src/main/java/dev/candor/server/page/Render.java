@@ -49,7 +49,8 @@ final class Render implements UpstreamCall.Listener {
   private final SealedTicks ticks;
   private final Renderer.Callback callback;
   private final Consumer<List<Dependency>> slowBodyListener;
-  private final long startNanos;
+  private long startNanos;
+  private @Nullable UpstreamCall call;
   private @Nullable Page expired;
   private @Nullable Page renewed;
   private @Nullable HttpResponse head;
@@ -62,6 +63,7 @@ final class Render implements UpstreamCall.Listener {
 
   private int reservedBytes;
   private int waitingBytes;
+  private boolean wasAbandoned;
   private boolean isStreaming;
   private boolean isOverloaded;
   private boolean hasValidTags;
@@ -114,13 +116,20 @@ final class Render implements UpstreamCall.Listener {
             Unpooled.EMPTY_BUFFER,
             headers,
             new DefaultHttpHeaders());
-    routed
-        .upstream()
-        .send(
-            message,
-            routed.getResponseTimeout(services.getConfig()),
-            routed.exchange().getEventLoop(),
-            this);
+    call =
+        routed
+            .upstream()
+            .send(
+                message,
+                routed.getResponseTimeout(services.getConfig()),
+                routed.exchange().getEventLoop(),
+                this);
+  }
+
+  /** Sets whether no read awaits the response. */
+  void setAbandoned(boolean isAbandoned) {
+    wasAbandoned |= isAbandoned;
+    Objects.requireNonNull(call).setAbandoned(isAbandoned);
   }
 
   boolean isBuffering() {
@@ -202,6 +211,12 @@ final class Render implements UpstreamCall.Listener {
     }
   }
 
+  /** The wait for a permit and a connection is no part of the response's age. */
+  @Override
+  public void onConnected(UpstreamCall connected) {
+    startNanos = readNanos();
+  }
+
   @Override
   public void onInterim(HttpResponse interim) {
     routed.exchange().sendInterim(interim.status(), interim.headers());
@@ -210,7 +225,11 @@ final class Render implements UpstreamCall.Listener {
   @Override
   public void onFailure(PageFailure failure) {
     discard();
-    report(new RenderOutcome.Failed(failure), readNanos());
+    // A read that has joined since the render lost its permit gets a render of its own.
+    boolean isPreempted = wasAbandoned && failure == PageFailure.UPSTREAM_OVERLOADED;
+    report(
+        isPreempted ? new RenderOutcome.Abandoned() : new RenderOutcome.Failed(failure),
+        readNanos());
   }
 
   @Override

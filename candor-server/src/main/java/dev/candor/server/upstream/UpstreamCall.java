@@ -17,10 +17,10 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.concurrent.Future;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,17 +54,22 @@ public final class UpstreamCall {
   private static final Set<String> COMPRESSING_CODINGS =
       Set.of("gzip", "x-gzip", "deflate", "compress", "x-compress", "br", "zstd");
 
+  /** The longest wait for a permit, unless half the response timeout is shorter. */
+  private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(5);
+
   private final HttpRequest request;
   private final EventLoop loop;
   private final ConnectionPool pool;
   private final Duration responseTimeout;
   private final Duration bodyTimeout;
   private final Listener listener;
-  private @Nullable Semaphore heldPermits;
+  private RequestLimiter.@Nullable Ticket ticket;
   private @Nullable Channel channel;
   private @Nullable Future<?> timeout;
   private @Nullable ResponseBody body;
   private long sentBodyBytes;
+  private boolean isGranted;
+  private boolean isAbandoned;
   private boolean isRetriable;
   private boolean isHeadSent;
   private boolean isRequestSent;
@@ -124,17 +129,28 @@ public final class UpstreamCall {
     end(false);
   }
 
-  void start(Semaphore permits) {
+  /**
+   * Sets whether nobody awaits the response. Such a call fails with {@code UPSTREAM_OVERLOADED}
+   * once another has to wait for a permit.
+   */
+  public void setAbandoned(boolean isAbandoned) {
+    this.isAbandoned = isAbandoned;
+    if (ticket != null) {
+      ticket.setAbandoned(isAbandoned);
+    }
+  }
+
+  void start(RequestLimiter limiter, String path) {
     if (isEnded) {
       return;
     }
-    if (permits.tryAcquire()) {
-      heldPermits = permits;
-      restartTimeout(responseTimeout);
-      pool.acquireChannel(this::onAcquired);
-    } else {
-      fail(PageFailure.UPSTREAM_OVERLOADED);
-    }
+    restartTimeout(Collections.min(List.of(QUEUE_TIMEOUT, responseTimeout.dividedBy(2))));
+    ticket =
+        limiter.requestPermit(
+            path,
+            isAbandoned,
+            () -> loop.execute(this::onGranted),
+            () -> loop.execute(() -> fail(PageFailure.UPSTREAM_OVERLOADED)));
   }
 
   boolean isHead() {
@@ -180,6 +196,14 @@ public final class UpstreamCall {
     long declaredBytes = HttpUtil.getContentLength(request, 0L);
     return HttpUtil.isTransferEncodingChunked(request)
         || (isComplete ? sentBodyBytes == declaredBytes : sentBodyBytes <= declaredBytes);
+  }
+
+  private void onGranted() {
+    if (!isEnded) {
+      isGranted = true;
+      restartTimeout(responseTimeout);
+      pool.acquireChannel(this::onAcquired);
+    }
   }
 
   private void onAcquired(@Nullable Channel connected) {
@@ -253,7 +277,11 @@ public final class UpstreamCall {
         duration == null
             ? null
             : loop.schedule(
-                () -> fail(PageFailure.UPSTREAM_TIMEOUT), duration.toNanos(), TimeUnit.NANOSECONDS);
+                () ->
+                    fail(
+                        isGranted ? PageFailure.UPSTREAM_TIMEOUT : PageFailure.UPSTREAM_OVERLOADED),
+                duration.toNanos(),
+                TimeUnit.NANOSECONDS);
   }
 
   private void fail(PageFailure failure) {
@@ -272,9 +300,9 @@ public final class UpstreamCall {
     isEnded = true;
     restartTimeout(null);
     releaseConnection(isReusable);
-    if (heldPermits != null) {
-      heldPermits.release();
-      heldPermits = null;
+    if (ticket != null) {
+      ticket.release();
+      ticket = null;
     }
   }
 

@@ -11,6 +11,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.UncheckedIOException;
@@ -18,7 +19,6 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import java.util.function.LongSupplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * One application server: its HTTP/1.1 connections, pooled per event loop, and its request limit.
  */
 public final class UpstreamServer {
+  private static final int MAX_WAITING_COUNT = 4_096;
+
   private final URI url;
   private final String pathPrefix;
   private final Address address;
@@ -35,14 +37,25 @@ public final class UpstreamServer {
   private final LongSupplier nanoClock;
   private final PagesConfig config;
   private final @Nullable SslContext tls;
-  private final Semaphore requestPermits;
+  private final RequestLimiter limiter;
   private final Map<EventLoop, ConnectionPool> pools = new ConcurrentHashMap<>();
 
-  public UpstreamServer(URI url, PagesConfig config) {
-    this(url, config, HostAddresses.getShared(Ports.getAddress(url).host()), System::nanoTime);
+  /** Takes the client port's connection limit as {@code maxConnections}. */
+  public UpstreamServer(URI url, PagesConfig config, int maxConnections) {
+    this(
+        url,
+        config,
+        maxConnections,
+        HostAddresses.getShared(Ports.getAddress(url).host()),
+        System::nanoTime);
   }
 
-  UpstreamServer(URI url, PagesConfig config, HostAddresses hostAddresses, LongSupplier nanoClock) {
+  UpstreamServer(
+      URI url,
+      PagesConfig config,
+      int maxConnections,
+      HostAddresses hostAddresses,
+      LongSupplier nanoClock) {
     this.url = url;
     this.hostAddresses = hostAddresses;
     this.nanoClock = nanoClock;
@@ -50,7 +63,16 @@ public final class UpstreamServer {
     pathPrefix = url.getRawPath().replaceFirst("/$", "");
     tls = url.getScheme().equals("https") ? createTlsContext() : null;
     address = Ports.getAddress(url);
-    requestPermits = new Semaphore(config.maxRequests());
+    // A waiting request keeps its client's connection, and a quarter of those must stay for hits.
+    int waitingCount = Math.max(maxConnections / 4, maxConnections / 4 * 3 - config.maxRequests());
+    limiter =
+        new RequestLimiter(
+            config.maxRequests(), Math.clamp(waitingCount, 1, MAX_WAITING_COUNT), nanoClock);
+  }
+
+  /** Returns whether a request waits for a permit, or has had to within the last second. */
+  public boolean isContended() {
+    return limiter.isContended();
   }
 
   /** Starts a request on {@code loop}, which must be the calling thread. */
@@ -59,6 +81,7 @@ public final class UpstreamServer {
       Duration responseTimeout,
       EventLoop loop,
       UpstreamCall.Listener listener) {
+    String path = new QueryStringDecoder(request.uri()).rawPath();
     request.setUri(pathPrefix + request.uri());
     if (!request.headers().contains(HttpHeaderNames.HOST)) {
       request.headers().set(HttpHeaderNames.HOST, url.getRawAuthority());
@@ -71,7 +94,7 @@ public final class UpstreamServer {
             responseTimeout,
             config.bodyTimeout(),
             listener);
-    loop.execute(() -> call.start(requestPermits));
+    loop.execute(() -> call.start(limiter, path));
     return call;
   }
 

@@ -48,6 +48,7 @@ class UpstreamAddressTest {
         new UpstreamServer(
             Ports.parseHttpUrl("http://app.test:" + port),
             ConfigLoader.parse("{}").pages(),
+            64,
             new HostAddresses("app.test", this::resolveAll, nowNanos::get),
             nowNanos::get);
   }

@@ -44,7 +44,8 @@ class UpstreamCallTest {
       var server =
           new UpstreamServer(
               Ports.parseHttpUrl("http://127.0.0.1:" + listener.getLocalPort()),
-              new PagesConfig(size, size, timeout, timeout, timeout, timeout, 16));
+              new PagesConfig(size, size, timeout, timeout, timeout, timeout, 16),
+              64);
       var request = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/");
       request.headers().set(name, value);
       var isComplete = new CompletableFuture<Boolean>();

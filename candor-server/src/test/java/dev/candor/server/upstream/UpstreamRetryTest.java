@@ -40,6 +40,7 @@ class UpstreamRetryTest {
           new UpstreamServer(
               Ports.parseHttpUrl("http://shop_web_1:" + listener.getLocalPort()),
               new PagesConfig(size, size, timeout, timeout, timeout, timeout, 16),
+              64,
               new HostAddresses("shop_web_1", _ -> addresses, System::nanoTime),
               System::nanoTime);
       // Calls that start in one task each open a connection.
