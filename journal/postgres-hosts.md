@@ -49,6 +49,12 @@ option would also work, but the URL's own `options` replaces it.
 The unconditional `SET default_transaction_read_only = off` hid the usual sign of a cutover. The session now overrides only its role's setting. The fence's statement has the server's and the database's in its
 `WHERE`, so no fence commits after the change. `fsync` and `synchronous_commit` are checked once a second, because the server's value of the latter needs a scan of `pg_settings`.
 
+## A search for false counts
+
+A false count refuses a shard until the operator acts, so it was looked for on PostgreSQL 15, with three replicas and two listed standbys that both had the default name. The store came from 0.6.0, and opened without a snapshot.
+After each of these, the next update was served and no read was stale: three rounds of standby and primary restarts, 40 changes of one standby's upstream, a base backup under its own name,
+a switchover, the former primary's return as a standby, and a move to another system by SIGHUP. The model that wrote the code ran this, so it is no independent check.
+
 ## What has no fix
 
 - A standby that connects to no listed host, or only ever under an ignored name, changes nothing that an origin can query. Expected to fail: `PostgresUnlistedStandbyIT.promotionOfAStandbyOfAnIgnoredStandbyStopsTheFences`.
