@@ -7,6 +7,40 @@ two, a staging edge on a seed's address merged two meshes, an origin with revers
 writes that nobody read, and a changed placement hid saved keys. `ForeignDataTest` and
 `StoredSettingsTest` hold the cases. The options below were compared by reasoning, not by measurement.
 
+## Explicit bootstrap
+
+This replaces the creation and adoption of IDs that the next three sections describe.
+
+**Problem.** Nodes guessed whether an empty directory was a new cluster or lost data, and whether a directory at new addresses had moved or was a copy. Each guess had an execution that looked the same and needed the other answer. Five expected failures recorded them, and seven earlier bug files patched the guesses.
+On real processes, 0.6.0 answered 404 from an empty directory. It also acknowledged writes with a `shards` list that named a wrong address for the other shard.
+
+**Mechanism.** The operator says what no node can know. `cluster_id` is a required setting. Only `store init` and `store restore` create a history, and only `store adopt` moves one. `StoreBootstrap` compares the directory with the settings before any port opens.
+
+The table under [Cluster](#cluster) rejected a name in the settings, because it is copied with the file. That is still true, and two things limit the harm. The sample file has no ID, and a directory is also tied to its addresses. The wrong guess there was that a generated ID avoided the operator's decision. It only moved the decision into heuristics.
+
+These options were compared by reasoning:
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Which replicas run `init`? | Any, but only replica 0 gets a history, and the others copy it | A history derived from `cluster_id` on each: a shard that is initialized again would equal the lost one, and could overwrite a returning disk. A random one on each: the same command on every host would make three shards |
+| The syntax of `cluster_id` | A name. 16 hexadecimal digits keep their value, so a released cluster keeps its PostgreSQL slots and stored positions | Only digits: names make the refusals readable |
+| A directory of format 2, which has no IDs | `adopt` derives its history from the ID and the addresses, so its replicas agree without a protocol | Taking the configured ID at the first start is adoption by guess again |
+| A restored backup at new addresses | It needs `adopt` too | An exemption: a staging copy with production's file would take production's slots, which the derived ID used to prevent |
+| `adopt` of another cluster's directory | It needs `--from-cluster-id` | Without it, the remedy for a move would relabel a wrongly mounted disk |
+| Who confirms a changed `shards`? | An edge or another shard | The shard's own replicas share its mistake. A cluster of one shard needs nobody, since its list is only its Raft group |
+| `cluster up` on other ports | It adopts its directories and keeps the ID. A copy of its directory gets a new one | Always a new ID, as before, which orphans the PostgreSQL slots |
+
+The first draft of the confirmation had a hole: a replica with a changed list waited, but two empty replicas copied it and served, since they had no earlier list to compare. Its claim now says that it waits, and nobody copies it. The new list is also stored only after the confirmation, or a second start would pass.
+
+**What went with it.** Edges send no probes, and no longer delay their connections by up to 2 s to learn the ID. The provisional PostgreSQL slot and its renaming are gone, as are the second checksum of `seen-positions`, the four claim states, and the upgrade and restore IDs.
+
+**Cost.** One setting, one command for each new shard, and one for each directory after a move of all addresses. An origin whose `shards` has changed serves only once it reaches an edge or another shard. No request path changed.
+The commit adds 983 lines of code and removes 768, so it is not the saving of 300 that a design review estimated. `ClusterAdmission`, `ShardHistory`, `HistoryClaim`, `StoreIdentity`, `AdmissionGate`, `SeenPositionFile` and `ReplicationSlot` lose 350 net. `StoreBootstrap` adds 193, `ClusterStores` 123, and the rest is commands and launchers. Tests gain 532 lines and lose 320.
+
+**Tests.** `BootstrapTest` and `BootstrapIT`. Each of the six cases of `BootstrapTest` failed with its check removed.
+
+**What remains.** Two clusters with one `cluster_id` and the same addresses are one cluster to every node. An old copy of a shard's own directory, or a second `init`, [needs a witness](bugs/rollback-without-a-witness.md). Replacing two of three addresses while their replicas still run can split a shard, because that list is also how two lost hosts are replaced.
+
 ## Cluster
 
 | Option | Outcome |

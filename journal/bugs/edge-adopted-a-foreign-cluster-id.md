@@ -8,6 +8,8 @@
 
 **Fix.** A replica whose shard has no leader says so in its handshake, and an edge takes no ID from it.
 
-**Test.** `ForeignDataTest.edgeAdoptsNoClusterIdFromALoneForeignReplica`
+**Test.** `ForeignDataTest.edgeIgnoresALoneForeignReplica`
 
 **Cost.** An edge that starts before any leader learns the ID with a later probe, within 8 s of the election.
+
+**Replaced.** [Explicit bootstrap](../identity.md#explicit-bootstrap) deleted this mechanism: an edge takes its ID from its settings.

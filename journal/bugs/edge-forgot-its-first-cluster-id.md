@@ -8,6 +8,8 @@
 
 **Fix.** It keeps all of them.
 
-**Test.** `ClusterAdmissionTest`
+**Test.** `ClusterAdmissionTest`, deleted with the mechanism.
 
 **Cost.** None.
+
+**Replaced.** [Explicit bootstrap](../identity.md#explicit-bootstrap) deleted this mechanism: an edge takes its ID from its settings.

@@ -8,6 +8,8 @@
 
 **Fix.** It returns to the replaced ID once a majority of the origins name that again. Origins dial back the edges that they refuse, since a refusal carries no claim. One stray directory cannot take it along.
 
-**Test.** `ClusterAdmissionTest`
+**Test.** `ClusterAdmissionTest`, deleted with the mechanism.
 
 **Cost.** None.
+
+**Replaced.** [Explicit bootstrap](../identity.md#explicit-bootstrap) deleted this mechanism: an edge takes its ID from its settings.

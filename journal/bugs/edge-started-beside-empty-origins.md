@@ -1,4 +1,4 @@
-# An edge that starts beside empty origins keeps their cluster ID (open)
+# An edge that starts beside empty origins keeps their cluster ID
 
 **Found by** a model that read the [return to a former ID](edge-kept-the-id-of-empty-origins.md); another ran it.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The edge has never seen the true ID. To it, the origins have left its cluster for foreign directories, which it must refuse.
 
-**Why it is open.** It could follow a majority of the origins if it has seen no write. But an edge that was cut off has seen none either, and would then drop acknowledged writes, or serve another cluster's data. [Identity](../../docs/identity.md) has the remedy.
+**Why it stayed open.** It could follow a majority of the origins if it has seen no write. But an edge that was cut off has seen none either, and would then drop acknowledged writes, or serve another cluster's data.
 
-**Test.** `MistakenStartTest.edgeThatStartedBesideAnEmptyOriginFollowsItsReturn`, which is expected to fail.
+**Fix.** [Explicit bootstrap](../identity.md#explicit-bootstrap): origins on empty directories do not serve, and the edge has its ID in its settings.
+
+**Test.** `BootstrapTest.singleCopyRefusesAnEmptyDirectoryAndAnEdgeFollowsItsReturn`.

@@ -22,9 +22,11 @@
 
 **Cost.** The first start after a move of all addresses needs two shards.
 
-## What has no fix (open)
+## What seemed to have no fix
 
 The only origin of a cluster on a foreign directory, or a foreign directory that ran under the same addresses, while no other node runs. The settings name no cluster, so every input of every process is the same as after a change of address, or after the loss of two disks, and those must be served.
 A cluster name in the settings would tell them apart only if it were required and never copied.
 
-**Tests,** expected to fail: `UnwitnessedDirectoryTest.onlyOriginRefusesAForeignDirectory` and `emptyReplicasAdoptNoForeignDirectoryOfTheSameAddresses`.
+**Fix.** [Explicit bootstrap](../identity.md#explicit-bootstrap) requires that name, and replaces both fixes above and their tests.
+
+**Tests.** `BootstrapTest.foreignDirectoryOfTheSameAddressesIsRefusedUntilItIsAdoptedByName` and `directoryAtOtherAddressesIsRefusedUntilItIsAdopted`.

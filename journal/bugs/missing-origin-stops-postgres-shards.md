@@ -11,3 +11,5 @@
 **Tests.** `PostgresStoreIT.shardIsServedBeforeEveryOriginOfANewClusterHasStarted`.
 
 **Cost.** That takes one reconnect.
+
+**Replaced.** [Explicit bootstrap](../identity.md#explicit-bootstrap) deleted the provisional slot: the ID is known from the start.

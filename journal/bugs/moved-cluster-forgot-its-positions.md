@@ -11,3 +11,5 @@
 **Test.** `UnwitnessedDirectoryTest.anotherShardRevealsAnOldDirectoryAfterAllOriginsMoved`.
 
 **Cost.** A clone of a cluster, from copies of different instants, can need `accept-loss`.
+
+**Replaced.** With [explicit bootstrap](../identity.md#explicit-bootstrap), a cluster that moves keeps its ID, so one checksum suffices.

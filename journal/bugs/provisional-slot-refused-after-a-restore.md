@@ -11,3 +11,5 @@
 **Test.** `PostgresStoreIT.shardIsServedBeforeEveryOriginOfANewClusterHasStarted`.
 
 **Cost.** One reconnect. The snapshot that the replacement took is now needed only if the server has no free slot.
+
+**Replaced.** [Explicit bootstrap](../identity.md#explicit-bootstrap) deleted the provisional slot: the ID is known from the start.

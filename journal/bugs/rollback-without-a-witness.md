@@ -18,15 +18,15 @@ The project's own documents recorded this limit. The arguments are a model's.
 
 This remains for a cluster of one shard, for the last few seconds of writes, and while no other shard is reachable.
 
-**Symptom.** A single copy starts on an old or empty directory. If no reachable node saw the later writes, it serves the old state.
+**Symptom.** A single copy starts on an old directory. If no reachable node saw the later writes, it serves the old state.
 
 **Why.** Take two histories. In one the origin stopped at the time of the copy; in the other it went on, acknowledged a write, and had its directory replaced. If every node that saw the write has restarted, all disks and memories are equal in both. Whatever refuses in the second also refuses after every ordinary restart of the cluster.
 
 Only a durable record on a second disk, written before each acknowledgement, tells them apart, and that is replication. A client that sends the lost version in `Candor-After` is refused.
 
-A replicated shard is in the same position if most of its hosts reboot on old disks, or if all of its directories are empty. The hosts' memory could object to the latter, but deleting a cluster and creating another at the same addresses looks the same.
+A replicated shard is in the same position if most of its hosts reboot on old disks. Empty directories were too, until [explicit bootstrap](../identity.md#explicit-bootstrap) had the operator say which shards are new.
 
-**Tests,** expected to fail: `UnwitnessedDirectoryTest.onlyOriginRefusesAnOldDirectory` and `replicasRefuseThreeEmptyDirectories`.
+**Test,** expected to fail: `UnwitnessedDirectoryTest.onlyOriginRefusesAnOldDirectory`.
 
 ## A replica restored with its memory: no complete fix (open)
 
