@@ -34,6 +34,8 @@ public final class WatchHandler implements HttpHandler {
     this.source = source;
     this.access = access;
     this.next = next;
+    // The first reading links a native function, which would stall an event loop for up to 100 ms.
+    var _ = RawClock.readNanos();
   }
 
   @Override
