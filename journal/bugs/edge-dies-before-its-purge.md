@@ -7,7 +7,7 @@ Fixed for the request's own path, and open for other pages. The project's own do
 **Cause.** Only the response started a purge, and only the edge's memory recorded that one was due.
 
 **Fix.** Before it forwards the request, the edge registers an intent at the path's shard, which replaces the [probe](post-forwarded-without-a-purge-path.md). It renews that every 200 ms, and ends it once the purge is durable or the request had no effect.
-After 500 ms of silence the leader purges the path. The application may commit later, so the leader repeats that every 500 ms for the route's response timeout. Intents [are stored](intent-lost-with-its-replicas.md), so they outlast the replicas.
+After 500 ms of silence the leader purges the path. The application may commit later, so the leader repeats that every 500 ms for the route's response timeout. Intents [are stored](intent-lost-with-its-replicas.md), so they outlast the replicas, and [take the keys of a response](response-purges-lost-with-their-edge.md) that has arrived.
 
 An edge that survives the loss purges the path itself, until that is confirmed, repeats one intent for the path every second, and purges again at the timeout; two testers showed that a restarted origin otherwise forgot the request.
 An origin without room for such an intent purges at each repeat, and an edge with 16,384 of them refuses unsafe requests.

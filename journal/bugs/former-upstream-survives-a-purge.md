@@ -11,3 +11,7 @@ Found by a model that tested the whole stack and wrote none of it.
 **Test.** `PageReloadIT.readThatWaitedDuringAReloadRendersAtTheNewUpstream`.
 
 **Cost.** None.
+
+**Second fix.** Without a purge, the former application's stored pages stayed hits after the reload. The upstream's URL is now in the cache key. Emptying the cache at a reload would not do, because edges exchange pages during a rollout. `PageReloadIT.storedPageOfTheFormerUpstreamIsNotServedAfterAReload` failed before.
+
+A read that waited during the reload now has another key, so its page is not stored. Edges whose URLs differ share no renders. 4 lines were added and 2 removed. Hits showed no cost: 95,000, 102,000 and 96,000 a second, against 94,000, 96,000 and 93,000 of 0.6.0, in alternating runs of `wrk` with the cluster on three shared cores. The two builds also differ in other changes.

@@ -10,7 +10,7 @@ The model that added [intents](edge-dies-before-its-purge.md) recorded this for 
 
 **Test.** `PurgeServiceTest` and `PurgeLossIT.pageIsPurgedAlthoughTheEdgeOfItsPostAndAllReplicasAreKilled`.
 A model later ran this on real processes with PostgreSQL shards, also under writes and with the database down, and with three full disks, with and without a restart. No old page was served.
-A single copy with a full disk keeps its lease, so the old page of a request that was in progress stays until the disk has space. Its client has no acknowledgement, and further unsafe requests are refused unforwarded.
+A single copy with a full disk [kept its lease](full-disk-keeps-a-purged-page.md).
 
 **Cost.** One more write at the origin for each unsafe request, for which no client waits. The store has a new table, which earlier versions ignore.
 

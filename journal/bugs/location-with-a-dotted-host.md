@@ -14,4 +14,4 @@ The other comparisons of hosts stay exact, because a mismatch there is safe. In 
 
 **Cost.** None.
 
-**Limit.** The JDK implements IDNA 2003, so a raw `ß` or final sigma in a `Location` does not match the IDNA 2008 form in `Host`. The ASCII form, which RFC 3986 requires, does.
+**Second fix.** The JDK implements IDNA 2003, so a raw `ß` or final sigma in a `Location` did not match the IDNA 2008 form in `Host`. An IDNA 2008 library would only move that case, since clients differ. Now a host that is not ASCII, or has an escape, counts as the request's, and the decoding is deleted: 6 lines were added and 18 removed. A redirect to such a foreign host costs one needless purge of its path. The `sharp-s` case of the test failed before.

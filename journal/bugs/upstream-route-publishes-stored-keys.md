@@ -11,3 +11,7 @@ Found by a model that tested the whole stack and wrote none of it.
 **Test.** `AccessControlTest.upstreamRouteGrantsAStoredKeyOnlyToAWriteToken` and the test after it.
 
 **Cost.** An application that reads such keys needs a route for them, or a write token.
+
+**Second fix.** The exception for local senders let a snapshot or watch report a live page's path as absent, so a developer's page could declare an input that never changes. It is deleted: 3 lines were added and 10 removed. A development set-up with a catch-all upstream now needs the same earlier route as production. `PageInvalidationIT.pathOfAPageIsNotReportedAbsent` failed before.
+
+A write token still reads the stored keys under such a route, where a page's path is absent. Refusing only the absent ones would make the answer depend on the data, and end a watch at a delete.

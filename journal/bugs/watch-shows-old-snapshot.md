@@ -1,6 +1,6 @@
 # Watches showed old snapshots as fresh
 
-Found by a model that tested the clients, the example and the load balancers and wrote none of the code. Open for clients that ignore `heartbeat`, and for an edge's clock that is over 0.1% fast.
+Found by a model that tested the clients, the example and the load balancers and wrote none of the code. Open for clients that ignore `heartbeat`, and for an edge's oscillator that is over 0.1% faster than the client's clock.
 
 **Symptom.** Prices 13 to 60 s old appeared without a warning: with a slow Java listener or browser handler, on a slow link behind a load balancer, and in a browser whose edge was paused. The example also never reconnected after a 503. After the first fix, a Java watch behind a one-way delay of 270 ms still showed a value for 1,185 ms after its replacement.
 
@@ -29,6 +29,11 @@ A request beside the stream does not provide it, because a load balancer may cho
 | 1 MB, 2 Mbit/s, 100 ms | 0, 3 | 1.0 MB, 8.5 MB |
 
 Each renewal also took a new connection, which for 10,000 watchers would be 3,300 a second. We did not keep it. The wrong answer needs the fast clock together with a delay, and its error is at most that delay, since no heartbeat arrives before its `sent_at_ms`.
+
+**Slewing.** An oscillator is rarely 0.1% off, but NTP slews the monotonic clock by up to 8.3%. The count is therefore on `CLOCK_MONOTONIC_RAW`, which has the same number on Linux and macOS; only Linux was run. A slowed clock also understated the age of a stamp, so the age is divided by 0.917. `WatchClockIT` runs an edge under libfaketime at 8% fast, and failed before. It stands in for NTP, whose slew would reach the whole machine.
+A reading takes about 40 ns in place of 27. The first takes 95 ms, so an edge makes it at its start. A lease that is 300 ms old leaves a client 27 ms less. 52 lines were added and 6 removed.
+
+A client whose own clock is slewed slow has the same error. The Java client keeps its clocks: a native call in a library makes Java 25 print a warning unless each application enables native access, and Windows has no such call. A browser cannot make it at all.
 
 **Test.** `WatchStateTest`, `WatchTest`, `EdgeWatchTest`, `WatchLoopTest`, `WatchScriptIT` and `BrowserClientIT.portfolioPageUpdatesAndTurnsStaleInAPartitionOrPause`. Expected to fail: `WatchLoopTest.clientThatChecksNoAgeGetsNoReplacedSnapshotFromABuffer` and `WatchStateTest.fastClockOfTheEdgeDoesNotHideAGrowingDelay`.
 
