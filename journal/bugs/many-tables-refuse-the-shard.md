@@ -22,10 +22,25 @@ The server makes a transaction visible just before it sends its invalidations. T
 but not the DDL inside the transaction that is being stored. The trigger's message covers that. Without the trigger, a batch of application commits still needs the hash. Only `pg_locks` shows that a
 transaction has finished its commit, and reading it for each batch would contend with every session of the server.
 
+**The store had the same fault.** Each transaction's checkpoint contained every table's signature. Those now have their own record, which is written only when it changes. With 1,000 tables
+and about 1,100 single-row commits/s, on PostgreSQL 15 and three shared cores (two runs before, one after):
+
+| | Origin's CPU, cores | Its writes, MB/s | COMMIT to edge, median ms |
+| --- | --- | --- | --- |
+| One record, no trigger | 0.63, 0.70 | 13, 18 | 58, 60 |
+| One record, trigger | 0.78, 0.74 | 27, 27 | 10, 10 |
+| Two records, no trigger | 0.33 | 1.7 | 44 |
+| Two records, trigger | 0.35 | 0.19 | 10 |
+
+In those runs, installing the trigger refused the shard for about 5 s, because each table was read again; now only those that need it are, and nothing was refused. A reconnect checked
+each table twice and refused it for over 7 s.
+
+**Open.** A reconnect still checks each table once, with about 20 queries, which took about 5 s. The first snapshot of those tables took 45 s.
+
 **Wrong guesses.** The first array query looked up each relation's children. With one parent in `pg_inherits`, the planner scanned that catalog 6,000 times, and the shard was never served. The
 first watch had its constants beside its subqueries, where the server walks them at each execution to find locks: 1.0 to 1.7 ms with 6,000 partitions.
 
-**Tests.** `PostgresManyTablesIT` counts the hashes. `CatalogWatchIT` checks that each kind of DDL is reported.
+**Tests.** `PostgresManyTablesIT` counts the hashes. `CatalogWatchIT` checks that each kind of DDL is reported. `ShardWriterTest.commitRewritesTheTablesOfTheCheckpointOnlyIfTheyChanged` counts the bytes.
 
 **Cost.** ANALYZE of a mapped table, and DDL on any schema, cause one hash. Without the trigger, a batch of commits needs two round trips instead of one. The watch still reads the labels of
 the served enums, and resolves each unqualified table name that is not in the first schema of the search path.

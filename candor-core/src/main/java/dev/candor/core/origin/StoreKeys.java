@@ -134,6 +134,11 @@ public final class StoreKeys {
     return createKey('m', 3);
   }
 
+  /** Maps to the part of the source's state that is too large to store with every position. */
+  public static byte[] forSourceState() {
+    return createKey('m', 22);
+  }
+
   /** Maps to the position of the last applied entry in the replicated log. */
   public static byte[] forAppliedEntry() {
     return createKey('m', 4);

@@ -49,6 +49,11 @@ public record WriteRequest(
         changes, after, Precondition.NONE, position, Delivery.LOCAL, instant, null);
   }
 
+  public WriteRequest withOwnRecords(Mutations records) {
+    return new WriteRequest(
+        changes, after, precondition, sourcePosition, delivery, instant, records);
+  }
+
   static WriteRequest createInternal(List<Change> changes, Mutations ownRecords) {
     return new WriteRequest(
         changes, List.of(), Precondition.NONE, null, Delivery.LOCAL, 0, ownRecords);

@@ -47,11 +47,20 @@ record Checkpoint(
     }
   }
 
+  /** Before store format 6, the position's record had the whole checkpoint. */
   static @Nullable Checkpoint load(StoreView view) {
-    byte[] encoded = view.get(StoreKeys.forSourcePosition());
-    if (encoded == null) {
+    byte[] position = view.get(StoreKeys.forSourcePosition());
+    byte[] state = view.get(StoreKeys.forSourceState());
+    if (position == null) {
       return null;
+    } else if (state == null) {
+      return decode(position);
     }
+    Checkpoint stored = decode(state);
+    return stored.withState(stored.tables, readTransaction(new WireReader(position)));
+  }
+
+  private static Checkpoint decode(byte[] encoded) {
     WireReader reader = new WireReader(encoded);
     int version = reader.readByte();
     if (version > FORMAT_VERSION) {
@@ -82,9 +91,7 @@ record Checkpoint(
         reader.readLong(),
         readMap(reader, TableSignature::decode),
         readMembers(reader, version),
-        reader.readBoolean()
-            ? new WalMessage.Begin(reader.readLong(), reader.readLong(), reader.readInt())
-            : null);
+        readTransaction(reader));
   }
 
   Checkpoint withState(
@@ -139,13 +146,35 @@ record Checkpoint(
           output.writeString(standby.name());
           output.writeString(standby.endpoint());
         });
+    writeTransaction(writer);
+    return writer.toByteArray();
+  }
+
+  /** Encodes only {@code transaction}. The size of the other fields grows with the tables. */
+  byte[] encodePosition() {
+    WireWriter writer = new WireWriter();
+    writeTransaction(writer);
+    return writer.toByteArray();
+  }
+
+  /** Compares all fields but {@code transaction}, in constant time if they are the same objects. */
+  boolean hasStateOf(Checkpoint other) {
+    return withState(tables, other.transaction).equals(other);
+  }
+
+  private void writeTransaction(WireWriter writer) {
     writer.writeBoolean(transaction != null);
     if (transaction != null) {
       writer.writeLong(transaction.commitLsn());
       writer.writeLong(transaction.commitMicros());
       writer.writeInt(transaction.xid());
     }
-    return writer.toByteArray();
+  }
+
+  private static WalMessage.@Nullable Begin readTransaction(WireReader reader) {
+    return reader.readBoolean()
+        ? new WalMessage.Begin(reader.readLong(), reader.readLong(), reader.readInt())
+        : null;
   }
 
   private static Members readMembers(WireReader reader, int version) {

@@ -106,10 +106,15 @@ final class FollowedTable {
     }
   }
 
-  /** Reads the table's definition again if it was read under another state of the trigger. */
+  /** Called after {@link #checkHash}, with a later state of the trigger. */
   void checkTrigger(DdlTrigger trigger, TransactionBuffer transaction) throws SQLException {
-    if (!getMapper().getTable().trigger().equals(trigger)) {
+    TableSchema table = getMapper().getTable();
+    if (table.trigger().equals(trigger)) {
+      return;
+    } else if (table.needsTrigger() || table.withTrigger(trigger).needsTrigger()) {
       resumeTable(getMapper().getSignature(), transaction);
+    } else {
+      setMapper(table.withTrigger(trigger), getMapper().getSignature());
     }
   }
 

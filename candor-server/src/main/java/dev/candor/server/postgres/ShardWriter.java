@@ -2,7 +2,9 @@ package dev.candor.server.postgres;
 
 import dev.candor.client.Version;
 import dev.candor.core.origin.Change;
+import dev.candor.core.origin.Mutations;
 import dev.candor.core.origin.Precondition;
+import dev.candor.core.origin.StoreKeys;
 import dev.candor.core.origin.StoreSnapshot;
 import dev.candor.core.origin.StoreView;
 import dev.candor.core.origin.StoredRecord;
@@ -54,6 +56,7 @@ final class ShardWriter {
   private final Map<String, PendingChange> pendingChanges = new HashMap<>();
   private long pendingBytes;
   private long durableLsn;
+  private @Nullable Checkpoint lastCheckpoint;
 
   /** Completes after every write and action so far, with the version of the last write. */
   private CompletableFuture<Version> tail;
@@ -90,12 +93,22 @@ final class ShardWriter {
       long instant)
       throws InterruptedException {
     removeCompleted();
-    byte[] position = checkpoint == null ? new byte[0] : checkpoint.encode();
-    CompletableFuture<Version> result =
-        submitRequest(
-            WriteRequest.createSourced(changes, confirmedDependencies, position, instant));
+    byte[] position = checkpoint == null ? new byte[0] : checkpoint.encodePosition();
+    WriteRequest request =
+        WriteRequest.createSourced(changes, confirmedDependencies, position, instant);
+    long byteCount = WRITE_OVERHEAD_BYTES;
+    if (checkpoint != null) {
+      if (lastCheckpoint == null || !checkpoint.hasStateOf(lastCheckpoint)) {
+        byte[] state = checkpoint.encode();
+        var records = new Mutations();
+        records.put(StoreKeys.forSourceState(), state);
+        request = request.withOwnRecords(records);
+        byteCount += state.length;
+      }
+      lastCheckpoint = checkpoint;
+    }
+    CompletableFuture<Version> result = submitRequest(request);
     tail = tail.thenCompose(_ -> result);
-    long byteCount = (long) WRITE_OVERHEAD_BYTES + position.length;
     for (Change change : changes) {
       pendingChanges.put(change.key(), new PendingChange(change, tail));
       byteCount += change.estimateBytes();

@@ -161,8 +161,12 @@ final class SourceSession {
 
   private void prepareDatabase(Publication publication, ReplicationSlot slot)
       throws SQLException, InterruptedException {
+    // The tables can stop the whole shard only if the publication must be created for them.
     var check =
-        new DatabaseCheck(publication.connection(), context.database(), context.listTables());
+        new DatabaseCheck(
+            publication.connection(),
+            context.database(),
+            publication.queryOid() == 0 ? context.listTables() : List.of());
     long nowNanos = context.clock().getAsLong();
     if (!Stamps.isFresh(context.authority().getLeadershipStampNanos(nowNanos), nowNanos)) {
       throw new SourceException(

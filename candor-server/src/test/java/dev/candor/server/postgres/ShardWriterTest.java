@@ -19,9 +19,12 @@ import dev.candor.core.origin.StoreSnapshot;
 import dev.candor.core.origin.StoreView;
 import dev.candor.core.wire.Lane;
 import dev.candor.core.wire.Message;
+import dev.candor.server.postgres.failover.Members;
+import dev.candor.server.postgres.wal.WalMessage;
 import dev.candor.server.store.CommitLog;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
@@ -29,6 +32,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -50,6 +54,7 @@ class ShardWriterTest implements Storage, Network, CommitLog {
           (_, _, _, _, _) -> {},
           new SplittableRandom(1));
   private long nowNanos;
+  private long committedBytes;
 
   @BeforeEach
   void startShard() {
@@ -80,9 +85,33 @@ class ShardWriterTest implements Storage, Network, CommitLog {
     assertThat(stream.findContent(KEY).body()).isNull();
   }
 
+  @Test
+  void commitRewritesTheTablesOfTheCheckpointOnlyIfTheyChanged() throws InterruptedException {
+    List<String> patterns = IntStream.range(0, 1_000).mapToObj("/table%d/{id}"::formatted).toList();
+    var checkpoint =
+        new Checkpoint(
+            new Checkpoint.Source("system", 1, 1),
+            patterns,
+            List.of(),
+            1,
+            Map.of(),
+            Members.NONE,
+            null);
+    ShardWriter stream = createWriter();
+    assertThat(storeCheckpoint(stream, checkpoint)).isGreaterThan(patterns.size());
+
+    checkpoint = checkpoint.withState(Map.of(), new WalMessage.Begin(1, 2, 3));
+    assertThat(storeCheckpoint(stream, checkpoint)).isLessThan(patterns.size());
+
+    checkpoint = checkpoint.withMapping(patterns.subList(1, patterns.size()), List.of(), 2);
+    assertThat(storeCheckpoint(stream, checkpoint)).isGreaterThan(patterns.size());
+  }
+
   @Override
   public void commit(Function<StoreView, Mutations> builder, Consumer<StoreSnapshot> onDurable) {
-    store.apply(builder.apply(openSnapshot()));
+    Mutations mutations = builder.apply(openSnapshot());
+    committedBytes += mutations.getEncoded().remaining();
+    store.apply(mutations);
     callbacks.add(() -> onDurable.accept(openSnapshot()));
   }
 
@@ -112,6 +141,18 @@ class ShardWriterTest implements Storage, Network, CommitLog {
   @Override
   public boolean isWritable(Address destination, Lane lane) {
     return true;
+  }
+
+  /** Asserts that the store has {@code checkpoint}, and returns the bytes of its commit. */
+  private long storeCheckpoint(ShardWriter writer, Checkpoint checkpoint)
+      throws InterruptedException {
+    committedBytes = 0;
+    writer.writeChanges(List.of(), List.of(), checkpoint);
+    runMeshTasks(1);
+    try (StoreSnapshot view = openSnapshot()) {
+      assertThat(Checkpoint.load(view)).isEqualTo(checkpoint);
+    }
+    return committedBytes;
   }
 
   private ShardWriter createWriter() {

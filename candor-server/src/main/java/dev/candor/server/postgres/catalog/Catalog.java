@@ -110,10 +110,10 @@ public final class Catalog {
   private static final String UNIQUE_QUERY =
       """
       SELECT min(coalesce(c.oid, indexrelid)::int8)
-      FROM pg_index LEFT JOIN pg_constraint c ON conindid = indexrelid AND contype IN ('p', 'u')
+      FROM pg_index LEFT JOIN pg_constraint c ON conrelid = indrelid AND conindid = indexrelid AND contype IN ('p', 'u')
       WHERE indrelid = ?::oid AND indisunique AND indisvalid AND indimmediate AND indpred IS NULL
-        AND indexrelid NOT IN (
-          SELECT pg_partition_ancestors(part.indexrelid) FROM pg_index part WHERE NOT part.indimmediate)
+        AND CASE WHEN (SELECT relkind = 'I' FROM pg_class WHERE oid = indexrelid) THEN indexrelid NOT IN (
+          SELECT pg_partition_ancestors(part.indexrelid) FROM pg_index part WHERE NOT part.indimmediate) ELSE true END
         AND indkey[0:indnkeyatts - 1] <@ ARRAY(
           SELECT attnum FROM pg_attribute WHERE attrelid = indrelid AND attname = ANY (?::name[]))
       """;
@@ -123,13 +123,6 @@ public final class Catalog {
       Set.of(24, 1033, 2202, 2203, 2204, 2205, 2206, 3734, 3769, 4089, 4096, 4191);
 
   private Catalog() {}
-
-  /** Returns whether a column's text changes when another object is renamed. */
-  static boolean hasObjectNames(SqlConnection connection, TableSchema table) throws SQLException {
-    return queryTypeOids(connection, table.columns()).stream()
-        .map(Long::intValue)
-        .anyMatch(OBJECT_NAME_TYPE_OIDS::contains);
-  }
 
   /** Omits the tables that do not exist. */
   static List<Long> queryTableOids(SqlConnection connection, List<PostgresConfig.Table> mappings)
@@ -234,6 +227,7 @@ public final class Catalog {
             "SELECT ARRAY(SELECT a.xmin FROM pg_type t JOIN pg_attribute a ON attrelid = typrelid WHERE t.oid = ANY (?::oid[]) ORDER BY t.oid, attnum)::text",
             oidArray),
         allOids.contains((long) Oid.MONEY) ? connection.queryText("SHOW lc_monetary") : "",
+        allOids.stream().map(Long::intValue).anyMatch(OBJECT_NAME_TYPE_OIDS::contains),
         nestedOidsByUserType);
   }
 

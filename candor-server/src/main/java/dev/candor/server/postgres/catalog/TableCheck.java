@@ -190,7 +190,7 @@ public final class TableCheck {
               + " do not exist, are not in the WAL, or are partition columns that are not listed",
           "-- correct postgres.tables; column names are case-sensitive");
     }
-    if (Catalog.hasObjectNames(connection, table)) {
+    if (table.types().hasObjectNames()) {
       addError(
           "unsupported_type",
           "a column of "

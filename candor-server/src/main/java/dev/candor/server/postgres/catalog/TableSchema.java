@@ -53,6 +53,7 @@ public record TableSchema(
    *
    * @param compositeState changes when a composite type among them is altered
    * @param monetaryLocale {@code lc_monetary} if {@code money} is among them, or else empty
+   * @param hasObjectNames whether a value's text changes when another object is renamed
    * @param nestedOidsByUserType for each {@link Column#userTypeOid}, itself and the types that it
    *     is built from; empty if there are no {@code labels}
    */
@@ -61,6 +62,7 @@ public record TableSchema(
       List<EnumLabel> labels,
       String compositeState,
       String monetaryLocale,
+      boolean hasObjectNames,
       Map<Long, List<Long>> nestedOidsByUserType) {}
 
   public record EnumLabel(long oid, long xmin, String text, long typeOid) {}
@@ -132,7 +134,7 @@ public record TableSchema(
   }
 
   /** Returns whether DDL can hide its rows from the WAL and leave no trace in the catalog. */
-  boolean needsTrigger() {
+  public boolean needsTrigger() {
     return isPartitioned() || trigger.hasOtherAccessMethods();
   }
 
@@ -184,16 +186,11 @@ public record TableSchema(
             .filter(relation -> relation.oid == getOid() || fileNodes.containsKey(relation.oid))
             .map(relation -> relation.withFileNode(fileNodes.getOrDefault(relation.oid, 0L)))
             .toList();
-    return new TableSchema(
-        mapping,
-        columns,
-        retained,
-        types,
-        partitionColumns,
-        uniqueOid,
-        publicationState,
-        hasAmbiguousKeys,
-        trigger);
+    return withState(retained, trigger);
+  }
+
+  public TableSchema withTrigger(DdlTrigger newTrigger) {
+    return withState(relations, newTrigger);
   }
 
   public long[] listRelationOids() {
@@ -210,6 +207,19 @@ public record TableSchema(
     return names.stream()
         .map(name -> columns.get(allNames.indexOf(name)).quotedName() + suffix)
         .collect(Collectors.joining(", "));
+  }
+
+  private TableSchema withState(List<Relation> newRelations, DdlTrigger newTrigger) {
+    return new TableSchema(
+        mapping,
+        columns,
+        newRelations,
+        types,
+        partitionColumns,
+        uniqueOid,
+        publicationState,
+        hasAmbiguousKeys,
+        newTrigger);
   }
 
   private Map<Long, Long> collectFileNodes() {
