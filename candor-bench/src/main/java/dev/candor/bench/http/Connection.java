@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -40,22 +41,36 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     return isKeepAliveDue;
   }
 
-  void send(Exchange exchange, byte[] fixedHeaders) {
+  /**
+   * Removes and sends the first request of {@code queue}, and those that follow it in its batch.
+   */
+  void sendNext(ArrayDeque<Exchange> queue, byte[] fixedHeaders) {
     isKeepAliveDue = false;
     lastSendNanos = clock.getNanos();
-    exchange.setSendStartNanos(lastSendNanos);
+    boolean wasIdle = inFlight.isEmpty();
     boolean isFlushScheduled = output != null;
     if (output == null) {
       output = channel.alloc().ioBuffer(1024);
     }
-    exchange.encode(output, fixedHeaders);
-    inFlight.add(exchange);
-    if (inFlight.size() == 1) {
+    int count = 0;
+    do {
+      Exchange exchange = queue.remove();
+      exchange.setSendStartNanos(lastSendNanos);
+      exchange.encode(output, fixedHeaders);
+      inFlight.add(exchange);
+      count++;
+    } while (!queue.isEmpty() && queue.element().followsPrevious());
+    if (wasIdle) {
       flushOutput();
     } else if (!isFlushScheduled) {
       channel.eventLoop().execute(this::flushOutput);
     }
-    exchange.setSentNanos(clock.getNanos());
+    long sentNanos = clock.getNanos();
+    for (Iterator<Exchange> sent = inFlight.descendingIterator();
+        count > 0 && sent.hasNext();
+        count--) {
+      sent.next().setSentNanos(sentNanos);
+    }
   }
 
   private void flushOutput() {
@@ -78,6 +93,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {
+    long nowNanos = clock.getNanos();
     parser.appendBytes(input);
     for (Response response = parser.parseResponse();
         response != null;
@@ -86,18 +102,18 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         var _ = channel.close();
         return;
       }
-      completeExchange(response);
+      completeExchange(response, nowNanos);
     }
   }
 
-  private void completeExchange(Response response) {
+  private void completeExchange(Response response, long nowNanos) {
     Exchange exchange = inFlight.remove();
     if (parser.isLastResponse()) {
       var _ = channel.close();
     } else if (inFlight.isEmpty()) {
       pool.onIdle(this);
     }
-    exchange.onResponse(response, clock.getNanos());
+    exchange.onResponse(response, nowNanos);
   }
 
   @Override

@@ -52,11 +52,19 @@ public final class ConnectionPool implements Endpoint {
 
   @Override
   public void submit(Exchange exchange) {
+    submitBatch(List.of(exchange));
+  }
+
+  /** Pipelines {@code exchanges} on one connection, in one system call and one TLS record. */
+  public void submitBatch(List<Exchange> exchanges) {
     if (queued.size() >= MAX_QUEUED_REQUESTS) {
-      failExchange(exchange);
+      exchanges.forEach(this::failExchange);
       return;
     }
-    queued.add(exchange);
+    for (int index = 0; index < exchanges.size(); index++) {
+      exchanges.get(index).setFollowsPrevious(index > 0);
+      queued.add(exchanges.get(index));
+    }
     dispatchQueued();
     openSpareConnection();
   }
@@ -84,7 +92,7 @@ public final class ConnectionPool implements Endpoint {
   private void dispatchQueued() {
     while (!queued.isEmpty() && !idle.isEmpty()) {
       Connection connection = idle.getLast().isKeepAliveDue() ? idle.removeLast() : idle.pop();
-      connection.send(queued.remove(), fixedHeaders);
+      connection.sendNext(queued, fixedHeaders);
     }
     int maxWaitingCount =
         connections.size() == maxConnections
@@ -94,7 +102,7 @@ public final class ConnectionPool implements Endpoint {
       nextIndex = (nextIndex + 1) % connections.size();
       Connection connection = connections.get(nextIndex);
       if (connection.getInFlightCount() < MAX_QUEUED_REQUESTS) {
-        connection.send(queued.remove(), fixedHeaders);
+        connection.sendNext(queued, fixedHeaders);
       } else {
         failExchange(queued.remove());
       }

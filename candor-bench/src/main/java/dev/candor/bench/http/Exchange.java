@@ -16,6 +16,7 @@ public abstract class Exchange {
   private final long timeoutNanos;
   private long sendStartNanos;
   private long sentNanos;
+  private boolean followsPrevious;
 
   /** Creates a GET request. */
   protected Exchange(String target) {
@@ -59,6 +60,17 @@ public abstract class Exchange {
 
   final void setSentNanos(long sentNanos) {
     this.sentNanos = sentNanos;
+  }
+
+  /**
+   * Returns whether this request belongs on the connection of the one that was queued before it.
+   */
+  final boolean followsPrevious() {
+    return followsPrevious;
+  }
+
+  final void setFollowsPrevious(boolean followsPrevious) {
+    this.followsPrevious = followsPrevious;
   }
 
   /** Appends the request; {@code fixedHeaders} ends the request line and includes {@code Host}. */

@@ -1,6 +1,9 @@
 package dev.candor.bench.http;
 
 import io.netty.buffer.ByteBuf;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class ResponseParser {
   private static final int RETAINED_BUFFER_BYTES = 4096;
   private static final int INCOMPLETE = -1;
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long LOW_BITS = 0x0101_0101_0101_0101L;
 
   private byte[] buffer = new byte[0];
   private int startOffset;
@@ -128,7 +134,16 @@ final class ResponseParser {
   private int findLineEnd(int lineStart) {
     byte[] bytes = buffer;
     int limit = endOffset;
-    for (int offset = lineStart + 1; offset < limit; offset++) {
+    int offset = lineStart + 1;
+    for (; offset <= limit - Long.BYTES; offset += Long.BYTES) {
+      // A line feed becomes a zero byte, and the first zero byte sets the lowest bit of matches.
+      long word = (long) WORDS.get(bytes, offset) ^ ('\n' * LOW_BITS);
+      long matches = (word - LOW_BITS) & ~word & (LOW_BITS << 7);
+      if (matches != 0) {
+        return offset + Long.numberOfTrailingZeros(matches) / Byte.SIZE - 1;
+      }
+    }
+    for (; offset < limit; offset++) {
       if (bytes[offset] == '\n') {
         return offset - 1;
       }

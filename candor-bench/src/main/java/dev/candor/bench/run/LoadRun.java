@@ -18,14 +18,17 @@ import dev.candor.bench.workload.ChainReader;
 import dev.candor.bench.workload.ClientThread;
 import dev.candor.bench.workload.ReadDriver;
 import dev.candor.bench.workload.RecentVersions;
+import dev.candor.bench.workload.RegionReads;
 import dev.candor.bench.workload.RunPlan;
 import dev.candor.bench.workload.Workload;
 import dev.candor.bench.workload.WriteDriver;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -89,9 +92,9 @@ final class LoadRun implements AutoCloseable {
       }
       tasks.startTask(
           () -> {
-            clock.sleepUntil(plan.measured().startNanos());
+            clock.sleepUntil(plan.measured().startNanos() - meter.getScrapeLeadNanos());
             meter.readInitialValues();
-            clock.sleepUntil(plan.measured().endNanos());
+            clock.sleepUntil(plan.measured().endNanos() - meter.getScrapeLeadNanos());
             meter.recordIncrease(summary);
           });
       tasks.awaitTasks();
@@ -116,14 +119,21 @@ final class LoadRun implements AutoCloseable {
     }
     double readRate =
         workload.readsPerSecond() * plan.edges().size() / plan.cluster().edges().size();
+    Map<String, RegionReads> readsByRegion = new HashMap<>();
+    List<ReadDriver> readDrivers = new ArrayList<>();
     for (List<Edge> edges : splitAmongThreads(plan.edges(), readRate / READS_PER_THREAD)) {
       ClientThread thread = createThread("bench-read");
-      for (List<Edge> regionEdges :
-          edges.stream().collect(Collectors.groupingBy(edge -> edge.node().region())).values()) {
-        new ReadDriver(plan, thread, regionEdges, options.connectionsPerEdge())
-            .start(options.readInterval());
-      }
+      edges.stream()
+          .collect(Collectors.groupingBy(edge -> edge.node().region()))
+          .forEach(
+              (region, regionEdges) -> {
+                RegionReads reads =
+                    readsByRegion.computeIfAbsent(region, _ -> new RegionReads(plan, region));
+                readDrivers.add(
+                    new ReadDriver(plan, thread, reads, regionEdges, options.connectionsPerEdge()));
+              });
     }
+    readDrivers.forEach(driver -> driver.start(options.readInterval()));
     if (ChainReader.isNeeded(plan)) {
       new ChainReader(plan, createThread("bench-chain")).start();
     }

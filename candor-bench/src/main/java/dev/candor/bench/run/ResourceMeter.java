@@ -30,6 +30,9 @@ import java.util.stream.Stream;
  * summary.
  */
 final class ResourceMeter {
+  /** Scraping hundreds of edges at once would delay the probes around the interval's ends. */
+  private static final long SCRAPE_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
   private final RunPlan plan;
   private final ClientLoop loop;
   private final List<Node> origins;
@@ -44,6 +47,11 @@ final class ResourceMeter {
     this.plan = plan;
     this.loop = loop;
     origins = plan.getOrigins();
+  }
+
+  /** Returns how long before each end of the measured interval its scrape begins. */
+  long getScrapeLeadNanos() {
+    return SCRAPE_GAP_NANOS * (origins.size() + plan.edges().size());
   }
 
   void readInitialValues() {
@@ -124,7 +132,9 @@ final class ResourceMeter {
 
   private Map<Node, Metrics> scrapeNodes() {
     return Metrics.scrapeNodes(
-        loop, Stream.concat(origins.stream(), plan.assignment().edges().stream()).toList());
+        loop,
+        Stream.concat(origins.stream(), plan.assignment().edges().stream()).toList(),
+        SCRAPE_GAP_NANOS);
   }
 
   /** Returns the whole machine's CPU use since the previous call. */

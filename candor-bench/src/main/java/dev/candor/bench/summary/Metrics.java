@@ -3,6 +3,7 @@ package dev.candor.bench.summary;
 import dev.candor.bench.cluster.Node;
 import dev.candor.bench.http.ClientLoop;
 import dev.candor.bench.http.Response;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -52,8 +54,16 @@ public record Metrics(Map<String, Double> counters) {
 
   /** Reads the admin ports of {@code nodes} in parallel, and omits those that do not answer. */
   public static Map<Node, Metrics> scrapeNodes(ClientLoop loop, List<Node> nodes) {
-    List<CompletableFuture<Response>> responses =
-        nodes.stream().map(node -> loop.sendGet(node.adminUrl(), "/metrics")).toList();
+    return scrapeNodes(loop, nodes, 0);
+  }
+
+  /** As {@link #scrapeNodes(ClientLoop, List)}, with {@code gapNanos} between two requests. */
+  public static Map<Node, Metrics> scrapeNodes(ClientLoop loop, List<Node> nodes, long gapNanos) {
+    List<CompletableFuture<Response>> responses = new ArrayList<>();
+    for (Node node : nodes) {
+      responses.add(loop.sendGet(node.adminUrl(), "/metrics"));
+      LockSupport.parkNanos(gapNanos);
+    }
     Map<Node, Metrics> metrics = new HashMap<>();
     for (int i = 0; i < nodes.size(); i++) {
       Response response = responses.get(i).join();

@@ -12,10 +12,12 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -36,7 +38,7 @@ public final class Collector implements Barriers, AutoCloseable {
   private static final int BACKLOG = 4096;
 
   /** Among hundreds of machines one may be lost, so the last 1% get only this much longer. */
-  private static final Duration STRAGGLER_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration STRAGGLER_TIMEOUT = Duration.ofSeconds(30);
 
   /** How long after worker 0 another may finish its load, its downloads or its check. */
   private static final Duration STAGE_TIMEOUT = Duration.ofSeconds(150);
@@ -99,7 +101,11 @@ public final class Collector implements Barriers, AutoCloseable {
   @Override
   public List<URI> awaitFinished(@Nullable URI historyUrl) throws InterruptedException {
     addHistoryUrl(historyUrl);
-    awaitWorkers(finishedWorkers::contains, STAGE_TIMEOUT);
+    // Without a writer's history, every other worker would report its values as violations.
+    awaitWorkers(
+        finishedWorkers::contains,
+        STAGE_TIMEOUT,
+        missing -> Collections.disjoint(missing, preloadingWorkers) && canProceedWithout(missing));
     List<URI> urls = List.copyOf(historyUrls);
     finalHistoryUrls = urls;
     return urls;
@@ -131,11 +137,17 @@ public final class Collector implements Barriers, AutoCloseable {
 
   private List<Integer> awaitWorkers(IntPredicate isDone, Duration timeout)
       throws InterruptedException {
+    return awaitWorkers(isDone, timeout, this::canProceedWithout);
+  }
+
+  private List<Integer> awaitWorkers(
+      IntPredicate isDone, Duration timeout, Predicate<List<Integer>> areDispensable)
+      throws InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (true) {
       List<Integer> missing =
           IntStream.range(1, workerCount).filter(isDone.negate()).boxed().toList();
-      if (canProceedWithout(missing)) {
+      if (areDispensable.test(missing)) {
         deadlineNanos = Math.min(deadlineNanos, System.nanoTime() + STRAGGLER_TIMEOUT.toNanos());
       }
       if (missing.isEmpty() || System.nanoTime() > deadlineNanos) {

@@ -3,7 +3,7 @@ package dev.candor.bench.workload;
 import dev.candor.bench.clock.Interval;
 import dev.candor.bench.cluster.Edge;
 import dev.candor.bench.http.ClientLoop;
-import dev.candor.bench.http.Endpoint;
+import dev.candor.bench.http.ConnectionPool;
 import dev.candor.bench.http.Exchange;
 import dev.candor.bench.http.Response;
 import dev.candor.bench.http.SnapshotBody;
@@ -15,6 +15,7 @@ import dev.candor.client.Keys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Sends scheduled reads to one edge, and records their results. */
 final class EdgeReader {
@@ -23,11 +24,15 @@ final class EdgeReader {
 
   private static final int MIN_CONNECTIONS = 2;
 
+  /** From this rate at one edge, ten reads are due in a millisecond, and they are pipelined. */
+  private static final double MIN_BATCHED_READS_PER_SECOND = 10_000;
+
   private final RunPlan plan;
   private final ClientThread thread;
   private final Summary summary;
   private final Edge edge;
-  private final Endpoint endpoint;
+  private final ConnectionPool endpoint;
+  private final @Nullable ReadBatches batches;
   private final KeySpace keySpace;
   private final Orders orders;
   private final long[] roundTripNanosByShard;
@@ -49,6 +54,10 @@ final class EdgeReader {
             .loop()
             .createEndpoint(edge.node().url(), connectionCount)
             .withMinConnections(Math.max(MIN_CONNECTIONS, (int) (readsPerSecond * STALL_SECONDS)));
+    batches =
+        readsPerSecond < MIN_BATCHED_READS_PER_SECOND
+            ? null
+            : new ReadBatches(thread.loop(), endpoint::submitBatch);
     keySpace = plan.getKeySpace();
     orders = plan.getOrders();
     orderServedNanos = new long[orders.getReadableCount()];
@@ -74,7 +83,8 @@ final class EdgeReader {
       }
     }
     boolean isRepeat = wasServedBefore(read);
-    endpoint.submit(
+    long roundTripNanos = findFarthestRoundTrip(keys);
+    Exchange exchange =
         new Exchange(
             read.kind() == Kind.SNAPSHOT ? SnapshotBody.formatTarget(keys) : keys.getFirst()) {
           @Override
@@ -82,7 +92,9 @@ final class EdgeReader {
             if (response.status() == 200) {
               markServed(read);
             }
-            if (isMeasured && recordResult(read, keys, response, nowNanos) && isRepeat) {
+            if (isMeasured
+                && recordResult(read, keys, roundTripNanos, response, nowNanos)
+                && isRepeat) {
               countRepeat(read, response, nowNanos);
             }
             if (sampledKeys.isEmpty()) {
@@ -95,7 +107,34 @@ final class EdgeReader {
               thread.history().recordRead(edge.node(), keys.getFirst(), time, response);
             }
           }
-        });
+        };
+    if (batches == null) {
+      endpoint.submit(exchange);
+    } else {
+      batches.addRead(classifyRead(read, roundTripNanos), exchange);
+    }
+  }
+
+  /**
+   * Returns equal values for reads that probably wait equally long. A snapshot or a key that is not
+   * recent waits for a round trip, and a recent key of a near shard for the deltas of far ones.
+   */
+  private static long classifyRead(ScheduledRead read, long roundTripNanos) {
+    boolean isLocal =
+        read.kind() == Kind.STABLE_KEY || (read.isRecent() && read.kind() != Kind.SNAPSHOT);
+    return isLocal ? ~roundTripNanos : roundTripNanos;
+  }
+
+  private long findFarthestRoundTrip(List<String> keys) {
+    long roundTripNanos = 0;
+    for (String key : keys) {
+      roundTripNanos = Math.max(roundTripNanos, roundTripNanosByShard[getShard(key)]);
+    }
+    return roundTripNanos;
+  }
+
+  private int getShard(String key) {
+    return Keys.getShard(key, roundTripNanosByShard.length);
   }
 
   private String getKey(Kind kind, long number) {
@@ -138,7 +177,11 @@ final class EdgeReader {
 
   /** Returns false if the fault schedule exempts the read from the guards. */
   private boolean recordResult(
-      ScheduledRead read, List<String> keys, Response response, long nowNanos) {
+      ScheduledRead read,
+      List<String> keys,
+      long roundTripNanos,
+      Response response,
+      long nowNanos) {
     long latencyNanos = nowNanos - read.timeNanos();
     boolean isRefused = response.status() == 503;
     if (!edge.connectivity().isConnected(read.timeNanos(), nowNanos)) {
@@ -149,14 +192,11 @@ final class EdgeReader {
       }
       return false;
     }
-    long roundTripNanos = 0;
-    for (String key : keys) {
-      int shard = Keys.getShard(key, roundTripNanosByShard.length);
-      if (plan.overlapsFailover(shard, read.timeNanos(), nowNanos)) {
-        summary.incrementCount(Count.FAILOVER_READS);
-        return false;
-      }
-      roundTripNanos = Math.max(roundTripNanos, roundTripNanosByShard[shard]);
+    if (!plan.failovers().isEmpty()
+        && keys.stream()
+            .anyMatch(key -> plan.overlapsFailover(getShard(key), read.timeNanos(), nowNanos))) {
+      summary.incrementCount(Count.FAILOVER_READS);
+      return false;
     }
     if (response.isServed()) {
       summary.incrementCount(Count.READS_SERVED);

@@ -1,33 +1,40 @@
 package dev.candor.bench.workload;
 
 import dev.candor.bench.cluster.Edge;
-import dev.candor.bench.cluster.Node;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Issues the reads of one region's schedule that go to the edges of one thread. */
 public final class ReadDriver {
   private final RunPlan plan;
   private final ClientThread thread;
-  private final RegionSchedule schedule;
+  private final RegionReads reads;
+  private final Queue<ScheduledRead> queue = new ConcurrentLinkedQueue<>();
 
   /** By index in the region; null for the edges of other threads. */
   private final @Nullable EdgeReader[] readers;
 
   private @Nullable ScheduledRead nextRead;
 
-  /** All {@code edges} must be in one region. */
-  public ReadDriver(RunPlan plan, ClientThread thread, List<Edge> edges, int connectionsPerEdge) {
+  /**
+   * All {@code edges} must be in the region of {@code reads}, none of whose drivers has started.
+   */
+  public ReadDriver(
+      RunPlan plan,
+      ClientThread thread,
+      RegionReads reads,
+      List<Edge> edges,
+      int connectionsPerEdge) {
     this.plan = plan;
     this.thread = thread;
-    String region = edges.getFirst().node().region();
-    schedule = new RegionSchedule(plan, region);
-    List<Node> regionEdges = plan.cluster().getEdges(region);
-    readers = new EdgeReader[regionEdges.size()];
+    this.reads = reads;
+    readers = new EdgeReader[reads.getEdgeCount()];
     for (Edge edge : edges) {
-      readers[regionEdges.indexOf(edge.node())] =
+      readers[reads.addEdge(edge.node(), queue)] =
           new EdgeReader(plan, thread, edge, connectionsPerEdge);
     }
   }
@@ -38,11 +45,8 @@ public final class ReadDriver {
         .start(sendInterval);
   }
 
-  /** Skips other threads' reads ahead of their time, so that they cause no wake-up here. */
   private long advanceToOwnRead() {
-    do {
-      nextRead = schedule.generateRead();
-    } while (readers[nextRead.edgeIndex()] == null);
+    nextRead = reads.takeRead(queue);
     return nextRead.timeNanos();
   }
 

@@ -7,7 +7,7 @@ import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /**
- * Generates all reads of one region from the run's seed. Every thread that reads an edge of the
+ * Generates all reads of one region from the run's seed. Every worker that reads an edge of the
  * region generates the same sequence, so it knows which keys the region has read without asking the
  * cluster or other workers.
  */

@@ -7,11 +7,14 @@ import dev.candor.bench.clock.ManualScheduler;
 import dev.candor.bench.cluster.Assignment;
 import dev.candor.bench.cluster.Cluster;
 import dev.candor.bench.cluster.Node;
-import java.net.URI;
+import dev.candor.bench.cluster.Nodes;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
@@ -85,27 +88,9 @@ class WorkloadTest {
 
   @Test
   void readIsRecentExactlyIfItsRegionReadEachKeyInTheLastMinute() {
-    URI url = URI.create("http://127.0.0.1:1");
-    List<Node> nodes =
-        Stream.of("a", "b", "c")
-            .map(name -> new Node(name, 0, "east", url, url, 0, null, null))
-            .toList();
-    Cluster cluster = new Cluster(nodes, nodes, 0, null, null, null, null);
-    Interval load = new Interval(0, 200 * SECOND);
     List<RegionSchedule> schedules =
         IntStream.range(0, 2)
-            .mapToObj(
-                worker ->
-                    new RunPlan(
-                        cluster,
-                        Assignment.selectByIndex(cluster, worker, 2),
-                        List.of(),
-                        new Workload(100_000, 0, 200, 1, false, 0, 0),
-                        7,
-                        load,
-                        load,
-                        List.of()))
-            .map(plan -> new RegionSchedule(plan, "east"))
+            .mapToObj(worker -> new RegionSchedule(createPlan(worker), "east"))
             .toList();
     Map<Long, Long> lastReadMillis = new HashMap<>();
     for (int i = 0; i < 40_000; i++) {
@@ -124,6 +109,26 @@ class WorkloadTest {
   }
 
   @Test
+  void eachThreadGetsItsEdgesReadsInOrderWhicheverRunsAhead() {
+    RunPlan plan = createPlan(0);
+    RegionSchedule schedule = new RegionSchedule(plan, "east");
+    List<ScheduledRead> expected = Stream.generate(schedule::generateRead).limit(1000).toList();
+    RegionReads reads = new RegionReads(plan, "east");
+    List<Queue<ScheduledRead>> queues = List.of(new ArrayDeque<>(), new ArrayDeque<>());
+    for (int index = 0; index < queues.size(); index++) {
+      reads.addEdge(plan.cluster().edges().get(index), queues.get(index));
+    }
+    for (ScheduledRead read :
+        expected.stream().sorted(Comparator.comparingInt(ScheduledRead::edgeIndex)).toList()) {
+      if (read.edgeIndex() < queues.size()) {
+        assertThat(reads.takeRead(queues.get(read.edgeIndex())))
+            .usingRecursiveComparison()
+            .isEqualTo(read);
+      }
+    }
+  }
+
+  @Test
   void ordersAreReadFromTheirCreationUntilTwoSecondsAfterTheirDeletion() {
     Orders orders = new Orders(10, 40 * SECOND, 0);
     var numbers =
@@ -132,5 +137,21 @@ class WorkloadTest {
             .summaryStatistics();
     assertThat(orders.getCreateNanos(numbers.getMax())).isEqualTo(100 * SECOND);
     assertThat(orders.getDeleteNanos(numbers.getMin())).isEqualTo(98 * SECOND + SECOND / 10);
+  }
+
+  private static RunPlan createPlan(int workerIndex) {
+    List<Node> nodes =
+        Stream.of("a", "b", "c").map(name -> Nodes.createNode(name, "host")).toList();
+    Cluster cluster = new Cluster(nodes, nodes, 0, null, null, null, null);
+    Interval load = new Interval(0, 200 * SECOND);
+    return new RunPlan(
+        cluster,
+        Assignment.selectByIndex(cluster, workerIndex, 2),
+        List.of(),
+        new Workload(100_000, 0, 200, 1, false, 0, 0),
+        7,
+        load,
+        load,
+        List.of());
   }
 }

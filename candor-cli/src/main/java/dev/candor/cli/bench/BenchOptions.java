@@ -13,6 +13,7 @@ import dev.candor.bench.scenario.Scenario;
 import dev.candor.bench.worker.Collector;
 import dev.candor.bench.workload.ArrivalProcess;
 import dev.candor.bench.workload.Workload;
+import dev.candor.cli.node.HeapSizer;
 import dev.candor.core.node.Address;
 import dev.candor.server.config.Ports;
 import java.io.IOException;
@@ -176,6 +177,8 @@ final class BenchOptions {
   }
 
   Optional<Report> runScenario(Scenario scenario) throws IOException, InterruptedException {
+    // Growing the heap instead costs a sixth of the time of a read.
+    HeapSizer.startSizing();
     Cluster cluster = target.readCluster();
     Cluster.Fleet fleet = cluster.fleet();
     Assignment assignment =
