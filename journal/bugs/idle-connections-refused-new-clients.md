@@ -16,4 +16,4 @@ Connections used within the last second are kept: otherwise clients above the li
 
 **Tests.** `newConnectionReplaces…` in `HttpLimitsTest` and `HttpsTest`. `refusesConnectionsAboveLimitUntilOneCloses` held its one slot with an idle connection, and now holds it with a request.
 
-**Cost.** More new clients in a second than the limit still get 503. Watches, WebSockets and slow uploads are never replaced, so they can still take every slot. About 180 lines added, without tests.
+**Cost.** More new clients in a second than the limit still get 503. Watches, WebSockets and slow uploads are never replaced, so they can still take every slot. About 190 lines added, without tests.

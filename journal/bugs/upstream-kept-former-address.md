@@ -17,4 +17,4 @@ A connection also ends after 30 s, for a load balancer that moves behind one add
 
 **Tests.** `UpstreamAddressTest`.
 
-**Cost.** While DNS hangs, renders wait up to 1 s at the start of each lookup, and then use the last addresses. An address that accepts connections and then fails still gets its share. About 260 lines added and 50 removed, without tests.
+**Cost.** While DNS hangs, renders wait up to 1 s at the start of each lookup, and then use the last addresses. An address that accepts connections and then fails still gets its share. About 280 lines added and 50 removed, without tests.
