@@ -33,15 +33,7 @@ class PageMemoryIT {
   static void startCluster() throws IOException {
     application = new ScriptedApplication();
     application.addCounter("/small");
-    cluster =
-        LocalCluster.start(
-            directory,
-            "--regions=1",
-            "--edges-per-region=1",
-            "--shards=1",
-            "--edge-heap=64MiB",
-            "--set=pages.cache_size=4MiB",
-            "--set=routes=[{path: /**, access: public, upstream: '" + application.getUrl() + "'}]");
+    cluster = application.startCluster(directory, "64MiB", "pages.cache_size=4MiB");
     edge = cluster.getEdges().getFirst();
   }
 

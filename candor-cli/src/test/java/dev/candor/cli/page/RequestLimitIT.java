@@ -41,15 +41,7 @@ class RequestLimitIT {
   static void startCluster() throws IOException {
     application = new ScriptedApplication();
     application.addCounter("/healthy");
-    cluster =
-        LocalCluster.start(
-            directory,
-            "--regions=1",
-            "--edges-per-region=1",
-            "--shards=1",
-            "--edge-heap=192MiB",
-            "--set=pages.max_requests=" + MAX_REQUESTS,
-            "--set=routes=[{path: /**, access: public, upstream: '" + application.getUrl() + "'}]");
+    cluster = application.startCluster(directory, "192MiB", "pages.max_requests=" + MAX_REQUESTS);
     edge = cluster.getEdges().getFirst();
   }
 

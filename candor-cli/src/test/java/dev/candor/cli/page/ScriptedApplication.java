@@ -2,10 +2,12 @@ package dev.candor.cli.page;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.candor.cli.LocalCluster;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** An application server on loopback whose paths each test defines. */
@@ -25,6 +27,18 @@ public final class ScriptedApplication implements AutoCloseable {
 
   public String getUrl() {
     return "http://127.0.0.1:" + server.getAddress().getPort();
+  }
+
+  /** Starts a cluster with one origin, and one edge that forwards every path here. */
+  LocalCluster startCluster(Path directory, String edgeHeap, String setting) throws IOException {
+    return LocalCluster.start(
+        directory,
+        "--regions=1",
+        "--edges-per-region=1",
+        "--shards=1",
+        "--edge-heap=" + edgeHeap,
+        "--set=" + setting,
+        "--set=routes=[{path: /**, access: public, upstream: '" + getUrl() + "'}]");
   }
 
   /** Returns the count of the path's requests. */
