@@ -37,7 +37,7 @@ The first draft of the confirmation had a hole: a replica with a changed list wa
 **Cost.** One setting, one command for each new shard, and one for each directory after a move of all addresses. An origin whose `shards` has changed serves only once it reaches an edge or another shard. No request path changed.
 The commit adds 983 lines of code and removes 768, so it is not the saving of 300 that a design review estimated. `ClusterAdmission`, `ShardHistory`, `HistoryClaim`, `StoreIdentity`, `AdmissionGate`, `SeenPositionFile` and `ReplicationSlot` lose 350 net. `StoreBootstrap` adds 193, `ClusterStores` 123, and the rest is commands and launchers. Tests gain 532 lines and lose 320.
 
-**Tests.** `BootstrapTest` and `BootstrapIT`. Each of the six cases of `BootstrapTest` failed with its check removed.
+**Tests.** `BootstrapTest` and `BootstrapIT`. Each of the six cases of `BootstrapTest` failed with its check removed. `cluster up` also opened the directories of all four earlier store formats, with PostgreSQL and 1 or 3 replicas, and kept the slots of formats 3 to 5.
 
 **What remains.** Two clusters with one `cluster_id` and the same addresses are one cluster to every node. An old copy of a shard's own directory, or a second `init`, [needs a witness](bugs/rollback-without-a-witness.md). Replacing two of three addresses while their replicas still run can split a shard, because that list is also how two lost hosts are replaced.
 

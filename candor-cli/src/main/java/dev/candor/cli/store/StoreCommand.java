@@ -34,18 +34,25 @@ import picocli.CommandLine.Parameters;
     description = "Create, adopt, back up or restore a shard, or accept the loss of its writes.",
     synopsisSubcommandLabel = "COMMAND")
 public final class StoreCommand {
-  private static final String DIRECTORY_HELP = "The same as --data-dir.";
+  /** The flags of {@code candor origin}, with its directory also as a parameter. */
+  static final class StoreOptions {
+    @Parameters(paramLabel = "DIR", arity = "0..1", description = "The same as --data-dir.")
+    @Nullable Path dataDirectory;
+
+    @Mixin OriginOptions origin = new OriginOptions();
+
+    NodeConfig loadConfig() throws IOException {
+      return origin.loadConfig(dataDirectory);
+    }
+  }
 
   @Command(
       name = "init",
       description =
           "Create a new, empty shard. It takes the flags and settings of 'candor origin'.")
-  void initializeStore(
-      @Parameters(paramLabel = "DIR", arity = "0..1", description = DIRECTORY_HELP)
-          @Nullable Path dataDirectory,
-      @Mixin OriginOptions options)
-      throws IOException {
-    NodeConfig config = options.loadConfig(dataDirectory);
+  void initializeStore(@Mixin StoreOptions options) throws IOException {
+
+    NodeConfig config = options.loadConfig();
     String result =
         StoreBootstrap.initialize(config)
             ? "Created shard %d of cluster %s in %s%n"
@@ -59,16 +66,14 @@ public final class StoreCommand {
       description =
           "Give a stopped origin's data directory the addresses and cluster_id of its settings. It takes the flags of 'candor origin'.")
   void adoptStore(
-      @Parameters(paramLabel = "DIR", arity = "0..1", description = DIRECTORY_HELP)
-          @Nullable Path dataDirectory,
       @Option(
               names = "--from-cluster-id",
               paramLabel = "ID",
               description = "The directory's cluster, if that is another one.")
           @Nullable String formerId,
-      @Mixin OriginOptions options)
+      @Mixin StoreOptions options)
       throws IOException {
-    NodeConfig config = options.loadConfig(dataDirectory);
+    NodeConfig config = options.loadConfig();
     StoreBootstrap.adopt(config, formerId == null ? null : new ClusterId(formerId));
     System.out.printf(
         "%s is replica %d of shard %d in cluster %s%n",
