@@ -28,12 +28,12 @@ A replicated shard is in the same position if most of its hosts reboot on old di
 
 **Test,** expected to fail: `UnwitnessedDirectoryTest.onlyOriginRefusesAnOldDirectory`.
 
-## A replica restored with its memory: no complete fix (open)
+## A replica restored with its memory: no fix
 
 **Symptom.** A replica's virtual machine returns to a snapshot, and has forgotten entries and votes. With a partition, an acknowledged write can be lost.
 
 **Why.** Its memory and disk are those of a replica that was paused at the snapshot. Let A and B acknowledge a write, A be cut off, and B be restored. B and C then see just what they would if B had been paused and the write never acknowledged, where they must elect a leader to stay available.
 
-**Left to try.** A replica could treat a change of the hypervisor's generation ID, where there is one, as an old disk. Quorums that overlap in two replicas would survive one restore, but with 3 replicas then tolerate no failure.
+**What could narrow it.** A replica could treat a change of the hypervisor's generation ID, where there is one, as an old disk. Quorums that overlap in two replicas would survive one restore, but with 3 replicas then tolerate no failure.
 
-**Test.** `AbandonedLogTest.writeSurvivesAReplicaThatIsRestoredWithItsMemory`, which is expected to fail.
+The promises therefore assume that no machine is restored with its memory. A test that did so with a replica's directory and tmpfs file lost the write every time.

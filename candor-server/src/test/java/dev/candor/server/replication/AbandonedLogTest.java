@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replicas forget entries without a trace, so the shard continues from an earlier one. */
 class AbandonedLogTest extends ReplicaCluster {
@@ -185,37 +184,6 @@ class AbandonedLogTest extends ReplicaCluster {
 
     assertThat(read(2)).hasSize(10);
     assertThat(read(3)).isNull();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A replica that is restored with its memory looks like a paused one",
-      withExceptions = AssertionError.class)
-  void writeSurvivesAReplicaThatIsRestoredWithItsMemory() throws Exception {
-    Replica leader = write(1, 10);
-    waitUntilApplied();
-    Replica restored = replicas.get((leader.index + 1) % 3);
-    Replica lagging = replicas.get((leader.index + 2) % 3);
-    isolate(lagging);
-    restored.stop();
-    Path diskCopy = copyDirectory(restored.path, root.resolve("disk-copy"));
-    Path memoryCopy = copyDirectory(restored.memoryPath, root.resolve("memory-copy"));
-    restored.start();
-    write(2, 10);
-    leader.stop();
-    restored.stop();
-
-    restored.path = diskCopy;
-    restored.reboot();
-    copyDirectory(memoryCopy, restored.memoryPath);
-    restored.start();
-    isolate(null);
-
-    try {
-      assertThat(read(2)).hasSize(10);
-    } finally {
-      leader.start();
-    }
   }
 
   /**
