@@ -14,7 +14,7 @@ The model that [stored intents](intent-lost-with-its-replicas.md) recorded this 
 | Requested by an edge or another shard | 4 s after its arrival, so the leases end before the client's 504 |
 | Of a stored intent | At once, since a new leader cannot know how long the shard was down. It has no stamp until it has loaded and purged them |
 
-A late purge now costs reads, so these writes overtake batches, and the limit of 1,024 silent intents in one write is gone: 20,000 of them took 1 s a round, twice their interval.
+A late purge now costs reads, so these writes overtake batches, and the limit of 1,024 silent intents in one write is gone: 20,000 of them would need 20 scans, which is twice their interval.
 
 **What failed.** The first version counted a requested purge only once its write had failed. Its unit test passed, but on a real full disk the old page was served until 0.8 s after the 504. The purge had waited 4.8 s behind a commit of ticks, which is never rejected. It now counts from its arrival, and the first read after the 504 is refused.
 
