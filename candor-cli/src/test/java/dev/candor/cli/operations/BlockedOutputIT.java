@@ -29,6 +29,7 @@ class BlockedOutputIT {
           Candor.createProcessBuilder(
               List.of(
                   "edge",
+                  "--dev",
                   "--origins=127.0.0.1:" + ports.getMeshPort(1),
                   "--mesh-port=" + meshPort,
                   "--set=http.access_log='-'",
