@@ -32,7 +32,7 @@ class BlockedOutputIT {
                   "--dev",
                   "--origins=127.0.0.1:" + ports.getMeshPort(1),
                   "--mesh-port=" + meshPort,
-                  "--set=http.access_log='-'",
+                  "--set=http.access_log=-",
                   "--set=admin.drain_delay=0s"));
       builder.environment().put("CANDOR_JAVA_OPTS", "-Xmx256m -Xlog:class+load:stderr");
       Process process = builder.start();
@@ -47,6 +47,8 @@ class BlockedOutputIT {
         }
         assertThat(sendGet(meshPort + Ports.ADMIN_OFFSET, "/metrics").body())
             .contains("candor_log_dropped_lines_total 0");
+
+        await().until(() -> process.getInputStream().available() > 0);
 
         // Process.destroy would also close the pipes.
         process.toHandle().destroy();
