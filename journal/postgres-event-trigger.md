@@ -73,3 +73,12 @@ that enum tables would need the trigger too; they keep their label checks so tha
 
 `PostgresTriggerIT`, and these, which were expected to fail: `PostgresHiddenDdlIT.loadedPartitionThatIsAttachedAndDroppedUnobservedWithholdsItsTable`,
 `PostgresTablesIT.emptyPartitionThatIsUsedAtOnceNeedsNoCopy` and `PostgresCopyIT.migrationCanUpdateRowsBetweenTwoPrimaryKeys`.
+
+The tests of the safeguards were run against a build without these four, and these cases failed:
+
+| Removed | Failure |
+| --- | --- |
+| The trigger's version in the signature | All three of `triggerThatWasInactiveUnobservedWithholdsThePartitionedTables` |
+| The comparison of the attaching transaction's ID | `forgedMessageDoesNotAttachAPartitionEarly` |
+| The copy after a change without a message | Both of `ddlOfASessionWithoutEventTriggersCausesACopy` |
+| The copy after a second attachment of a written partition | `partitionThatWasRefilledWhileDetachedInOneTransactionLeavesNoRow` |
