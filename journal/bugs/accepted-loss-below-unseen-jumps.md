@@ -11,7 +11,7 @@ A loss that is accepted before an election is applied by the next leader, which 
 
 The shards' own position reports would not do. Only a serving leader sends them, so two shards that were restored together would wait for each other.
 
-**Test.** `OriginNodeTest.acceptedLossWaitsForTheShardThatSawTwoEarlierOnes`.
+**Test.** `OriginNodeTest.acceptedLossWaitsForTheShardThatSawTwoEarlierOnes` and `UnwitnessedDirectoryTest.acceptLossNamesASilentShardAndChangesNothing`.
 
 **Cost.** A shard that needs `accept-loss` stays refused while another shard lacks its majority. A rolled-back leader sends 5 datagrams a second to each other origin.
 

@@ -52,6 +52,26 @@ class UnwitnessedDirectoryTest {
   }
 
   @Test
+  void acceptLossNamesASilentShardAndChangesNothing() throws Exception {
+    String settings = formatTwoShards();
+    nodes.startOrigin(1, "witness", settings);
+    writeAfterACopy(settings);
+    nodes.waitUntilWitnessed("witness", 2);
+    nodes.stopNode(0);
+    nodes.startOrigin(0, "copy", settings);
+    waitUntilAsserted(() -> assertThat(nodes.get(0, KEY).body()).contains("rolled_back"));
+    nodes.stopNode(1);
+    // The witness's last answer expires in this time.
+    Deployment.assertForSeconds(4, () -> assertThat(nodes.get(0, KEY).statusCode()).isEqualTo(503));
+
+    assertThat(nodes.acceptLoss(0).body()).contains("shard_unreachable", "the shards [1]");
+
+    nodes.startOrigin(1, "witness", settings);
+    assertThat(nodes.get(0, KEY).body()).contains("rolled_back");
+    waitUntilAsserted(() -> assertThat(nodes.acceptLoss(0).statusCode()).isEqualTo(200));
+  }
+
+  @Test
   void anotherShardRevealsAnOldDirectoryAfterAllOriginsMoved() throws Exception {
     int nodeIndex = 2;
     nodes.startOrigin(1, "witness", formatTwoShards());
