@@ -57,7 +57,7 @@ a switchover, the former primary's return as a standby, and a move to another sy
 
 ## What has no fix
 
-- A standby that connects to no listed host, or only ever under an ignored name, changes nothing that an origin can query. Expected to fail: `PostgresUnlistedStandbyIT.promotionOfAStandbyOfAnIgnoredStandbyStopsTheFences`.
+- A standby that connects to no listed host, or only ever under an ignored name, changes nothing that an origin can query. Every listed server answers the same whether or not it was promoted, so this is an [assumption](../docs/promises.md#assumptions). A test with a standby of an ignored standby showed it at `8db4822e`.
 - A standby with a listed one's name is counted once it has acknowledged WAL, normally within three fences. Until then it looks like that one's dead connection.
 - A cutover to an unlisted logical replica that leaves the old primary writable looks like an application that has stopped writing.
 

@@ -33,6 +33,6 @@ Purging only after an edge's death would remove the first row, but leave the pag
 
 Pages with declared inputs are not affected. An application can also purge at an origin, and repeat that until it gets 204.
 
-**Test.** `UpstreamCallTest`, `PageOrderIT.purgesAfterALostResponseDoNotRejectASlowRenderWithABusyInput` and `PurgeLossIT`, whose `pageInLocationIsPurgedAlthoughTheEdgeOfItsPostIsKilled` is expected to fail.
+**Test.** `UpstreamCallTest`, `PageOrderIT.purgesAfterALostResponseDoNotRejectASlowRenderWithABusyInput` and `PurgeLossIT`. The remaining case is an [assumption](../../docs/promises.md#assumptions).
 
 **Cost.** Every unsafe request first waits for a round trip and a commit at the origin; before, only the first after an idle second did. After a lost response, its path is rendered twice a second until the timeout. A path's purge writes two keys. The wire format changed.

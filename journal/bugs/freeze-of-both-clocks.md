@@ -1,4 +1,4 @@
-# A freeze of both clocks extends a lease (open)
+# A freeze of both clocks extends a lease
 
 The project's own documents recorded this limit. A model that wrote none of the lease code checked the argument, and found the bound wrong.
 
@@ -18,4 +18,4 @@ input equal those of a run without the freeze, in which it serves the hit. Whate
 
 A client that needs a certain write can send it in `Candor-After`, which no clock affects.
 
-**Test.** `ClockFreezeTest.edgeRefusesAtOnceIfBothClocksStopped`, expected to fail.
+The remaining lease is an [assumption](../../docs/promises.md#assumptions). A simulated freeze showed it at `d1d01d8`.

@@ -1,4 +1,4 @@
-# Open: a reused idempotency key is refused only by a shard that saw it
+# A reused idempotency key is refused only by a shard that saw it
 
 **Found by** a model that tested origins and wrote none of their code.
 
@@ -25,4 +25,4 @@ The second is wrong in every fault, and still makes each write wait for another 
 
 No design avoids this choice. A shard that cannot reach another has the same inputs whether or not that one has used the key.
 
-**Test.** `StoredSettingsTest.idempotencyKeyOfAnotherShardsWriteIsRefused`, which is expected to fail.
+The scope of one shard is therefore the [documented contract](../../docs/contributing/origin.md#writing).

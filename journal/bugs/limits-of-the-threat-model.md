@@ -1,6 +1,6 @@
 # A stolen key, a flooded port and a silent proxy
 
-The project's own documents recorded these limits. The arguments are a model's, and a second model checked them. `ThreatModelTest` has a test of each open remainder, expected to fail.
+The project's own documents recorded these limits. The arguments are a model's, and a second model checked them. What remains of the first two is the documented [threat model](../../docs/security.md#threat-model).
 
 ## A stolen node key
 

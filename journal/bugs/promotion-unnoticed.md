@@ -21,11 +21,7 @@ its name at once needs `ignored_standbys` (expected to fail: `ConnectedStandbysT
 **Open, with no fix.** A standby that connects to no listed host changes nothing that an origin can query, so runs with and without its promotion look
 the same. Only a listed standby that follows it gives it away, by its timeline. Likewise, a new standby with the same name, slot and address has the same row
 in `pg_stat_replication` as a reconnect. Counting the connection's start would refuse for good after every restart of the primary. Listing the standby
-covers both. Expected to fail: `PostgresUnlistedStandbyIT.promotionOfAStandbyOfAnUnlistedStandbyStopsTheFences` and
-`newStandbyWithTheNameOfAPromotedOneDoesNotResumeTheFences`.
-
-**Tests.** `ConnectedStandbysTest`, `PostgresListedStandbyIT.listedStandbyThatDoesNotAnswerStopsTheFences` and
-`PostgresUnlistedStandbyIT.newStandbyWithTheNameOfAPromotedOneAndAnotherSlotDoesNotResumeTheFences`.
+covers both. A [closed set of hosts](../postgres-hosts.md) has since replaced these rules, and fixed the second case.
 
 **Cost.** The role needs `pg_read_all_stats`. A shard is refused while a standby [gives no proof](lagging-standby-refuses-shard.md), and after an unlisted one
 without a slot changes its address. With standbys, fences and

@@ -14,7 +14,7 @@ The project's own documents recorded this limit. The arguments are a model's.
 
 **Cost.** Up to two syncs a second at each origin. A shard that is restored or emptied while all nodes are stopped now needs `accept-loss`; the test of a restore across a placement change deletes the file, to reach the placement check alone.
 
-## No surviving witness: no fix (open)
+## No surviving witness: no fix
 
 This remains for a cluster of one shard, for the last few seconds of writes, and while no other shard is reachable.
 
@@ -26,7 +26,7 @@ Only a durable record on a second disk, written before each acknowledgement, tel
 
 A replicated shard is in the same position if most of its hosts reboot on old disks. Empty directories were too, until [explicit bootstrap](../identity.md#explicit-bootstrap) had the operator say which shards are new.
 
-**Test,** expected to fail: `UnwitnessedDirectoryTest.onlyOriginRefusesAnOldDirectory`.
+This is an [assumption](../../docs/promises.md#assumptions). A test showed it at `d1d01d8`.
 
 ## A replica restored with its memory: no fix
 

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Unsafe requests whose response never reaches a running edge, on real processes. */
 @Timeout(90)
@@ -199,17 +198,6 @@ class PurgeLossIT {
         .atMost(Duration.ofSeconds(20))
         .untilAsserted(() -> assertThat(cluster.get(reader, PAGE_PATH).body()).isEqualTo("new"));
     await().during(Duration.ofSeconds(1)).until(this::isHit);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Only the lost response names the other pages",
-      withExceptions = AssertionError.class)
-  void pageInLocationIsPurgedAlthoughTheEdgeOfItsPostIsKilled() throws Exception {
-    startCluster(1);
-    postChange(PAGE_PATH + "/comments", this::killForwarder);
-    Thread.sleep(1_100);
-    assertThat(cluster.get(reader, PAGE_PATH).body()).isEqualTo("new");
   }
 
   private void startCluster(int replicaCount, String... flags) throws IOException {

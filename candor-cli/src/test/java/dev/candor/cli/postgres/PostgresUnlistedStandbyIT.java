@@ -9,17 +9,13 @@ import static dev.candor.cli.postgres.StandbyFixtures.listStandby;
 import static dev.candor.cli.postgres.StandbyFixtures.prepareDatabase;
 import static dev.candor.cli.postgres.StandbyFixtures.promoteAndUpdate;
 import static dev.candor.cli.postgres.StandbyFixtures.reloadSettings;
-import static dev.candor.cli.postgres.StandbyFixtures.renameStandby;
-import static dev.candor.cli.postgres.StandbyFixtures.startCluster;
 import static dev.candor.cli.postgres.StandbyFixtures.startClusterBesideUnlistedStandby;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Standbys that the URL does not list. */
 class PostgresUnlistedStandbyIT {
@@ -93,25 +89,6 @@ class PostgresUnlistedStandbyIT {
         promoteAndUpdate(second);
         cluster.assertRefusedAfterLease(KEY);
         awaitProblem(cluster, PROBLEM);
-      }
-    }
-  }
-
-  /** Like one that restores from an archive, this standby leaves no trace on a listed host. */
-  @Test
-  @ExpectedToFail(
-      value = "No listed host shows a standby that has not been connected to one",
-      withExceptions = AssertionError.class)
-  void promotionOfAStandbyOfAnIgnoredStandbyStopsTheFences() throws Exception {
-    try (var primary = new PostgresServer()) {
-      Path config = prepareDatabase(directory, primary);
-      ignoreStandby(config, "standby");
-      try (var ignored = primary.createStandby();
-          var cascaded = ignored.createStandby();
-          var cluster = startCluster(config, List.of())) {
-        renameStandby(cascaded, ignored, "cascaded");
-        promoteAndUpdate(cascaded);
-        cluster.assertRefusedAfterLease(KEY);
       }
     }
   }

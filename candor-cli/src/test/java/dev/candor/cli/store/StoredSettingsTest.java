@@ -34,7 +34,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Origins restart with settings that give their stores another meaning. */
 class StoredSettingsTest {
@@ -250,18 +249,6 @@ class StoredSettingsTest {
 
     assertThat(sendBatch(0, body).body()).contains("partial_batch");
     assertThat(nodes.get(0, MOVED_KEY).statusCode()).isEqualTo(404);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Each shard knows only the idempotency keys of its own writes",
-      withExceptions = AssertionError.class)
-  void idempotencyKeyOfAnotherShardsWriteIsRefused() throws Exception {
-    int firstStatus = nodes.sendKeyedWrite(1, "PUT", OTHER_KEY, "1", "put").statusCode();
-    waitUntilAsserted(() -> assertThat(nodes.get(0, SHARD_0_KEY).statusCode()).isEqualTo(404));
-    int secondStatus = nodes.sendKeyedWrite(0, "PUT", SHARD_0_KEY, "2", "put").statusCode();
-
-    assertThat(List.of(firstStatus, secondStatus)).containsExactly(204, 422);
   }
 
   @Test

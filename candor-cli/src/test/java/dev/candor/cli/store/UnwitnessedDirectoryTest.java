@@ -2,20 +2,17 @@ package dev.candor.cli.store;
 
 import static dev.candor.cli.store.Deployment.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import dev.candor.cli.Candor;
 import dev.candor.server.config.ClusterId;
 import dev.candor.server.store.StoreBootstrap;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An origin starts on an old or foreign directory after every node has stopped. */
 class UnwitnessedDirectoryTest {
@@ -110,33 +107,6 @@ class UnwitnessedDirectoryTest {
     waitUntilAsserted(() -> assertThat(nodes.get(0, KEY).body()).isEqualTo("production"));
     Deployment.assertForSeconds(
         3, () -> assertThat(nodes.get(0, KEY).body()).isEqualTo("production"));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Every disk and memory is the same as after an ordinary restart",
-      withExceptions = AssertionError.class)
-  void onlyOriginRefusesAnOldDirectory() throws Exception {
-    String settings = "shards: [" + nodes.formatAddresses(0) + "]";
-    writeAfterACopy(settings);
-    nodes.rebootHosts();
-
-    nodes.startOrigin(0, "copy", settings);
-
-    assertKeyIsRefused();
-  }
-
-  /** Waits for the end of the start, which is a served read or a refusal of the directory. */
-  private void assertKeyIsRefused() {
-    var response =
-        await()
-            .atMost(Duration.ofSeconds(60))
-            .until(
-                () -> nodes.get(0, KEY),
-                answer ->
-                    answer.statusCode() != 503
-                        || answer.body().matches(".*\"(rolled_back|cluster_conflict)\".*"));
-    assertThat(response.statusCode()).as(response.body()).isEqualTo(503);
   }
 
   private String formatTwoShards() {

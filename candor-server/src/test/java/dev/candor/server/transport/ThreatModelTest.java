@@ -3,7 +3,6 @@ package dev.candor.server.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.candor.core.node.Role;
 import dev.candor.core.wire.Lane;
 import dev.candor.server.access.AccessControl;
 import dev.candor.server.config.ConfigLoader;
@@ -15,15 +14,12 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
-import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Senders that a node can or cannot tell from its own peers and clients (docs/security.md). */
 class ThreatModelTest {
@@ -46,35 +42,6 @@ class ThreatModelTest {
     exceedLimit(origin, "127.0.0.2");
     assertThat(isOpen(slowPeer)).isTrue();
     mesh.startEdge(null).sendOnceAndWait(origin, Lane.FILL, 1);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Before its handshake ends, only the address identifies a peer",
-      withExceptions = AssertionError.class)
-  void silentConnectionsDoNotDisplaceASlowPeerOfTheSameAddress() throws IOException {
-    TestNode origin = mesh.startOrigin(null);
-    SocketChannel slowPeer = connectSilently(TestAuthority.HOST);
-    exceedLimit(origin, TestAuthority.HOST);
-    assertThat(isOpen(slowPeer)).isTrue();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "The key is a node's whole identity",
-      withExceptions = AssertionError.class)
-  void copyOfAnEdgesKeyIsRefused(@TempDir Path directory) throws IOException {
-    try (var authority = new TestAuthority(directory)) {
-      TestNode origin = mesh.startOrigin(authority.issueCredentials("origin", Role.ORIGIN));
-      mesh.startEdge(authority.issueCredentials("edge", Role.EDGE))
-          .sendOnceAndWait(origin, Lane.FILL, 1);
-      TestNode copy =
-          mesh.startEdge(authority.loadCredentials("edge", authority.getFile("ca.crt")));
-      copy.sendMessages(mesh.originAddress, new TestMessage(Lane.FILL, 2, 0));
-      TestNode.waitUntil(
-          () -> origin.receivedIndexes.contains(2L) || origin.getErrorCount("refused_peer") > 0);
-      assertThat(origin.receivedIndexes).doesNotContain(2L);
-    }
   }
 
   @Test
