@@ -1,6 +1,7 @@
 # Measuring the window from outside
 
 The headline figure must not depend on what a node says about itself. [Benchmarking](../docs/contributing/benchmarking.md) describes the method.
+Above 200 edges it does, under checks from outside: [benchmark-at-scale.md](benchmark-at-scale.md) has that and later changes.
 
 | Question | Choice | Why not the alternative |
 | --- | --- | --- |

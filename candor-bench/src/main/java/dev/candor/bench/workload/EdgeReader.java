@@ -117,12 +117,12 @@ final class EdgeReader {
 
   /**
    * Returns equal values for reads that probably wait equally long. A snapshot or a key that is not
-   * recent waits for a round trip, and a recent key of a near shard for the deltas of far ones.
+   * recent waits for its round trip, and any key of a near shard for the deltas of far ones.
    */
   private static long classifyRead(ScheduledRead read, long roundTripNanos) {
     boolean isLocal =
         read.kind() == Kind.STABLE_KEY || (read.isRecent() && read.kind() != Kind.SNAPSHOT);
-    return isLocal ? ~roundTripNanos : roundTripNanos;
+    return isLocal ? -roundTripNanos : roundTripNanos;
   }
 
   private long findFarthestRoundTrip(List<String> keys) {

@@ -18,7 +18,11 @@ final class RegionSchedule {
   private static final double MEAN_KEYS_PER_READ =
       1 + Workload.SNAPSHOT_FRACTION * Workload.MAX_SNAPSHOT_KEYS / 2;
 
+  /** An edge reads each of its stable keys this often, so that a short run has repeat reads. */
+  private static final double STABLE_READ_INTERVAL_SECONDS = 10;
+
   private final int edgeCount;
+  private final int stableKeysPerEdge;
   private final long startNanos;
   private final Orders orders;
   private final RandomGenerator random;
@@ -35,6 +39,12 @@ final class RegionSchedule {
         new SplittableRandom(plan.seed() - 1 - plan.cluster().getEdgeRegions().indexOf(region))
             .split();
     double rate = workload.readsPerSecond() * edgeCount / plan.cluster().edges().size();
+    stableKeysPerEdge =
+        Math.clamp(
+            (long)
+                (rate / edgeCount * Workload.STABLE_READ_FRACTION * STABLE_READ_INTERVAL_SECONDS),
+            1,
+            KeySpace.STABLE_KEY_COUNT);
     times = ArrivalProcess.createPoissonSchedule(rate, startNanos, random);
     keys = new KeySampler(workload.keyCount(), workload.zipfExponent(), random);
     recentKeys =
@@ -47,7 +57,9 @@ final class RegionSchedule {
     int edgeIndex = random.nextInt(edgeCount);
     double choice = random.nextDouble();
     if (choice < Workload.STABLE_READ_FRACTION) {
-      long[] numbers = {random.nextInt(KeySpace.STABLE_KEY_COUNT)};
+      long[] numbers = {
+        (edgeIndex + random.nextInt(stableKeysPerEdge)) % KeySpace.STABLE_KEY_COUNT
+      };
       return new ScheduledRead(timeNanos, edgeIndex, Kind.STABLE_KEY, numbers, false);
     }
     long elapsedMillis = (timeNanos - startNanos) / 1_000_000;

@@ -90,7 +90,7 @@ class WorkloadTest {
   void readIsRecentExactlyIfItsRegionReadEachKeyInTheLastMinute() {
     List<RegionSchedule> schedules =
         IntStream.range(0, 2)
-            .mapToObj(worker -> new RegionSchedule(createPlan(worker), "east"))
+            .mapToObj(worker -> new RegionSchedule(createPlan(worker, 200), "east"))
             .toList();
     Map<Long, Long> lastReadMillis = new HashMap<>();
     for (int i = 0; i < 40_000; i++) {
@@ -110,7 +110,7 @@ class WorkloadTest {
 
   @Test
   void eachThreadGetsItsEdgesReadsInOrderWhicheverRunsAhead() {
-    RunPlan plan = createPlan(0);
+    RunPlan plan = createPlan(0, 200);
     RegionSchedule schedule = new RegionSchedule(plan, "east");
     List<ScheduledRead> expected = Stream.generate(schedule::generateRead).limit(1000).toList();
     RegionReads reads = new RegionReads(plan, "east");
@@ -129,6 +129,18 @@ class WorkloadTest {
   }
 
   @Test
+  void edgeWithFewReadsRepeatsItsStableKeys() {
+    RegionSchedule schedule = new RegionSchedule(createPlan(0, 3), "east");
+    List<Long> numbers =
+        Stream.generate(schedule::generateRead)
+            .limit(600)
+            .filter(read -> read.edgeIndex() == 0 && read.kind() == ScheduledRead.Kind.STABLE_KEY)
+            .map(read -> read.numbers()[0])
+            .toList();
+    assertThat(numbers).hasSizeGreaterThan(2).containsOnly(numbers.getFirst());
+  }
+
+  @Test
   void ordersAreReadFromTheirCreationUntilTwoSecondsAfterTheirDeletion() {
     Orders orders = new Orders(10, 40 * SECOND, 0);
     var numbers =
@@ -139,7 +151,7 @@ class WorkloadTest {
     assertThat(orders.getDeleteNanos(numbers.getMin())).isEqualTo(98 * SECOND + SECOND / 10);
   }
 
-  private static RunPlan createPlan(int workerIndex) {
+  private static RunPlan createPlan(int workerIndex, double readsPerSecond) {
     List<Node> nodes =
         Stream.of("a", "b", "c").map(name -> Nodes.createNode(name, "host")).toList();
     Cluster cluster = new Cluster(nodes, nodes, 0, null, null, null, null);
@@ -148,7 +160,7 @@ class WorkloadTest {
         cluster,
         Assignment.selectByIndex(cluster, workerIndex, 2),
         List.of(),
-        new Workload(100_000, 0, 200, 1, false, 0, 0),
+        new Workload(100_000, 0, readsPerSecond, 1, false, 0, 0),
         7,
         load,
         load,

@@ -208,10 +208,14 @@ final class FleetUpCommand implements Callable<Integer> {
                 processes.stream()
                     .map(process -> createSpec(process, processes.size(), credentials))
                     .toList()));
-    supervisor.startAll();
     List<FleetPlan.EdgeAddress> edges = plan.getStartOrder(ownHost);
-    FleetStart start =
-        edges.isEmpty() ? null : starter.startEdges(supervisor, edges, plan.getLocalSeeds(region));
+    FleetStart start = null;
+    if (edges.isEmpty()) {
+      supervisor.startAll();
+    } else {
+      supervisor.startAllDeferred();
+      start = starter.startEdges(supervisor, edges, plan.getLocalSeeds(region));
+    }
     // One slow machine must not hold up a large region.
     int edgeCount = plan.countEdges(region);
     supervisor.awaitReady(edgeCount - edgeCount / 20, readyTimeout);

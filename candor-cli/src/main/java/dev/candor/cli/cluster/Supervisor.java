@@ -56,6 +56,14 @@ public final class Supervisor implements AutoCloseable {
     }
   }
 
+  /** Starts every process at once, and waits for them. Each has {@code --deferred-start}. */
+  public void startAllDeferred() throws IOException {
+    for (ProcessSpec spec : specs) {
+      startProcess(spec);
+    }
+    awaitReady(0, Duration.ZERO);
+  }
+
   /**
    * Waits until every node is ready.
    *

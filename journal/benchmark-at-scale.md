@@ -1,0 +1,74 @@
+# Fitting the benchmark to 40,000 edges
+
+The method of [measuring-the-window.md](measuring-the-window.md) polled every edge for every probe, and one collector kept every sample and
+checked every read. At 40,000 edges that is 300 million polls (about 1,400 cores), 20 million samples (954 MB), and 37 checked reads an edge.
+[Benchmarking](../docs/contributing/benchmarking.md) describes the result. Everything below ran on 4 cores of a shared 32-core machine.
+
+## The window
+
+Each edge records when it applied each tick, and HTTP reads check those records.
+
+| Question | Choice | Why not the alternative |
+| --- | --- | --- |
+| What does an edge record? | Every tick, in one ring of 20 s, only while someone asks | Matching probe keys costs work for each key. A ring for the whole run is 3 MB a minute and edge, and a crash erases all of it |
+| Which time? | A clock read after the invalidation | The step's `nowNanos` is free, but precedes a storm's invalidations, which can take seconds |
+| How does a worker learn a probe's tick? | From the collector, every 2 s | Its own polls name the tick only if one of them succeeds, and a storm's last tick has no key to read |
+| When is the "claimed p99"? | A parameter, which a plan takes from the previous run of that scenario | A run's own p99 is known only after its load has ended. It counts from the scheduled write, because a distant worker learns of the acknowledgement too late |
+| An edge that does not answer? | Infinite, unless the fault schedule excuses it | It is probably the slowest edge |
+| A failed measurement? | Counted apart, and it keeps the time for which the old value was seen | Dropping the pair would hide a starved machine, whose generator and edges are late together |
+
+The hook costs one volatile load for each delta while nobody asks, and a clock read and two stores otherwise. That cost was not measured apart.
+
+**Polling can understate the window.** We had taken it for an upper bound. A poll that is sent to a starved edge waits in its socket, and is
+answered after the invalidation, so the stale period ends when it was sent. In a cold run of 20 edges, 1% of the polls were over 14 ms earlier than their record; in the next, warm run, none was by more than 3.2 ms.
+No client could have seen the old value in that time, but the records are the stricter figure.
+
+The first attempt at 100 edges (10 ms ticks, a 100 ms round trip, 2 ms polls at every edge) saturated the cores, and the regions stopped serving. The records still gave a finite
+window, p99 1.7 s. The guards rejected it: 54,790 of 55,000 keys were not cached.
+
+## Checking
+
+| Option | Result |
+| --- | --- |
+| The collector checks everything | Its sample cannot grow with the fleet |
+| The collector sends all writes to each host | Estimated: a million writes are 35 MB, so 7 GB from one machine to 210. At 1% loss and 200 ms, one connection carries about 90 KB/s |
+| **Each host downloads the writes from the workers that made them, all at once** | The same bytes, from 45 machines over 45 connections each |
+
+**Causal order was not being tested on fleets.** The checker widens each operation by its clock error, up to 112 ms, so two reads of one edge had no order
+unless they were 224 ms apart. A host now checks on its own clock, and only other hosts' events are widened. `HistoryTransferTest` has a violation 1 ms wide under an error of 100 ms.
+
+The count of cases did not show this, because every read is a case. The report now also counts *decisive* cases, and a run needs one. With chains of reads at two of 20 edges, 899 of 9,086 cases were decisive.
+The checker knows only the dependencies of sampled writes, so its past lags the true one, by an estimated 100 ms at 64 shards. It finds an edge that ignores dependencies only if a shard's stream lags by more.
+
+What is lost: reads of different hosts are not compared, which matters for preloaded versions and for writes that timed out.
+
+**The guard on dropped fill log lines could never fail.** It read `..._dropped_lines_total`, and the metric is a gauge without that suffix.
+
+An edge that gets one read a second almost never repeated one of 64 stable keys, which left the guard on hits without data. It now draws from fewer keys.
+
+A machine takes about 700 bytes of a scenario's report, so six scenarios on 256 machines take about 1.2 MB (estimated from five machines).
+
+## The start
+
+`fleet up` starts the JVMs empty, and then one edge at a time through the supervisor's pipe. The first version started a host's first JVM before the others, as a local cluster does,
+which left the first edge alone for 10 s.
+
+## The load generator
+
+One edge of 0.6.0 with TLS, two shards of which one is 100 ms away, 4,000 writes and 25,000 reads a second: one edge's share of 300,000. The generator had two cores.
+The cost of a read is the generator's CPU time above that of a run without reads (0.18 to 0.22 cores).
+
+| Step | Generator's cores | Read p50, ms |
+| --- | --- | --- |
+| Before | 0.91 to 1.00 | 2 to 7 |
+| Reads that are due together share a connection, in three classes: recent keys, recent snapshots, others by round trip | 0.52 to 0.55 | 40 |
+| The heap does not grow (page faults were 13% of the profile); lines are scanned 8 bytes at a time. Not measured apart | 0.42 to 0.45 | 35 to 37 |
+| Recent keys are also divided by round trip | 0.48 to 0.50 | 1.7 to 1.9, once 13 |
+
+**The wrong guess was that recent keys do not wait.** A hot key of a near shard depends on versions of the far shard, and waits up to 50 ms for its delta. Nearly every batch had one.
+
+Pipelining cannot flatter a latency, but it does lower the edge's CPU time, from about 1.07 to 0.83 cores here. It starts at 10,000 reads a second and edge, so figures below that rate are comparable with older ones.
+At 5,000, five reads in a batch saved little, and raised the median to 22 ms.
+
+A worker now generates each region's schedule once instead of once for each thread. It was 0.8 us a read, times four threads in a region of four edges; one edge cannot show that gain.
+Of the rest, the kernel has over 40%, in wake-ups and in sends, which on loopback include the receiver's TCP. **300,000 reads a second were not run:** they need more than these four cores.
