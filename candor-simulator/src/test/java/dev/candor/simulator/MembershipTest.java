@@ -4,12 +4,16 @@ import static dev.candor.simulator.engine.Scheduler.MILLISECOND;
 import static dev.candor.simulator.engine.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.candor.core.membership.Member;
 import dev.candor.core.membership.Membership;
+import dev.candor.core.membership.MembershipMessage;
 import dev.candor.core.node.Role;
 import dev.candor.simulator.engine.CpuCosts;
 import dev.candor.simulator.engine.Host;
 import dev.candor.simulator.engine.LinkFault;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -121,6 +125,42 @@ record MembershipTest(long seed) {
     region.hosts.forEach(host -> host.pauseFor(20 * SECOND));
     region.scheduler.runFor(40 * SECOND);
     assertThat(region.sumRevisions()).isEqualTo(expectedRevisions);
+  }
+
+  @Test
+  void stallingEdgesAreSuspectedAboutOnceASecondHoweverLongTheyStall() {
+    assertThat(List.of(countSuspicions(4 * SECOND), countSuspicions(8 * SECOND)))
+        .allMatch(count -> count < 75);
+  }
+
+  /** Counts the suspicions of a minute in which a third of 90 edges run for 1 s between pauses. */
+  private int countSuspicions(long pauseNanos) {
+    MembershipRegion region = MembershipRegion.createConverged(seed, 90);
+    Set<List<Long>> suspicions = new HashSet<>();
+    region
+        .hosts
+        .getFirst()
+        .setSendListener(
+            (message, _) -> {
+              if (message instanceof MembershipMessage(_, MembershipMessage.Gossip gossip)) {
+                gossip.members().stream()
+                    .filter(member -> member.status() == Member.Status.SUSPECT)
+                    .forEach(
+                        member ->
+                            suspicions.add(List.of(member.peer().bootId(), member.incarnation())));
+              }
+            });
+    long periodNanos = pauseNanos + SECOND;
+    for (int index = 0; index < 30; index++) {
+      Host host = region.hosts.get(60 + index);
+      for (long delayNanos = periodNanos * index / 30;
+          delayNanos < 60 * SECOND;
+          delayNanos += periodNanos) {
+        region.scheduler.scheduleAfter(delayNanos, () -> host.pauseFor(pauseNanos));
+      }
+    }
+    region.scheduler.runFor(60 * SECOND);
+    return suspicions.size();
   }
 
   @Test

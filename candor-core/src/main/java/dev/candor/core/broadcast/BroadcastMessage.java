@@ -79,14 +79,20 @@ public sealed interface BroadcastMessage extends Message {
    * @param sequence the highest {@link Push#sequence} that the subscriber has processed
    * @param isReserve whether the subscriber stands in for its region's gateways
    * @param isUnserved whether no other reserve has given this one a lease in time
+   * @param intervalMillis the least time between pushes that the sender requests
    */
   record Subscribe(
-      long number, long sequence, boolean isReserve, boolean isUnserved, List<Cursor> cursors)
+      long number,
+      long sequence,
+      boolean isReserve,
+      boolean isUnserved,
+      int intervalMillis,
+      List<Cursor> cursors)
       implements BroadcastMessage {
     private static final int TYPE = 1;
 
     public Subscribe(long number, long sequence, boolean isReserve, List<Cursor> cursors) {
-      this(number, sequence, isReserve, false, cursors);
+      this(number, sequence, isReserve, false, 0, cursors);
     }
 
     @Override
@@ -96,6 +102,7 @@ public sealed interface BroadcastMessage extends Message {
       writer.writeVarLong(sequence);
       writer.writeBoolean(isReserve);
       writer.writeBoolean(isUnserved);
+      writer.writeVarLong(intervalMillis);
       writer.writeList(cursors, Cursor::encode);
     }
   }
@@ -182,6 +189,7 @@ public sealed interface BroadcastMessage extends Message {
               reader.readVarLong(),
               reader.readBoolean(),
               reader.readBoolean(),
+              reader.readVarInt(Integer.MAX_VALUE),
               reader.readList(Cursor::decode));
       case SeenPosition.TYPE ->
           new SeenPosition(

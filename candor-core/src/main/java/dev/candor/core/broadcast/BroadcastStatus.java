@@ -12,6 +12,7 @@ import java.util.List;
  *     were ahead
  * @param duplicateCount received deltas that contained nothing new
  * @param retainedBytes the estimated heap of logs and reorder buffers
+ * @param pushIntervalMillis the least time between pushes that this edge requests for itself
  */
 public record BroadcastStatus(
     List<Stripe> stripes,
@@ -20,7 +21,8 @@ public record BroadcastStatus(
     long failoverCount,
     long repairRequestCount,
     long duplicateCount,
-    long retainedBytes) {
+    long retainedBytes,
+    long pushIntervalMillis) {
 
   /**
    * One tree.

@@ -5,6 +5,7 @@ import dev.candor.core.delta.Delta;
 import dev.candor.core.lease.PeerClocks;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Address;
+import dev.candor.core.node.Backoff;
 import dev.candor.core.node.MemberView;
 import dev.candor.core.node.Network;
 import dev.candor.core.node.Peer;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
@@ -39,7 +41,9 @@ public final class Disseminator implements StateMachine {
   private final Reassembler reassembler = new Reassembler();
   private final List<Stripe> stripes = new ArrayList<>();
   private final List<ShardReceiver> receivers = new ArrayList<>();
+  private final Backoff treeBackoff = Backoff.createAtMaximum();
   private long memberRevision = Long.MIN_VALUE;
+  private long treeRevision = Long.MIN_VALUE;
   private long nextRenewalNanos = Stamps.NONE;
   private long nextMaintenanceNanos = Stamps.NONE;
 
@@ -65,13 +69,14 @@ public final class Disseminator implements StateMachine {
             network,
             clocks,
             sink,
-            settings);
+            settings,
+            new PushInterval());
     relay = new Relay(self, network, settings, 0, topology.shardCount());
 
     for (int shard = 0; shard < topology.shardCount(); shard++) {
       receivers.add(new ShardReceiver(shard, context, relay));
     }
-    upstreams = new Upstreams(context, receivers);
+    upstreams = new Upstreams(context, receivers, relay);
     for (int stripe = 0; stripe < context.getStripeCount(); stripe++) {
       stripes.add(new Stripe(stripe, context, receivers, upstreams));
     }
@@ -97,8 +102,16 @@ public final class Disseminator implements StateMachine {
                   new BroadcastMessage.PositionAnswer(
                       shard, queryId, context.sink().getSeenPosition(shard)));
       case RepairMessage.Probe probe -> sendDigest(sender, probe, nowNanos);
-      case RepairMessage.Digest digest when !hasBacklog(getStripe(digest.stripe()), nowNanos) ->
-          getStripe(digest.stripe()).onDigest(sender, relay.isLocal(sender), digest, nowNanos);
+      case RepairMessage.Digest digest -> {
+        Stripe stripe = getStripe(digest.stripe());
+        if (relay.isLocal(sender)) {
+          stripe.recordAnswer(
+              sender.address(), nowNanos - TimeUnit.MILLISECONDS.toNanos(digest.echoMillis()));
+        }
+        if (!hasBacklog(stripe, nowNanos)) {
+          stripe.onDigest(sender, relay.isLocal(sender), digest, nowNanos);
+        }
+      }
       case BroadcastMessage.Subscribe subscribe -> {
         relay.onMessage(sender, subscribe, nowNanos);
         for (Cursor cursor : subscribe.cursors()) {
@@ -195,8 +208,10 @@ public final class Disseminator implements StateMachine {
       }
     }
     if (nowNanos >= nextMaintenanceNanos) {
+      context.pushInterval().recordTimer(nowNanos - nextMaintenanceNanos);
       nextMaintenanceNanos =
-          nowNanos + Math.min(context.settings().silenceNanos(), context.settings().renewNanos());
+          nowNanos
+              + (members.isJoined() ? context.getRoundNanos() : context.settings().renewNanos());
       runMaintenance(nowNanos);
     }
     long deadlineNanos = nextMaintenanceNanos;
@@ -219,7 +234,7 @@ public final class Disseminator implements StateMachine {
    * second stream would then only slow it.
    */
   private boolean hasBacklog(Stripe stripe, long nowNanos) {
-    if (nowNanos - nextMaintenanceNanos > context.settings().silenceNanos()) {
+    if (nowNanos - nextMaintenanceNanos > context.getSilenceNanos()) {
       stallEndNanos = nowNanos;
     }
     // A silent source leaves no backlog, and an edge that keeps stalling must still leave it.
@@ -228,17 +243,48 @@ public final class Disseminator implements StateMachine {
   }
 
   private void runMaintenance(long nowNanos) {
-    if (members.getRevision() != memberRevision && members.isJoined()) {
-      memberRevision = members.getRevision();
-      stripes.forEach(stripe -> stripe.setMembers(self.address(), members.getMembers(), nowNanos));
+    if (members.getRevision() != treeRevision && members.isJoined()) {
+      followMembers(nowNanos);
     }
-    boolean renews = nowNanos >= nextRenewalNanos;
+    boolean renews = nowNanos + context.getRoundNanos() / 2 >= nextRenewalNanos;
     stripes.forEach(stripe -> stripe.maintain(renews, nowNanos));
     if (renews) {
-      nextRenewalNanos = nowNanos + context.settings().renewNanos();
+      // The origins' window allows a gateway no longer interval.
+      nextRenewalNanos =
+          nowNanos
+              + (stripes.stream().anyMatch(Stripe::isGateway)
+                  ? context.settings().renewNanos()
+                  : context.getRenewNanos());
       upstreams.renewSubscriptions(stripes, nowNanos);
       reassembler.expireTransfers(nowNanos);
     }
+  }
+
+  /**
+   * Each new view moves some edges to parents that they must dial, so a view that keeps changing is
+   * followed at growing intervals. Only the departure of a parent or a gateway cannot wait.
+   */
+  private void followMembers(long nowNanos) {
+    long revision = members.getRevision();
+    List<Peer> peers = members.getMembers();
+    boolean isNew = revision != memberRevision;
+    memberRevision = revision;
+    if (treeBackoff.tryRun(MemberView.getUpdateIntervalNanos(peers.size()), nowNanos)
+        || (isNew && stripes.stream().anyMatch(stripe -> stripe.hasLostUpstream(peers)))) {
+      treeRevision = revision;
+      stripes.forEach(stripe -> stripe.setMembers(self.address(), peers, nowNanos));
+    } else if (!isNew) {
+      return;
+    }
+    stripes.forEach(stripe -> stripe.setNeighbors(members.getNeighbors()));
+    String host = self.address().host();
+    context
+        .pushInterval()
+        .setHostEdgeCount(
+            peers.stream()
+                .map(Peer::address)
+                .filter(address -> address.host().equals(host) && !address.equals(self.address()))
+                .count());
   }
 
   /** Lists edges of other regions through which {@code shard} can be reached, best first. */
@@ -279,7 +325,8 @@ public final class Disseminator implements StateMachine {
         receivers.stream().mapToLong(ShardReceiver::getRequestCount).sum(),
         receivers.stream().mapToLong(ShardReceiver::getDuplicateCount).sum(),
         receivers.stream().mapToLong(ShardReceiver::getRetainedBytes).sum()
-            + reassembler.getRetainedBytes());
+            + reassembler.getRetainedBytes(),
+        TimeUnit.NANOSECONDS.toMillis(context.pushInterval().getNanos()));
   }
 
   private Stripe getStripe(int shard) {

@@ -2,8 +2,11 @@ package dev.candor.core.broadcast;
 
 import dev.candor.core.causal.DeltaSink;
 import dev.candor.core.lease.PeerClocks;
+import dev.candor.core.node.Address;
 import dev.candor.core.node.Network;
 import dev.candor.core.node.Topology;
+import dev.candor.core.repair.RepairMessage;
+import dev.candor.core.wire.Lane;
 import dev.candor.core.wire.Message;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -15,10 +18,32 @@ record EdgeContext(
     Network network,
     PeerClocks clocks,
     DeltaSink sink,
-    BroadcastSettings settings) {
+    BroadcastSettings settings,
+    PushInterval pushInterval) {
 
   /** The time that an upstream gets to deliver a long gap. A second copy would slow the heal. */
   static final long LONG_GAP_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  /** Returns the silence timeout, which allows for the push interval that this edge requests. */
+  long getSilenceNanos() {
+    return settings.silenceNanos() + 2 * pushInterval.getNanos();
+  }
+
+  /** Returns the time between renewals, and between routine probes. */
+  long getRenewNanos() {
+    return settings.renewNanos() + 2 * pushInterval.getNanos();
+  }
+
+  /** Returns the time between two runs of the maintenance. */
+  long getRoundNanos() {
+    return Math.min(
+        settings.silenceNanos() + pushInterval.getNanos() * 3 / 2, settings.renewNanos());
+  }
+
+  /** Returns by how much the push intervals of two relays above this edge can delay a delta. */
+  long getPushDelayNanos() {
+    return 2 * pushInterval.getNanos();
+  }
 
   int getStripeCount() {
     return Math.min(settings.stripeCount(), topology.shardCount());
@@ -45,6 +70,13 @@ record EdgeContext(
       highestTick = Math.max(highestTick, sink.getReceivedTick(shard));
     }
     return highestTick;
+  }
+
+  void sendProbe(Address destination, int stripe, Lane lane, long nowNanos) {
+    network.send(
+        destination,
+        new RepairMessage.Probe(
+            lane, stripe, getStripeCount(), TimeUnit.NANOSECONDS.toMillis(nowNanos)));
   }
 
   void sendToOrigins(int shard, Message message) {

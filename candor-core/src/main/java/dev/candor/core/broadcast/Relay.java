@@ -52,6 +52,10 @@ final class Relay implements StateMachine {
   private @Nullable Push lastPush;
   private long sequence;
   private int bundleBytes;
+
+  /** The least time between pushes that every subscriber has requested. */
+  private long intervalNanos;
+
   private long lastFlushNanos = Stamps.NONE;
   private long flushDeadlineNanos = Long.MAX_VALUE;
   private long channelDeadlineNanos = Long.MAX_VALUE;
@@ -98,6 +102,17 @@ final class Relay implements StateMachine {
     return subscribers.values();
   }
 
+  /** Returns the shortest push interval among the subscribers that {@code filter} accepts. */
+  long findIntervalNanos(Predicate<Subscriber> filter) {
+    long shortestNanos = PushInterval.MAX_NANOS;
+    for (Subscriber subscriber : subscribers.values()) {
+      if (subscriber.intervalNanos < shortestNanos && filter.test(subscriber)) {
+        shortestNanos = subscriber.intervalNanos;
+      }
+    }
+    return shortestNanos;
+  }
+
   /**
    * Appends {@code delta} to its log, and schedules its push.
    *
@@ -108,7 +123,7 @@ final class Relay implements StateMachine {
     feed.append(delta, isRelay);
     if (feed.subscriberCount > 0) {
       flushDeadlineNanos =
-          Math.min(flushDeadlineNanos, lastFlushNanos + (isBundled ? settings.bundleNanos() : 0));
+          Math.min(flushDeadlineNanos, lastFlushNanos + getFlushDelayNanos(isBundled));
       bundleBytes += delta.estimateWireBytes();
       if (bundleBytes >= MAX_BUNDLE_BYTES) {
         flush(nowNanos);
@@ -155,6 +170,10 @@ final class Relay implements StateMachine {
     }
     subscriber.applySubscribe(subscribe, nowNanos);
     channelDeadlineNanos = nowNanos;
+    intervalNanos = findIntervalNanos(_ -> true);
+    if (flushDeadlineNanos != Long.MAX_VALUE) {
+      flushDeadlineNanos = Math.min(flushDeadlineNanos, lastFlushNanos + getFlushDelayNanos(true));
+    }
     if (subscriber.getShardCount() == 0) {
       subscribers.remove(sender.address());
     } else if (subscriber.isWindowFull(nowNanos)) {
@@ -187,6 +206,11 @@ final class Relay implements StateMachine {
       lastPush = push;
     }
     return lastPush;
+  }
+
+  /** Below a gateway, pushes that already arrive at about the interval must not wait once more. */
+  private long getFlushDelayNanos(boolean isBundled) {
+    return isBundled ? Math.max(intervalNanos, settings.bundleNanos()) : intervalNanos * 3 / 4;
   }
 
   /**
@@ -226,7 +250,7 @@ final class Relay implements StateMachine {
   private void pollChannels(long nowNanos) {
     removeSubscribers(subscriber -> nowNanos - subscriber.renewedNanos >= EXPIRY_NANOS);
     channelDeadlineNanos = Long.MAX_VALUE;
-    long heartbeatNanos = settings.getHeartbeatNanos();
+    long heartbeatNanos = settings.getHeartbeatNanos() + intervalNanos;
     for (Subscriber subscriber : subscribers.values()) {
       // Heartbeats that are nearly due share this wake-up.
       if (subscriber.needsHeartbeats

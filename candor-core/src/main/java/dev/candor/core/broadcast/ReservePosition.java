@@ -6,6 +6,7 @@ import dev.candor.core.node.Rendezvous;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An edge's second sources for one stripe. They come from a ranking that is independent of the
@@ -14,42 +15,97 @@ import java.util.stream.Stream;
  * <p>The first edges of this ranking are the reserve gateways. An edge's first peers rank two to
  * eight times nearer to them, so a stream that enters at a reserve reaches every edge in a
  * logarithmic number of hops, with a bounded number of followers each. Its other peers are uniform,
- * so that any edge can be the entry.
+ * so that any edge can be the entry. A new peer costs a handshake, so the first peers stay while
+ * they are members, and the uniform ones are the membership's neighbors.
  *
  * @param rank the number of members other than gateways that precede this edge
- * @param peers the edges whose digests this edge requests, best first
+ * @param uniformPeers the substitutes for the neighbors that a small region lacks
  */
-record ReservePosition(int rank, List<Address> peers) {
+record ReservePosition(
+    long subject,
+    long weight,
+    int rank,
+    TreePosition tree,
+    @Nullable Address fallback,
+    List<Address> nearerPeers,
+    List<Address> uniformPeers) {
   private static final long RESERVE_SUBJECT = 0x72657376L << 32;
   private static final int NEARER_PEER_COUNT = 2;
-  private static final int UNIFORM_PEER_COUNT = 8;
+  private static final int UNIFORM_PEER_COUNT = 6;
 
-  static ReservePosition compute(Address self, List<Peer> members, int stripe, TreePosition tree) {
+  static ReservePosition compute(
+      Address self,
+      List<Peer> members,
+      int stripe,
+      TreePosition tree,
+      @Nullable ReservePosition previous) {
     long subject = RESERVE_SUBJECT + stripe;
     long weight = Rendezvous.computeWeight(self, subject);
     List<Peer> others = members.stream().filter(peer -> !peer.address().equals(self)).toList();
     List<Peer> preceding =
         others.stream()
-            .filter(
-                peer ->
-                    Rendezvous.computeWeight(peer.address(), subject) < weight
-                        && !tree.gateways().contains(peer.address()))
+            .filter(peer -> isPreceding(peer.address(), subject, weight, tree))
             .sorted(
                 Comparator.comparingLong(peer -> Rendezvous.computeWeight(peer.address(), subject)))
             .toList();
     int rank = preceding.size();
     List<Peer> nearer =
         preceding.subList(rank / 8, Math.min(rank, Math.max(NEARER_PEER_COUNT, rank / 2)));
-    Stream<Peer> peers =
-        Stream.concat(
-            Rendezvous.selectTop(nearer, weight, NEARER_PEER_COUNT).stream(),
-            Rendezvous.selectTop(others, weight, UNIFORM_PEER_COUNT).stream());
-    // After a single failure, another relay of the parent's level adds no hop.
+    Stream<Peer> kept =
+        preceding.stream()
+            .filter(peer -> previous != null && previous.nearerPeers.contains(peer.address()));
     return new ReservePosition(
+        subject,
+        weight,
         rank,
-        Stream.concat(tree.parents().stream().skip(1).limit(1), peers.map(Peer::address))
-            .filter(address -> tree.parents().indexOf(address) != 0)
+        tree,
+        selectFallback(tree, others, previous == null ? null : previous.fallback),
+        Stream.concat(kept, Rendezvous.selectTop(nearer, weight, NEARER_PEER_COUNT).stream())
+            .map(Peer::address)
             .distinct()
+            .limit(NEARER_PEER_COUNT)
+            .toList(),
+        Rendezvous.selectTop(others, weight, UNIFORM_PEER_COUNT).stream()
+            .map(Peer::address)
             .toList());
+  }
+
+  /** Lists the edges whose digests this edge requests, best first. */
+  List<Address> listPeers(List<Address> neighbors) {
+    return Stream.of(
+            Stream.ofNullable(fallback),
+            nearerPeers.stream(),
+            Stream.concat(neighbors.stream(), uniformPeers.stream())
+                .distinct()
+                .limit(UNIFORM_PEER_COUNT))
+        .flatMap(addresses -> addresses)
+        .filter(address -> tree.parents().indexOf(address) != 0)
+        .distinct()
+        .toList();
+  }
+
+  /** Returns whether the edge at {@code address} has its turn at the origins before this one. */
+  boolean isPreceding(Address address) {
+    return isPreceding(address, subject, weight, tree);
+  }
+
+  /**
+   * After a single failure, another relay of the parent's level adds no hop. A child of a gateway
+   * always takes the other gateway; deeper edges keep their choice, which still outranks them.
+   */
+  private static @Nullable Address selectFallback(
+      TreePosition tree, List<Peer> others, @Nullable Address previous) {
+    boolean keepsPrevious =
+        previous != null
+            && tree.depth() > 1
+            && tree.parents().indexOf(previous) != 0
+            && others.stream().anyMatch(peer -> peer.address().equals(previous));
+    return keepsPrevious ? previous : tree.parents().stream().skip(1).findFirst().orElse(null);
+  }
+
+  private static boolean isPreceding(
+      Address address, long subject, long weight, TreePosition tree) {
+    return Rendezvous.computeWeight(address, subject) < weight
+        && !tree.gateways().contains(address);
   }
 }

@@ -140,7 +140,7 @@ final class ShardReceiver {
       return false;
     }
     long timeoutNanos =
-        isLongGap(nowNanos) ? EdgeContext.LONG_GAP_NANOS / 2 : context.settings().silenceNanos();
+        isLongGap(nowNanos) ? EdgeContext.LONG_GAP_NANOS / 2 : context.getSilenceNanos();
     return nowNanos - Math.max(requestNanos, repairSource.repairNanos) < timeoutNanos;
   }
 

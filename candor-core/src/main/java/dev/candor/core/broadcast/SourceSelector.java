@@ -157,7 +157,7 @@ final class SourceSelector {
     for (Address parent : parents) {
       activeNanos = Math.max(activeNanos, getActiveNanos(parent));
     }
-    return isGateway() ? Long.MAX_VALUE : activeNanos + settings.silenceNanos();
+    return isGateway() ? Long.MAX_VALUE : activeNanos + context.getSilenceNanos();
   }
 
   /**
@@ -196,7 +196,7 @@ final class SourceSelector {
       long delayNanos =
           (context.isFarBehind(shard, nowNanos) || isInStorm(nowNanos))
               ? Relay.EXPIRY_NANOS
-              : 2 * settings.silenceNanos();
+              : 2 * context.getSilenceNanos();
       originLead = new Lead(origin, shard, tick, nowNanos + delayNanos);
     }
   }
@@ -204,7 +204,7 @@ final class SourceSelector {
   void onPeerDigest(Address peer, RepairMessage.Digest digest, long nowNanos) {
     if (peer.equals(followed)
         || parents.contains(peer)
-        || nowNanos - switchNanos < settings.silenceNanos()) {
+        || nowNanos - switchNanos < context.getSilenceNanos()) {
       return;
     }
     int leadIndex = -1;
@@ -247,7 +247,8 @@ final class SourceSelector {
           (hasLongGap(shard, nowNanos) || isInStorm(nowNanos))
               ? EdgeContext.LONG_GAP_NANOS
               : settings.bundleNanos()
-                  + (monitor.isLagging(shard, nowNanos) ? 0 : settings.silenceNanos());
+                  + context.getPushDelayNanos()
+                  + (monitor.isLagging(shard, nowNanos) ? 0 : context.getSilenceNanos());
       if (peerLead == null
           || peerLead.deadlineNanos > nowNanos + delayNanos + Stamps.LEASE_NANOS / 2) {
         peerLead = new Lead(peer, shard, digest.ticks().get(leadIndex), nowNanos + delayNanos);
@@ -339,7 +340,7 @@ final class SourceSelector {
         && (nowNanos < lead.deadlineNanos || monitor.awaitsLongGap(lead.shard, nowNanos));
   }
 
-  private boolean hasLease(int shard, long nowNanos) {
+  boolean hasLease(int shard, long nowNanos) {
     return Stamps.isFresh(context.sink().getStampNanos(shard), nowNanos);
   }
 
@@ -355,7 +356,7 @@ final class SourceSelector {
   private boolean keepsUp(@Nullable Address address, long nowNanos) {
     Upstream upstream = upstreams.find(address);
     return upstream != null
-        && nowNanos - upstream.activeNanos < settings.silenceNanos()
+        && nowNanos - upstream.activeNanos < context.getSilenceNanos()
         // A stream from the same reserve may have passed through this edge.
         && upstream.getSourceRank(stripe) < Math.max(1, getSourceRank())
         && monitor.shards.stream().allMatch(shard -> monitor.isCurrent(upstream, shard, nowNanos));

@@ -47,7 +47,7 @@ final class StreamMonitor {
 
   /** Runs once per silence timeout. */
   void takeSample(long nowNanos) {
-    long growthNanos = context.settings().silenceNanos() / AGE_GROWTH_DIVISOR;
+    long growthNanos = context.getRoundNanos() / AGE_GROWTH_DIVISOR;
     for (int shard : shards) {
       if (!isOld(context.sink().getStampNanos(shard), nowNanos)) {
         youngLeaseNanos[shard] = nowNanos;
@@ -64,9 +64,9 @@ final class StreamMonitor {
   /** Returns whether {@code shard} has stalled, or its lease is much older than usual. */
   boolean isLagging(int shard, long nowNanos) {
     return nowNanos - receivers.get(shard).getAdvancedNanos()
-            > 2 * context.settings().silenceNanos()
+            > context.getSilenceNanos() + context.settings().silenceNanos()
         || nowNanos - context.sink().getStampNanos(shard)
-            > usualAgesNanos[shard] + context.settings().renewNanos();
+            > usualAgesNanos[shard] + context.settings().renewNanos() + context.getPushDelayNanos();
   }
 
   List<Integer> listLaggingShards(long nowNanos) {

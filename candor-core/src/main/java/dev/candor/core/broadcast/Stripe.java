@@ -11,9 +11,9 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,17 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class Stripe {
   private static final int MAX_DETOURS = 4;
 
-  /** The peers to which an edge stays connected, so that a failover waits for no handshake. */
-  private static final int CONNECTED_PEER_COUNT = 4;
-
-  /** One round of probes in this many also uses TCP. */
-  private static final int KEEP_ALIVE_PERIOD = 64;
-
   /** The long gaps that a gateway fetches at a time. They fit its socket's buffer together. */
   private static final int MAX_LONG_GAP_COUNT = 16;
-
-  /** With fewer live peers, a lagging edge also probes random members. */
-  private static final double MIN_LIVE_RATIO = 0.75;
 
   final SourceSelector selector;
   private final int index;
@@ -42,26 +33,25 @@ final class Stripe {
   private final StreamMonitor monitor;
   private final List<Detour> detours;
   private final RemoteContacts contacts = new RemoteContacts();
+  private final PeerProbes probes;
+  private final ReserveTurn turn = new ReserveTurn();
 
   /** The shards whose origins alone keep this gateway current. */
   private final BitSet directShards = new BitSet();
 
   private TreePosition position = new TreePosition(0, 1, false, List.of(), List.of());
   private @Nullable ReservePosition reserve;
-  private List<Address> connectedPeers = List.of();
   private List<Address> inheritedDetours = List.of();
   private List<Integer> inheritedImpairedShards = List.of();
   private long peerProbeNanos = Stamps.NONE;
-  private long originProbeNanos;
   private long startupEndNanos;
   private int roundCount;
-  private int originProbeCount;
+  private int turnCount;
+
+  /** While this holds, silent peers are more likely late than gone. */
+  private boolean wasLastAnswerLate;
+
   private List<Peer> members = List.of();
-
-  private int answerCount;
-
-  /** The connected peers that have ever answered. */
-  private final Set<Address> reachedPeers = new HashSet<>();
 
   Stripe(int index, EdgeContext context, List<ShardReceiver> receivers, Upstreams upstreams) {
     this.index = index;
@@ -71,30 +61,38 @@ final class Stripe {
     shards = context.listShards(index, context.getStripeCount());
     monitor = new StreamMonitor(context, shards, receivers);
     selector = new SourceSelector(index, context, monitor, upstreams);
+    probes = new PeerProbes(index, context);
     detours = Stream.generate(Detour::new).limit(shards.size()).toList();
   }
 
   void setMembers(Address self, List<Peer> members, long nowNanos) {
     if (reserve == null) {
-      originProbeNanos = nowNanos;
       startupEndNanos = nowNanos + EdgeContext.LONG_GAP_NANOS;
     }
     this.members = members.stream().filter(member -> !member.address().equals(self)).toList();
     position =
         TreePosition.compute(self, members, index, context.getStripeCount(), context.settings());
-    reserve = ReservePosition.compute(self, members, index, position);
+    reserve = ReservePosition.compute(self, members, index, position, reserve);
+    turn.setRank(reserve.rank(), members.size());
     selector.setPosition(position, reserve.rank(), nowNanos);
+  }
+
+  void setNeighbors(List<Address> neighbors) {
+    probes.setPeers(Objects.requireNonNull(reserve).listPeers(neighbors));
+  }
+
+  /** Returns whether {@code newMembers} lack a gateway or the parent. */
+  boolean hasLostUpstream(List<Peer> newMembers) {
+    Set<Address> missing = new HashSet<>(position.gateways());
+    position.parents().stream().limit(1).forEach(missing::add);
+    newMembers.forEach(member -> missing.remove(member.address()));
+    return !missing.isEmpty();
   }
 
   /** Returns whether the sources have been silent for a renewal interval beyond their timeout. */
   boolean hasLostSources(long nowNanos) {
-    return hasReachedPeers()
+    return probes.hasReachedPeers()
         && selector.getSilenceDeadlineNanos() < nowNanos - context.settings().renewNanos();
-  }
-
-  /** Until this holds, a peer's silence may only be the time of a dial. */
-  private boolean hasReachedPeers() {
-    return !connectedPeers.isEmpty() && reachedPeers.size() == connectedPeers.size();
   }
 
   boolean isRelay() {
@@ -135,6 +133,15 @@ final class Stripe {
     return detours.get(shard / context.getStripeCount());
   }
 
+  /** Records that {@code sender} runs, even if its digest is too late to be used. */
+  void recordAnswer(Address sender, long roundTripNanos) {
+    wasLastAnswerLate = roundTripNanos > context.getSilenceNanos();
+    probes.recordAnswer(sender);
+    if (reserve != null && reserve.isPreceding(sender)) {
+      turn.recordAnswer();
+    }
+  }
+
   void onDigest(Peer sender, boolean isLocal, RepairMessage.Digest digest, long nowNanos) {
     if (sender.role() == Role.ORIGIN) {
       if (digest.ticks().size() == 1 && digest.stripe() < receivers.size()) {
@@ -152,10 +159,6 @@ final class Stripe {
       return;
     }
     if (isLocal) {
-      if (connectedPeers.contains(sender.address())) {
-        answerCount++;
-        reachedPeers.add(sender.address());
-      }
       if (!digest.referrals().isEmpty()) {
         inheritedDetours = digest.referrals();
         inheritedImpairedShards = digest.impairedShards();
@@ -163,10 +166,16 @@ final class Stripe {
       selector.onPeerDigest(sender.address(), digest, nowNanos);
     } else {
       contacts.recordAnswer(sender, digest.impairedShards(), nowNanos);
-      for (int shard : isGateway() ? monitor.listLaggingShards(nowNanos) : List.<Integer>of()) {
+      for (int shard :
+          isGateway() || turn.isIsolated()
+              ? monitor.listLaggingShards(nowNanos)
+              : List.<Integer>of()) {
         long tick = digest.ticks().get(shard / context.getStripeCount());
         long stampNanos = digest.estimateStampNanos(shard / context.getStripeCount());
-        if (Stamps.isFresh(stampNanos, nowNanos)
+        if (!isGateway()) {
+          // Only a gateway takes detours.
+          selector.onOriginDigest(sender.address(), shard, tick, stampNanos, nowNanos);
+        } else if (Stamps.isFresh(stampNanos, nowNanos)
             && (monitor.lacksTick(shard, tick, nowNanos)
                 || selector.isBetterLease(shard, tick, stampNanos, nowNanos))
             && getDetour(shard)
@@ -193,7 +202,7 @@ final class Stripe {
       return Math.min(deadlineNanos, silenceNanos);
     }
     if (peerProbeNanos < silenceNanos) {
-      probePeers(connectedPeers, nowNanos);
+      probePeers(false, nowNanos);
     }
     return deadlineNanos;
   }
@@ -230,34 +239,46 @@ final class Stripe {
     // A shard that is down must not keep every edge probing at the full rate.
     boolean isUrgent =
         laggingShards.stream().anyMatch(shard -> !context.isFarBehind(shard, nowNanos));
-    if (renews) {
-      sendRoutineProbes(current.peers(), !laggingShards.isEmpty(), nowNanos);
+    // The probes that this round sends have had no time for an answer.
+    boolean isUnanswered = probes.arePeersSilent(current::isPreceding);
+    if (isUrgent
+        && turn.isFirstReserve()
+        && probes.areConnectedPeersSilent()
+        && hasLostSources(nowNanos)) {
+      // No peer answers. If the origin does not either, only a gateway's detour is left.
+      selector.actAsReserve(nowNanos);
     }
-    // The share of the connected peers that answered the last probes, this edge included.
-    double liveRatio =
-        hasReachedPeers() && nowNanos - peerProbeNanos < context.settings().renewNanos()
-            ? Math.min(1, (answerCount + 1.0) / (connectedPeers.size() + 1))
-            : 1;
+    if (renews) {
+      roundCount++;
+      probes.sendRoutineProbes(position.parents(), !laggingShards.isEmpty(), nowNanos);
+    }
     if (isUrgent) {
-      if (liveRatio < 1 && answerCount == 0 && hasLostSources(nowNanos)) {
-        // No peer answers. If the origin does not either, only a gateway's detour is left.
-        selector.actAsReserve(nowNanos);
-      } else if (liveRatio < MIN_LIVE_RATIO) {
-        // The peers that still answer may be cut off together with this edge.
-        Rendezvous.selectTop(members, nowNanos, 1)
-            .forEach(member -> sendProbe(member.address(), Lane.DATAGRAM, nowNanos));
-      }
-      probePeers(
-          2 * laggingShards.size() > shards.size() ? current.peers() : connectedPeers, nowNanos);
+      probePeers(2 * laggingShards.size() > shards.size(), nowNanos);
+    }
+    if (selector.isActingReserve()
+        && isUnanswered
+        && !wasLastAnswerLate
+        && laggingShards.stream().anyMatch(shard -> selector.hasLease(shard, nowNanos))) {
+      // The origins may have admitted four other reserves, which none of this edge's peers follows.
+      probeRandomMember(nowNanos);
     }
     if (!isGateway()) {
-      probeOrigins((int) (current.rank() * liveRatio), laggingShards, nowNanos);
+      boolean isLagging = !laggingShards.isEmpty() && !awaitsFirstDelta(nowNanos);
+      if (turn.runRound(
+          isLagging,
+          isUnanswered,
+          Math.min(context.settings().silenceNanos(), context.getRoundNanos()),
+          nowNanos)) {
+        takeTurn(laggingShards.isEmpty() ? shards : laggingShards, nowNanos);
+      }
     } else if (isUrgent
         || (renews && !(laggingShards.isEmpty() && listImpairedShards(nowNanos).isEmpty()))) {
-      contacts.listAll().forEach(contact -> sendProbe(contact, Lane.DATAGRAM, nowNanos));
-      probeNext(context.topology().seeds(), nowNanos);
+      contacts.listAll().forEach(contact -> sendProbe(contact, nowNanos));
+      if (renews) {
+        probeNext(context.topology().seeds(), roundCount, nowNanos);
+      }
     } else if (renews) {
-      probeNext(contacts.listAll(), nowNanos);
+      probeNext(contacts.listAll(), roundCount, nowNanos);
     }
   }
 
@@ -272,11 +293,7 @@ final class Stripe {
   }
 
   private void probeShard(int shard, long nowNanos) {
-    context
-        .topology()
-        .origins()
-        .get(shard)
-        .forEach(origin -> sendProbe(origin, Lane.DATAGRAM, nowNanos));
+    context.topology().origins().get(shard).forEach(origin -> sendProbe(origin, nowNanos));
   }
 
   private void updateDirectShard(int shard, boolean isImpaired, long nowNanos) {
@@ -292,39 +309,19 @@ final class Stripe {
     }
   }
 
-  private void sendRoutineProbes(List<Address> peers, boolean isLagging, long nowNanos) {
-    roundCount++;
-    List<Address> previous = connectedPeers;
-    connectedPeers = peers.subList(0, Math.min(CONNECTED_PEER_COUNT, peers.size()));
-    reachedPeers.retainAll(connectedPeers);
-    for (Address peer : connectedPeers) {
-      if (roundCount % KEEP_ALIVE_PERIOD == 0 || !previous.contains(peer)) {
-        sendProbe(peer, Lane.LIVE, nowNanos);
-      }
-    }
-    // The parent's digest brings the detours down the tree.
-    probeNext(
-        Stream.concat(
-                position.parents().stream().limit(1), (isLagging ? peers : connectedPeers).stream())
-            .toList(),
-        nowNanos);
-  }
-
   /**
-   * The interval grows with the square of {@code rank}, an estimate among the live edges, so edges
-   * take their turn in order, and a region of any size sends a bounded rate. The first reserves
-   * probe a healthy stream too: their sessions stay open, and an answer is already on its way when
-   * the stream stalls.
+   * The first reserves probe a healthy stream too: their sessions stay open, and an answer is
+   * already on its way when the stream stalls. An edge whose peers are gone may be cut off from the
+   * origins too, so it also tries one member and one edge of another region.
    */
-  private void probeOrigins(int rank, List<Integer> laggingShards, long nowNanos) {
-    long intervalNanos =
-        2 * context.settings().silenceNanos() * Math.max(1, (long) rank * rank / 8);
-    if (rank >= Relay.MAX_RESERVES && (laggingShards.isEmpty() || awaitsFirstDelta(nowNanos))) {
-      originProbeNanos = nowNanos;
-    } else if (nowNanos - originProbeNanos >= intervalNanos) {
-      originProbeNanos = nowNanos;
-      List<Integer> candidates = laggingShards.isEmpty() ? shards : laggingShards;
-      probeShard(candidates.get(Math.floorMod(originProbeCount++, candidates.size())), nowNanos);
+  private void takeTurn(List<Integer> candidateShards, long nowNanos) {
+    turnCount++;
+    probeShard(candidateShards.get(Math.floorMod(turnCount, candidateShards.size())), nowNanos);
+    if (turn.isIsolated() && !turn.isFirstReserve()) {
+      probeRandomMember(nowNanos);
+      List<Address> remoteEdges =
+          inheritedDetours.isEmpty() ? context.topology().seeds() : inheritedDetours;
+      probeNext(remoteEdges, turnCount, nowNanos);
     }
   }
 
@@ -337,27 +334,24 @@ final class Stripe {
         && shards.stream().allMatch(shard -> context.sink().getReceivedTick(shard) == 0);
   }
 
-  private void probePeers(List<Address> peers, long nowNanos) {
-    peerProbeNanos = nowNanos;
-
-    answerCount = 0;
-    peers.forEach(peer -> sendProbe(peer, Lane.DATAGRAM, nowNanos));
+  private void probeRandomMember(long nowNanos) {
+    Rendezvous.selectTop(members, nowNanos, 1)
+        .forEach(member -> sendProbe(member.address(), nowNanos));
   }
 
-  private void probeNext(List<Address> addresses, long nowNanos) {
+  private void probePeers(boolean includesAll, long nowNanos) {
+    peerProbeNanos = nowNanos;
+    probes.probePeers(includesAll, nowNanos);
+  }
+
+  private void probeNext(List<Address> addresses, int counter, long nowNanos) {
     if (!addresses.isEmpty()) {
-      sendProbe(
-          addresses.get(Math.floorMod(roundCount, addresses.size())), Lane.DATAGRAM, nowNanos);
+      sendProbe(addresses.get(Math.floorMod(counter, addresses.size())), nowNanos);
     }
   }
 
-  private void sendProbe(Address destination, Lane lane, long nowNanos) {
-    context
-        .network()
-        .send(
-            destination,
-            new RepairMessage.Probe(
-                lane, index, context.getStripeCount(), TimeUnit.NANOSECONDS.toMillis(nowNanos)));
+  private void sendProbe(Address destination, long nowNanos) {
+    context.sendProbe(destination, index, Lane.DATAGRAM, nowNanos);
   }
 
   List<Integer> listImpairedShards(long nowNanos) {

@@ -10,10 +10,12 @@ import dev.candor.core.repair.Cursor;
 import dev.candor.core.wire.TrafficKind;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The sender's state for one downstream edge. It holds no queue. At most a window of bytes is
@@ -32,6 +34,9 @@ final class Subscriber {
 
   /** Whether this edge is the subscriber's source of live deltas inside its region. */
   boolean needsHeartbeats;
+
+  /** The least time between pushes that it requests. One that takes no live deltas needs none. */
+  long intervalNanos;
 
   boolean isReserve;
   long renewedNanos = Stamps.NONE;
@@ -83,8 +88,11 @@ final class Subscriber {
     }
     subscriptions = List.copyOf(subscriptionsByShard.values());
     subscriptions.forEach(subscription -> subscription.feed.subscriberCount++);
-    needsHeartbeats =
-        relay.isLocal(peer) && !message.cursors().stream().allMatch(Cursor::isStandby);
+    boolean isStandby = message.cursors().stream().allMatch(Cursor::isStandby);
+    needsHeartbeats = relay.isLocal(peer) && !isStandby;
+    long requestedNanos =
+        relay.isLocal(peer) ? TimeUnit.MILLISECONDS.toNanos(message.intervalMillis()) : 0;
+    intervalNanos = isStandby ? Long.MAX_VALUE : requestedNanos;
   }
 
   void unsubscribeAll() {
@@ -95,6 +103,10 @@ final class Subscriber {
 
   int getShardCount() {
     return subscriptions.size();
+  }
+
+  boolean hasAnyShard(BitSet shards) {
+    return subscriptions.stream().anyMatch(subscription -> shards.get(subscription.feed.shard));
   }
 
   long getMissingTick(int shard) {

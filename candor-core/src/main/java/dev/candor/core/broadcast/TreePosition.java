@@ -35,7 +35,6 @@ record TreePosition(
   private static final long HOME_SUBJECT = 0x686f6d65L << 32;
   private static final long RANK_SUBJECT = 0x72616e6bL << 32;
   private static final int LEVEL_CANDIDATES = 3;
-  private static final int HOST_CANDIDATES = 2;
 
   private record Member(Address address, long weight) {
     /** The low bits of the weight are independent of the rank. */
@@ -57,10 +56,13 @@ record TreePosition(
     Member selfMember = createMember(self, stripe, stripeCount);
     return settings.groupsByHost()
         ? computeByHost(selfMember, ranked, settings)
-        : computeByRank(selfMember, ranked, settings);
+        : computeByRank(selfMember, ranked, settings.gatewayCount(), settings);
   }
 
-  /** The tree spans each host's highest-ranked edge, which is the parent of the host's others. */
+  /**
+   * The tree spans each host's highest-ranked edge, which is the root of a tree of the host's
+   * others.
+   */
   private static TreePosition computeByHost(
       Member self, List<Member> ranked, BroadcastSettings settings) {
     Map<String, List<Member>> membersByHost =
@@ -69,32 +71,30 @@ record TreePosition(
                 Collectors.groupingBy(
                     member -> member.address().host(), LinkedHashMap::new, Collectors.toList()));
     if (membersByHost.size() < settings.gatewayCount()) {
-      return computeByRank(self, ranked, settings);
+      return computeByRank(self, ranked, settings.gatewayCount(), settings);
     }
     List<Member> local = Objects.requireNonNull(membersByHost.get(self.address().host()));
     TreePosition first =
         computeByRank(
             local.getFirst(),
             membersByHost.values().stream().map(List::getFirst).toList(),
+            settings.gatewayCount(),
             settings);
-    int localRank = local.indexOf(self);
-    Stream<Address> localParents =
-        local.stream().limit(Math.min(localRank, HOST_CANDIDATES)).map(Member::address);
+    TreePosition inside = computeByRank(self, local, 1, settings);
     return new TreePosition(
-        localRank == 0 ? first.rank : ranked.size() + ranked.indexOf(self),
-        first.depth + Math.min(localRank, 1),
-        (localRank == 0 && first.isRelay)
-            || localRank < Math.min(HOST_CANDIDATES, local.size() - 1),
+        inside.rank == 0 ? first.rank : ranked.size() + ranked.indexOf(self),
+        first.depth + inside.depth,
+        inside.rank == 0 ? first.isRelay || local.size() > 1 : inside.isRelay,
         first.gateways,
-        Stream.concat(localParents, first.parents.stream()).toList());
+        Stream.concat(inside.parents.stream(), first.parents.stream()).toList());
   }
 
   private static TreePosition computeByRank(
-      Member selfMember, List<Member> ranked, BroadcastSettings settings) {
+      Member selfMember, List<Member> ranked, int rootCount, BroadcastSettings settings) {
     int rank = ranked.indexOf(selfMember);
     int parentStart = 0;
     int levelStart = 0;
-    int levelEnd = Math.min(settings.gatewayCount(), ranked.size());
+    int levelEnd = Math.min(rootCount, ranked.size());
     List<Address> gateways = ranked.subList(0, levelEnd).stream().map(Member::address).toList();
     int depth = 0;
     for (; rank >= levelEnd; depth++) {

@@ -81,9 +81,14 @@ final class Upstream {
   }
 
   BroadcastMessage.Subscribe createSubscribe(
-      long number, boolean isReserve, boolean isUnserved, List<Cursor> cursors) {
+      long number,
+      boolean isReserve,
+      boolean isUnserved,
+      int intervalMillis,
+      List<Cursor> cursors) {
     isAcknowledgementDue = false;
     unacknowledgedBytes = 0;
-    return new BroadcastMessage.Subscribe(number, sequence, isReserve, isUnserved, cursors);
+    return new BroadcastMessage.Subscribe(
+        number, sequence, isReserve, isUnserved, intervalMillis, cursors);
   }
 }

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes to which an edge subscribes, and its acknowledgements to them. */
@@ -20,14 +21,16 @@ final class Upstreams {
 
   private final EdgeContext context;
   private final List<ShardReceiver> receivers;
+  private final Relay relay;
   private final Map<Address, Upstream> upstreams = new LinkedHashMap<>();
   private final List<Upstream> dueUpstreams = new ArrayList<>();
   private boolean isUpdateDue;
   private int roundCount;
   private long messageCount;
 
-  Upstreams(EdgeContext context, List<ShardReceiver> receivers) {
+  Upstreams(EdgeContext context, List<ShardReceiver> receivers, Relay relay) {
     this.context = context;
+    this.relay = relay;
     this.receivers = receivers;
   }
 
@@ -143,10 +146,23 @@ final class Upstreams {
           stripe.selector.isActingReserve()
               && context.topology().origins().get(shard).contains(upstream.address);
     }
+    // No edge gets fewer pushes than it has requested because a relay above it is late.
+    long intervalNanos =
+        Math.min(
+            context.pushInterval().getNanos(),
+            relay.findIntervalNanos(
+                subscriber ->
+                    !subscriber.peer.address().equals(upstream.address)
+                        && subscriber.hasAnyShard(upstream.shards)));
     context
         .network()
         .send(
             upstream.address,
-            upstream.createSubscribe(messageCount++, isReserve, isUnserved, cursors));
+            upstream.createSubscribe(
+                messageCount++,
+                isReserve,
+                isUnserved,
+                (int) TimeUnit.NANOSECONDS.toMillis(intervalNanos),
+                cursors));
   }
 }

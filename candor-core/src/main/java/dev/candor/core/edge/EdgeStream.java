@@ -21,7 +21,8 @@ import java.util.stream.IntStream;
  * DeltaQueue} and immutable snapshots with the rest, so it can run on a thread that no read delays.
  */
 public final class EdgeStream implements StateMachine {
-  private record Members(List<Peer> peers, long revision, boolean isJoined) {}
+  private record Members(
+      List<Peer> peers, List<Address> neighbors, long revision, boolean isJoined) {}
 
   private final PeerClocks clocks;
   private final Disseminator disseminator;
@@ -42,13 +43,18 @@ public final class EdgeStream implements StateMachine {
     this.deltas = deltas;
     this.network = network;
     shardCount = topology.shardCount();
-    members = new Members(List.of(self), -1, false);
+    members = new Members(List.of(self), List.of(), -1, false);
     clocks = new PeerClocks(self, network);
     MemberView view =
         new MemberView() {
           @Override
           public List<Peer> getMembers() {
             return members.peers;
+          }
+
+          @Override
+          public List<Address> getNeighbors() {
+            return members.neighbors;
           }
 
           @Override
@@ -105,7 +111,8 @@ public final class EdgeStream implements StateMachine {
   void publishMembers(MemberView view) {
     Members current = members;
     if (view.getRevision() != current.revision || view.isJoined() != current.isJoined) {
-      members = new Members(view.getMembers(), view.getRevision(), view.isJoined());
+      members =
+          new Members(view.getMembers(), view.getNeighbors(), view.getRevision(), view.isJoined());
     }
   }
 

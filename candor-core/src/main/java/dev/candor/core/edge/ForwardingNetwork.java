@@ -43,6 +43,11 @@ final class ForwardingNetwork implements Network {
   }
 
   @Override
+  public boolean isBusy(Address destination) {
+    return network.isBusy(destination);
+  }
+
+  @Override
   public boolean isRefusing(Address destination) {
     return network.isRefusing(destination);
   }

@@ -37,6 +37,7 @@ public final class PeerClocks implements StateMachine {
   private final Network network;
   private final Map<Address, Link> links = new LinkedHashMap<>();
   private long nextPingNanos = Stamps.NONE;
+  private boolean hasWatchedLink;
 
   public PeerClocks(Peer self, Network network) {
     this.bootId = self.bootId();
@@ -48,6 +49,7 @@ public final class PeerClocks implements StateMachine {
     Link link = useLink(address, nowNanos);
     if (!link.isWatched) {
       link.isWatched = true;
+      hasWatchedLink = true;
       link.lastPongNanos = nowNanos;
       requestSample(address, nowNanos);
     }
@@ -160,7 +162,8 @@ public final class PeerClocks implements StateMachine {
               network.send(address, ping);
             }
           });
+      hasWatchedLink = links.values().stream().anyMatch(link -> link.isWatched);
     }
-    return nextPingNanos;
+    return hasWatchedLink ? nextPingNanos : Long.MAX_VALUE;
   }
 }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 
 /**
  * Probes each neighbor that was silent for a round, first directly and then through other
@@ -16,7 +17,9 @@ import java.util.function.BiConsumer;
  *
  * <p>Timeouts count rounds that this edge ran, so its own pause is never held against a peer. They
  * are multiplied by Lifeguard's local health score, which rises when a round starts late or no
- * neighbor answers.
+ * neighbor answers. False alarms, which are late answers and the refutations of any member, extend
+ * them further. Each suspicion is flooded, so a region that is late as a whole then sends about one
+ * a second, whatever its size.
  */
 final class FailureDetector {
   static final long ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -30,6 +33,8 @@ final class FailureDetector {
   private static final int INDIRECT_PROBE_COUNT = 3;
   private static final int MAX_HEALTH_MULTIPLIER = 3;
 
+  private static final int MAX_FALSE_ALARM_COUNT = 16;
+
   private static final class Link {
     int unansweredRoundCount;
     boolean hasAnswered;
@@ -39,10 +44,16 @@ final class FailureDetector {
 
   private final Address selfAddress;
   private final BiConsumer<Address, Body> output;
+  private final Predicate<Address> isBusy;
   private final Map<Address, Link> links = new LinkedHashMap<>();
   private int healthMultiplier = 1;
 
-  FailureDetector(Address selfAddress, BiConsumer<Address, Body> output) {
+  /** Falls by one in each round. */
+  private int falseAlarmCount;
+
+  FailureDetector(
+      Address selfAddress, BiConsumer<Address, Body> output, Predicate<Address> isBusy) {
+    this.isBusy = isBusy;
     this.selfAddress = selfAddress;
     this.output = output;
   }
@@ -61,6 +72,8 @@ final class FailureDetector {
     healthMultiplier =
         Math.clamp(healthMultiplier + (isUnhealthy ? 1L : -1L), 1, MAX_HEALTH_MULTIPLIER);
 
+    falseAlarmCount = Math.max(0, falseAlarmCount - 1);
+
     List<Address> unresponsive = new ArrayList<>();
     for (Address neighbor : neighbors) {
       Link link = links.computeIfAbsent(neighbor, _ -> new Link());
@@ -70,11 +83,15 @@ final class FailureDetector {
       }
       Probe probe = new Probe(selfAddress, neighbor);
       output.accept(neighbor, probe);
-      if (link.unansweredRoundCount >= INDIRECT_AFTER_ROUNDS) {
-        relays.forEach(relay -> output.accept(relay, probe));
+      if (!link.hasAnswered && isBusy.test(neighbor)) {
+        continue;
       }
-      int timeoutRounds =
-          SUSPECT_AFTER_ROUNDS * healthMultiplier + (link.hasAnswered ? 0 : FIRST_CONTACT_ROUNDS);
+      int extraRounds = getExtraRounds() + (link.hasAnswered ? 0 : FIRST_CONTACT_ROUNDS);
+      // A relay must dial the neighbor, so each round adds only one.
+      int relayCount =
+          1 + link.unansweredRoundCount - INDIRECT_AFTER_ROUNDS * healthMultiplier - extraRounds;
+      relays.stream().limit(Math.max(0, relayCount)).forEach(relay -> output.accept(relay, probe));
+      int timeoutRounds = SUSPECT_AFTER_ROUNDS * healthMultiplier + extraRounds;
       if (link.unansweredRoundCount++ >= timeoutRounds) {
         unresponsive.add(neighbor);
       }
@@ -92,11 +109,23 @@ final class FailureDetector {
       return false;
     }
     boolean isDiverged = digestDifference != 0 && digestDifference == link.digestDifference;
+    if (link.unansweredRoundCount > 1) {
+      recordFalseAlarm();
+    }
     link.unansweredRoundCount = 0;
     link.hasAnswered = true;
     link.wasHeard = digestDifference == 0;
     link.digestDifference = digestDifference;
     return isDiverged;
+  }
+
+  void recordFalseAlarm() {
+    falseAlarmCount = Math.min(falseAlarmCount + 2, MAX_FALSE_ALARM_COUNT);
+  }
+
+  /** Returns the rounds that the recent false alarms add to each timeout. */
+  int getExtraRounds() {
+    return 2 * Math.max(0, falseAlarmCount - 2);
   }
 
   /** Lets a healthy neighbor's own probe replace the next one to it. */

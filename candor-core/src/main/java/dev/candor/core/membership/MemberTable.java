@@ -3,6 +3,10 @@ package dev.candor.core.membership;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.Rendezvous;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,10 +23,19 @@ final class MemberTable {
 
   private static final int RING_COUNT = 3;
   private static final long FIRST_RING_SUBJECT = 0x52494E47_00000000L;
+  private static final Comparator<Peer> PEER_ORDER =
+      Comparator.comparing(Peer::address, MemberTable::compareAddresses);
 
   private final Address selfAddress;
   private final Map<Address, Member> records = new TreeMap<>(MemberTable::compareAddresses);
   private final Map<Address, Member> tombstones = new LinkedHashMap<>();
+
+  // These follow each change, since a mass start brings as many changes as there are members.
+  private final List<Peer> members = new ArrayList<>();
+  private final List<Peer> eligibleMembers = new ArrayList<>();
+
+  /** The last neighbors, and the members that have joined since. */
+  private Set<Address> neighborCandidates = new HashSet<>();
 
   private @Nullable List<Peer> cachedMembers;
   private @Nullable List<Peer> cachedEligibleMembers;
@@ -85,15 +98,14 @@ final class MemberTable {
 
   List<Peer> getMembers() {
     if (cachedMembers == null) {
-      cachedMembers = records.values().stream().filter(Member::isLive).map(Member::peer).toList();
+      cachedMembers = List.copyOf(members);
     }
     return cachedMembers;
   }
 
   List<Peer> getEligibleMembers() {
     if (cachedEligibleMembers == null) {
-      cachedEligibleMembers =
-          records.values().stream().filter(MemberTable::isEligible).map(Member::peer).toList();
+      cachedEligibleMembers = List.copyOf(eligibleMembers);
     }
     return cachedEligibleMembers;
   }
@@ -114,6 +126,7 @@ final class MemberTable {
         addRingNeighbors(FIRST_RING_SUBJECT + ring, neighbors);
       }
       neighbors.remove(selfAddress);
+      neighborCandidates = neighbors;
       cachedNeighbors = List.copyOf(neighbors);
     }
     return cachedNeighbors;
@@ -125,15 +138,15 @@ final class MemberTable {
     Address predecessor = selfAddress;
     long lowestDistance = Long.MAX_VALUE;
     long highestDistance = 0;
-    for (Peer member : getMembers()) {
-      long distance = (Rendezvous.computeWeight(member.address(), subject) - selfPosition) >>> 1;
+    for (Address candidate : neighborCandidates) {
+      long distance = (Rendezvous.computeWeight(candidate, subject) - selfPosition) >>> 1;
       if (distance > 0 && distance < lowestDistance) {
         lowestDistance = distance;
-        successor = member.address();
+        successor = candidate;
       }
       if (distance > highestDistance) {
         highestDistance = distance;
-        predecessor = member.address();
+        predecessor = candidate;
       }
     }
     neighbors.add(successor);
@@ -148,6 +161,29 @@ final class MemberTable {
       cachedMembers = null;
       cachedEligibleMembers = null;
       cachedNeighbors = null;
+      Peer previousPeer = findLivePeer(previous);
+      Peer peer = findLivePeer(current);
+      replacePeer(members, previousPeer, peer);
+      replacePeer(
+          eligibleMembers,
+          isEligible(previous) ? previousPeer : null,
+          isEligible(current) ? peer : null);
+      if (previousPeer == null && peer != null) {
+        neighborCandidates.add(peer.address());
+      } else if (previousPeer != null
+          && peer == null
+          && neighborCandidates.remove(previousPeer.address())) {
+        members.forEach(member -> neighborCandidates.add(member.address()));
+      }
+    }
+  }
+
+  private static void replacePeer(List<Peer> sorted, @Nullable Peer removed, @Nullable Peer added) {
+    if (removed != null) {
+      sorted.remove(Collections.binarySearch(sorted, removed, PEER_ORDER));
+    }
+    if (added != null) {
+      sorted.add(-1 - Collections.binarySearch(sorted, added, PEER_ORDER), added);
     }
   }
 

@@ -10,6 +10,7 @@ import dev.candor.core.membership.MembershipMessage.Gossip;
 import dev.candor.core.membership.MembershipMessage.Probe;
 import dev.candor.core.membership.MembershipMessage.State;
 import dev.candor.core.node.Address;
+import dev.candor.core.node.Backoff;
 import dev.candor.core.node.MemberView;
 import dev.candor.core.node.Network;
 import dev.candor.core.node.Peer;
@@ -51,9 +52,10 @@ public final class Membership implements StateMachine, MemberView {
   private final FailureDetector detector;
   private final ViewUpdater updater;
   private final SeedDiscovery discovery;
+  private final Newcomers newcomers = new Newcomers();
+  private final Backoff gossipBackoff = new Backoff();
+  private final Backoff stateBackoff = new Backoff();
   private long nextRoundNanos = Stamps.NONE;
-  private long nextGossipNanos = Stamps.NONE;
-  private long nextStateNanos = Stamps.NONE;
   private int joiningRoundsLeft = JOINING_ROUNDS;
   private int settlingRoundsLeft = SETTLING_ROUNDS;
   private boolean hasReceivedState;
@@ -64,9 +66,9 @@ public final class Membership implements StateMachine, MemberView {
     this.self = self;
     this.network = network;
     table = new MemberTable(self.address());
-    detector = new FailureDetector(self.address(), this::sendBody);
+    detector = new FailureDetector(self.address(), this::sendBody, network::isBusy);
     updater = new ViewUpdater(self, table, clock, detector);
-    discovery = new SeedDiscovery(self, seeds, this::sendBody, network::isRefusing, random);
+    discovery = new SeedDiscovery(self, seeds, this::sendBody, network, random);
   }
 
   @Override
@@ -94,6 +96,11 @@ public final class Membership implements StateMachine, MemberView {
         return isEligible() && hasEligiblePercent(25)
             ? table.getEligibleMembers()
             : table.getMembers();
+      }
+
+      @Override
+      public List<Address> getNeighbors() {
+        return listContactedNeighbors();
       }
 
       @Override
@@ -209,6 +216,7 @@ public final class Membership implements StateMachine, MemberView {
     } else if (sender.region().equals(self.region())) {
       clock.mergeReading(regionMillis);
       handleRegionMessage(sender, body, nowNanos);
+      newcomers.remove(sender.address());
     } else if (body instanceof Discover) {
       sendBody(sender.address(), new Contacts(discovery.referCaller(sender, nowNanos)));
     } else if (body instanceof Contacts contacts) {
@@ -236,13 +244,19 @@ public final class Membership implements StateMachine, MemberView {
     if (!isEligible() && isSettled() && !hasEligiblePercent(50)) {
       setEligible(true);
     }
-    if (updater.hasPendingGossip() && nowNanos >= nextGossipNanos) {
-      nextGossipNanos = nowNanos + GOSSIP_INTERVAL_NANOS;
+    if (updater.hasPendingGossip()
+        && gossipBackoff.tryRun(
+            Math.max(
+                GOSSIP_INTERVAL_NANOS,
+                MemberView.getUpdateIntervalNanos(table.getLiveCount()) / 32),
+            nowNanos)) {
       sendGossip(updater.drainGossip());
     }
     long deadlineNanos =
         Math.min(nextRoundNanos, discovery.poll(isJoined(), table.getLiveCount(), nowNanos));
-    return updater.hasPendingGossip() ? Math.min(deadlineNanos, nextGossipNanos) : deadlineNanos;
+    return updater.hasPendingGossip()
+        ? Math.min(deadlineNanos, gossipBackoff.getDueNanos())
+        : deadlineNanos;
   }
 
   private void handleRegionMessage(Peer sender, Body body, long nowNanos) {
@@ -267,7 +281,7 @@ public final class Membership implements StateMachine, MemberView {
           requestState(sender.address(), nowNanos);
         }
       }
-      case Gossip gossip -> gossip.members().forEach(member -> updater.mergeRecord(member, false));
+      case Gossip gossip -> gossip.members().forEach(this::mergeGossip);
       case State state -> {
         updater.mergeState(state, joiningRoundsLeft > 0);
         hasReceivedState = true;
@@ -276,6 +290,17 @@ public final class Membership implements StateMachine, MemberView {
         }
       }
     }
+  }
+
+  private List<Address> listContactedNeighbors() {
+    return newcomers.replaceNewcomers(table.getNeighbors(), this::isMember);
+  }
+
+  private void mergeGossip(Member member) {
+    if (member.isLive() && table.findRecord(member.address()) == null) {
+      newcomers.add(member.address());
+    }
+    updater.mergeRecord(member, false);
   }
 
   private void handleProbe(Address sender, Probe probe, long nowNanos) {
@@ -300,7 +325,8 @@ public final class Membership implements StateMachine, MemberView {
   private void runRound(long nowNanos) {
     boolean isLate = nowNanos - nextRoundNanos > FailureDetector.ROUND_NANOS / 2;
     nextRoundNanos = nowNanos + FailureDetector.ROUND_NANOS;
-    for (Address address : detector.runRound(table.getNeighbors(), isLate)) {
+    newcomers.runRound();
+    for (Address address : detector.runRound(listContactedNeighbors(), isLate)) {
       updater.reportStatus(address, Status.SUSPECT);
     }
     updater.runRound();
@@ -323,8 +349,9 @@ public final class Membership implements StateMachine, MemberView {
   }
 
   private void requestState(Address address, long nowNanos) {
-    if (nowNanos >= nextStateNanos) {
-      nextStateNanos = nowNanos + STATE_INTERVAL_NANOS;
+    if (stateBackoff.tryRun(
+        Math.max(STATE_INTERVAL_NANOS, MemberView.getUpdateIntervalNanos(table.getLiveCount())),
+        nowNanos)) {
       if (joiningRoundsLeft > 0 || !isMember(address)) {
         updater.renewAnnouncement();
       }
@@ -357,11 +384,12 @@ public final class Membership implements StateMachine, MemberView {
   }
 
   private void sendGossip(List<Member> members) {
+    List<Address> neighbors = hasLeft ? table.getNeighbors() : listContactedNeighbors();
     for (int start = 0; start < members.size(); start += RECORDS_PER_DATAGRAM) {
       Gossip gossip =
           new Gossip(
               members.subList(start, Math.min(members.size(), start + RECORDS_PER_DATAGRAM)));
-      table.getNeighbors().forEach(neighbor -> sendBody(neighbor, gossip));
+      neighbors.forEach(neighbor -> sendBody(neighbor, gossip));
     }
   }
 

@@ -96,7 +96,7 @@ public record MembershipMessage(long regionMillis, Body body) implements Message
 
   @Override
   public Lane lane() {
-    return body instanceof State ? Lane.BULK : Lane.DATAGRAM;
+    return body instanceof State ? Lane.LIVE : Lane.DATAGRAM;
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.candor.core.membership;
 import dev.candor.core.membership.MembershipMessage.Body;
 import dev.candor.core.membership.MembershipMessage.Discover;
 import dev.candor.core.node.Address;
+import dev.candor.core.node.Network;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.Rendezvous;
 import java.util.Comparator;
@@ -12,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -31,11 +31,17 @@ final class SeedDiscovery {
   /** The wait for a state while the region may have other edges. */
   private static final long STATE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(6);
 
+  /**
+   * A busy seed will answer, and giving up on it would add a gateway, so the wait is this much
+   * longer.
+   */
+  private static final int BUSY_WAIT_FACTOR = 16;
+
   private static final int MAX_REGION_COUNT = 1_024;
 
   private final List<Address> seeds;
   private final BiConsumer<Address, Body> output;
-  private final Predicate<Address> isRefusing;
+  private final Network network;
   private final RandomGenerator random;
   private final Map<String, LinkedHashMap<Address, Long>> callersByRegion = new HashMap<>();
   private List<Address> resolvedSeeds = List.of();
@@ -54,7 +60,7 @@ final class SeedDiscovery {
       Peer self,
       List<Address> seeds,
       BiConsumer<Address, Body> output,
-      Predicate<Address> isRefusing,
+      Network network,
       RandomGenerator random) {
     // A region's edges try the seeds in one order, so that they meet at the first that answers.
     long subject = self.region().hashCode();
@@ -65,7 +71,7 @@ final class SeedDiscovery {
             .toList();
     isFounder = seeds.contains(self.address());
     this.output = output;
-    this.isRefusing = isRefusing;
+    this.network = network;
     this.random = random;
   }
 
@@ -106,12 +112,15 @@ final class SeedDiscovery {
     if (nowNanos < deadlineNanos) {
       return deadlineNanos;
     }
-    deadlineNanos = nowNanos + INTERVAL_NANOS;
     if (!isJoined) {
       sendJoinRequests();
       deadlineNanos = nowNanos + joinIntervalNanos;
-    } else if (random.nextInt(liveCount) == 0) {
-      // The region as a whole sends one request per interval, whatever its size.
+      return deadlineNanos;
+    }
+    // The region as a whole sends one request per interval, whatever its size.
+    int intervalCount = Math.min(liveCount, (int) (MAX_JOIN_INTERVAL_NANOS / INTERVAL_NANOS));
+    deadlineNanos = nowNanos + intervalCount * INTERVAL_NANOS;
+    if (random.nextInt(liveCount) < intervalCount) {
       List<Address> targets =
           resolvedSeeds.isEmpty() || random.nextBoolean() ? seeds : resolvedSeeds;
       output.accept(targets.get(random.nextInt(targets.size())), new Discover());
@@ -121,14 +130,16 @@ final class SeedDiscovery {
 
   /** Each new seed costs a handshake, so attempts back off, and advance slowly after an answer. */
   private void sendJoinRequests() {
-    waitedNanos += joinIntervalNanos;
+    boolean isBusy =
+        joinTimeoutNanos == STATE_TIMEOUT_NANOS && seeds.stream().anyMatch(network::isBusy);
+    waitedNanos += joinIntervalNanos / (isBusy ? BUSY_WAIT_FACTOR : 1);
     joinIntervalNanos = Math.min(waitedNanos + INTERVAL_NANOS, MAX_JOIN_INTERVAL_NANOS);
     attemptCount += hasContact && attemptCount > 0 ? 1 : JOIN_FANOUT;
     for (int index = 0; index < Math.min(JOIN_FANOUT, seeds.size()); index++) {
       output.accept(seeds.get((attemptCount - JOIN_FANOUT + index) % seeds.size()), new Discover());
     }
     // A silent seed may only be busy, and an edge that serves alone subscribes to every origin.
-    if (attemptCount >= seeds.size() && seeds.stream().allMatch(isRefusing)) {
+    if (attemptCount >= seeds.size() && seeds.stream().allMatch(network::isRefusing)) {
       recordAnswer(false);
     }
   }

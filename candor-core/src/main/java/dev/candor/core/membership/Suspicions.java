@@ -50,7 +50,7 @@ final class Suspicions {
   }
 
   /** Advances every timer by one round, and returns the addresses whose timer has expired. */
-  List<Address> runRound(int liveCount) {
+  List<Address> runRound(int liveCount, int falseAlarmRounds) {
     int expectedCount = Math.clamp(liveCount - 2L, 0, MAX_CONFIRMATION_COUNT);
     List<Address> expired = new ArrayList<>();
     suspicions.forEach(
@@ -58,7 +58,7 @@ final class Suspicions {
           int missingCount = Math.max(0, expectedCount - (suspicion.reporterBootIds.size() - 1));
           int extraRounds =
               (MAX_TIMEOUT_ROUNDS - MIN_TIMEOUT_ROUNDS) * missingCount / MAX_CONFIRMATION_COUNT;
-          if (++suspicion.roundCount > MIN_TIMEOUT_ROUNDS + extraRounds) {
+          if (++suspicion.roundCount > MIN_TIMEOUT_ROUNDS + extraRounds + falseAlarmRounds) {
             expired.add(address);
           }
         });

@@ -96,6 +96,11 @@ final class ViewUpdater {
               update.reporterBootId()),
           false);
     } else {
+      if (current.status() != Status.ALIVE
+          && update.status() == Status.ALIVE
+          && update.peer().equals(current.peer())) {
+        detector.recordFalseAlarm();
+      }
       storeRecord(update);
     }
   }
@@ -131,7 +136,7 @@ final class ViewUpdater {
   /** Runs one round of the suspicion timers and of tombstone expiry. */
   void runRound() {
     suspicions
-        .runRound(table.getLiveCount())
+        .runRound(table.getLiveCount(), detector.getExtraRounds())
         .forEach(address -> reportStatus(address, Status.DEAD));
     table.removeExpiredTombstones(clock);
   }

@@ -1,9 +1,15 @@
 package dev.candor.core.node;
 
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** The edges of this region that are believed alive. It may be wrong at any moment. */
 public interface MemberView {
+  /** Returns the least time between computations over all members, which bounds their CPU share. */
+  static long getUpdateIntervalNanos(int memberCount) {
+    return TimeUnit.MILLISECONDS.toNanos(memberCount);
+  }
+
   /**
    * Returns an immutable, non-empty list of the edges that take duties, in an order on which all
    * edges with the same members agree. It lacks this edge while that is still joining.
@@ -12,6 +18,13 @@ public interface MemberView {
 
   /** Returns a number that changes whenever {@link #getMembers} does. */
   long getRevision();
+
+  /**
+   * Lists the few edges with which this one keeps sessions anyway. They change with the revision.
+   */
+  default List<Address> getNeighbors() {
+    return List.of();
+  }
 
   /** Returns whether the failure detector suspects {@code address}, or has removed it. */
   default boolean isSuspected(Address address) {

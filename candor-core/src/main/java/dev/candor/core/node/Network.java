@@ -24,6 +24,13 @@ public interface Network {
   }
 
   /**
+   * Returns whether the destination runs, but has yet to reach this node's handshake in its queue.
+   */
+  default boolean isBusy(Address destination) {
+    return false;
+  }
+
+  /**
    * Returns whether the destination's kernel acknowledges what is sent on the fill lane. It does so
    * for a paused process, but not after a crash or across a partition. False if unknown.
    */

@@ -2,14 +2,15 @@ package dev.candor.core.region;
 
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Address;
+import dev.candor.core.node.Backoff;
 import dev.candor.core.node.MemberView;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.Rendezvous;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -28,15 +29,13 @@ final class Assignment {
   /** Separates these rendezvous subjects from those of other duties. */
   private static final long SUBJECT_BASE = 1L << 40;
 
-  /** An update takes time in proportion to the members, so updates are spaced by this for each. */
-  private static final long UPDATE_DELAY_PER_MEMBER_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-
   private final Peer self;
   private final MemberView members;
   private final Function<List<Peer>, Set<Address>> gatewaySelector;
   private final List<List<Peer>> candidatesByShard;
   private long revision = Long.MIN_VALUE;
   private long nextUpdateNanos = Stamps.NONE;
+  private final Backoff backoff = new Backoff();
   private int maxSlotCount;
   private Relays relays;
 
@@ -72,9 +71,14 @@ final class Assignment {
     if (revision == members.getRevision() || nowNanos < nextUpdateNanos || !members.isJoined()) {
       return false;
     }
+    long intervalNanos = MemberView.getUpdateIntervalNanos(members.getMembers().size());
+    nextUpdateNanos = nowNanos + intervalNanos;
+    // Each new candidate dials its peers and the leader, so a mass start is followed less often.
+    if (!backoff.tryRun(intervalNanos, nowNanos) && hasAllCandidates()) {
+      return false;
+    }
     revision = members.getRevision();
     List<Peer> peers = listEligiblePeers();
-    nextUpdateNanos = nowNanos + peers.size() * UPDATE_DELAY_PER_MEMBER_NANOS;
     int shardCount = candidatesByShard.size();
     maxSlotCount = Math.ceilDiv(shardCount, peers.size());
     candidatesByShard.replaceAll(_ -> new ArrayList<>(CANDIDATE_COUNT));
@@ -91,6 +95,13 @@ final class Assignment {
     Set<Peer> owners = candidatesByShard.stream().map(List::getFirst).collect(Collectors.toSet());
     relays = new Relays(self, peers, owners);
     return true;
+  }
+
+  private boolean hasAllCandidates() {
+    Set<Peer> missing = new HashSet<>();
+    candidatesByShard.forEach(missing::addAll);
+    members.getMembers().forEach(missing::remove);
+    return missing.isEmpty();
   }
 
   /**

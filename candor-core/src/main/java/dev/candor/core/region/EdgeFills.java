@@ -35,6 +35,7 @@ public final class EdgeFills implements StateMachine {
   private final PageOwners pageOwners;
   private final @Nullable Slot[] slots;
   private boolean hasPeer;
+  private boolean hasSlot;
   private boolean isLeaving;
   private long pollNanos;
   private long nextCheckNanos = Stamps.NONE;
@@ -187,7 +188,9 @@ public final class EdgeFills implements StateMachine {
       context.scans().runSteps(nowNanos);
     }
     context.store().removeExpired(nowNanos);
-    long deadlineNanos = isDropping ? nowNanos + SCAN_INTERVAL_NANOS : nextCheckNanos;
+    // An edge that has neither read nor had a duty waits for no peer, and needs no timer.
+    long checkNanos = hasSlot || !context.peers().isIdle() ? nextCheckNanos : Long.MAX_VALUE;
+    long deadlineNanos = isDropping ? nowNanos + SCAN_INTERVAL_NANOS : checkNanos;
     for (Slot slot : slots) {
       if (slot != null) {
         deadlineNanos = Math.min(deadlineNanos, slot.poll(hasPeer, isScanDue, nowNanos));
@@ -222,6 +225,7 @@ public final class EdgeFills implements StateMachine {
     if (slot == null) {
       slot = new Slot(context, shard);
       slots[shard] = slot;
+      hasSlot = true;
       if (isLeaving) {
         slot.leave();
       }

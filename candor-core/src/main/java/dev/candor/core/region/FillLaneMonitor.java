@@ -38,6 +38,10 @@ final class FillLaneMonitor {
     this.network = network;
   }
 
+  boolean isIdle() {
+    return checks.isEmpty();
+  }
+
   void startCheck(Peer peer, long runningNanos) {
     checks.computeIfAbsent(peer, _ -> new Check(runningNanos));
   }

@@ -93,6 +93,11 @@ final class PeerMonitor {
     return roundTripNanos;
   }
 
+  /** Returns whether no ping or check is in progress. */
+  boolean isIdle() {
+    return probes.isEmpty() && fillLanes.isIdle() && slowPaths.isIdle();
+  }
+
   /** Pings {@code peer} until it answers, or has not been needed for 8 s. */
   void watch(Peer peer) {
     if (!peer.address().equals(self.address())) {
@@ -197,13 +202,16 @@ final class PeerMonitor {
         || (unacknowledgedNanos >= suspectedTimeoutNanos && isSuspected(peer));
   }
 
-  /** Returns whether several edges neither answer nor acknowledge, as when the region is split. */
+  /**
+   * Returns whether several edges neither answer nor acknowledge, as when the region is split. A
+   * shorter silence may only be the time of this edge's own dials.
+   */
   boolean isSplitLikely() {
     return probes.entrySet().stream()
             .filter(
                 entry ->
                     entry.getValue().unansweredSinceNanos != ANSWERED
-                        && runningNanos - entry.getValue().acknowledgedNanos >= Report.SILENCE_NANOS
+                        && runningNanos - entry.getValue().acknowledgedNanos >= LONG_SILENCE_NANOS
                         && !network.isRefusing(entry.getKey().address()))
             .count()
         >= MIN_SPLIT_PEER_COUNT;

@@ -56,6 +56,10 @@ final class SlowPathMonitor {
     this.network = network;
   }
 
+  boolean isIdle() {
+    return checks.isEmpty();
+  }
+
   void startCheck(Peer peer, long runningNanos) {
     checks.computeIfAbsent(peer, _ -> new Check(runningNanos));
   }

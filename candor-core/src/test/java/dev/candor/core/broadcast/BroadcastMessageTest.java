@@ -47,7 +47,7 @@ class BroadcastMessageTest {
                 List.of(shard),
                 List.of(new BroadcastMessage.ShardChain(shard, chain)),
                 List.of(delta)),
-            new BroadcastMessage.Subscribe(tick, tick + 1, true, true, List.of(cursor)),
+            new BroadcastMessage.Subscribe(tick, tick + 1, true, true, 40, List.of(cursor)),
             new BroadcastMessage.SeenPosition(shard, new Position(lineage, tick), tick + 3),
             new BroadcastMessage.PositionQuery(shard, shard + 1),
             new BroadcastMessage.PositionAnswer(shard, shard + 1, new Position(lineage, tick)),

@@ -15,6 +15,7 @@ import dev.candor.core.repair.Cursor;
 import dev.candor.core.wire.Lane;
 import dev.candor.core.wire.TrafficKind;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -126,6 +127,35 @@ class RelayTest {
       publishDelta(1);
     }
     assertThat(takePushes().getLast().deltas().getLast().toTick() - stopTick).isBetween(600L, 800L);
+  }
+
+  @Test
+  void pushesFollowTheShortestRequestedInterval() {
+    Peer sibling = createEdge("sibling", "west");
+
+    assertThat(countPushesInOneSecond(Map.of(CHILD, 40))).isBetween(25, 34);
+    assertThat(countPushesInOneSecond(Map.of(CHILD, 80))).isBetween(12, 17);
+    assertThat(countPushesInOneSecond(Map.of(CHILD, 60_000))).isBetween(10, 13);
+    assertThat(countPushesInOneSecond(Map.of(CHILD, 80, sibling, 0))).isEqualTo(2 * 100);
+  }
+
+  private int countPushesInOneSecond(Map<Peer, Integer> intervalMillisByChild) {
+    intervalMillisByChild.forEach(
+        (child, intervalMillis) ->
+            relay.onMessage(
+                child,
+                new BroadcastMessage.Subscribe(
+                    ++messageCount,
+                    Long.MAX_VALUE,
+                    false,
+                    false,
+                    intervalMillis,
+                    List.of(new Cursor(0, 1, 0, 0))),
+                lastTick * MILLISECOND));
+    for (int count = 0; count < 100; count++) {
+      publishDelta(1);
+    }
+    return takePushes().size();
   }
 
   private BroadcastMessage.Subscribe createStandbySubscribe(long missingTick) {

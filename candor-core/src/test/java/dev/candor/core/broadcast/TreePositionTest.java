@@ -62,7 +62,7 @@ class TreePositionTest {
         .isLessThanOrEqualTo(BroadcastSettings.DEFAULT.fanout() + 1);
   }
 
-  private static Map<Address, TreePosition> computeGroupedTree() {
+  private static Map<Address, TreePosition> computeGroupedTree(int edgesPerHost) {
     BroadcastSettings settings = BroadcastSettings.DEFAULT.with("group-by-host", "true");
     List<Peer> members =
         IntStream.range(0, 300)
@@ -72,7 +72,7 @@ class TreePositionTest {
                         "edge",
                         Role.EDGE,
                         "region",
-                        new Address("host-" + index / 10, index),
+                        new Address("host-" + index / edgesPerHost, index),
                         index))
             .toList();
     Map<Address, TreePosition> tree = new HashMap<>();
@@ -85,7 +85,7 @@ class TreePositionTest {
 
   @Test
   void groupingSendsAStripeToEachHostOnce() {
-    Map<Address, TreePosition> tree = computeGroupedTree();
+    Map<Address, TreePosition> tree = computeGroupedTree(10);
 
     assertThat(tree.keySet())
         .filteredOn(
@@ -100,6 +100,24 @@ class TreePositionTest {
             position ->
                 position.parents().stream()
                     .allMatch(parent -> tree.get(parent).rank() < position.rank()));
+  }
+
+  @Test
+  void groupingKeepsTheFanoutInsideAHost() {
+    Map<Address, TreePosition> tree = computeGroupedTree(100);
+
+    Map<Address, Long> childCounts =
+        listParents(tree)
+            .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
+    // A host's first edge also relays to other hosts.
+    assertThat(Collections.max(childCounts.values()))
+        .isLessThanOrEqualTo(BroadcastSettings.DEFAULT.fanout() + 1);
+    assertThat(childCounts.keySet()).allMatch(parent -> tree.get(parent).isRelay());
+    assertThat(tree.values()).allMatch(position -> position.depth() <= 4);
+    assertThat(tree.keySet())
+        .filteredOn(
+            address -> !tree.get(address).parents().getFirst().host().equals(address.host()))
+        .hasSize(3);
   }
 
   @Test

@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
@@ -97,10 +98,14 @@ public final class Credentials implements AutoCloseable {
     return contexts.getValue().issuerExpiry;
   }
 
-  /** Creates one end of a mutually authenticated connection. The caller checks the peer's role. */
-  public SslHandler newMeshHandler(ByteBufAllocator allocator, boolean isDialer) {
+  /**
+   * Creates one end of a mutually authenticated connection. The caller checks the peer's role. The
+   * certificates are selected and verified on {@code taskExecutor}.
+   */
+  public SslHandler newMeshHandler(
+      ByteBufAllocator allocator, boolean isDialer, Executor taskExecutor) {
     Contexts current = contexts.getValue();
-    return (isDialer ? current.dialer : current.acceptor).newHandler(allocator);
+    return (isDialer ? current.dialer : current.acceptor).newHandler(allocator, taskExecutor);
   }
 
   /** Creates the server's end of a connection to a client or admin port. */

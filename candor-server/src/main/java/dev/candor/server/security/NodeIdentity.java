@@ -1,7 +1,10 @@
 package dev.candor.server.security;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.candor.core.node.Role;
 import io.netty.util.NetUtil;
+import java.nio.ByteBuffer;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
@@ -20,7 +23,22 @@ import org.bouncycastle.asn1.x509.GeneralName;
  * @param hosts the normalized DNS names and IP addresses among the subject alternative names
  */
 public record NodeIdentity(Role role, List<String> hosts) {
+  /** Parsing takes a lock of the whole JVM, for which the mesh threads of its edges would queue. */
+  private static final Cache<ByteBuffer, NodeIdentity> IDENTITIES_BY_ENCODING =
+      Caffeine.newBuilder().maximumSize(256).build();
+
   public static NodeIdentity fromCertificate(X509Certificate certificate)
+      throws CertificateException {
+    ByteBuffer encoding = ByteBuffer.wrap(certificate.getEncoded());
+    NodeIdentity identity = IDENTITIES_BY_ENCODING.getIfPresent(encoding);
+    if (identity == null) {
+      identity = parseCertificate(certificate);
+      IDENTITIES_BY_ENCODING.put(encoding, identity);
+    }
+    return identity;
+  }
+
+  private static NodeIdentity parseCertificate(X509Certificate certificate)
       throws CertificateException {
     List<String> hosts = new ArrayList<>();
     Collection<List<?>> names = certificate.getSubjectAlternativeNames();
@@ -32,7 +50,8 @@ public record NodeIdentity(Role role, List<String> hosts) {
         }
       }
     }
-    return new NodeIdentity(parseRole(certificate.getSubjectX500Principal().getName()), hosts);
+    return new NodeIdentity(
+        parseRole(certificate.getSubjectX500Principal().getName()), List.copyOf(hosts));
   }
 
   /** Returns whether the certificate names exactly this host; wildcards match nothing. */

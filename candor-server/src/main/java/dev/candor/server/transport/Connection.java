@@ -38,13 +38,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A connection of the datagram lane exists to create a session, and carries that lane's messages
  * meanwhile. The dialer retires it on receiving the hello, and that goodbye tells the acceptor that
- * both sides have the session.
+ * both sides have the session. The live lane creates a session too if its link has none, which
+ * saves a handshake; there, the dialer's first acknowledgement tells the acceptor.
  */
 final class Connection extends SimpleChannelInboundHandler<Frame> {
   private static final Duration REDIAL_DELAY = Duration.ofMillis(100);
   private static final Duration REFUSED_REDIAL_DELAY = Duration.ofSeconds(1);
   private static final int TLS_RECORD_BYTES = 16_384;
   private static final int TLS_RECORD_OVERHEAD_BYTES = 22;
+  private static final String DECODER_NAME = "frames";
   private static final byte[] NO_PAYLOAD = {};
 
   private enum State {
@@ -67,7 +69,11 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
   private @Nullable Hello ownHello;
   private @Nullable NodeIdentity identity;
   private @Nullable Peer peer;
+
+  /** The session that the hellos have created, until this side sends on it. */
   private @Nullable DatagramSession session;
+
+  private boolean isUrgent;
 
   Connection(MeshContext mesh, LinkTable links, boolean isDialer) {
     super(Frame.class);
@@ -78,12 +84,12 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
   }
 
   /** Assigns the connection to a lane of {@code link}, and queues this side's hello. */
-  void joinLink(Link link, Lane lane) {
+  void joinLink(Link link, Lane lane, boolean offersSession) {
     this.link = link;
     link.addConnection(this);
     installShaper();
     MeshSettings settings = mesh.settings();
-    SessionOffer offer = lane == Lane.DATAGRAM ? mesh.sessions().createOffer() : null;
+    SessionOffer offer = offersSession ? mesh.sessions().createOffer() : null;
     ownHello =
         new Hello(
             settings.self(),
@@ -97,12 +103,22 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
 
   void initializeChannel(Channel channel) {
     this.channel = channel;
-    Credentials credentials = mesh.settings().credentials();
-    if (credentials != null) {
-      channel.pipeline().addLast(credentials.newMeshHandler(channel.alloc(), isDialer));
-    }
-    channel.pipeline().addLast(decoder, this);
+    channel.pipeline().addLast(DECODER_NAME, decoder).addLast(this);
     installShaper();
+    if (!isDialer) {
+      startHandshake();
+    }
+  }
+
+  /** Makes this dial's handshake the next one. */
+  void markUrgent() {
+    isUrgent = true;
+    links.dialedHandshakes.prioritizeDial(this);
+  }
+
+  /** Returns whether the link will have a session once this connection is established. */
+  boolean isCreatingSession() {
+    return session != null || (peer == null && ownHello != null && ownHello.offer() != null);
   }
 
   @Nullable Peer getPeer() {
@@ -121,11 +137,16 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
     return channel != null && Sockets.isAcknowledged(channel);
   }
 
+  boolean isPeerBusy() {
+    return timers.isPeerBusy();
+  }
+
   boolean isClosed() {
     return state == State.CLOSED;
   }
 
-  void sendMessage(WireWriter message, TrafficKind kind) {
+  void sendMessage(WireWriter message, Lane lane, TrafficKind kind) {
+    timers.onMessage(lane);
     if (sendBuffer.hasCapacity()) {
       sendFrame(Frame.Type.MESSAGE, message.getBuffer(), message.size(), kind);
     } else {
@@ -143,6 +164,9 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
       case ACKNOWLEDGE -> sendControlFrame(Frame.Type.ACKNOWLEDGEMENT, NO_PAYLOAD);
       case RETIRE -> retire();
       case ABORT -> abort(MeshError.BROKEN_CONNECTION, "timed out");
+    }
+    if (state == State.OPEN && timers.isPingDue()) {
+      sendPing();
     }
   }
 
@@ -164,6 +188,9 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
     }
     state = State.CLOSED;
     sendBuffer.discard();
+    if (ownHello != null && ownHello.offer() != null) {
+      mesh.sessions().removeResetListener(ownHello.offer().sessionId());
+    }
     links.removeConnection(this);
     if (link != null) {
       link.removeConnection(this);
@@ -177,6 +204,25 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
   public void channelActive(ChannelHandlerContext context) {
     if (!mesh.isSecured()) {
       sendBuffer.attach(context.channel());
+    } else if (isDialer
+        && state != State.CLOSED
+        && links.isBetweenEdges(Objects.requireNonNull(link))) {
+      links.dialedHandshakes.addDial(this, this::startHandshake);
+      if (isUrgent) {
+        markUrgent();
+      }
+    } else if (isDialer) {
+      startHandshake();
+    }
+  }
+
+  private void startHandshake() {
+    Credentials credentials = mesh.settings().credentials();
+    if (credentials != null && channel != null && channel.isOpen()) {
+      SslHandler tls = credentials.newMeshHandler(channel.alloc(), isDialer, links.handshakeThread);
+      // The timers of this connection apply instead.
+      tls.setHandshakeTimeoutMillis(0);
+      channel.pipeline().addBefore(DECODER_NAME, null, tls);
     }
   }
 
@@ -242,13 +288,14 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
       case MESSAGE -> {
         Message message = MessageCodec.decode(new WireReader(frame.payload()));
         kind = message.trafficKind();
+        timers.onMessage(message.lane());
         mesh.driver().deliverMessage(Objects.requireNonNull(peer), message);
       }
       case HELLO -> receiveHello(frame.payload());
       case REFUSAL ->
           throw new RefusedPeerException(
               "refused by the peer: " + new String(frame.payload(), StandardCharsets.UTF_8));
-      case ACKNOWLEDGEMENT -> {}
+      case ACKNOWLEDGEMENT -> selectSession();
       case GOODBYE -> receiveGoodbye();
       case CLOSE -> close();
     }
@@ -275,7 +322,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
     Link peerLink = link;
     if (peerLink == null) {
       peerLink = links.getLink(hello.peer().address());
-      joinLink(peerLink, hello.lane());
+      joinLink(peerLink, hello.lane(), hello.offer() != null);
     } else if (hello.peer().equals(mesh.settings().self()) && peerLink.resolver.hasAlternatives()) {
       throw new IOException(peerLink.address + " resolved to this node");
     }
@@ -285,6 +332,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
           "expected a hello for lane " + sentHello.lane() + ", not " + hello.lane());
     }
     peer = hello.peer();
+    links.dialedHandshakes.removeDial(this);
     peerLink.onHello(hello);
     timers.onEstablished(hello.peer().region().equals(sentHello.peer().region()), hello.lane());
     if (sentHello.offer() != null && hello.offer() != null) {
@@ -292,9 +340,26 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
           new DatagramSession(
               sentHello.offer(), hello.offer(), hello.peer(), peerLink, mesh.isSecured());
       peerLink.addSession(session);
-      if (isDialer) {
+      if (isDialer && hello.lane() == Lane.DATAGRAM) {
         retire();
+      } else if (isDialer) {
+        sendControlFrame(Frame.Type.ACKNOWLEDGEMENT, NO_PAYLOAD);
+        selectSession();
       }
+    }
+  }
+
+  /** The ID of this side's offer is random, so the peer resets it, at no cost in a handshake. */
+  private void sendPing() {
+    SessionOffer offer = ownHello == null ? null : ownHello.offer();
+    if (isDialer
+        && offer != null
+        && channel != null
+        && channel.isActive()
+        && link != null
+        && (link.path == null || link.path.getStreamWaitNanos() == 0)) {
+      mesh.sessions().addResetListener(offer.sessionId(), timers::onPong);
+      links.datagrams.requestReset(offer.sessionId(), getSocketAddress());
     }
   }
 
@@ -315,7 +380,12 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
     }
     state = State.RETIRED;
     sendControlFrame(Frame.Type.GOODBYE, NO_PAYLOAD);
+    selectSession();
+  }
+
+  private void selectSession() {
     DatagramSession created = session;
+    session = null;
     if (created == null) {
       return;
     }

@@ -13,6 +13,7 @@ import dev.candor.core.wire.Lane;
 final class ConnectionTimers {
   private static final int HANDSHAKE_TIMEOUT_SWEEPS = Sweeps.fromSeconds(10);
   private static final int REPLY_TIMEOUT_SWEEPS = Sweeps.fromSeconds(3);
+  private static final int PING_INTERVAL_SWEEPS = REPLY_TIMEOUT_SWEEPS / 3;
   private static final int ACKNOWLEDGEMENT_DELAY_SWEEPS = 2;
   private static final int FILL_FRAMES_PER_REPLY = 4;
   private static final int SHORT_IDLE_TIMEOUT_SWEEPS = Sweeps.fromSeconds(60);
@@ -30,6 +31,8 @@ final class ConnectionTimers {
   final KeyLifetime lifetime = new KeyLifetime();
 
   private boolean isEstablished;
+  private boolean hasLaneMessage;
+  private boolean hasDatagram;
   private int framesPerReply = 1;
   private int sentFrameCount;
   private int receivedFrameCount;
@@ -41,11 +44,33 @@ final class ConnectionTimers {
   private int silentSweeps;
   private int replyDelaySweeps;
 
+  /** Records a message. A connection that has carried only datagrams is soon retired. */
+  void onMessage(Lane lane) {
+    hasLaneMessage |= lane != Lane.DATAGRAM;
+    hasDatagram |= lane == Lane.DATAGRAM;
+  }
+
   void onEstablished(boolean isSameRegion, Lane lane) {
     isEstablished = true;
+    silentSweeps = 0;
     framesPerReply = lane == Lane.FILL ? FILL_FRAMES_PER_REPLY : 1;
     idleTimeoutSweeps =
         isSameRegion && lane != Lane.FILL ? SHORT_IDLE_TIMEOUT_SWEEPS : LONG_IDLE_TIMEOUT_SWEEPS;
+  }
+
+  /** Returns whether to find out, after this sweep, if the peer of a slow handshake runs. */
+  boolean isPingDue() {
+    return !isEstablished && ageSweeps % PING_INTERVAL_SWEEPS == 0;
+  }
+
+  /** Restarts the handshake timeout. A redial would only lose the position in the peer's queue. */
+  void onPong() {
+    silentSweeps = 0;
+  }
+
+  /** Returns whether the handshake is slow although the peer has recently answered a ping. */
+  boolean isPeerBusy() {
+    return !isEstablished && silentSweeps < Math.min(ageSweeps, REPLY_TIMEOUT_SWEEPS);
   }
 
   void onFrameSent(Frame.Type type) {
@@ -70,7 +95,9 @@ final class ConnectionTimers {
   Action onSweep(long totalReceivedBytes, boolean hasPartialFrame) {
     lifetime.onSweep();
     if (!isEstablished) {
-      return ++ageSweeps > HANDSHAKE_TIMEOUT_SWEEPS ? Action.ABORT : Action.NONE;
+      return ++silentSweeps > HANDSHAKE_TIMEOUT_SWEEPS || ++ageSweeps > SHORT_IDLE_TIMEOUT_SWEEPS
+          ? Action.ABORT
+          : Action.NONE;
     }
     boolean hasProgress = totalReceivedBytes != receivedBytes;
     receivedBytes = totalReceivedBytes;
@@ -83,6 +110,9 @@ final class ConnectionTimers {
     if (isReplyDue && ++replyDelaySweeps >= ACKNOWLEDGEMENT_DELAY_SWEEPS) {
       return Action.ACKNOWLEDGE;
     }
-    return idleSweeps >= idleTimeoutSweeps || lifetime.isRenewalDue() ? Action.RETIRE : Action.NONE;
+    return idleSweeps >= (hasDatagram && !hasLaneMessage ? REPLY_TIMEOUT_SWEEPS : idleTimeoutSweeps)
+            || lifetime.isRenewalDue()
+        ? Action.RETIRE
+        : Action.NONE;
   }
 }

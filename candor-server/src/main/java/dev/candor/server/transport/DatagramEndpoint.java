@@ -106,6 +106,13 @@ final class DatagramEndpoint extends SimpleChannelInboundHandler<DatagramPacket>
     return probe.isBlocked();
   }
 
+  /** Sends a packet of a session that {@code destination} lacks, which it answers if it runs. */
+  void requestReset(int unknownId, InetSocketAddress destination) {
+    PacketCodec.wrapPacket(packetBuffer).putInt(unknownId).putInt(0);
+    writePacket(packetBuffer, RESET_BYTES, destination);
+    driver.requestFlush();
+  }
+
   void flush() {
     for (DatagramFlow flow : pendingFlows) {
       WireWriter payload = Objects.requireNonNull(flow.pendingPayload);

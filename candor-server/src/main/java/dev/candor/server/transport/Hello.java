@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The first frame of each side of a connection.
  *
- * @param offer the sender's half of a new datagram session; present only on the datagram lane
+ * @param offer the sender's half of a new datagram session; always present on the datagram lane
  */
 record Hello(
     Peer peer,
@@ -46,7 +46,7 @@ record Hello(
         placementHash,
         claim,
         lane,
-        lane == Lane.DATAGRAM ? SessionOffer.decode(reader) : null);
+        lane == Lane.DATAGRAM || reader.readBoolean() ? SessionOffer.decode(reader) : null);
   }
 
   byte[] encode() {
@@ -58,6 +58,9 @@ record Hello(
     writer.writeLong(placementHash);
     claim.encode(writer);
     writer.writeEnum(lane);
+    if (lane != Lane.DATAGRAM) {
+      writer.writeBoolean(offer != null);
+    }
     if (offer != null) {
       offer.encode(writer);
     }

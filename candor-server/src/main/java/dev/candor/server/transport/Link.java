@@ -133,6 +133,10 @@ final class Link {
     return refusalSweepsLeft > 0;
   }
 
+  boolean isBusy() {
+    return connections.stream().anyMatch(Connection::isPeerBusy);
+  }
+
   boolean isAcknowledging(Lane lane) {
     Connection connection = findConnection(lane);
     return connection != null

@@ -1,6 +1,7 @@
 package dev.candor.server.transport;
 
 import dev.candor.core.node.Address;
+import dev.candor.core.node.Role;
 import dev.candor.core.wire.Lane;
 import dev.candor.server.security.Credentials;
 import io.netty.channel.Channel;
@@ -10,10 +11,30 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 
 /** A node's links and connections: it dials, accepts, and runs their periodic maintenance. */
 final class LinkTable {
   private static final int MAX_CONNECTION_COUNT = 16_384;
+
+  final DatagramEndpoint datagrams;
+  final HandshakeQueue<Connection> dialedHandshakes = new HandshakeQueue<>();
+
+  /**
+   * Checks certificates, which would delay the stream. It ends while idle. The edges of a process
+   * share no such thread: on a busy host, each thread gets the same share of the CPU.
+   */
+  final Executor handshakeThread =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          1,
+          TimeUnit.MINUTES,
+          new LinkedBlockingQueue<>(),
+          Thread.ofPlatform().daemon().name("handshake").factory());
 
   private final MeshContext mesh;
   private final Dialer dialer;
@@ -22,7 +43,8 @@ final class LinkTable {
   private final PendingHandshakes handshakes = new PendingHandshakes();
   private long credentialsGeneration;
 
-  LinkTable(MeshContext mesh) {
+  LinkTable(MeshContext mesh, DatagramEndpoint datagrams) {
+    this.datagrams = datagrams;
     this.mesh = mesh;
     dialer = new Dialer(mesh.loop());
     credentialsGeneration = getCredentialsGeneration();
@@ -51,9 +73,29 @@ final class LinkTable {
     }
     Connection connection = new Connection(mesh, this, true);
     connections.add(connection);
-    connection.joinLink(link, lane);
+    connection.joinLink(
+        link,
+        lane,
+        lane == Lane.DATAGRAM
+            || (lane == Lane.LIVE
+                && isBetweenEdges(link)
+                && mesh.sessions().findSendSession(link.address) == null));
     dialer.dialLink(link, connection);
     return connection;
+  }
+
+  /**
+   * Returns the connection that creates the session which {@code link} lacks. Edges that exchange
+   * datagrams mostly need the live lane too.
+   */
+  Connection ensureSessionConnection(Link link) {
+    Connection live = link.findConnection(Lane.LIVE);
+    boolean usesLiveLane = live == null ? isBetweenEdges(link) : live.isCreatingSession();
+    return ensureConnection(link, usesLiveLane ? Lane.LIVE : Lane.DATAGRAM);
+  }
+
+  boolean isBetweenEdges(Link link) {
+    return mesh.settings().self().role() == Role.EDGE && !mesh.verifier().isOrigin(link.address);
   }
 
   void acceptConnection(Channel channel) {
@@ -70,6 +112,7 @@ final class LinkTable {
 
   void removeConnection(Connection connection) {
     connections.remove(connection);
+    dialedHandshakes.removeDial(connection);
   }
 
   void onSweep() {
@@ -81,6 +124,7 @@ final class LinkTable {
     links.values().forEach(link -> link.onSweep(hasNewCredentials));
     links.values().removeIf(Link::isUnused);
     handshakes.removeFinished();
+    dialedHandshakes.onSweep();
     mesh.errorLog().onSweep();
     mesh.metrics().setGauges(connections.size(), mesh.sessions().size());
   }

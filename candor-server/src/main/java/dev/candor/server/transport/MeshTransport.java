@@ -1,6 +1,7 @@
 package dev.candor.server.transport;
 
 import dev.candor.core.MessageCodec;
+import dev.candor.core.broadcast.BroadcastMessage;
 import dev.candor.core.edge.EdgeStream;
 import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.node.Address;
@@ -58,8 +59,8 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
     this.loop = loop;
     this.clock = clock;
     mesh = MeshContext.create(settings, loop, new MachineDriver(loop, clock, this::flush));
-    links = new LinkTable(mesh);
     datagrams = new DatagramEndpoint(loop, mesh.sessions(), mesh.driver(), mesh.metrics());
+    links = new LinkTable(mesh, datagrams);
   }
 
   /**
@@ -157,7 +158,7 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
                 "UDP is blocked, so datagrams use TCP; open the mesh port for UDP in both directions");
       }
       if ((fallback.getPeer() != null || session.probe.isConfirmed()) && fallback.isWritable()) {
-        fallback.sendMessage(writer, message.trafficKind());
+        fallback.sendMessage(writer, Lane.LIVE, message.trafficKind());
         return;
       }
     }
@@ -165,9 +166,15 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
       datagrams.sendMessage(session.getFlow(flowIndex), writer, message.trafficKind());
       return;
     }
-    Connection connection = links.ensureConnection(link, lane);
+    Connection connection =
+        lane == Lane.DATAGRAM
+            ? links.ensureSessionConnection(link)
+            : links.ensureConnection(link, lane);
+    if (message instanceof BroadcastMessage.Subscribe) {
+      connection.markUrgent();
+    }
     if (lane != Lane.DATAGRAM || connection.isWritable()) {
-      connection.sendMessage(writer, message.trafficKind());
+      connection.sendMessage(writer, lane, message.trafficKind());
     } else {
       mesh.metrics().countError(MeshError.DROPPED_DATAGRAM);
     }
@@ -185,6 +192,13 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
     return (worker != null && worker.loop.inEventLoop())
         ? worker.getLinkView(destination).isRefusing
         : links.getLink(destination).isRefusing();
+  }
+
+  @Override
+  public boolean isBusy(Address destination) {
+    return (worker != null && worker.loop.inEventLoop())
+        ? worker.getLinkView(destination).isBusy
+        : links.getLink(destination).isBusy();
   }
 
   @Override

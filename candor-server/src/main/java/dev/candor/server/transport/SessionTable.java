@@ -16,6 +16,8 @@ final class SessionTable {
   private final Map<Integer, DatagramSession> sessions = new ConcurrentHashMap<>();
   private final Map<Address, DatagramSession> sendSessions = new ConcurrentHashMap<>();
 
+  private final Map<Integer, Runnable> resetListeners = new ConcurrentHashMap<>();
+
   SessionOffer createOffer() {
     int sessionId;
     do {
@@ -53,8 +55,18 @@ final class SessionTable {
     sendSessions.remove(session.link.address, session);
   }
 
+  /** Runs {@code listener} on each reset of {@code unknownId}, until it is removed. */
+  void addResetListener(int unknownId, Runnable listener) {
+    resetListeners.put(unknownId, listener);
+  }
+
+  void removeResetListener(int unknownId) {
+    resetListeners.remove(unknownId);
+  }
+
   /** Stops sending on the session that a peer has reported as unknown. */
   void onReset(int remoteId) {
+    resetListeners.getOrDefault(remoteId, () -> {}).run();
     for (DatagramSession session : sessions.values()) {
       if (session.remoteId == (remoteId & ~DatagramFlow.INDEX_MASK)) {
         deselect(session);

@@ -54,6 +54,7 @@ final class WorkerThread {
   /** What the socket thread last saw of one link. Until then, the link counts as healthy. */
   static final class LinkView {
     volatile boolean isRefusing;
+    volatile boolean isBusy;
     volatile boolean isAcknowledging = true;
     private volatile Set<Lane> fullLanes = Set.of();
     private final AtomicInteger unsentCount = new AtomicInteger();
@@ -234,6 +235,7 @@ final class WorkerThread {
     fullLanes.removeIf(lane -> sockets.isWritable(address, lane));
     view.fullLanes = fullLanes;
     view.isRefusing = sockets.isRefusing(address);
+    view.isBusy = sockets.isBusy(address);
     view.isAcknowledging = sockets.isAcknowledging(address);
   }
 

@@ -16,6 +16,19 @@ class ConnectionTimersTest {
   }
 
   @Test
+  void handshakeWaitsUpToAMinuteForAPeerThatAnswersPings() {
+    int sweepCount = 0;
+    for (Action action = Action.NONE; action != Action.ABORT; sweepCount++) {
+      assertThat(timers.isPeerBusy()).isEqualTo(sweepCount >= Sweeps.fromSeconds(1));
+      action = timers.onSweep(0, false);
+      if (timers.isPingDue()) {
+        timers.onPong();
+      }
+    }
+    assertThat(sweepCount).isEqualTo(Sweeps.fromSeconds(60) + 1);
+  }
+
+  @Test
   void unansweredMessageAbortsAndAnsweredOneIdles() {
     timers.onEstablished(true, Lane.LIVE);
     timers.onFrameSent(Frame.Type.MESSAGE);

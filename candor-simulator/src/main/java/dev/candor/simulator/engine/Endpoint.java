@@ -3,11 +3,13 @@ package dev.candor.simulator.engine;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Network;
 import dev.candor.core.node.Peer;
+import dev.candor.core.node.Role;
 import dev.candor.core.wire.Lane;
 import dev.candor.core.wire.Message;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run's sockets. A message's arrival time is the sum of the sender's CPU time, a handshake on
@@ -31,6 +33,11 @@ final class Endpoint implements Network {
   private static final int SOCKET_BUFFER_BYTES = 1_400 << 10;
 
   private static final long MAX_DATAGRAM_QUEUE_NANOS = Scheduler.SECOND;
+  private static final long BUSY_PING_NANOS = Scheduler.SECOND;
+
+  /** How long the connection that has created a session between edges remains for the live lane. */
+  private static final long SESSION_CONNECTION_NANOS = 3 * Scheduler.SECOND;
+
   private static final long MEAN_JITTER_NANOS = 100 * Scheduler.MICROSECOND;
 
   /** A FIFO queue in front of a link of some rate. */
@@ -49,6 +56,10 @@ final class Endpoint implements Network {
     long readyNanos;
     long writableNanos;
     long lastArrivalNanos;
+    long dialNanos = Long.MIN_VALUE;
+
+    /** Whether the handshake still waits in the acceptor's queue. */
+    boolean isPending;
   }
 
   record ConnectionKey(Host peer, Lane lane) {}
@@ -101,6 +112,19 @@ final class Endpoint implements Network {
         && isConnected(destination)
         && network.findFaults(host, destination).stream()
             .noneMatch(active -> active.fault().effect() instanceof LinkFault.TcpBlackHole);
+  }
+
+  @Override
+  public boolean isBusy(Address address) {
+    Host destination = network.findHost(address);
+    Connection connection =
+        destination == null ? null : connections.get(new ConnectionKey(destination, Lane.DATAGRAM));
+    return destination != null
+        && connection != null
+        && connection.isPending
+        && host.getCompletionNanos() - BUSY_PING_NANOS > connection.dialNanos
+        && !destination.isPaused()
+        && isAcknowledging(address);
   }
 
   private boolean isConnected(Host destination) {
@@ -222,15 +246,43 @@ final class Endpoint implements Network {
       if (remote == null) {
         return connection;
       }
-      if (!remote.connections.containsKey(new ConnectionKey(host, lane))) {
+      Connection shared = findSharedHandshake(destination, lane, nowNanos);
+      if (shared != null) {
+        readyNanos = Math.max(readyNanos, shared.readyNanos);
+      } else if (!remote.connections.containsKey(new ConnectionKey(host, lane))
+          && remote.findSharedHandshake(host, lane, nowNanos) == null) {
         readyNanos += 2 * delayNanos * HANDSHAKE_ROUND_TRIPS;
+        Connection dialed = connection;
+        dialed.dialNanos = nowNanos;
+        dialed.isPending = true;
         host.chargeHandshake();
-        destination.scheduleTask(readyNanos - nowNanos, _ -> destination.chargeHandshake());
+        destination.scheduleTask(
+            readyNanos - nowNanos,
+            _ -> {
+              dialed.isPending = false;
+              destination.chargeHandshake();
+            });
       }
       connections.put(key, connection);
     }
     connection.readyNanos = Math.max(connection.readyNanos, readyNanos);
     return connection;
+  }
+
+  /** Between edges, one handshake opens the live lane and creates the datagram session. */
+  private @Nullable Connection findSharedHandshake(Host peer, Lane lane, long nowNanos) {
+    if (sender.role() != Role.EDGE || peer.getPeer().role() != Role.EDGE) {
+      return null;
+    }
+    if (lane == Lane.DATAGRAM) {
+      return connections.get(new ConnectionKey(peer, Lane.LIVE));
+    }
+    Connection session = connections.get(new ConnectionKey(peer, Lane.DATAGRAM));
+    return lane == Lane.LIVE
+            && session != null
+            && session.dialNanos > nowNanos - SESSION_CONNECTION_NANOS
+        ? session
+        : null;
   }
 
   /** Returns the round trips that TCP adds for slow start and for retransmissions. */

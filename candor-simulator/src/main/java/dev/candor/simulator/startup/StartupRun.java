@@ -61,10 +61,11 @@ public final class StartupRun {
                 options.messageNanos,
                 15,
                 options.handshakeMillis * MILLISECOND));
-    cluster = new Cluster(spec, random.split());
+    Packing packing = new Packing(options.edgesPerMachine, 1, 0);
+    cluster = new Cluster(spec, packing, random.split());
     cluster.getNetwork().setMaxRouteSetupNanos(options.idleDelay.toNanos());
     scheduler = cluster.getScheduler();
-    machines.addAll(cluster.packEdges(new Packing(options.edgesPerMachine, 1, 0)));
+    machines.addAll(cluster.packEdges(packing));
   }
 
   public StartupReport measureStartup() {
@@ -83,6 +84,10 @@ public final class StartupRun {
             .orElseThrow();
     machines.removeIf(machine -> machine.getFirst().getHost().getRegionIndex() != REGION_INDEX);
     machines.forEach(edges::addAll);
+    // Each connection counts at both ends.
+    double dialCount =
+        edges.stream().mapToInt(edge -> edge.getHost().getConnectionCount()).average().orElseThrow()
+            / 2;
     Collections.shuffle(machines, random);
     scheduler.scheduleRepeatedly(
         () -> 100 * MILLISECOND, () -> recordRemovals(machines.getLast().getFirst()));
@@ -105,6 +110,7 @@ public final class StartupRun {
     return new StartupReport(
         readyMillis,
         originConnections,
+        Math.round(dialCount),
         Math.round(connections.getAverage()),
         connections.getMax(),
         removalMillis,

@@ -74,9 +74,9 @@ class SimulatedNetworkTest {
   @Test
   void fullSocketBufferBlocksTcpWithoutLoss() {
     floodPausedReceiver(new MembershipMessage.State(List.of(), false, false));
-    assertThat(source.output.isWritable(receiver.getAddress(), Lane.BULK)).isFalse();
+    assertThat(source.output.isWritable(receiver.getAddress(), Lane.LIVE)).isFalse();
     scheduler.runFor(2 * SECOND);
-    assertThat(source.output.isWritable(receiver.getAddress(), Lane.BULK)).isTrue();
+    assertThat(source.output.isWritable(receiver.getAddress(), Lane.LIVE)).isTrue();
     assertThat(received).hasSize(FLOOD_COUNT).isSorted();
   }
 
@@ -88,13 +88,13 @@ class SimulatedNetworkTest {
 
   @Test
   void lossKeepsTcpLaneCompleteAndOrdered() {
-    sendMessages(new LinkFault.Loss(0.5), Lane.BULK);
+    sendMessages(new LinkFault.Loss(0.5), Lane.LIVE);
     assertThat(received).isEqualTo(SENT);
   }
 
   @Test
   void jitterReordersMessages() {
-    sendMessages(new LinkFault.Delay(0, 100 * MILLISECOND), Lane.BULK);
+    sendMessages(new LinkFault.Delay(0, 100 * MILLISECOND), Lane.LIVE);
     assertThat(received).isNotEqualTo(SENT).containsExactlyInAnyOrderElementsOf(SENT);
   }
 
@@ -106,14 +106,14 @@ class SimulatedNetworkTest {
 
   @Test
   void longCutLosesTcpMessages() {
-    sendMessages(new LinkFault.Cut(), Lane.BULK);
+    sendMessages(new LinkFault.Cut(), Lane.LIVE);
     scheduler.runFor(20 * SECOND);
     assertThat(received).isEmpty();
   }
 
   @Test
   void narrowLinkQueuesMessages() {
-    sendMessages(new LinkFault.Bandwidth(32_000), Lane.BULK);
+    sendMessages(new LinkFault.Bandwidth(32_000), Lane.LIVE);
     assertThat(received).hasSizeBetween(40, 55);
     scheduler.runFor(2 * SECOND);
     assertThat(received).isEqualTo(SENT);

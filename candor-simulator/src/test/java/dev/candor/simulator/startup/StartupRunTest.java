@@ -42,6 +42,29 @@ class StartupRunTest {
             });
   }
 
+  /**
+   * The costs are those of cold JVMs. Each dial then delays the answers that would prevent the
+   * next.
+   */
+  @Test
+  void regionFormsWithFortyEdgesToACore() {
+    StartupOptions options = new StartupOptions();
+    options.edgeCount = 160;
+    options.otherRegionCount = 0;
+    options.shardCount = 4;
+    options.edgesPerMachine = 40;
+    options.messageNanos = 50_000;
+    options.handshakeMillis = 10;
+    options.killPercent = 0;
+
+    StartupReport report = new StartupRun(options, new SplittableRandom(1)).measureStartup();
+
+    assertThat(report.readyMillis()).isLessThan(35_000);
+    assertThat(report.lapsedEdgeCount()).isZero();
+    assertThat(report.dialsPerEdge()).isLessThanOrEqualTo(30);
+    assertThat(report.originConnections()).isLessThan(options.edgeCount / 4);
+  }
+
   private static StartupOptions createOptions() {
     StartupOptions options = new StartupOptions();
     options.edgeCount = 60;

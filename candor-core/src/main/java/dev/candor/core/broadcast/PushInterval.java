@@ -1,0 +1,48 @@
+package dev.candor.core.broadcast;
+
+import dev.candor.core.lease.Stamps;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The least time between pushes that an edge requests from its upstreams.
+ *
+ * <p>Each push wakes two threads of every edge, which is most of an edge's cost. On a host with
+ * many edges those wake-ups can take every core, and then no handshake or timer is on time. The
+ * interval therefore rises while over a third of this edge's timers are late, and falls to 0
+ * otherwise. Its limit is proportional to the edges on the host: with few, the stream is not the
+ * load (journal/mass-start.md).
+ */
+final class PushInterval {
+  /** The longest interval that an edge requests, or a relay grants. */
+  static final long MAX_NANOS = Stamps.LEASE_NANOS / 9;
+
+  private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final int MAX_LEVEL = 32;
+
+  /** With this many other edges on its host, an edge may request {@link #MAX_NANOS}. */
+  private static final int FULL_HOST_EDGE_COUNT = 64;
+
+  /** A starting process has no CPU time to spare. */
+  private int level = MAX_LEVEL;
+
+  private long limitNanos;
+
+  long getNanos() {
+    return limitNanos * level / MAX_LEVEL;
+  }
+
+  /** Reduces {@code count} toward 1 as the interval approaches its maximum. */
+  int scaleDown(int count) {
+    return (int) (count - (count - 1) * getNanos() / MAX_NANOS);
+  }
+
+  /** Takes the number of other members that share this edge's host. */
+  void setHostEdgeCount(long edgeCount) {
+    limitNanos = MAX_NANOS * Math.min(edgeCount, FULL_HOST_EDGE_COUNT) / FULL_HOST_EDGE_COUNT;
+  }
+
+  /** Records by how much a timer was late. A long pause counts no more than a short one. */
+  void recordTimer(long latenessNanos) {
+    level = Math.clamp(level + (latenessNanos > LATE_NANOS ? 2L : -1L), 0, MAX_LEVEL);
+  }
+}

@@ -1,0 +1,37 @@
+package dev.candor.core.broadcast;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class PushIntervalTest {
+  private static final long MILLISECOND = 1_000_000;
+
+  private final PushInterval interval = new PushInterval();
+
+  private long recordTimers(int count, long latenessNanos) {
+    for (int index = 0; index < count; index++) {
+      interval.recordTimer(latenessNanos);
+    }
+    return interval.getNanos();
+  }
+
+  @Test
+  void intervalRisesWhileTimersAreLateAndThenReturnsToZero() {
+    interval.setHostEdgeCount(190);
+
+    assertThat(recordTimers(40, 0)).isZero();
+    assertThat(recordTimers(1, 10_000 * MILLISECOND)).isLessThan(10 * MILLISECOND);
+    assertThat(recordTimers(20, 5 * MILLISECOND)).isEqualTo(100 * MILLISECOND);
+    assertThat(interval.scaleDown(9)).isOne();
+    assertThat(recordTimers(40, 0)).isZero();
+    assertThat(interval.scaleDown(9)).isEqualTo(9);
+  }
+
+  @Test
+  void edgeThatIsAloneOnItsHostRequestsEveryPush() {
+    interval.setHostEdgeCount(0);
+
+    assertThat(recordTimers(100, 50 * MILLISECOND)).isZero();
+  }
+}
