@@ -62,6 +62,7 @@ final class SourceSelector {
   /** The cause of the last failover, until it is delivered with a lease or its deadline passes. */
   private @Nullable Lead awaitedLead;
 
+  private long lastRoundNanos;
   private long reserveStartNanos;
   private long switchNanos = Stamps.NONE;
   private long returnNanos = Stamps.NONE;
@@ -126,10 +127,15 @@ final class SourceSelector {
 
   /**
    * Returns where this edge's stream enters the region: 0 at a gateway, and otherwise 1 plus the
-   * rank of the reserve. A reserve yields only to a lower rank, and so never to its own stream.
+   * rank of the reserve. A reserve yields only to a lower rank, and so never to its own stream. A
+   * gateway that lacks its origins and follows a peer therefore has that peer's rank.
    */
   int getSourceRank() {
-    if (isGateway()) {
+    boolean dependsOnPeer =
+        isRankedGateway
+            && followed != null
+            && !monitor.shards.stream().allMatch(shard -> isOriginCurrent(shard, lastRoundNanos));
+    if (isGateway() && !dependsOnPeer) {
       return isRankedGateway ? 0 : 1 + reserveRank;
     }
     Upstream upstream =
@@ -293,6 +299,7 @@ final class SourceSelector {
 
   /** Drops the sources that are no longer needed. Runs before each sample of the monitor. */
   void checkReturn(long nowNanos) {
+    lastRoundNanos = nowNanos;
     if (awaitedLead != null && !isAwaited(awaitedLead, nowNanos)) {
       awaitedLead = null;
     }
