@@ -10,6 +10,9 @@ import java.util.Queue;
  * The writes that wait for a commit. Single-key writes overtake batches, and a commit has a bounded
  * size, so a storm delays them by one commit and not by its whole backlog. Writes with a source
  * position keep their order and are never refused for overload: their source limits them.
+ *
+ * <p>A late purge ages the leases, so the {@link PurgeService}'s writes have their own queue, limit
+ * and share of each commit.
  */
 final class WriteQueue {
   static final long MAX_QUEUED_BYTES = 64 << 20;
@@ -25,7 +28,12 @@ final class WriteQueue {
   private final DependencyChecker dependencies;
   private final Queue<PendingWrite> singles = new ArrayDeque<>();
   private final Queue<PendingWrite> batches = new ArrayDeque<>();
+  private final Queue<PendingWrite> purges = new ArrayDeque<>();
+  private final List<Queue<PendingWrite>> queues = List.of(purges, singles, batches);
   private long queuedBytes;
+
+  /** The part of {@link #queuedBytes} in {@link #purges}. */
+  private long purgeBytes;
 
   WriteQueue(CommitInstants instants, TickClock clock, DependencyChecker dependencies) {
     this.instants = instants;
@@ -38,13 +46,15 @@ final class WriteQueue {
     WriteRequest request = write.getRequest();
     instants.recordQueued(request);
     boolean isSourced = request.sourcePosition() != null;
-    boolean isFull = queuedBytes > 0 && queuedBytes + write.getByteCount() > MAX_QUEUED_BYTES;
-    queuedBytes += write.getByteCount();
+    long usedBytes = isPurge(write) ? purgeBytes : queuedBytes;
+    boolean isFull = usedBytes > 0 && usedBytes + write.getByteCount() > MAX_QUEUED_BYTES;
+    countBytes(write, write.getByteCount());
     if (isFull && !isSourced) {
       refuse(write, WriteResult.Cause.OVERLOADED);
       return;
     }
-    Queue<PendingWrite> queue = isSourced || isClientBatch(write) ? batches : singles;
+    Queue<PendingWrite> queue =
+        isPurge(write) ? purges : isSourced || request.changes().size() > 1 ? batches : singles;
     // A dependency on the next tick waits in the queue, so later writes cannot overtake it.
     if (!write.dependsOnTickAbove(clock.getNextTick(nowNanos))) {
       queue.add(write);
@@ -63,7 +73,7 @@ final class WriteQueue {
   }
 
   boolean hasWritesFor(long tick) {
-    return isHeadReady(singles, tick) || isHeadReady(batches, tick);
+    return !purges.isEmpty() || isHeadReady(singles, tick) || isHeadReady(batches, tick);
   }
 
   long getQueuedBytes() {
@@ -73,6 +83,7 @@ final class WriteQueue {
   /** Removes the writes of the commit at {@code tick}. */
   List<PendingWrite> takeCommit(long tick, long nowNanos) {
     List<PendingWrite> writes = new ArrayList<>();
+    takeWrites(purges, tick, MAX_SINGLE_BYTES, writes, nowNanos);
     takeWrites(singles, tick, MAX_SINGLE_BYTES, writes, nowNanos);
     takeWrites(batches, tick, MAX_BATCH_BYTES, writes, nowNanos);
     instants.startCommit(tick, writes);
@@ -80,7 +91,7 @@ final class WriteQueue {
   }
 
   void refuseExpired(long nowNanos) {
-    for (Queue<PendingWrite> queue : List.of(singles, batches)) {
+    for (Queue<PendingWrite> queue : queues) {
       while (!queue.isEmpty() && queue.element().isExpired(nowNanos)) {
         refuse(queue.remove(), WriteResult.Cause.OVERLOADED);
       }
@@ -88,7 +99,7 @@ final class WriteQueue {
   }
 
   void refuseAll() {
-    for (Queue<PendingWrite> queue : List.of(singles, batches)) {
+    for (Queue<PendingWrite> queue : queues) {
       while (!queue.isEmpty()) {
         refuse(queue.remove(), WriteResult.Cause.NOT_SERVING);
       }
@@ -114,21 +125,22 @@ final class WriteQueue {
       }
       writes.add(write);
       takenBytes += write.getByteCount();
+      countBytes(write, -write.getByteCount());
     }
-    queuedBytes -= takenBytes;
   }
 
   private void refuse(PendingWrite write, WriteResult.Cause cause) {
-    queuedBytes -= write.getByteCount();
+    countBytes(write, -write.getByteCount());
     write.complete(new WriteResult.Refused(cause));
   }
 
-  /** Delaying a source's writes, or those of the {@link PurgeService}, would age the leases. */
-  private static boolean isClientBatch(PendingWrite write) {
-    WriteRequest request = write.getRequest();
-    return request.sourcePosition() == null
-        && request.ownRecords() == null
-        && request.changes().size() > 1;
+  private void countBytes(PendingWrite write, long byteCount) {
+    queuedBytes += byteCount;
+    purgeBytes += isPurge(write) ? byteCount : 0;
+  }
+
+  private static boolean isPurge(PendingWrite write) {
+    return write.getRequest().sourcePosition() == null && write.getRequest().ownRecords() != null;
   }
 
   private boolean isHeadReady(Queue<PendingWrite> queue, long tick) {

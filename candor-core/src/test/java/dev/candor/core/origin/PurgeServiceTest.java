@@ -208,6 +208,21 @@ class PurgeServiceTest {
     }
   }
 
+  /** The 64 values fill the queue to its last byte, and each takes a commit of its own. */
+  @Test
+  void repeatedPurgeKeepsTheStampsCurrentBehindAFullQueueOfSingleWrites() {
+    sendIntent("/a", 7, Intent.Phase.BEGIN);
+    int bodyBytes = (1 << 20) - new Change("/b", "", new byte[0]).estimateBytes();
+    var write = new WriteRequest(List.of(new Change("/b", "", new byte[bodyBytes])), List.of());
+    for (int count = 0; count < 150; count++) {
+      while (node.getStatus().queuedBytes() <= WriteQueue.MAX_QUEUED_BYTES - (1 << 20)) {
+        node.write(write, _ -> {}, nowNanos);
+      }
+      advanceMillis(10);
+      assertThat(getStampAgeMillis()).isZero();
+    }
+  }
+
   @Test
   void keysOfAResponseOutlastRestartsUntilTheirShardConfirmsThem() {
     sendAnswer(7, PurgeKeys.forTag("own"), OTHER_TAG_KEY);
