@@ -122,6 +122,21 @@ class PageReloadIT {
     }
   }
 
+  /** A blue-green deployment starts each second release at the same URL. */
+  @Test
+  void storedPageIsNotServedAfterItsUpstreamHasLeftAndReturned() throws Exception {
+    try (var blue = new ScriptedApplication();
+        var green = new ScriptedApplication()) {
+      blue.addCounter("/app/release", "Cache-Control", "max-age=600");
+      reloadRoute("public", blue.getUrl());
+      assertThat(edge.get("/app/release").body()).isEqualTo("1");
+
+      reloadRoute("public", green.getUrl());
+      reloadRoute("public", blue.getUrl());
+      assertThat(edge.get("/app/release").body()).isEqualTo("2");
+    }
+  }
+
   @Test
   void downloadOutlastsAReloadAfterItsJwtHasExpired() throws Exception {
     try (var application = new ScriptedApplication()) {

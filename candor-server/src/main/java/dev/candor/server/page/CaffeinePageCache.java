@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.page.PageCache;
 import dev.candor.core.page.PageSlot;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,9 +17,12 @@ final class CaffeinePageCache implements PageCache {
 
   private final long capacityBytes;
   private final LeaseClock clock;
+  private final Predicate<String> keyFilter;
   private volatile Generation generation;
 
-  CaffeinePageCache(long capacityBytes, LeaseClock clock) {
+  /** Creates a cache that keeps only the slots whose keys pass {@code keyFilter}. */
+  CaffeinePageCache(long capacityBytes, LeaseClock clock, Predicate<String> keyFilter) {
+    this.keyFilter = keyFilter;
     this.capacityBytes = capacityBytes;
     this.clock = clock;
     generation = createGeneration();
@@ -32,11 +36,20 @@ final class CaffeinePageCache implements PageCache {
   @Override
   public void put(String key, PageSlot slot) {
     getSlots().put(key, slot);
+    // In this order, either the test or removeRejectedSlots sees a concurrent change of the filter.
+    if (!keyFilter.test(key)) {
+      remove(key, slot);
+    }
   }
 
   @Override
   public void remove(String key, PageSlot slot) {
     getSlots().asMap().remove(key, slot);
+  }
+
+  /** Applies the key filter again after it has changed. Any thread may call it. */
+  void removeRejectedSlots() {
+    getSlots().asMap().keySet().removeIf(keyFilter.negate());
   }
 
   long getByteCount() {

@@ -46,17 +46,19 @@ public final class PageHandler implements HttpHandler {
   private final AccessControl access;
   private final int shardCount;
   private final PageRouter router;
+  private final CaffeinePageCache cache;
 
   private final Semaphore missPermits = new Semaphore(MAX_MISS_COUNT);
 
   /** Must run before the mesh thread starts, or on it. */
   public PageHandler(NodeContext context, EdgeNode node, EdgeHandler keyHandler) {
     NodeConfig config = context.config();
-    CaffeinePageCache cache =
-        new CaffeinePageCache(config.pages().cacheSize().bytes(), context.clock());
     int maxBufferedBytes =
         (int) Math.min(Integer.MAX_VALUE / 2, Runtime.getRuntime().maxMemory() / 16);
     router = new PageRouter(config, context.access());
+    cache =
+        new CaffeinePageCache(
+            config.pages().cacheSize().bytes(), context.clock(), router::hasUpstreamOf);
     services =
         new PageServices(
             context,
@@ -75,9 +77,15 @@ public final class PageHandler implements HttpHandler {
 
   /**
    * Returns an action that switches to the upstreams of {@code routes}, keeping those that remain.
+   * The pages of the others are dropped, since their URLs may return with another release.
    */
   public Runnable prepareUpstreams(List<RouteConfig> routes) {
-    return router.prepareUpstreams(routes);
+    Runnable setUpstreams = router.prepareUpstreams(routes);
+    return () -> {
+      setUpstreams.run();
+      // Every event loop waits for this action.
+      Thread.startVirtualThread(cache::removeRejectedSlots);
+    };
   }
 
   @Override

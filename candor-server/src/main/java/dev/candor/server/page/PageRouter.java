@@ -20,10 +20,12 @@ import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -46,6 +48,7 @@ final class PageRouter {
   private final int maxConnections;
   private final List<String> ownAuthorities;
   private volatile Map<URI, UpstreamServer> upstreams = Map.of();
+  private volatile Set<String> upstreamUrls = Set.of();
   private final AtomicInteger revision = new AtomicInteger();
 
   PageRouter(NodeConfig node, AccessControl access) {
@@ -68,8 +71,10 @@ final class PageRouter {
    */
   Runnable prepareUpstreams(List<RouteConfig> routes) {
     Map<URI, UpstreamServer> servers = new HashMap<>();
+    Set<String> urls = new HashSet<>();
     for (RouteConfig route : routes) {
       if (route.upstream() != null) {
+        urls.add(route.upstream().toString());
         servers.computeIfAbsent(
             route.upstream(),
             url ->
@@ -79,6 +84,7 @@ final class PageRouter {
     }
     return () -> {
       upstreams = servers;
+      upstreamUrls = urls;
       revision.incrementAndGet();
     };
   }
@@ -170,6 +176,12 @@ final class PageRouter {
         + (route.cacheWithCookies() ? 'c' : '-')
         + (isOwnAuthority ? '*' : '-')
         + (isOwnAuthority ? authority.substring(0, authority.lastIndexOf(':')) : authority);
+  }
+
+  /** Returns whether a route has the upstream in a text that contains a {@link #createKey key}. */
+  boolean hasUpstreamOf(String key) {
+    String[] parts = key.split(" ", 3);
+    return parts.length > 1 && upstreamUrls.contains(parts[1]);
   }
 
   /** Returns whether a response depends on a port in Host that {@link #createKey} has left out. */
