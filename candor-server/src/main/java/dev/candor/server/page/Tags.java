@@ -89,7 +89,8 @@ public final class Tags {
 
   /**
    * Returns the groups of a valid field. Of a malformed one, it returns every text between quotes
-   * and commas, and every word, since a needless purge costs only a render.
+   * and commas, and every word with and without its punctuation, since a needless purge costs only
+   * a render.
    */
   private static Stream<String> recognizeGroups(HttpHeaders headers, String name) {
     try {
@@ -98,9 +99,8 @@ public final class Tags {
       return headers.getAll(name).stream()
           .flatMap(
               value ->
-                  Stream.concat(
-                      UNESCAPED_QUOTE_OR_COMMA.splitAsStream(value),
-                      WORD_SEPARATORS.splitAsStream(value)))
+                  Stream.of(UNESCAPED_QUOTE_OR_COMMA, SPACES_OR_COMMAS, WORD_SEPARATORS)
+                      .flatMap(separator -> separator.splitAsStream(value)))
           .map(text -> ESCAPE.matcher(text.strip()).replaceAll("$1"));
     }
   }

@@ -30,6 +30,8 @@ class TagsTest {
       value = {
         "a, b | b",
         "a b | b",
+        "a user[7] | user[7]",
+        "a o'neil | o'neil",
         "the list, b | the list",
         "\"a\" \"the list\" | the list",
         "\"a, \"the list\" | the list",
