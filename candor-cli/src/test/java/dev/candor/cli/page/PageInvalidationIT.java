@@ -287,6 +287,24 @@ class PageInvalidationIT {
     assertThat(pages.get(path).body()).isEqualTo(expectedBody);
   }
 
+  /** The application sends each character of {@code location} as one byte. */
+  @ParameterizedTest
+  @CsvSource({
+    "latin, /pages/latin\u00e9, %E9",
+    "utf8, /pages/utf8\u00c3\u00a9, %C3%A9",
+    "slash, \\pages\\slash\\a, /a",
+    "escape, /pages/escape\\a, %5Ca"
+  })
+  void locationIsPurgedAsClientsRequestIt(String name, String location, String suffix) {
+    String path = "/pages/" + name + suffix;
+    application.addCounter(URI.create(path).getPath(), "Cache-Control", "max-age=600");
+    application.addCounter("/pages/edit-" + name, "Location", location);
+    assertThat(pages.get(path).body()).isEqualTo("1");
+    assertThat(cluster.send("POST", pages.getUrl("/pages/edit-" + name), "").statusCode())
+        .isEqualTo(200);
+    assertThat(pages.get(path).body()).isEqualTo("2");
+  }
+
   @Test
   void rangeOfATaggedPageIsResumedOnlyUntilItsPurge() {
     application.addPath(

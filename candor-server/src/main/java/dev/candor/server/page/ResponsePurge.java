@@ -14,7 +14,6 @@ import dev.candor.server.metrics.Meters;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
@@ -40,6 +39,9 @@ final class ResponsePurge {
   private static final Pattern REFERENCE =
       Pattern.compile("(?:[^:/?#]+:)?(?://(?:[^/?#]*@)?([^/?#]*))?([^?#]*)");
 
+  /** Clients escape these in a location's path, also if they are not UTF-8. */
+  private static final Pattern UNESCAPED_BYTE = Pattern.compile("[ \\x80-\\xFF]");
+
   private final PageServices services;
   private final HttpExchange exchange;
 
@@ -56,7 +58,11 @@ final class ResponsePurge {
     this.services = services;
     exchange = routed.exchange();
     for (CharSequence name : List.of(HttpHeaderNames.LOCATION, HttpHeaderNames.CONTENT_LOCATION)) {
-      response.getAll(name).forEach(location -> addLocation(routed.path(), location));
+      for (String location : response.getAll(name)) {
+        addLocation(routed.path(), location);
+        // A browser reads a backslash as a slash, and other clients escape it.
+        addLocation(routed.path(), location.replace('\\', '/'));
+      }
     }
     Tags.listInvalidations(response).forEach(tag -> keys.add(PurgeKeys.forTag(tag)));
     keys.remove(intent.getKey());
@@ -137,8 +143,9 @@ final class ResponsePurge {
     }
     String authority = reference.group(1);
     String path =
-        new String(
-            reference.group(2).getBytes(StandardCharsets.ISO_8859_1), StandardCharsets.UTF_8);
+        UNESCAPED_BYTE
+            .matcher(reference.group(2))
+            .replaceAll(match -> "%%%02X".formatted((int) match.group().charAt(0)));
     if (authority == null
         ? path.isEmpty()
         : !Authorities.mayHaveSameHost(
@@ -149,9 +156,7 @@ final class ResponsePurge {
         authority == null ? basePath.substring(0, basePath.lastIndexOf('/') + 1) : "/";
     try {
       keys.add(
-          PurgeKeys.forPath(
-              Keys.normalizeUrlPath(
-                  (path.startsWith("/") ? path : directory + path).replace(" ", "%20"))));
+          PurgeKeys.forPath(Keys.normalizeUrlPath(path.startsWith("/") ? path : directory + path)));
     } catch (InvalidKeyException e) {
       // No page is stored at a malformed path.
     }
