@@ -425,10 +425,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     return true;
   }
 
-  /** A FIN during a request usually means that the client has gone, and so counts as idle. */
+  /**
+   * A FIN during a read usually means that the client has gone, and so counts as idle. A write's
+   * client cannot safely repeat it, so that keeps its connection.
+   */
   private void updateActivity() {
     if (activity != null) {
-      activity.setIdle(exchanges.isEmpty() || inputEnded);
+      activity.setIdle(
+          exchanges.isEmpty()
+              || (inputEnded
+                  && exchanges.stream().map(HttpExchange::getMethod).allMatch(Requests::isRead)));
     }
   }
 

@@ -115,6 +115,20 @@ class HttpLimitsTest {
     assertThat(first.readUntilClosed()).isEmpty();
   }
 
+  @Test
+  void writeWhoseClientClosedItsSideKeepsItsConnection() throws Exception {
+    HttpServer server = startServer(1, LONG_TIMEOUT, LONG_TIMEOUT);
+    RawClient writer = servers.connectClient(server);
+    writer.sendText(formatHead("POST /held"));
+    HttpExchange held = handler.heldExchanges.take();
+    writer.shutDownOutput();
+    Thread.sleep(1_500);
+
+    servers.connectClient(server).sendRequest("GET /").assertProblem(503, "too_many_connections");
+    held.respond(TestHandler.createText(""));
+    assertThat(writer.readResponse().status()).isEqualTo(200);
+  }
+
   private void waitUntilNewClientIsServed(HttpServer server) {
     await().until(() -> servers.connectClient(server).sendRequest("GET /").status() == 200);
   }
