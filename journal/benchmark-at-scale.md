@@ -19,11 +19,25 @@ Each edge records when it applied each tick, and HTTP reads check those records.
 
 The hook costs one volatile load for each delta while nobody asks, and a clock read and two stores otherwise. That cost was not measured apart.
 
+100 edges in two JVMs, without TLS or delay, one shard with 40 ms ticks, 5 ms polls and 500 probes. One run each; the long ticks fail the write guard, so these compare the methods and are no speed figures.
+
+| Excess, ms | Every edge polled | 2% polled |
+| --- | --- | --- |
+| By all edges' records: p50; p99 | 5.5; 14.3 | 3.3; 9.8 |
+| Polled edges, by their records | 5.5; 14.3 | 2.2; 7.3 |
+| Polled edges, by polls | 10.9; 30.2 | 4.9; 10.1 |
+| A poll is later than its record by: p50; p99 | 3.6; 16.3 | 2.5; 5.2 |
+| A poll is earlier by: p99; most | 0.1; 47 | 0.6; 3.5 |
+| Spot probes that were stale somewhere; predicted by the records | 0; 0 of 50 | 1; 1 of 50 |
+
+With 2% polled, the methods differ by the poll interval. Polling every edge sends 100 polls at once, which adds to both figures, and more to its own.
+No edge served an old value after its record in either run.
+
 **Polling can understate the window.** We had taken it for an upper bound. A poll that is sent to a starved edge waits in its socket, and is
 answered after the invalidation, so the stale period ends when it was sent. In a cold run of 20 edges, 1% of the polls were over 14 ms earlier than their record; in the next, warm run, none was by more than 3.2 ms.
 No client could have seen the old value in that time, but the records are the stricter figure.
 
-The first attempt at 100 edges (10 ms ticks, a 100 ms round trip, 2 ms polls at every edge) saturated the cores, and the regions stopped serving. The records still gave a finite
+Two earlier attempts at 100 edges, with two shards and ticks of 10 and 20 ms, saturated the cores, and the regions stopped serving. In the first, the records still gave a finite
 window, p99 1.7 s. The guards rejected it: 54,790 of 55,000 keys were not cached.
 
 ## Checking
@@ -53,10 +67,29 @@ A machine takes about 700 bytes of a scenario's report, so six scenarios on 256 
 `fleet up` starts the JVMs empty, and then one edge at a time through the supervisor's pipe. The first version started a host's first JVM before the others, as a local cluster does,
 which left the first edge alone for 10 s.
 
+One host of 191 edges in four JVMs, with TLS and 100 ms ticks, on **half** of its intended eight cores, which also ran the origins:
+
+| Build | Result |
+| --- | --- |
+| Before the stream's dials were bounded; 4 shards | 59 edges had not served 60 s after their start |
+| After; 1 shard, two runs | 50%, 90% and all served after 25, 34 and 36 s, and 24, 32 and 34 s. The JVMs took 14 s of the first. Each had up to 1,700 open files |
+
+**Both runs then failed under 191 reads a second:** 24% and 27% were served, with thousands of violations of convergence, and in the first 285 of one refetch. The idle edges already used two cores.
+The first suspect was the worker's 1,200 TLS connections, whose handshakes timed out. Fewer connections and a 45 s step without probes did not help, and the step after it
+had no such timeout and still failed. Cold code, the first dials to owners and the benchmark's own reads were not separated. This layout has not run on eight cores.
+
 ## The load generator
 
 One edge of 0.6.0 with TLS, two shards of which one is 100 ms away, 4,000 writes and 25,000 reads a second: one edge's share of 300,000. The generator had two cores.
 The cost of a read is the generator's CPU time above that of a run without reads (0.18 to 0.22 cores).
+
+| Three alternating runs | 0.6.0 | Now |
+| --- | --- | --- |
+| The generator's cores | 0.88, 1.01, 0.94 | 0.50, 0.42, 0.53 |
+| Microseconds a read | 28, 33, 30 | 12.4, 9.2, 13.6 |
+| Behind its schedule, p99 in ms | 5.4, 23.5, 2.5 | 1.9, 1.1, 1.8 |
+
+The goal was 12 us: the mean meets it, and two of the three runs do not. The title of `0fee3579` claims a third of the old cost, which held only for a variant that was dropped (the third row below).
 
 | Step | Generator's cores | Read p50, ms |
 | --- | --- | --- |
@@ -64,11 +97,12 @@ The cost of a read is the generator's CPU time above that of a run without reads
 | Reads that are due together share a connection, in three classes: recent keys, recent snapshots, others by round trip | 0.52 to 0.55 | 40 |
 | The heap does not grow (page faults were 13% of the profile); lines are scanned 8 bytes at a time. Not measured apart | 0.42 to 0.45 | 35 to 37 |
 | Recent keys are also divided by round trip | 0.48 to 0.50 | 1.7 to 1.9, once 13 |
+| Near shards share one class | 0.42 to 0.53: no gain above the noise | 1.7 to 21, beside 6 to 63 for 0.6.0 |
 
 **The wrong guess was that recent keys do not wait.** A hot key of a near shard depends on versions of the far shard, and waits up to 50 ms for its delta. Nearly every batch had one.
 
 Pipelining cannot flatter a latency, but it does lower the edge's CPU time, from about 1.07 to 0.83 cores here. It starts at 10,000 reads a second and edge, so figures below that rate are comparable with older ones.
-At 5,000, five reads in a batch saved little, and raised the median to 22 ms.
+At 5,000, the first variant had a median of 22 ms, in one run.
 
 A worker now generates each region's schedule once instead of once for each thread. It was 0.8 us a read, times four threads in a region of four edges; one edge cannot show that gain.
 Of the rest, the kernel has over 40%, in wake-ups and in sends, which on loopback include the receiver's TCP. **300,000 reads a second were not run:** they need more than these four cores.
