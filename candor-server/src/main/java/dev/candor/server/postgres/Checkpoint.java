@@ -138,6 +138,13 @@ record Checkpoint(
     writeMap(writer, tables, TableSignature::encode);
     writer.writeString(members.systemId());
     writer.writeList(members.standbyNames(), (name, output) -> output.writeString(name));
+    writeMap(
+        writer,
+        members.provisionalCountsById(),
+        (provisional, output) -> {
+          output.writeString(provisional.name());
+          output.writeInt(provisional.count());
+        });
     writer.writeList(members.primaryHosts(), (host, output) -> output.writeString(host));
     writeMap(
         writer,
@@ -182,6 +189,8 @@ record Checkpoint(
       return new Members(
           reader.readString(),
           reader.readList(WireReader::readString),
+          readMap(
+              reader, input -> new Members.ProvisionalCount(input.readString(), input.readInt())),
           reader.readList(WireReader::readString),
           readMap(
               reader, input -> new Members.ListedStandby(input.readString(), input.readString())));
@@ -197,7 +206,7 @@ record Checkpoint(
           .forEach(
               (host, proven) -> proven.ifPresent(standby -> standbysByHost.put(host, standby)));
     }
-    return new Members("", standbyNames, primaryHosts, standbysByHost);
+    return new Members("", standbyNames, Map.of(), primaryHosts, standbysByHost);
   }
 
   private static String readFormat4Name(WireReader reader) {
@@ -238,7 +247,7 @@ record Checkpoint(
         null,
         0,
         Map.of(),
-        new Members("", standbyNames, List.of(), Map.of()),
+        new Members("", standbyNames, Map.of(), List.of(), Map.of()),
         null);
   }
 }

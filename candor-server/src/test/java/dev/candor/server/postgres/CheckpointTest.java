@@ -44,7 +44,7 @@ class CheckpointTest {
                 null,
                 77,
                 Map.of(),
-                new Members("", List.of("standby"), List.of("first:5432"), Map.of()),
+                new Members("", List.of("standby"), Map.of(), List.of("first:5432"), Map.of()),
                 new WalMessage.Begin(1, 2, 3)));
   }
 
@@ -83,6 +83,7 @@ class CheckpointTest {
             new Members(
                 "",
                 List.of("a", "b"),
+                Map.of(),
                 List.of("first"),
                 Map.of("host-a", new Members.ListedStandby("a", "10.0.0.2:5432"))));
   }
@@ -99,6 +100,7 @@ class CheckpointTest {
             new Members(
                 "system",
                 List.of("standby", "standby"),
+                Map.of("7@1", new Members.ProvisionalCount("standby", 3)),
                 List.of("first"),
                 Map.of("second", new Members.ListedStandby("standby", "10.0.0.2:5432"))),
             new WalMessage.Begin(1, 2, 3));
@@ -136,7 +138,7 @@ class CheckpointTest {
                 null,
                 0,
                 Map.of(),
-                new Members("", List.of("standby"), List.of(), Map.of()),
+                new Members("", List.of("standby"), Map.of(), List.of(), Map.of()),
                 null));
   }
 

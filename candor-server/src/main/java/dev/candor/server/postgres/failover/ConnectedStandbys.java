@@ -20,17 +20,29 @@ import org.jspecify.annotations.Nullable;
  * reconnects leaves its old connection behind until {@code wal_sender_timeout}. Thread-safe.
  */
 final class ConnectedStandbys {
+  /** After this, a host that has not answered since a connection appeared counts as silent. */
+  private static final long ANSWER_TIMEOUT_NANOS = FenceAuthority.LEASE_EXPIRY_WAIT.toNanos();
+
   /**
-   * Taken once for each connection, after all hosts with its name have answered since it appeared.
-   * A connection that acknowledges WAL after {@code lsn} was live during those answers. It is thus
-   * another standby than each other such connection, and than each host that had none.
+   * The hosts with a connection's name, by their answers since it appeared. A connection that
+   * acknowledges WAL after {@code lsn} was live during those answers. It is thus another standby
+   * than each other such connection, and than each host that had none.
+   *
+   * <p>It may also be another one than each silent host. That count is provisional: a later census
+   * replaces it, and it becomes final if the connection ends first.
    */
-  private record Census(long lsn, int disconnectedHostCount) {}
+  private record Census(long lsn, int disconnectedHostCount, int silentHostCount) {
+    boolean isOutdatedBy(Census later) {
+      return later.silentHostCount != silentHostCount
+          || later.disconnectedHostCount > disconnectedHostCount;
+    }
+  }
 
   private record Connection(WalSender sender, long firstSeenNanos, @Nullable Census census) {}
 
   private final ServerState primary;
   private final Map<String, Integer> countsByName = new TreeMap<>();
+  private final Map<String, Members.ProvisionalCount> provisionalCountsById;
   private Map<String, Members.ListedStandby> standbysByHost;
   private Map<String, Connection> connectionsById = Map.of();
   private List<WalSender> senders = List.of();
@@ -38,11 +50,11 @@ final class ConnectedStandbys {
   /** The last result of {@link #listUnlistedNames}, which runs for each transaction. */
   private Map.@Nullable Entry<ListedHosts, List<String>> cachedNames;
 
-  ConnectedStandbys(
-      ServerState primary, List<String> names, Map<String, Members.ListedStandby> standbysByHost) {
+  ConnectedStandbys(ServerState primary, Members stored) {
     this.primary = primary;
-    this.standbysByHost = standbysByHost;
-    names.forEach(name -> countsByName.merge(name, 1, Integer::sum));
+    standbysByHost = stored.standbysByHost();
+    provisionalCountsById = new HashMap<>(stored.provisionalCountsById());
+    stored.standbyNames().forEach(name -> countsByName.merge(name, 1, Integer::sum));
   }
 
   /**
@@ -57,7 +69,6 @@ final class ConnectedStandbys {
       long primaryLsn,
       long nowNanos) {
     cachedNames = null;
-    countsByName.keySet().removeIf(isIgnored);
     senders = allSenders.stream().filter(sender -> !isIgnored.test(sender.name())).toList();
     standbysByHost = identifyHosts(listed);
     Map<String, Connection> current = new HashMap<>();
@@ -65,19 +76,22 @@ final class ConnectedStandbys {
       Connection previous =
           connectionsById.getOrDefault(
               sender.connectionId(), new Connection(sender, nowNanos, null));
-      current.put(
-          sender.connectionId(),
-          new Connection(
-              sender,
-              previous.firstSeenNanos,
-              previous.census != null
-                  ? previous.census
-                  : takeCensus(previous, listed, primaryLsn)));
+      Census census = takeCensus(previous, listed, primaryLsn, nowNanos);
+      if (previous.census != null && (census == null || !previous.census.isOutdatedBy(census))) {
+        census = previous.census;
+      }
+      current.put(sender.connectionId(), new Connection(sender, previous.firstSeenNanos, census));
     }
     connectionsById = current;
-    for (Connection connection : current.values()) {
-      countsByName.merge(connection.sender.name(), countStandbys(connection), Math::max);
-    }
+    current.values().forEach(this::countStandbys);
+    provisionalCountsById.forEach(
+        (connectionId, provisional) -> {
+          if (!current.containsKey(connectionId)) {
+            countsByName.merge(provisional.name(), provisional.count(), Math::max);
+          }
+        });
+    provisionalCountsById.keySet().retainAll(current.keySet());
+    countsByName.keySet().removeIf(isIgnored);
   }
 
   /** Returns each name that more standbys have had than hosts of {@code listed} have. */
@@ -85,10 +99,14 @@ final class ConnectedStandbys {
     if (cachedNames == null || !cachedNames.getKey().equals(listed)) {
       List<String> listedNames =
           identifyHosts(listed).values().stream().map(Members.ListedStandby::name).toList();
+      Map<String, Integer> counts = new TreeMap<>(countsByName);
+      provisionalCountsById
+          .values()
+          .forEach(provisional -> counts.merge(provisional.name(), provisional.count(), Math::max));
       cachedNames =
           Map.entry(
               listed,
-              countsByName.entrySet().stream()
+              counts.entrySet().stream()
                   .filter(
                       entry ->
                           entry.getValue() > Collections.frequency(listedNames, entry.getKey()))
@@ -101,7 +119,8 @@ final class ConnectedStandbys {
   synchronized Members getMembers(List<String> primaryHosts) {
     List<String> names = new ArrayList<>();
     countsByName.forEach((name, count) -> names.addAll(Collections.nCopies(count, name)));
-    return new Members(primary.systemId(), names, primaryHosts, standbysByHost);
+    return new Members(
+        primary.systemId(), names, Map.copyOf(provisionalCountsById), primaryHosts, standbysByHost);
   }
 
   /**
@@ -135,39 +154,51 @@ final class ConnectedStandbys {
     return standbys;
   }
 
-  /** Returns null while a host with the name of {@code connection} has not answered since. */
-  private @Nullable Census takeCensus(Connection connection, ListedHosts listed, long primaryLsn) {
+  /** Returns null while a host with the name of {@code connection} is still expected to answer. */
+  private @Nullable Census takeCensus(
+      Connection connection, ListedHosts listed, long primaryLsn, long nowNanos) {
     Set<String> endpoints = listed.listEndpoints(primary);
     int disconnectedHostCount = 0;
+    int silentHostCount = 0;
     for (var entry : standbysByHost.entrySet()) {
       if (entry.getValue().name().equals(connection.sender.name())) {
         HostAnswer answer = listed.answersByHost().get(entry.getKey());
         if (answer == null || answer.sentNanos() < connection.firstSeenNanos) {
-          return null;
-        }
-        WalReceiver receiver = answer.receiver();
-        if (receiver == null || !receiver.hasListedUpstream(endpoints, senders)) {
+          silentHostCount++;
+        } else if (answer.receiver() == null
+            || !answer.receiver().hasListedUpstream(endpoints, senders)) {
           disconnectedHostCount++;
         }
       }
     }
-    return new Census(primaryLsn, disconnectedHostCount);
+    return silentHostCount > 0 && nowNanos - connection.firstSeenNanos < ANSWER_TIMEOUT_NANOS
+        ? null
+        : new Census(primaryLsn, disconnectedHostCount, silentHostCount);
   }
 
-  /** Returns how many standbys with its name {@code connection} proves. */
-  private int countStandbys(Connection connection) {
+  /** Records how many standbys with its name {@code connection} proves. */
+  private void countStandbys(Connection connection) {
+    WalSender sender = connection.sender;
     Census census = connection.census;
-    if (census == null || connection.sender.writeLsn() <= census.lsn) {
-      return 1;
+    countsByName.putIfAbsent(sender.name(), 1);
+    if (census == null || sender.writeLsn() <= census.lsn) {
+      return;
     }
-    return census.disconnectedHostCount
-        + (int)
-            connectionsById.values().stream()
-                .filter(
-                    other ->
-                        other.sender.name().equals(connection.sender.name())
-                            && other.firstSeenNanos <= connection.firstSeenNanos
-                            && other.sender.writeLsn() > census.lsn)
-                .count();
+    long liveCount =
+        connectionsById.values().stream()
+            .filter(
+                other ->
+                    other.sender.name().equals(sender.name())
+                        && other.firstSeenNanos <= connection.firstSeenNanos
+                        && other.sender.writeLsn() > census.lsn)
+            .count();
+    int count = (int) liveCount + census.disconnectedHostCount + census.silentHostCount;
+    if (census.silentHostCount > 0) {
+      provisionalCountsById.put(
+          sender.connectionId(), new Members.ProvisionalCount(sender.name(), count));
+    } else {
+      provisionalCountsById.remove(sender.connectionId());
+      countsByName.merge(sender.name(), count, Math::max);
+    }
   }
 }

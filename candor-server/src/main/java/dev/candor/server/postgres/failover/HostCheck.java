@@ -51,7 +51,10 @@ public final class HostCheck {
     }
     // Without fences, no census can tell a dead connection from a standby, so each one counts.
     var connected =
-        new ConnectedStandbys(primary, senders.stream().map(WalSender::name).toList(), Map.of());
+        new ConnectedStandbys(
+            primary,
+            new Members(
+                "", senders.stream().map(WalSender::name).toList(), Map.of(), List.of(), Map.of()));
     connected.recordPoll(listed, senders, config::isIgnored, Long.MAX_VALUE, 0);
     connected.listUnlistedNames(listed).forEach(name -> findings.add(describeUnlisted(name)));
     return findings;

@@ -9,15 +9,17 @@ import java.util.Map;
  * @param systemId the system identifier that all hosts must have; empty if any one will do, as in a
  *     new store or a checkpoint of an earlier format
  * @param standbyNames the name of each standby that has been seen on this timeline
+ * @param provisionalCountsById by {@link WalSender#connectionId}
  * @param primaryHosts the hosts that last answered as the followed primary or as an earlier one.
  *     They cannot be promoted, so they need not answer
  */
 public record Members(
     String systemId,
     List<String> standbyNames,
+    Map<String, ProvisionalCount> provisionalCountsById,
     List<String> primaryHosts,
     Map<String, ListedStandby> standbysByHost) {
-  public static final Members NONE = new Members("", List.of(), List.of(), Map.of());
+  public static final Members NONE = new Members("", List.of(), Map.of(), List.of(), Map.of());
 
   /**
    * The standby to which a host led when it was last connected to a listed server.
@@ -26,12 +28,16 @@ public record Members(
    */
   public record ListedStandby(String name, String endpoint) {}
 
+  /** The number of standbys with {@code name} if a connection belongs to no silent host. */
+  public record ProvisionalCount(String name, int count) {}
+
   /** Returns the members on a new timeline of the same system. */
   public Members withoutStandbyNames() {
-    return new Members(systemId, List.of(), primaryHosts, standbysByHost);
+    return new Members(systemId, List.of(), Map.of(), primaryHosts, standbysByHost);
   }
 
   public Members withSystemId(String newSystemId) {
-    return new Members(newSystemId, standbyNames, primaryHosts, standbysByHost);
+    return new Members(
+        newSystemId, standbyNames, provisionalCountsById, primaryHosts, standbysByHost);
   }
 }

@@ -32,7 +32,7 @@ public final class StandbyMonitor {
     this.primary = primary;
     startNanos = clock.getAsLong();
     primaryHosts = stored.primaryHosts();
-    connected = new ConnectedStandbys(primary, stored.standbyNames(), stored.standbysByHost());
+    connected = new ConnectedStandbys(primary, stored);
   }
 
   /** Must run between the start of each fence and its commit. */

@@ -10,10 +10,12 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each poll follows one answer of each running host, and the WAL grows between two polls. */
 class ConnectedStandbysTest {
   private static final ServerState PRIMARY = new ServerState("1", 1, "start", 0, "10.0.0.9:5432");
+  private static final long POLL_INTERVAL_NANOS = 25_000_000;
 
   /** A standby that a host leads to. {@code upstream} is null while it is disconnected. */
   private record Standby(String name, String address, String upstream) {}
@@ -24,7 +26,7 @@ class ConnectedStandbysTest {
   private final List<String> frozenIds = new ArrayList<>();
   private final List<String> silentHosts = new ArrayList<>();
   private final List<String> ignoredNames = new ArrayList<>();
-  private ConnectedStandbys standbys = new ConnectedStandbys(PRIMARY, List.of(), Map.of());
+  private ConnectedStandbys standbys = new ConnectedStandbys(PRIMARY, Members.NONE);
   private long pollCount;
 
   @Test
@@ -100,6 +102,83 @@ class ConnectedStandbysTest {
     assertThat(pollStandbys()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void standbyThatReplicatesOnlyWhileTheListedOneIsSilentIsRemembered(boolean isNewSession) {
+    connectListedStandby();
+    silentHosts.add("host");
+    sendersById.clear();
+    connectSender("2", "a");
+    pollBeyondAnswerTimeout();
+    sendersById.clear();
+    if (isNewSession) {
+      restartSession();
+    }
+    silentHosts.clear();
+    connectSender("3", "a");
+    assertThat(pollStandbys()).containsExactly("a");
+  }
+
+  @Test
+  void deadConnectionFromWhileTheListedStandbyWasSilentCounts() {
+    connectListedStandby();
+    silentHosts.add("host");
+    sendersById.clear();
+    connectSender("2", "a");
+    pollBeyondAnswerTimeout();
+    frozenIds.add("2");
+    silentHosts.clear();
+    connectSender("3", "a");
+    assertThat(pollStandbys()).containsExactly("a");
+  }
+
+  /** Only the origins are cut from the host. A dead connection acknowledges nothing. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void connectionThatOutlastsTheSilenceOfItsHostIsOneStandby(boolean isNewSession) {
+    connectListedStandby();
+    silentHosts.add("host");
+    frozenIds.add("1");
+    restartSession();
+    connectSender("2", "a");
+    pollBeyondAnswerTimeout();
+    if (isNewSession) {
+      restartSession();
+    }
+    silentHosts.clear();
+    assertThat(pollStandbys()).isEmpty();
+    sendersById.clear();
+    assertThat(pollStandbys()).isEmpty();
+  }
+
+  @Test
+  void standbyMayReconnectWhileAnotherListedOneWithItsNameIsSilent() {
+    connectListedStandby();
+    standbysByHost.put("second", new Standby("a", "10.0.0.2", "db"));
+    connectSender("2", "a");
+    assertThat(pollStandbys()).isEmpty();
+    silentHosts.add("host");
+    for (String connectionId : List.of("3", "4")) {
+      sendersById.clear();
+      connectSender(connectionId, "a");
+      pollBeyondAnswerTimeout();
+    }
+    silentHosts.clear();
+    connectSender("5", "a");
+    assertThat(pollStandbys()).isEmpty();
+  }
+
+  @Test
+  void standbyThatConnectsBesideAStalledListedOneCountsOnceThatDisconnects() {
+    connectListedStandby();
+    frozenIds.add("1");
+    connectSender("2", "a");
+    assertThat(pollStandbys()).isEmpty();
+    sendersById.remove("1");
+    standbysByHost.put("host", new Standby("a", "10.0.0.1", null));
+    assertThat(pollStandbys()).containsExactly("a");
+  }
+
   @Test
   void twoHostsOfOneServerListOneStandby() {
     connectListedStandby();
@@ -153,8 +232,14 @@ class ConnectedStandbysTest {
   }
 
   private void restartSession() {
-    Members members = standbys.getMembers(List.of());
-    standbys = new ConnectedStandbys(PRIMARY, members.standbyNames(), members.standbysByHost());
+    standbys = new ConnectedStandbys(PRIMARY, standbys.getMembers(List.of()));
+  }
+
+  /** Polls for 1.5 s. */
+  private void pollBeyondAnswerTimeout() {
+    for (int count = 0; count < 20; count++) {
+      pollStandbys();
+    }
   }
 
   /** Returns the unlisted names after the three polls that a census needs. */
@@ -171,13 +256,14 @@ class ConnectedStandbysTest {
           List.copyOf(sendersById.values()),
           ignoredNames::contains,
           pollCount,
-          10 * pollCount + 1);
+          POLL_INTERVAL_NANOS * pollCount + 1);
     }
     return standbys.listUnlistedNames(queryHosts());
   }
 
   private ListedHosts queryHosts() {
-    answersByHost.put("db", new HostAnswer(PRIMARY, 10 * pollCount, null, List.of()));
+    answersByHost.put(
+        "db", new HostAnswer(PRIMARY, POLL_INTERVAL_NANOS * pollCount, null, List.of()));
     standbysByHost.forEach(
         (host, standby) -> {
           if (!silentHosts.contains(host)) {
@@ -185,7 +271,7 @@ class ConnectedStandbysTest {
                 host,
                 new HostAnswer(
                     new ServerState("1", 0, standby.address, 1, standby.address + ":5432"),
-                    10 * pollCount,
+                    POLL_INTERVAL_NANOS * pollCount,
                     standby.upstream == null
                         ? null
                         : new WalReceiver(
