@@ -198,6 +198,32 @@ class PostgresListedStandbyIT {
     }
   }
 
+  /** The primary shows the standby's progress to the role before the standby shows its receiver. */
+  @Test
+  void standbyThatReplaysAGrantLateIsOneStandby() throws Exception {
+    try (var primary = new PostgresServer();
+        var standby = primary.createStandby()) {
+      Path config = prepareDatabase(directory, primary);
+      TestDatabase database = new TestDatabase(primary, "shard0");
+      database.execute(
+          "CREATE ROLE candor LOGIN REPLICATION IN ROLE pg_read_all_stats; ALTER TABLE items OWNER TO candor; GRANT CREATE ON DATABASE shard0 TO candor");
+      Files.writeString(config, Files.readString(config).replace("user=postgres", "user=candor"));
+      try (var cluster = startCluster(config, List.of(standby))) {
+        TestDatabase replica = new TestDatabase(standby, "shard0");
+        database.execute("REVOKE pg_read_all_stats FROM candor");
+        awaitRow(standby, "SELECT 1 WHERE NOT pg_has_role('candor', 'pg_read_all_stats', 'USAGE')");
+        replica.execute("SELECT pg_wal_replay_pause()");
+        awaitProblem(cluster, "GRANT pg_read_all_stats");
+        database.execute("GRANT pg_read_all_stats TO candor");
+        awaitProblem(cluster, "the standby 'standby' is not");
+        cluster.assertRefusedAfterLease(KEY);
+        replica.execute("SELECT pg_wal_replay_resume()");
+        database.execute("UPDATE items SET value = 'granted'");
+        cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "granted"));
+      }
+    }
+  }
+
   private static void assertServedAfterLease(PostgresCluster cluster) throws InterruptedException {
     for (int count = 0; count < 25; count++) {
       Thread.sleep(Duration.ofMillis(50));

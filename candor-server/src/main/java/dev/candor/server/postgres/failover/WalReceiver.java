@@ -20,9 +20,11 @@ import org.jspecify.annotations.Nullable;
 record WalReceiver(String name, String address, int port, String senderHost, int senderPort) {
   private static final String QUERY =
       """
-      SELECT conninfo, coalesce(nullif(current_setting('cluster_name'), ''), 'walreceiver'),
-        host(inet_server_addr()), inet_server_port(), sender_host, sender_port
-      FROM pg_stat_wal_receiver WHERE sender_host IS NOT NULL AND inet_server_addr() IS NOT NULL
+      SELECT coalesce(conninfo, 'application_name=?'),
+        coalesce(nullif(current_setting('cluster_name'), ''), 'walreceiver'),
+        host(inet_server_addr()), inet_server_port(), coalesce(sender_host, ''), sender_port
+      FROM pg_stat_wal_receiver
+      WHERE (sender_host IS NOT NULL OR status IS NULL) AND inet_server_addr() IS NOT NULL
       """;
 
   /** The server's own form of the settings quotes nothing. */
@@ -34,7 +36,11 @@ record WalReceiver(String name, String address, int port, String senderHost, int
       Pattern.compile(
           "(?:^|[\\s?&])application_name\\s*=\\s*(?:('?)([^\\s&'\\\\%]+)\\1(?=[\\s&]|$))?");
 
-  /** Returns null if the server is not connected, or if its name is unknown or hidden. */
+  /**
+   * Returns null if the server is not connected, or if its name is unknown. A receiver that the
+   * role may not see has the name {@code ?} and no upstream, so its host does not count as
+   * disconnected.
+   */
   static @Nullable WalReceiver queryReceiver(SqlConnection connection) throws SQLException {
     return connection
         .queryRows(
