@@ -73,6 +73,28 @@ class PostgresServerSettingsIT {
   }
 
   @Test
+  void settingOfTheOriginsRoleDoesNotHideAReadOnlyServer() throws Exception {
+    try (var server = new PostgresServer()) {
+      Path config = prepareDatabase(directory, server);
+      TestDatabase database = new TestDatabase(server, "shard0");
+      database.execute(
+          """
+          CREATE ROLE candor LOGIN REPLICATION; ALTER TABLE items OWNER TO candor;
+          GRANT CREATE ON DATABASE shard0 TO candor; ALTER ROLE candor SET default_transaction_read_only = on
+          """);
+      Files.writeString(config, Files.readString(config).replace("user=postgres", "user=candor"));
+      assertCheckFails(config, READ_ONLY);
+      database.execute("GRANT EXECUTE ON FUNCTION pg_show_all_file_settings TO candor");
+      try (var cluster = startCluster(config, List.of())) {
+        database.execute("ALTER SYSTEM SET default_transaction_read_only = on");
+        database.execute("SELECT pg_reload_conf()");
+        cluster.assertRefusedAfterLease(KEY);
+        awaitProblem(cluster, READ_ONLY + " is on");
+      }
+    }
+  }
+
+  @Test
   void generatedColumnThatTheWalLacksMustBeLeftOut() throws Exception {
     try (var server = new PostgresServer()) {
       Path config = prepareDatabase(directory, server);

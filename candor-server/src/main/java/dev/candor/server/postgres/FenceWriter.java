@@ -51,8 +51,7 @@ record FenceWriter(
         pg_logical_emit_message(true, ?::text, ?::text) - '0/0', pg_current_xact_id()::text,
         current_setting('synchronous_standby_names') <> ''
       FROM pg_replication_slots WHERE active_pid = ? AND NOT
-      """
-          + ServerCheck.READ_ONLY_CONDITION;
+      """;
 
   /**
    * Ends the server processes that still wait for a standby to confirm the fence of an earlier
@@ -72,7 +71,8 @@ record FenceWriter(
   /** Ends only with an exception. */
   void writeFences() throws SQLException, InterruptedException {
     connection.execute("SET application_name = '" + formatName(context.database()) + "'");
-    String query = formatComment(slotName) + QUERY;
+    String query =
+        formatComment(slotName) + QUERY + ServerCheck.formatReadOnlyCondition(connection);
     DatabaseClock clock = context.authority().getDatabaseClock();
     long nextLockPollNanos = Long.MIN_VALUE;
     long nextSettingsCheckNanos = Long.MIN_VALUE;

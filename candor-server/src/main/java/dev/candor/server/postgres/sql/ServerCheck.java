@@ -12,12 +12,18 @@ public final class ServerCheck {
    * Whether the server or the database makes transactions read-only by default, as a cutover does
    * to the database that it leaves. A database's setting does not reach the open sessions.
    */
-  public static final String READ_ONLY_CONDITION =
+  private static final String READ_ONLY_CONDITION =
       """
       (current_setting('default_transaction_read_only')::bool OR EXISTS (
         SELECT FROM pg_db_role_setting LEFT JOIN pg_database d ON d.oid = setdatabase
         WHERE setrole = 0 AND (setdatabase = 0 OR datname = current_database())
           AND setconfig::text ~* '[{,]default_transaction_read_only=(on|t|y|1)'))
+      """;
+
+  private static final String READ_ONLY_FILE_CONDITION =
+      """
+      EXISTS (SELECT FROM pg_show_all_file_settings()
+        WHERE lower(name) = 'default_transaction_read_only' AND applied AND setting ~* '^(on|t|y|1)')
       """;
 
   private static final String RESTART = " -- then restart PostgreSQL";
@@ -95,9 +101,25 @@ public final class ServerCheck {
     }
   }
 
+  /** Returns an SQL condition for this connection: whether the database is read-only by default. */
+  public static String formatReadOnlyCondition(SqlConnection connection) throws SQLException {
+    return isServerDefaultHidden(connection)
+        ? "(" + READ_ONLY_CONDITION + " OR " + READ_ONLY_FILE_CONDITION + ")"
+        : READ_ONLY_CONDITION;
+  }
+
   /** Checks the settings that can change while a session runs. Each finding is an error. */
   public void checkCommitSettings() throws SQLException {
-    if (connection.queryBoolean("SELECT " + READ_ONLY_CONDITION)) {
+    if (isServerDefaultHidden(connection)
+        && !connection.queryBoolean(
+            "SELECT has_function_privilege('pg_show_all_file_settings()', 'EXECUTE')")) {
+      findings.add(
+          Finding.createError(
+              "default_transaction_read_only",
+              "the role or the URL sets default_transaction_read_only, which hides whether the server has become read-only",
+              connection.queryText(
+                  "SELECT format('ALTER ROLE %1$I RESET default_transaction_read_only; -- also IN DATABASE and in the URL, or GRANT EXECUTE ON FUNCTION pg_show_all_file_settings TO %1$I', current_user)")));
+    } else if (connection.queryBoolean("SELECT " + formatReadOnlyCondition(connection))) {
       findings.add(
           Finding.createError(
               "default_transaction_read_only",
@@ -112,6 +134,12 @@ public final class ServerCheck {
               "fsync is off, so a power loss can undo commits that edges have served",
               formatReload("fsync = on")));
     }
+  }
+
+  /** {@link Database} overrides a role's own setting. Only the files then show the server's. */
+  private static boolean isServerDefaultHidden(SqlConnection connection) throws SQLException {
+    return connection.queryBoolean(
+        "SELECT source = 'session' FROM pg_settings WHERE name = 'default_transaction_read_only'");
   }
 
   private void checkCapacity(String setting, String usedCount) throws SQLException {
