@@ -95,6 +95,25 @@ class PostgresServerSettingsIT {
   }
 
   @Test
+  void asynchronousCommitIsAllowedForARoleThatHasItOnlyInOtherDatabases() throws Exception {
+    try (var server = new PostgresServer()) {
+      Path config = prepareDatabase(directory, server);
+      TestDatabase database = new TestDatabase(server, "shard0");
+      database.execute(
+          """
+          CREATE ROLE team; CREATE ROLE outsider LOGIN; CREATE ROLE loader LOGIN;
+          REVOKE CONNECT ON DATABASE shard0 FROM PUBLIC; GRANT CONNECT ON DATABASE shard0 TO team, loader;
+          ALTER ROLE team SET synchronous_commit = off; ALTER ROLE outsider SET synchronous_commit = off;
+          ALTER ROLE loader SET synchronous_commit = off; ALTER ROLE loader IN DATABASE shard0 SET work_mem = 4096
+          """);
+      assertCheckFails(config, "synchronous_commit");
+      database.execute("ALTER ROLE loader IN DATABASE shard0 SET synchronous_commit = on");
+      Candor.Result result = Candor.run("postgres", "check", "--config", config);
+      assertThat(result.exitCode()).as(result.toString()).isZero();
+    }
+  }
+
+  @Test
   void generatedColumnThatTheWalLacksMustBeLeftOut() throws Exception {
     try (var server = new PostgresServer()) {
       Path config = prepareDatabase(directory, server);

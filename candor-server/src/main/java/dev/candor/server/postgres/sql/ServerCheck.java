@@ -168,7 +168,10 @@ public final class ServerCheck {
     }
   }
 
-  /** This session overrides the setting, so its value before that is in {@code reset_val}. */
+  /**
+   * A role's setting applies only at its login, and one for this database precedes one for all.
+   * This session overrides the setting, so its value before that is in {@code reset_val}.
+   */
   private void checkSynchronousCommit() throws SQLException {
     List<String> fixes =
         connection.queryRows(
@@ -176,9 +179,14 @@ public final class ServerCheck {
             SELECT format('ALTER ROLE %s%s RESET synchronous_commit;',
               CASE setrole WHEN 0 THEN 'ALL' ELSE setrole::regrole::text END,
               ' IN DATABASE ' || quote_ident(datname))
-            FROM pg_db_role_setting LEFT JOIN pg_database d ON d.oid = setdatabase
+            FROM (SELECT DISTINCT ON (setrole) setrole, datname, setconfig
+              FROM pg_db_role_setting LEFT JOIN pg_database d ON d.oid = setdatabase
+              WHERE setconfig::text ~* '[{,]synchronous_commit='
+                AND (setdatabase = 0 OR datname = current_database())
+              ORDER BY setrole, setdatabase DESC) effective
             WHERE setconfig::text ~* '[{,]synchronous_commit=(off|false|no|0)'
-              AND (setdatabase = 0 OR datname = current_database())
+              AND (setrole = 0 OR EXISTS (SELECT FROM pg_roles WHERE oid = setrole AND rolcanlogin
+                AND has_database_privilege(oid, current_database(), 'CONNECT')))
             """,
             row -> row.getString(1));
     if (fixes.isEmpty()
