@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -276,6 +277,31 @@ class PostgresTriggerIT {
     assertThat(database.queryText(query)).isEqualTo("ddd");
     assertRow("prices", 0);
     assertRow("trades", 0);
+  }
+
+  /** PostgreSQL rejects each UPDATE of these tables under {@code REPLICA IDENTITY FULL}. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          150000 | CREATE PUBLICATION reports FOR TABLE prices (id)
+          180000 | ALTER TABLE prices ADD twice int GENERATED ALWAYS AS (length(value)) VIRTUAL
+          180000 | ALTER TABLE prices ADD twice int GENERATED ALWAYS AS (length(value)) STORED; CREATE PUBLICATION reports FOR TABLE prices
+          """)
+  void keyThatAnotherSessionAddsEndsTheFailureOfUpdates(int minVersion, String preparation)
+      throws Exception {
+    assumeTrue(Integer.parseInt(database.queryText("SHOW server_version_num")) >= minVersion);
+    database.execute(preparation);
+    try {
+      executeAsApplication("ALTER TABLE prices DROP CONSTRAINT prices_pkey");
+      executeAsApplication("ALTER TABLE prices ADD PRIMARY KEY (id)");
+      executeAsApplication("UPDATE prices SET value = '$ID'");
+      assertRow("prices", 0);
+    } finally {
+      database.execute(
+          "DROP PUBLICATION IF EXISTS reports; ALTER TABLE prices DROP IF EXISTS twice, REPLICA IDENTITY DEFAULT");
+    }
   }
 
   @Test

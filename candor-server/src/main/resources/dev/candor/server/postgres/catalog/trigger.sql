@@ -73,6 +73,13 @@ BEGIN
         WHEN 'f' THEN current_setting('candor_ddl.keyless_' || oid, true) = 'd'
           AND EXISTS (SELECT FROM pg_index WHERE indrelid = oid AND indisprimary AND indimmediate) END
       AND ARRAY(SELECT oid UNION ALL SELECT pg_partition_ancestors(oid)::oid) && ARRAY(SELECT oid FROM published)
+      -- With a column list or an unpublished generated column, FULL makes UPDATE fail as well.
+      AND (relreplident = 'f' OR NOT EXISTS (
+        SELECT FROM pg_publication_rel WHERE prattrs IS NOT NULL
+          AND prrelid IN (SELECT tree.oid UNION ALL SELECT pg_partition_ancestors(tree.oid)::oid)
+        UNION ALL
+        SELECT FROM pg_attribute WHERE attrelid = tree.oid AND (attgenerated = 'v' OR attgenerated = 's'
+          AND EXISTS (SELECT FROM pg_publication p WHERE to_jsonb(p) ->> 'pubgencols' = 'n'))))
   LOOP
     BEGIN
       PERFORM set_config(leaf.marker, leaf.relreplident::text, false);
