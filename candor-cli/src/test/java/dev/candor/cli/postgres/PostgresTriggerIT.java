@@ -205,6 +205,32 @@ class PostgresTriggerIT {
     assertRow("trades", statements.contains("ATTACH") ? id : 0);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"DROP TABLE trades_$ID", "ALTER TABLE trades DETACH PARTITION trades_$ID"})
+  void partitionThatIsWrittenAndRemovedWithoutEventTriggersCausesACopy(String removal)
+      throws Exception {
+    assumeTrue(database.queryText("SELECT current_setting('event_triggers', true)") != null);
+    String prefix = "RESET ROLE; SET event_triggers = off; SET ROLE application; ";
+    executeUnobserved(
+        prefix + "CREATE TABLE trades_$ID PARTITION OF trades FOR VALUES IN ($ID)",
+        "INSERT INTO trades VALUES ($ID, 'transient')",
+        prefix + removal);
+    assertThat(readNewLog()).containsPattern("trades.*needs a copy");
+  }
+
+  @Test
+  void removalOfAWrittenPartitionCopiesOnlyItsTable() throws Exception {
+    executeAsApplication("CREATE TABLE trades_$ID PARTITION OF trades FOR VALUES IN ($ID)");
+    awaitStream();
+    executeUnobserved(
+        "INSERT INTO trades VALUES ($ID, 'known')",
+        "DROP TABLE trades_$ID; CREATE TABLE trades_$ID PARTITION OF trades FOR VALUES IN ($ID)",
+        "INSERT INTO trades VALUES ($ID, 'transient')",
+        "DROP TABLE trades_$ID");
+    assertThat(readNewLog()).containsPattern("trades.*needs a copy").doesNotContain("archive");
+  }
+
   @Test
   void forgedMessageDoesNotHideTheRowsOfAnAttachedPartition() throws Exception {
     executeUnobserved(

@@ -158,6 +158,20 @@ final class FollowedTable {
     }
   }
 
+  /** Called for a row change of a relation that may have been a partition of any table. */
+  void applyUnexplainedChange(TransactionBuffer transaction) {
+    ChangeBacklog backlog = copy == null ? null : copy.getBacklog();
+    ChangeMapper current = backlog == null ? mapper : backlog.getMapper();
+    if (current != null
+        && current.getTable().isPartitioned()
+        && (backlog == null || !backlog.isInSnapshot(transaction.getXid()))) {
+      withholdTable(
+          new SourceException.CopyRequired(
+              "a table that may have been its partition was written and removed"),
+          transaction);
+    }
+  }
+
   void applyTruncate(WalMessage.Truncate truncate, TransactionBuffer transaction)
       throws InterruptedException {
     ChangeBacklog backlog = copy == null ? null : copy.getBacklog();

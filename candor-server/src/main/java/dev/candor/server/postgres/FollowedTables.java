@@ -12,8 +12,10 @@ import dev.candor.server.postgres.wal.WalMessage;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,17 @@ final class FollowedTables {
   private final Publication publication;
   private final CatalogWatch watch;
   private final List<FollowedTable> tables;
+
+  /**
+   * The relations whose row changes need no served table: the published ones, and those of a table
+   * that has been withheld or had a message since all tables were last confirmed. Any other one was
+   * a partition for which the trigger did not fire, as with {@code event_triggers = off}.
+   */
+  private final Set<Long> explainedOids = new HashSet<>();
+
+  /** The relations that the publication has lacked since the last {@link CatalogProbe}. */
+  private final Set<Long> unexplainedOids = new HashSet<>();
+
   private @Nullable Index index;
   private boolean isWatchCurrent;
   private boolean hasTrigger;
@@ -102,8 +115,11 @@ final class FollowedTables {
 
   void applyRowChange(
       WalMessage.Relation relation, WalMessage.RowChange change, TransactionBuffer transaction)
-      throws InterruptedException {
+      throws SQLException, InterruptedException {
     Index current = getIndex();
+    if (!current.servedByRelationOid.containsKey(relation.oid()) && !isExplained(relation.oid())) {
+      tables.forEach(table -> table.applyUnexplainedChange(transaction));
+    }
     for (FollowedTable table :
         current.servedByRelationOid.getOrDefault(relation.oid(), List.of())) {
       table.applyRowChange(relation, change, transaction);
@@ -126,6 +142,7 @@ final class FollowedTables {
     applyOwnDdl(transaction);
     DdlMessage message = DdlMessage.parse(content);
     if (message != null) {
+      explainedOids.addAll(message.relationOids());
       for (FollowedTable table : listCandidates(message.tableOids())) {
         table.applyDdlMessage(message, transaction);
       }
@@ -154,8 +171,18 @@ final class FollowedTables {
   }
 
   private void recordChange(boolean hasNewSchema) {
+    if (index != null) {
+      explainedOids.addAll(index.servedByRelationOid.keySet());
+    }
     index = null;
     isWatchCurrent &= !hasNewSchema;
+  }
+
+  private boolean isExplained(long relationOid) throws SQLException {
+    if (!explainedOids.contains(relationOid) && unexplainedOids.add(relationOid)) {
+      explainedOids.addAll(publication.queryRelationOids());
+    }
+    return explainedOids.contains(relationOid);
   }
 
   private void applyOwnDdl(TransactionBuffer transaction) throws SQLException {
@@ -170,6 +197,7 @@ final class FollowedTables {
     for (int position = 0; position < served.size(); position++) {
       served.get(position).checkHash(state.hashes().get(position), transaction);
     }
+    unexplainedOids.clear();
     probedXids = state.snapshot();
     return probedXids;
   }
@@ -198,6 +226,10 @@ final class FollowedTables {
               tables.stream().filter(FollowedTable::isPending).toList(),
               new HashMap<>(),
               new HashMap<>());
+      if (index.pending.isEmpty()) {
+        explainedOids.clear();
+        unexplainedOids.clear();
+      }
       for (FollowedTable table : index.served) {
         index.signaturesByKeyPattern.put(table.getKeyPattern(), table.getMapper().getSignature());
         for (long oid : table.getMapper().getTable().listRelationOids()) {
