@@ -48,7 +48,7 @@ a savepoint counts from the next fence. A partition that was created in the subt
 ## What remains
 
 `event_triggers = off`, which needs a superuser, suppresses the messages and changes no catalog row. The sixth row of the table covers it, one fence late. A partition that
-such a session attaches and removes between two reads of the catalog has no trace.
+such a session attaches and removes between two reads of the catalog has no trace unless it is [written](#independent-test).
 
 ## Cost
 
@@ -82,3 +82,24 @@ The tests of the safeguards were run against a build without these four, and the
 | The comparison of the attaching transaction's ID | `forgedMessageDoesNotAttachAPartitionEarly` |
 | The copy after a change without a message | Both of `ddlOfASessionWithoutEventTriggersCausesACopy` |
 | The copy after a second attachment of a written partition | `partitionThatWasRefilledWhileDetachedInOneTransactionLeavesNoRow` |
+
+## Independent test
+
+A model that wrote none of the code read it, and then ran these.
+
+| Attempt | Result |
+| --- | --- |
+| Random DDL and writes on two partitioned tables and a plain one, beside pauses and reconnects of the origin. It had subpartitions, DETACH CONCURRENTLY, savepoints, REPEATABLE READ, rewrites, and renames of tables, columns and labels | 1.05 s after each of 416 rounds, each key was right or refused for under 8 s: 7,732 statements on PostgreSQL 15, 16, 17 and 18. It checks no order within a round |
+| PostgreSQL 15's regression suite, with and without the triggers, and with no table published by Candor | Of 217 outputs, two differ by listing the triggers or their function, and one in the order of rows |
+| A partitioned table, or a plain one beside another access method, without the triggers | Refused by name, and served once they are installed |
+| While the origin is paused: a table leaves the heap and returns; a trigger is disabled around an ATTACH; an ATTACH in a prepared transaction with `session_replication_role = replica` | Copied |
+| SET EXPRESSION on a partition, its parent and a plain table, on 18 | The new values were served |
+| PostgreSQL 14 | Refused by name |
+| A key is dropped, rows are updated, and the key is added in one session | Works |
+| Another session adds the key, and the table has a publication with a column list, or on 18 an unpublished generated column | **Each UPDATE failed for good**, because FULL stayed. Fixed: FULL is not set where it cannot help |
+| With `event_triggers = off`, a partition is created, written and removed between two reads of the catalog | **Not noticed**, although 0.6.0 did. Fixed |
+
+The last fix needs no ancestry. A row change of a relation that is not published now, and that neither a table nor a message has named since all tables were last confirmed, withholds every partitioned table.
+With the triggers on, that happens only if a written table was removed before a reconnect. It added 60 lines. A relation that is also published otherwise remains unnoticed with the triggers off, which 0.6.0 noticed.
+
+The changed tests are as strict as those of 0.6.0, or stricter: four lost `@ExpectedToFail` with their assertions intact, one allows no copy instead of one, and `partitionsAreFollowed` has the same statements. No test covers partitions without the triggers any more, other than their refusal.

@@ -58,7 +58,7 @@ a switchover, the former primary's return as a standby, and a move to another sy
 ## What has no fix
 
 - A standby that connects to no listed host, or only ever under an ignored name, changes nothing that an origin can query. Every listed server answers the same whether or not it was promoted, so this is an [assumption](../docs/promises.md#assumptions). A test with a standby of an ignored standby showed it at `8db4822e`.
-- A standby with a listed one's name is counted once it has acknowledged WAL, normally within three fences. Until then it looks like that one's dead connection.
+- A standby with a listed one's name is counted once it has acknowledged WAL, normally within three fences, or after 1.1 s if that host is silent. Until then it looks like that one's dead connection.
 - A cutover to an unlisted logical replica that leaves the old primary writable looks like an application that has stopped writing.
 
 ## Cost
@@ -70,3 +70,43 @@ a switchover, the former primary's return as a standby, and a move to another sy
   Tests: 639 added and 538 removed.
 
 **Tests.** `PostgresSystemIdentifierIT`, `PostgresServerSettingsIT`, `PostgresUnlistedStandbyIT`, `PostgresListedStandbyIT`, `ConnectedStandbysTest`, `CheckpointTest`.
+
+## Independent test
+
+A model that wrote none of the code read it, and then ran these on PostgreSQL 15.
+
+| Attempt | Result |
+| --- | --- |
+| A foreign standby is listed, at the start or by SIGHUP, and promoted; a cutover to a listed logical replica; another system's URL, also after a restart | Refused, and `postgres check` fails. `system_identifiers` moves the shard, and the way back is refused |
+| An unlisted standby, also as the upstream of a listed one | Refused from the start |
+| A listed standby is cut from the origin and promoted | Refused |
+| A read-only server or database; `fsync` or `synchronous_commit` off; a generated column is added | Refused, and served after the reset |
+| A standby stops after a SIGHUP that removes and ignores it | Served |
+| Only the leader got that SIGHUP, and is stopped | Refused until the next leader gets it |
+| Only a follower got the SIGHUP that lists the standby again, and the standby is promoted | **Stale** until the leader gets it. The leader's settings still ignore the name, which the assumption excludes. Not fixed |
+| An unlisted standby with a listed one's name connects briefly | Counted after 50 to 80 ms, and not after 20 ms. Not fixed |
+| It replicates for 3 s while the listed one is down, and is promoted; the listed one returns | **Stale**, with no problem in the status. Fixed |
+| It connects while the listed one's receiver is stalled; that one disconnects; it is promoted | **Stale**. Fixed |
+| A cutover by `ALTER SYSTEM`, while the origin's role has its own read-only setting | **Stayed served**. Fixed |
+| `pg_read_all_stats` is granted again while a listed standby's replay lags | **Refused for good**: the hidden receiver counted as none, so its own connection was a second standby. Fixed |
+| 16 rounds of restarts of two listed standbys with one name, the primary and the origin, after the fixes | Served after each |
+
+**The census** was taken once, and only after every host with the name had answered. It is now taken again when more hosts are disconnected. A host that is silent for 1.1 s counts
+provisionally, and the count becomes final if the connection ends first. The store keeps it by connection, so a later session can still withdraw it; storing it as final would have made two leader changes during a partition refuse for good. Without the
+1.1 s, a standby that disconnects just after a session's start would be counted twice. The cost: a listed standby whose connection begins and ends while the origins are cut from it must be ignored once. Product code: 98 lines added and 49 removed.
+
+**The role's read-only setting** replaces the server's in `pg_settings`. Each fence of such a role now also reads `pg_show_all_file_settings`, and a role without that privilege is refused. A physical replication connection has no role settings, but needs its own
+line in `pg_hba.conf`; that was not built.
+
+**Two refusals.**
+
+- `pg_basebackup` refused nothing under its default name, or under any name with `pg_read_all_stats`. With its own name and no privilege, the shard is refused until the name is ignored. That stays: until its first command, such a connection
+  looks like a standby, and forgetting a name is the kind of rule that this design removed.
+- `synchronous_commit = off` no longer counts for a role that cannot log in to the database, or that has another value in it. Table privileges cannot narrow it further, since triggers, views and functions write for other roles.
+
+**Replaced tests,** compared with 0.6.0:
+
+- `PostgresUnlistedStandbyIT`, `PostgresListedStandbyIT` and `PostgresFailoverIT` are as strict about stale answers. `oldPrimaryDoesNotVouch...` still fails if the wait for a commit's proof is removed. Three cases that were served are now refused:
+  an unlisted standby, a rename to an ignored name, and a standby behind a proxy.
+- `ConnectedStandbysTest` was weaker. No test had a second standby beside a silent host, which 0.6.0 told apart by address or slot, or a temporary loss of the privilege. Both were bugs, and have tests again. Two rules remain weaker: the base backup above, and a host
+  that leads to a second standby of the same name after the first has left, which the manual excludes.
