@@ -186,6 +186,55 @@ class AbandonedLogTest extends ReplicaCluster {
     assertThat(read(3)).isNull();
   }
 
+  /** Replicas that are restored with their memory begin no branch, so no fork is found. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leaderWithoutATermJumpReplacesNoCommittedEntry(boolean sendsSnapshot) throws Exception {
+    snapshotEntries = 4_096;
+    beginEpochs(1, 1);
+    waitUntilApplied();
+    Replica returning = replicas.get(1);
+    List<Replica> restored = List.of(replicas.get(0), replicas.get(2));
+    stopAll();
+    for (Replica replica : restored) {
+      copyDirectory(replica.path, root.resolve("old-" + replica.index));
+    }
+    Path oldMemory = Files.createTempDirectory(returning.memoryPath, "old");
+    try (Stream<Path> files = Files.list(returning.memoryPath)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        Files.copy(file, oldMemory.resolve(file.getFileName()));
+      }
+    }
+    startAll();
+    beginEpochs(1, 1, 2);
+    long abandonedTerm = writeEntries(2, 10);
+    waitUntilApplied();
+    stopAll();
+
+    snapshotEntries = sendsSnapshot ? 16 : 4_096;
+    for (Replica replica : restored) {
+      replica.path = root.resolve("old-" + replica.index);
+      replica.memoryPath = oldMemory;
+      replica.start();
+    }
+    beginEpochs(1, 1, 3);
+    // A restart raises the term, and closes the segment that a snapshot then purges.
+    do {
+      writeEntries(3, sendsSnapshot ? 60 : 1);
+      for (Replica replica : restored) {
+        replica.stop();
+        replica.start();
+      }
+    } while (writeEntries(3, 60) <= abandonedTerm);
+    returning.start();
+
+    await()
+        .atMost(TIMEOUT)
+        .failFast(returning.store::isCurrent)
+        .until(() -> returning.store.getDetails().toString().contains("the leader's log lacks"));
+    assertThat(returning.store.openSnapshot().get(createKey(2))).hasSize(10);
+  }
+
   /**
    * Writes in a term that a wall clock of the year 2100 gives, and then starts all replicas on
    * earlier copies. Returns the abandoned directory of replica 1.
@@ -247,6 +296,12 @@ class AbandonedLogTest extends ReplicaCluster {
     Mutations mutations = new Mutations();
     mutations.put(StoreKeys.forEpochChain(), writer.toByteArray());
     commit(mutations);
+  }
+
+  private void stopAll() throws IOException {
+    for (Replica replica : replicas) {
+      replica.stop();
+    }
   }
 
   private void rebootAll() throws IOException {
