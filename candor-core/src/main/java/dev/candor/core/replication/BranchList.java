@@ -44,12 +44,15 @@ public record BranchList(List<Branch> branches) {
 
   /**
    * Returns the list that the leader of {@code term} commits before it serves: this one, with a new
-   * branch if the term has jumped since the last.
+   * branch if the term has jumped since the last. That jump can be downward, because the terms of a
+   * former single copy restart at the wall clock.
    *
    * @param appliedIndex the index of a committed entry of {@code term}
    */
   public BranchList continueIn(long term, long appliedIndex, RandomGenerator random) {
-    if (!branches.isEmpty() && term - branches.getLast().term < JUMP_TERMS) {
+    if (!branches.isEmpty()
+        && term >= branches.getLast().term
+        && term - branches.getLast().term < JUMP_TERMS) {
       return this;
     }
     Branch branch = new Branch(random.nextLong(), term, appliedIndex);

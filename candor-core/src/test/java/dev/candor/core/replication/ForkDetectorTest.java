@@ -48,6 +48,18 @@ class ForkDetectorTest {
     assertThat(decided.findFork(1, first.continueIn(1L << 40, 20, random), null)).isNull();
   }
 
+  /** A single copy keeps the list of its backup but not the terms, which restart at the clock. */
+  @Test
+  void logsThatContinueBelowTheTermOfTheirLastBranchFork() {
+    SplittableRandom random = new SplittableRandom(1);
+    BranchList restored = BranchList.EMPTY.continueIn(9 * BranchList.JUMP_TERMS, 1, random);
+    BranchList first = restored.continueIn(2 * BranchList.JUMP_TERMS, 9, random);
+    BranchList second = restored.continueIn(3 * BranchList.JUMP_TERMS, 9, random);
+
+    assertThat(new ForkDetector(0, () -> first).findFork(1, second, null)).isNotNull();
+    assertThat(first.continueIn(2 * BranchList.JUMP_TERMS + 1, 20, random)).isEqualTo(first);
+  }
+
   /**
    * The disks return to arbitrary copies under arbitrary wall clocks. A write that the winner lacks
    * must then be one that the shard abandoned before the winner's last entry.
