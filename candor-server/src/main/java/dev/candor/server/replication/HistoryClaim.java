@@ -9,9 +9,9 @@ import java.io.IOException;
  *
  * @param runId random for each start of the process
  * @param historyId 0 for an empty directory
- * @param hasChangedOrigins whether the sender's {@code shards} awaits a confirmation
+ * @param isCopyable whether the sender holds the shard, under a confirmed {@code shards}
  */
-record HistoryClaim(long runId, String clusterId, long historyId, boolean hasChangedOrigins) {
+record HistoryClaim(long runId, String clusterId, long historyId, boolean isCopyable) {
   static HistoryClaim read(DataInputStream input) throws IOException {
     return new HistoryClaim(
         input.readLong(), input.readUTF(), input.readLong(), input.readBoolean());
@@ -21,7 +21,7 @@ record HistoryClaim(long runId, String clusterId, long historyId, boolean hasCha
     output.writeLong(runId);
     output.writeUTF(clusterId);
     output.writeLong(historyId);
-    output.writeBoolean(hasChangedOrigins);
+    output.writeBoolean(isCopyable);
     output.flush();
   }
 

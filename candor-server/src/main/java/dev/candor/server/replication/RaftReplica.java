@@ -251,6 +251,7 @@ final class RaftReplica implements AutoCloseable {
     if (!division.getInfo().isAlive()) {
       throw new IOException("the Raft server stopped");
     }
+    group.history().setHasEntries(stateMachine.getLastAppliedTermIndex().getIndex() > 0);
     if (!isCaughtUp && gate.isReachedBy(stateMachine.getLastAppliedTermIndex())) {
       isCaughtUp = true;
       LOGGER.info("Caught up at log index {}", stateMachine.getLastAppliedTermIndex().getIndex());

@@ -23,7 +23,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Only replicas with the same history ID exchange calls. An empty one takes the history of a
  * majority, or the only one among all the others. No replica creates one; see {@link
- * StoreBootstrap}.
+ * StoreBootstrap}. A replica has the ID before the data, and does not pass it on meanwhile: such
+ * replicas alone would elect a leader of an empty shard.
  */
 public final class ShardHistory {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardHistory.class);
@@ -37,6 +38,7 @@ public final class ShardHistory {
   private final Map<Integer, HistoryClaim> peerClaims = new ConcurrentHashMap<>();
   private final Map<Integer, Long> replacedRunIds = new HashMap<>();
   private final Set<Integer> duplicatedIndexes = new HashSet<>();
+  private volatile boolean hasEntries;
 
   ShardHistory(StoreBootstrap bootstrap, ClusterId clusterId, int ownIndex, int replicaCount) {
     this.bootstrap = bootstrap;
@@ -47,8 +49,18 @@ public final class ShardHistory {
   }
 
   HistoryClaim getClaim() {
-    return new HistoryClaim(
-        runId, clusterId, bootstrap.getIdentity().getHistoryId(), bootstrap.hasChangedOrigins());
+    StoreIdentity identity = bootstrap.getIdentity();
+    // An empty replica has no earlier list, so it would serve under the unconfirmed one.
+    boolean isCopyable = (hasEntries || identity.isInitialized()) && !bootstrap.hasChangedOrigins();
+    return new HistoryClaim(runId, clusterId, identity.getHistoryId(), isCopyable);
+  }
+
+  /** Records whether this replica has applied an entry or a snapshot of the shard. */
+  void setHasEntries(boolean hasEntries) throws IOException {
+    this.hasEntries = hasEntries;
+    if (hasEntries) {
+      bootstrap.getIdentity().clearInitialized();
+    }
   }
 
   /** Describes a replica whose latest claim conflicts with this one's, or a missing history. */
@@ -107,9 +119,8 @@ public final class ShardHistory {
             .collect(Collectors.groupingBy(HistoryClaim::historyId));
     boolean isOnlyHistory = ownClusterClaims.size() == replicaCount - 1 && claimsById.size() == 1;
     for (List<HistoryClaim> claims : claimsById.values()) {
-      // An empty replica has no earlier list, so it would serve under the unconfirmed one.
       if ((isOnlyHistory || claims.size() > replicaCount / 2)
-          && !claims.stream().allMatch(HistoryClaim::hasChangedOrigins)) {
+          && claims.stream().anyMatch(HistoryClaim::isCopyable)) {
         bootstrap.getIdentity().saveHistoryId(claims.getFirst().historyId());
         LOGGER.info("This replica belongs to {}", getClaim().describeHistory());
       }

@@ -78,7 +78,9 @@ public final class StoreBootstrap {
         SingleCopyStore.create(directory);
       }
       if (config.origin().replica() == 0) {
-        bootstrap.identity.saveHistoryId(StoreIdentity.createId());
+        String historyId = StoreIdentity.formatId(StoreIdentity.createId());
+        bootstrap.identity.saveFields(
+            Map.of(Field.HISTORY_ID, historyId, Field.IS_INITIALIZED, "true"));
       }
       return bootstrap.identity.hasHistory();
     }

@@ -39,6 +39,8 @@ public final class StoreIdentity {
 
     /** Present until the first confirmation of a directory that began without data. */
     IS_NEW,
+    /** Present from {@code store init} until a replica has applied its first entry. */
+    IS_INITIALIZED,
 
     /** Present if the directory holds data of format 2, which has no history ID. */
     UPGRADE_ID;
@@ -140,6 +142,17 @@ public final class StoreIdentity {
   /** Returns whether the directory began without data, and has not been confirmed since. */
   public boolean isNew() {
     return findField(Field.IS_NEW) != null;
+  }
+
+  /** Returns whether the directory holds the whole shard even if it has no data. */
+  public boolean isInitialized() {
+    return findField(Field.IS_INITIALIZED) != null;
+  }
+
+  public void clearInitialized() throws IOException {
+    if (isInitialized()) {
+      saveFields(Map.of(Field.IS_INITIALIZED, ""));
+    }
   }
 
   public void saveHistoryId(long historyId) throws IOException {

@@ -7,6 +7,7 @@ import dev.candor.core.causal.EpochChain;
 import dev.candor.core.origin.Mutations;
 import dev.candor.core.origin.StoreKeys;
 import dev.candor.core.wire.WireWriter;
+import dev.candor.server.store.StoreIdentity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -184,6 +186,38 @@ class AbandonedLogTest extends ReplicaCluster {
 
     assertThat(read(2)).hasSize(10);
     assertThat(read(3)).isNull();
+  }
+
+  @Test
+  void replicasThatHaveCopiedNothingElectNoEmptyShard() throws Exception {
+    write(1, 10);
+    waitUntilApplied();
+    rebootAll();
+    Replica source = replicas.getFirst();
+    Path sourcePath = source.path;
+    replicas.get(1).path = root.resolve("replacement-1");
+    replicas.get(2).path = root.resolve("replacement-2");
+    // The source still completes the others' handshakes, but sends them no data.
+    isolate(source);
+    replicas.subList(1, 3).forEach(replica -> replica.shaper.setRules(Map.of()));
+    startAll();
+    for (Replica replica : replicas) {
+      await().atMost(TIMEOUT).until(() -> StoreIdentity.read(replica.path).hasHistory());
+    }
+    rebootAll();
+    isolate(null);
+
+    source.path = root.resolve("unmounted");
+    startAll();
+
+    await()
+        .during(Duration.ofSeconds(3))
+        .failFast(() -> replicas.stream().anyMatch(replica -> replica.log != null))
+        .until(() -> !StoreIdentity.read(source.path).hasHistory());
+    source.stop();
+    source.path = sourcePath;
+    source.start();
+    assertThat(read(1)).hasSize(10);
   }
 
   /** Replicas that are restored with their memory begin no branch, so no fork is found. */
