@@ -69,6 +69,29 @@ class UnwitnessedDirectoryTest {
   }
 
   @Test
+  void acceptLossWaitsForAShardWhoseDirectoriesAreEmpty() throws Exception {
+    String settings =
+        "shards: [%s, %s]\nseeds: %s\nroutes: [{path: /**, access: public, placement: {shard: 0}}]"
+            .formatted(
+                nodes.formatAddresses(0), nodes.formatAddresses(1, 2, 3), nodes.formatAddresses(4));
+    for (int nodeIndex = 1; nodeIndex <= 3; nodeIndex++) {
+      nodes.startUnpreparedOrigin(nodeIndex, "unmounted-" + nodeIndex, settings);
+    }
+    writeAfterACopy(settings);
+    nodes.startEdge(4, settings);
+    waitUntilAsserted(() -> assertThat(nodes.get(4, KEY).body()).isEqualTo("new"));
+    nodes.stopNode(0);
+    nodes.startOrigin(0, "copy", settings);
+    waitUntilAsserted(() -> assertThat(nodes.get(0, KEY).body()).contains("rolled_back"));
+
+    assertThat(nodes.acceptLoss(0).body()).contains("shard_unreachable", "the shards [1]");
+
+    nodes.stopNode(1);
+    nodes.startOrigin(1, "initialized", settings);
+    waitUntilAsserted(() -> assertThat(nodes.acceptLoss(0).statusCode()).isEqualTo(200));
+  }
+
+  @Test
   void anotherShardRevealsAnOldDirectoryAfterAllOriginsMoved() throws Exception {
     int nodeIndex = 2;
     nodes.startOrigin(1, "witness", formatTwoShards());

@@ -151,7 +151,7 @@ public sealed interface OriginMessage extends Message {
     }
   }
 
-  /** Asks what the receiver knows of the history of {@code shard}. Every replica answers. */
+  /** Asks what the receiver knows of the history of {@code shard}. Followers answer too. */
   record SurveyQuery(int shard, long queryNanos) implements OriginMessage {
     @Override
     public void encode(WireWriter writer) {

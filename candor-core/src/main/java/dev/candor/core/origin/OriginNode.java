@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,7 @@ public final class OriginNode implements StateMachine {
   private final ShardSurvey survey;
   private @Nullable Leadership leadership;
   private LongSupplier acceptedLossIds = () -> 0;
+  private BooleanSupplier hasHistory = () -> true;
 
   /** The last time passed in, for calls that have none. An earlier stamp is always safe. */
   private long lastNanos = Stamps.NONE;
@@ -106,6 +108,14 @@ public final class OriginNode implements StateMachine {
    */
   public void setAcceptedLossIds(LongSupplier source) {
     acceptedLossIds = source;
+  }
+
+  /**
+   * Sets the source of whether the data directory has a history. An empty one answers no {@link
+   * ShardSurvey}, because the disk that knows the queried shard's position may only be unmounted.
+   */
+  public void setHistoryCheck(BooleanSupplier source) {
+    hasHistory = source;
   }
 
   /** Stops serving, and completes every pending write. */
@@ -339,7 +349,8 @@ public final class OriginNode implements StateMachine {
         }
       }
     } else if (message instanceof OriginMessage.SurveyQuery query
-        && query.shard() < context.topology().shardCount()) {
+        && query.shard() < context.topology().shardCount()
+        && hasHistory.getAsBoolean()) {
       long tick =
           Math.max(
               context.clock().getTick(nowNanos),

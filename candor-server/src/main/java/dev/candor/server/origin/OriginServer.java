@@ -79,6 +79,7 @@ public final class OriginServer implements ManagedNode {
     node.setPushPolicies(RouteConfig.createPushPolicies(config.routes()));
     store = resources.push(openStore(context, directory));
     node.setAcceptedLossIds(store::getAcceptedLossId);
+    node.setHistoryCheck(bootstrap.getIdentity()::hasHistory);
     resources.push(new SeenPositionFile(directory, clusterId, node, context.transport()));
 
     StorageThreads threads = resources.push(new StorageThreads(context.transport()));
