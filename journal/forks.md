@@ -71,3 +71,30 @@ The model's first run reported false forks, which were its own: it replayed all 
 
 - A fork of which only one side is present. That is an [old disk](bugs/rollback-without-a-witness.md), which edges, other shards and the hosts' memory reveal.
 - A majority on old disks that stops between its first election and the commit of its branch. It has no branch and the later term, so it wins beside the current directory, as if it had served. That directory keeps its files, and reports the fork.
+
+## Independent test
+
+A model that wrote none of the code read it, and tried it on real processes. A power loss there is SIGKILL and the deletion of `replication.memory_dir`, so it drops no unsynced write.
+
+**Ordinary events.** Three writers and three readers ran against one shard and an edge, through 24 faults with 3 replicas and 11 with 5. The faults were power losses, rolling reboots, a minority on old or empty disks, a leader that died before a power loss, and replica 0 initialized again.
+In 21 of them, a crash followed a step of the term's jump: its first or a majority's stored term, a random delay, and the first or a majority's listed branch. It hit all hosts, or with 3 replicas also one host or one process.
+The shard returned each time, and no replica reported a fork. A checker that shares no code with `candor check` found no violation, and did find those of a falsified history.
+
+| Promise | Cases with 3 replicas | With 5 |
+| --- | --- | --- |
+| durability, of keys written once | 1,357 | 792 |
+| integrity; freshness | 17,497 each | 11,843 each |
+| causal order; no resurrection | 12,242 each | 8,705 each |
+| `Candor-After` | 4,848 | 3,270 |
+| a refused write has no effect | 911 | 748 |
+| a repeat gets the first version | 1,240 | 683 |
+| convergence, only after the last fault | 250 | 242 |
+
+**Forks.** The abandoned side ran with a clock one day ahead. A running majority kept serving beside it. After a power loss, no leader was elected with the third directory current, empty, abandoned or older than the fork: 204 of 204 reads got 503.
+With 5 replicas and one or four abandoned directories, so did 125 of 125.
+With the abandoned side emptied, the one current disk served its writes.
+
+**A bug: a downward jump began no branch.** A single copy keeps its backup's list but not its terms, which restart at the wall clock when it is replicated again. If the last branch came from a clock that was ahead, every later term was below it, and `continueIn` took the negative difference for no jump.
+An abandoned directory then won beside the current one, and 44 of 66 reads of an acknowledged key got 404. A term below the last branch's now begins a branch too. The same attempt then elected nobody, and `ForkDetectorTest.logsThatContinueBelowTheTermOfTheirLastBranchFork` failed before.
+
+**A gap in the tests.** The fork detector now ends every case that reached the followers' checks of committed entries and snapshots. With both checks removed, all earlier cases of `AbandonedLogTest` passed. `leaderWithoutATermJumpReplacesNoCommittedEntry` fails then, in both of its cases.

@@ -103,3 +103,34 @@ asker's shard, where nothing invalidated it. It now refuses queries for keys tha
 
 A UDP session kept its first address, and the JDK caches a lookup for 30 s. Resolving every link on a
 timer would cost a lookup for each of a region's edges; only sessions that send without an answer do it.
+
+## Independent test
+
+A model that wrote none of the code read the explicit bootstrap, and tried it on real processes.
+
+| Attempt | Result |
+| --- | --- |
+| An origin and an edge without `cluster_id`; an empty single copy; a second `store init` | Each exited with 2, and named the cause. |
+| A directory of another cluster, at a start and with `store adopt` alone | Each exited with 2, and no file changed. |
+| Three empty replicas | 51 of 51 reads got 503. |
+| Replica 0 emptied and initialized again under load, twice among 3 and once among 5 | It was refused, and the others took writes. Emptied again, it copied them. |
+| A wrong address for the other shard, with no other node, at two starts | 77 of 77 reads and both writes got 503 `cluster_conflict`. With its own list it served again, alone. |
+| A single copy at a new address | It exited with 2. The other shard waited, and after `store adopt` an edge served both. |
+| `cluster up` after its only origin lost its directory | It exited with 2. |
+| Three replicas of 0.6.0, one of them behind, and `store id` while they ran | After the upgrade and after a power loss, an edge served all 200 keys at their versions. |
+| A backup of 0.6.0, restored to replica 3 of 5 at new addresses | It exited with 2 until `store adopt`. The shard then served all 200 keys. |
+| Two empty replicas take the third's history ID, all lose power, and the third starts unmounted | **An empty shard was served:** 99 of 99 reads of an acknowledged key got 404, and the returning disk was a fork. |
+
+### A history ID without data
+
+**Cause.** An empty replica stores the ID at its first handshake, and the data arrives later, after minutes for a large shard. Meanwhile its directory equals one from `store init`, so it passed the ID on, and replicas without any data elected a leader.
+
+**Fix.** A replica's claim says that it may be copied only if it has applied an entry or a snapshot, or if `store init` created it. `is_initialized` marks the latter until its first entry. The same attempt then got 503 for 102 of 102 reads, and served the key once the disk returned.
+It adds 36 lines, removes 9, and costs one file sync in a shard's life. `AbandonedLogTest.replicasThatHaveCopiedNothingElectNoEmptyShard` failed before it.
+
+| Option, compared by argument | Why not |
+| --- | --- |
+| Store the ID only with the first data | A crash in between leaves data without an ID, which could then join any history. |
+| `store init` writes a first entry, and an empty log is no candidate | Every new shard would begin with a snapshot transfer, and with replica 0 as its leader. |
+
+The changed tests are as strict as those of 0.6.0. Each removed case either tested the learning of IDs, which is gone, or is a passing case of `BootstrapTest`.

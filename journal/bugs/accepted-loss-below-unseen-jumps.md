@@ -23,3 +23,11 @@ A request with the lost version in `Candor-After` is still refused.
 
 One jump for each 17 minutes of the wall clock was built. In a unit test, that fixed acceptances an hour apart, but not a minute apart.
 It was not kept: ticks would pass 2^53, which JSON readers round, within 3 years, and a clock that is wrong by centuries would exhaust them.
+
+## Independent test
+
+A model that wrote none of the code put three real replicas on the same old disks three times, twice with their memory and once after a reboot, and stopped the other shard.
+Each `accept-loss` failed, named that shard and changed nothing: 198 of 198 reads got 503 `rolled_back`. Beside the running shard it succeeded, and the key's version exceeded the lost one. The shard then survived a power loss.
+
+**A bug, found by reading.** Replicas on empty directories answered the survey for their shard, although its unmounted disks may be the only witnesses. A replica without a history now gives no answer, which adds 14 lines and removes 2.
+`UnwitnessedDirectoryTest.acceptLossWaitsForAShardWhoseDirectoriesAreEmpty` failed before.

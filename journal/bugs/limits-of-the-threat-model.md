@@ -30,3 +30,8 @@ An origin on loopback without a write token still starts, and answers 403. One t
 **Test.** `ThreatModelTest.proxyWithoutForwardingFieldsGetsNoAccessOnLoopback`, which failed before the fix.
 
 **Cost.** A hand-started loopback node needs `--dev`, the setting, or tokens and routes. 53 lines of code added and 31 removed.
+
+### Independent test
+
+A model that wrote none of the code sent 68 requests without tokens to an origin and an edge on loopback, directly and through nginx's default `proxy_pass`. They were writes, purges, admin actions, and reads, snapshots and watches of a stored key without a route.
+44 got 403, and 20 named a path or method that the node lacks. The other 4 read `/metrics`, which needs no token. None returned that key's value.

@@ -38,3 +38,8 @@ Together with the [survey before `accept-loss`](accepted-loss-below-unseen-jumps
 
 **The list of cold starts has no bound,** because a dropped one would either serve its lost versions or refuse its saved ones. A chain above one datagram is fragmented or takes TCP.
 After 130 restarts of a real origin, an edge and another shard still refused the first lost version. `LostVersionTest.longChainReachesEdgesAndOtherShards` has 5,000.
+
+## Independent test
+
+A model that wrote none of the code upgraded three real replicas from 0.6.0. All 200 earlier versions worked in `Candor-After`, and one in `If-Match`. After a power loss, an index had 18 digits, and worked in both and in `If-None-Match`.
+An index that was 1 higher got 412, a tag that differed by 2^32 got `lost_version`, and 19 digits got 400. The former whole-tick index covered the new write. A version of an abandoned log was refused.
