@@ -98,3 +98,6 @@ With the abandoned side emptied, the one current disk served its writes.
 An abandoned directory then won beside the current one, and 44 of 66 reads of an acknowledged key got 404. A term below the last branch's now begins a branch too. The same attempt then elected nobody, and `ForkDetectorTest.logsThatContinueBelowTheTermOfTheirLastBranchFork` failed before.
 
 **A gap in the tests.** The fork detector now ends every case that reached the followers' checks of committed entries and snapshots. With both checks removed, all earlier cases of `AbandonedLogTest` passed. `leaderWithoutATermJumpReplacesNoCommittedEntry` fails then, in both of its cases.
+
+**A flaky test.** `LeaderHandoverTest.departingLeaderThatWinsItsOwnHandoverTransfersAgain` waited for replica 0 to lead. Its replicas share a host, so no leader yields to the preferred one, and it timed out when another won the first election.
+It now gives replica 0 more regions until that one leads. It passed twice from each of the three first leaders, with unchanged limits and assertions.

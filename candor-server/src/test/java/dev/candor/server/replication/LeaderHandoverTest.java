@@ -96,8 +96,11 @@ class LeaderHandoverTest extends ReplicaCluster {
   /** The successor's election deposes the leader, but gets no vote until that one leads again. */
   @Test
   void departingLeaderThatWinsItsOwnHandoverTransfersAgain() {
-    // Among equal logs, only the preferred replica is the next candidate.
+    // Among equal logs, only the preferred replica is the next candidate. A leader on its host
+    // yields to it only for more regions.
+    replicas.getFirst().store.setFitness(false, 1);
     waitUntilStableLeader(replicas.getFirst());
+    replicas.getFirst().store.setFitness(false, 0);
     Replica leader = write(1, 10);
     waitUntilApplied();
     RaftServer.Division division =
