@@ -14,12 +14,15 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Semaphore;
+import java.util.function.IntConsumer;
 
 /** Measures what edge processes spend on following the stream, from their own metrics. */
 public final class StreamCost {
   private static final int CONNECTION_COUNT = 8;
   private static final int MAX_PENDING_READS = 2_000;
+  private static final int STORM_KEY_COUNT = 3_000_000;
 
   private final ClientLoop loop;
   private final List<List<Node>> processes;
@@ -53,9 +56,8 @@ public final class StreamCost {
     Map<Node, Metrics> before = scrapeEdges();
     long startNanos = loop.getNanos();
     Thread.sleep(duration);
-    Map<Node, Metrics> increases = scrapeEdges();
+    Map<Node, Metrics> increases = scrapeIncreases(before);
     double seconds = (loop.getNanos() - startNanos) / 1e9;
-    before.forEach((edge, metrics) -> increases.merge(edge, metrics, Metrics::subtract));
     StringBuilder table =
         new StringBuilder(
             "edges  gateways  children    objects  invalidations/s  B each  control %  history MB  core %\n");
@@ -63,6 +65,57 @@ public final class StreamCost {
       table.append(formatRow(edges, edges.stream().map(increases::get).toList(), seconds));
     }
     return table.toString();
+  }
+
+  /**
+   * Alternates 2 s without and with a storm, and returns a table with the difference for the mean
+   * edge of each process. The first storm runs on code that is not compiled yet.
+   *
+   * @param addedRateSetter sets the writes a second on top of the steady load
+   */
+  public String measureStorms(int stormCount, IntConsumer addedRateSetter)
+      throws IOException, InterruptedException {
+    StringBuilder table = new StringBuilder("storm  edges  invalidations     MB  CPU ms\n");
+    for (int storm = 1; storm <= stormCount; storm++) {
+      Map<Node, Metrics> steady = measureAddedWrites(0, addedRateSetter);
+      Map<Node, Metrics> stormy = measureAddedWrites(STORM_KEY_COUNT, addedRateSetter);
+      for (List<Node> edges : processes) {
+        List<Metrics> added =
+            edges.stream().map(edge -> subtractMetrics(stormy, steady, edge)).toList();
+        table.append(
+            String.format(
+                Locale.ROOT,
+                "%5d  %5d  %,13.0f  %5.2f  %6.1f%n",
+                storm,
+                edges.size(),
+                sumCounter(added, "candor_edge_invalidations_total") / edges.size(),
+                added.stream().mapToDouble(Metrics::getStreamBytes).sum() / 1e6 / edges.size(),
+                1e3 * added.getFirst().getCounter("process_cpu_seconds_total") / edges.size()));
+      }
+    }
+    return table.toString();
+  }
+
+  private Map<Node, Metrics> measureAddedWrites(int keyCount, IntConsumer addedRateSetter)
+      throws IOException, InterruptedException {
+    Map<Node, Metrics> before = scrapeEdges();
+    addedRateSetter.accept(keyCount);
+    Thread.sleep(Duration.ofSeconds(1));
+    addedRateSetter.accept(0);
+    Thread.sleep(Duration.ofSeconds(1));
+    return scrapeIncreases(before);
+  }
+
+  private static Metrics subtractMetrics(
+      Map<Node, Metrics> minuends, Map<Node, Metrics> subtrahends, Node edge) {
+    return Objects.requireNonNull(minuends.get(edge))
+        .subtract(Objects.requireNonNull(subtrahends.get(edge)));
+  }
+
+  private Map<Node, Metrics> scrapeIncreases(Map<Node, Metrics> before) throws IOException {
+    Map<Node, Metrics> increases = scrapeEdges();
+    before.forEach((edge, metrics) -> increases.merge(edge, metrics, Metrics::subtract));
+    return increases;
   }
 
   private Map<Node, Metrics> scrapeEdges() throws IOException {

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 
 /**
  * Every shard's publisher on its own secured sockets, over generated deltas. Without stores and
@@ -30,7 +31,7 @@ public final class SyntheticOrigins implements AutoCloseable {
 
   private final EventLoopGroup loops = EventLoops.createGroup("origins", THREAD_COUNT);
 
-  private final List<Runnable> loadStarters = new ArrayList<>();
+  private final List<IntConsumer> rateSetters = new ArrayList<>();
 
   /** Starts the origins that {@code config} lists, without writes. */
   public void startOrigins(NodeConfig config, Credentials credentials, WindowOptions load)
@@ -57,7 +58,7 @@ public final class SyntheticOrigins implements AutoCloseable {
       MeshTransport transport = new MeshTransport(settings, loop, clock);
       SyntheticOrigin origin =
           new SyntheticOrigin(self, shard, transport, load, random.split(), startTick);
-      loadStarters.add(() -> transport.execute(() -> origin.setWriteRate(load.writesPerSecond)));
+      rateSetters.add(rate -> transport.execute(() -> origin.setWriteRate(rate)));
       transport.start(origin);
       // Shards at different distances reach a region at unrelated phases of the tick.
       var _ =
@@ -69,8 +70,8 @@ public final class SyntheticOrigins implements AutoCloseable {
     }
   }
 
-  public void startWrites() {
-    loadStarters.forEach(Runnable::run);
+  public void setWriteRate(int writesPerSecond) {
+    rateSetters.forEach(setter -> setter.accept(writesPerSecond));
   }
 
   @Override

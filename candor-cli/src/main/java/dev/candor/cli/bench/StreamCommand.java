@@ -58,7 +58,7 @@ final class StreamCommand implements Callable<Integer> {
   @Option(
       names = "--objects",
       paramLabel = "N",
-      description = "Objects cached by each separate edge.")
+      description = "Objects cached by each separate edge; with --storms, by every edge.")
   int objectCount = 1_000_000;
 
   @Option(names = "--shards", paramLabel = "N", description = "Shards.")
@@ -84,6 +84,12 @@ final class StreamCommand implements Callable<Integer> {
       description = "Length of the measurement.")
   Duration duration = Duration.ZERO;
 
+  @Option(
+      names = "--storms",
+      paramLabel = "N",
+      description = "Storms of 3 million keys in 1 s, to measure in place of the steady stream.")
+  int stormCount;
+
   @Mixin ConfigOptions config = new ConfigOptions();
 
   @Override
@@ -94,6 +100,7 @@ final class StreamCommand implements Callable<Integer> {
     ConfigException.requireRange(shardCount, 1, Topology.MAX_SHARD_COUNT, "--shards");
     ConfigException.requireRange(keyCount, shardCount, 1_000_000_000, "--keys");
     ConfigException.requireRange(writesPerSecond, 1, 10_000_000, "--writes");
+    ConfigException.requireRange(stormCount, 0, 1_000, "--storms");
     try (ResourceStack resources = new ResourceStack()) {
       Runtime.getRuntime().addShutdownHook(new Thread(resources::close));
       Path directory = Files.createTempDirectory("candor-stream");
@@ -120,13 +127,20 @@ final class StreamCommand implements Callable<Integer> {
                       CredentialFiles.readFirstToken(credentials.getTokenFile()),
                       credentials.getCaFile())));
       StreamCost cost = new StreamCost(loop, processes);
-      for (List<Node> edges : processes.subList(0, separateEdgeCount)) {
-        System.err.println("filling the cache of " + edges.getFirst().name());
-        cost.fillCache(edges.getFirst(), objectCount);
+      List<Node> allEdges = processes.stream().flatMap(List::stream).toList();
+      for (Node edge : stormCount > 0 ? allEdges : allEdges.subList(0, separateEdgeCount)) {
+        System.err.println("filling the cache of " + edge.name());
+        cost.fillCache(edge, objectCount);
       }
-      origins.startWrites();
+      origins.setWriteRate(writesPerSecond);
       System.err.println("warming up for " + warmUp.toSeconds() + " s");
       var _ = cost.measureProcesses(warmUp);
+      if (stormCount > 0) {
+        System.out.print(
+            cost.measureStorms(
+                stormCount, addedRate -> origins.setWriteRate(writesPerSecond + addedRate)));
+        return 0;
+      }
       System.err.println("measuring for " + duration.toSeconds() + " s");
       System.out.print(cost.measureProcesses(duration));
     }
@@ -187,7 +201,8 @@ final class StreamCommand implements Callable<Integer> {
   private ProcessSpec createSpec(List<Node> edges, Path directory, ClusterCredentials credentials) {
     Node first = edges.getFirst();
     // A third of the heap is cache, at about 300 B an object.
-    long heapMegabytes = 256 + Math.max(objectCount / 1_000, 48L * edges.size());
+    long cacheMegabytes = objectCount / 1_000L * (stormCount > 0 ? edges.size() : 1);
+    long heapMegabytes = 256 + Math.max(cacheMegabytes, 48L * edges.size());
     List<String> arguments =
         new ArrayList<>(
             List.of(
