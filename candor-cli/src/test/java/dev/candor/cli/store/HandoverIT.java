@@ -22,9 +22,17 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Stops a leader under writers that follow redirects and never retry. */
+/** Stops or throttles a leader. The writers follow redirects and never retry. */
 class HandoverIT {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  /** Lets process $1 run for 2 ms of each 100, as a CPU quota does, until standard input ends. */
+  private static final String THROTTLE_SCRIPT =
+      """
+      trap 'kill -CONT $1' EXIT
+      wait_seconds() { read -rt "$1"; (($? > 128)); }
+      while kill -STOP $1 && wait_seconds 0.098 && kill -CONT $1 && wait_seconds 0.002; do :; done
+      """;
 
   private final HttpClient client =
       HttpClient.newBuilder()
@@ -70,6 +78,33 @@ class HandoverIT {
     assertThat(failures).isEmpty();
   }
 
+  @Test
+  void throttledLeaderHandsOver(@TempDir Path directory) throws IOException, InterruptedException {
+    try (var cluster =
+        LocalCluster.start(
+            directory, "--regions=1", "--edges-per-region=1", "--shards=1", "--replicas=3")) {
+      Node leader = findLeader(cluster);
+      List<Node> followers =
+          cluster.getOrigins().stream().filter(node -> !node.name().equals(leader.name())).toList();
+      Process throttle =
+          new ProcessBuilder(
+                  "bash", "-c", THROTTLE_SCRIPT, "throttle", String.valueOf(leader.pid()))
+              .start();
+      try {
+        await()
+            .atMost(Duration.ofSeconds(30))
+            .until(() -> followers.stream().anyMatch(node -> isServing(cluster, node)));
+      } finally {
+        throttle.getOutputStream().close();
+        throttle.waitFor();
+      }
+    }
+  }
+
+  private static boolean isServing(LocalCluster cluster, Node origin) {
+    return cluster.getMetric(origin, "candor_origin_state", "serving") == 1;
+  }
+
   private static Node findLeader(LocalCluster cluster) {
     return await()
         .atMost(TIMEOUT)
@@ -77,8 +112,7 @@ class HandoverIT {
             () ->
                 cluster.getOrigins().stream()
                     .filter(origin -> origin.shard() == 0)
-                    .filter(
-                        origin -> cluster.getMetric(origin, "candor_origin_state", "serving") == 1)
+                    .filter(origin -> isServing(cluster, origin))
                     .toList(),
             (List<Node> origins) -> origins.size() == 1)
         .getFirst();

@@ -1,5 +1,6 @@
 package dev.candor.server.replication;
 
+import dev.candor.core.replication.StarvationDetector;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -7,9 +8,10 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Compares how well the replicas could serve. A fitness is the number of regions that reach a
- * replica, or negative if it can serve none. The leadership moves only to a higher fitness, so it
- * does not circle among replicas with the same fault. Thread-safe.
+ * Compares how well the replicas could serve. A fitness is twice the number of regions that reach a
+ * replica, plus one unless it is starved of CPU time; or negative if it can serve none. The
+ * leadership moves only to a higher fitness, so it does not circle among replicas with the same
+ * fault. Thread-safe.
  */
 final class LeaderFitness {
   /** The replica's settings or identity forbid it to serve. */
@@ -27,9 +29,41 @@ final class LeaderFitness {
   private final Map<Integer, Integer> fitnessByIndex = new HashMap<>();
   private final Map<Integer, Long> fitterSinceNanos = new HashMap<>();
   private final Map<Integer, Long> failedTransferNanos = new HashMap<>();
+  private final StarvationDetector starvation;
 
-  LeaderFitness(int ownIndex) {
+  /** Whether the own fitness is a leader's. A follower's does not apply after an election. */
+  private boolean isRatedAsLeader;
+
+  LeaderFitness(int ownIndex, long startNanos) {
     this.ownIndex = ownIndex;
+    starvation = new StarvationDetector(startNanos);
+  }
+
+  static int getRegionCount(int fitness) {
+    return Math.max(0, fitness) / 2;
+  }
+
+  static boolean isStarved(int fitness) {
+    return fitness >= 0 && fitness % 2 == 0;
+  }
+
+  /** Takes the number of regions that reach this replica, or a negative fitness. */
+  synchronized void setOwnFitness(int regionCount, boolean isLeader, long nowNanos) {
+    isRatedAsLeader = isLeader;
+    int cpuFitness = starvation.isStarved(isLeader, nowNanos) ? 0 : 1;
+    setFitness(ownIndex, regionCount < 0 ? regionCount : 2 * regionCount + cpuFitness, nowNanos);
+  }
+
+  /** See {@link StarvationDetector#recordWakeUp}. */
+  synchronized void recordWakeUp(long nowNanos) {
+    starvation.recordWakeUp(nowNanos);
+  }
+
+  /** Records that this replica starts to hand over to a fitter follower. */
+  synchronized void recordHandover(long nowNanos) {
+    if (starvation.isStarved(true, nowNanos)) {
+      starvation.recordHandover(nowNanos);
+    }
   }
 
   /** Records the fitness of a replica, which may be this one. */
@@ -66,9 +100,11 @@ final class LeaderFitness {
           case DISK_BLOCKED -> MIN_ADVANTAGE_NANOS - DiskMonitor.MAX_WAIT_NANOS;
           default -> MIN_ADVANTAGE_NANOS;
         };
-    return fitterSinceNanos.entrySet().stream()
-        .anyMatch(
-            peer -> followers.contains(peer.getKey()) && nowNanos - peer.getValue() >= minNanos);
+    return isRatedAsLeader
+        && fitterSinceNanos.entrySet().stream()
+            .anyMatch(
+                peer ->
+                    followers.contains(peer.getKey()) && nowNanos - peer.getValue() >= minNanos);
   }
 
   synchronized void recordFailedTransfer(int peerIndex, long nowNanos) {
@@ -87,7 +123,7 @@ final class LeaderFitness {
         .thenComparingInt(index -> -getFitness(index));
   }
 
-  /** Returns whether a peer can serve, and at least as many regions as this replica. */
+  /** Returns whether a peer can serve, and at least as well as this replica. */
   synchronized boolean isAsFit(int peerIndex) {
     return getFitness(peerIndex) >= Math.max(0, getOwnFitness());
   }

@@ -66,28 +66,38 @@ final class LeaderHandover {
     }
     List<Integer> followers = transport.listCurrentFollowers();
     int ownFitness = fitness.getOwnFitness();
+    boolean isStarved = LeaderFitness.isStarved(ownFitness);
     // A successor needs longer than a lease to resume the stream from PostgreSQL.
-    if (group.config().postgres() != null && ownFitness > 0) {
+    if (group.config().postgres() != null
+        && LeaderFitness.getRegionCount(ownFitness) > 0
+        && !isStarved) {
       return Decision.KEEP_LEADERSHIP;
     }
     if (fitness.hasFitterFollower(followers, System.nanoTime())) {
-      LOGGER.warn(
-          "Transferring the leadership, because {}",
-          switch (ownFitness) {
-            case LeaderFitness.IN_CONFLICT -> "this replica is in conflict";
-            case LeaderFitness.DISK_BLOCKED -> "the disk has stalled";
-            default ->
-                group.config().postgres() == null
-                    ? "more regions reach a follower"
-                    : "this replica reaches no region or no PostgreSQL primary";
-          });
+      fitness.recordHandover(System.nanoTime());
+      LOGGER.warn("Transferring the leadership, because {}", describeFitness(ownFitness));
       return ownFitness < 0 ? Decision.HAND_OVER_IMMEDIATELY : Decision.HAND_OVER_BETWEEN_WRITES;
     }
     return group.config().postgres() == null
             && fitness.isAsFit(preference.getPreferredIndex())
+            && !LeaderFitness.isStarved(fitness.getFitness(preference.getPreferredIndex()))
             && preference.tryStartHandover(followers, electedNanos, clock.readNanos())
         ? Decision.HAND_OVER_BETWEEN_WRITES
         : Decision.KEEP_LEADERSHIP;
+  }
+
+  private String describeFitness(int ownFitness) {
+    if (LeaderFitness.isStarved(ownFitness)) {
+      return "this replica gets too little CPU time";
+    }
+    return switch (ownFitness) {
+      case LeaderFitness.IN_CONFLICT -> "this replica is in conflict";
+      case LeaderFitness.DISK_BLOCKED -> "the disk has stalled";
+      default ->
+          group.config().postgres() == null
+              ? "more regions reach a follower"
+              : "this replica reaches no region or no PostgreSQL primary";
+    };
   }
 
   /**

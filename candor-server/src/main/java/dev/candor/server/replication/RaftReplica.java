@@ -5,6 +5,7 @@ import dev.candor.core.origin.StampAuthority;
 import dev.candor.core.origin.StoreSnapshot;
 import dev.candor.core.origin.StoredHistory;
 import dev.candor.core.replication.BranchList;
+import dev.candor.core.replication.StarvationDetector;
 import dev.candor.server.store.CommitLog;
 import dev.candor.server.store.DamagedStoreException;
 import dev.candor.server.store.DataDirectory;
@@ -81,7 +82,7 @@ final class RaftReplica implements AutoCloseable {
     forks = new ForkGuard(group.getOwnIndex(), branchFile, stateMachine);
     branchCommitter = new BranchCommitter(this, stateMachine, branchFile, changeListener);
     links = new ReplicaLinks(group, forks);
-    fitness = new LeaderFitness(group.getOwnIndex());
+    fitness = new LeaderFitness(group.getOwnIndex(), System.nanoTime());
     electionTimer =
         new ElectionTimer(getElectionTimeoutNanos(), clock::readNanos, this::claimsLeadership);
     transport =
@@ -135,6 +136,7 @@ final class RaftReplica implements AutoCloseable {
     isRunning = true;
     prober.start();
     Thread.ofPlatform().name("replica-election").daemon().start(this::runElectionTimer);
+    Thread.ofPlatform().name("replica-cpu").daemon().start(this::measureWakeUps);
   }
 
   /**
@@ -176,6 +178,13 @@ final class RaftReplica implements AutoCloseable {
     return (info.isLeader()
             || (info.isCandidate() && gate.hasVotedFor(info.getCurrentTerm(), group.getOwnIndex())))
         && prober.getUnreachableIndexes().size() <= group.getReplicaCount() / 2;
+  }
+
+  private void measureWakeUps() {
+    while (isRunning) {
+      LockSupport.parkNanos(StarvationDetector.SLEEP_NANOS);
+      fitness.recordWakeUp(System.nanoTime());
+    }
   }
 
   private void runElectionTimer() {
@@ -363,7 +372,7 @@ final class RaftReplica implements AutoCloseable {
     return handover;
   }
 
-  /** Takes the fitness that this replica has unless its disk is blocked. One thread calls this. */
+  /** Takes this replica's region count, or {@link LeaderFitness#IN_CONFLICT}, from one thread. */
   void updateFitness(int nodeFitness) {
     RaftLog log = division.getRaftLog();
     var indexes =
@@ -375,7 +384,8 @@ final class RaftReplica implements AutoCloseable {
     long nowNanos = System.nanoTime();
     int diskFitness =
         diskMonitor.pollBlocked(indexes, nowNanos) ? LeaderFitness.DISK_BLOCKED : nodeFitness;
-    fitness.setFitness(group.getOwnIndex(), Math.min(nodeFitness, diskFitness), nowNanos);
+    fitness.setOwnFitness(
+        Math.min(nodeFitness, diskFitness), division.getInfo().isLeader(), nowNanos);
   }
 
   StoreSnapshot openSnapshot() {

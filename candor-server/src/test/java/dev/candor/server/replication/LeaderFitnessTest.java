@@ -2,17 +2,114 @@ package dev.candor.server.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.candor.core.replication.StarvationDetector;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LeaderFitnessTest {
+  private static final long MILLISECOND = 1_000_000;
+  private static final long SECOND = 1_000 * MILLISECOND;
+
+  /** Returns whether a replica is stopped for 90 of each 100 ms. */
+  private interface Throttle {
+    boolean isThrottled(int index, boolean isLeader, long nowNanos);
+  }
+
+  private final LeaderFitness fitness = new LeaderFitness(0, 0);
+
   @Test
   void leaderYieldsTwoSecondsAfterItsDiskBeganToWait() {
-    LeaderFitness fitness = new LeaderFitness(0);
     fitness.setFitness(1, 0, 0);
-    fitness.setFitness(0, LeaderFitness.DISK_BLOCKED, 200_000_000L);
+    fitness.setOwnFitness(LeaderFitness.DISK_BLOCKED, true, 200_000_000L);
 
     assertThat(fitness.hasFitterFollower(List.of(1), 1_900_000_000L)).isFalse();
     assertThat(fitness.hasFitterFollower(List.of(1), 2_000_000_000L)).isTrue();
+  }
+
+  @Test
+  void starvedLeaderHandsOverOnce() {
+    assertThat(listHandoverSeconds((index, _, _) -> index == 0)).containsExactly(3L);
+  }
+
+  @Test
+  void singlePauseCausesNoHandover() {
+    assertThat(listHandoverSeconds((_, isLeader, nanos) -> isLeader && nanos / SECOND % 10 == 0))
+        .isEmpty();
+  }
+
+  @Test
+  void equallyStarvedReplicasKeepTheirLeader() {
+    assertThat(listHandoverSeconds((_, _, _) -> true)).isEmpty();
+  }
+
+  @Test
+  void followerThatIsHalfAsStarvedDoesNotTakeOver() {
+    assertThat(
+            listHandoverSeconds(
+                (_, isLeader, nanos) -> isLeader || nanos / (100 * MILLISECOND) % 2 == 0))
+        .isEmpty();
+  }
+
+  @Test
+  void handoversBackOffIfOnlyTheLeadersWorkExceedsTheQuota() {
+    List<Long> seconds = listHandoverSeconds((_, isLeader, _) -> isLeader);
+
+    assertThat(seconds).filteredOn(second -> second < 30).hasSize(2);
+    assertThat(seconds).filteredOn(second -> second >= 3_000).hasSizeLessThanOrEqualTo(3);
+  }
+
+  @Test
+  void starvedLeaderKeepsItsShardFromAFollowerWithFewerRegions() {
+    var follower = new LeaderFitness(1, 0);
+    follower.setOwnFitness(29, false, 0);
+    fitness.recordWakeUp(SECOND);
+    fitness.setOwnFitness(30, true, SECOND);
+    fitness.setFitness(1, follower.getOwnFitness(), SECOND);
+
+    assertThat(LeaderFitness.isStarved(fitness.getOwnFitness())).isTrue();
+    assertThat(fitness.hasFitterFollower(List.of(1), 10 * SECOND)).isFalse();
+  }
+
+  @Test
+  void newLeaderDoesNotYieldForItsFitnessAsAFollower() {
+    fitness.recordWakeUp(SECOND);
+    fitness.setOwnFitness(1, false, SECOND);
+    fitness.setFitness(1, 3, SECOND);
+
+    assertThat(fitness.hasFitterFollower(List.of(1), 10 * SECOND)).isFalse();
+  }
+
+  /** Runs three replicas that one region reaches for an hour. Replica 0 leads first. */
+  private static List<Long> listHandoverSeconds(Throttle throttle) {
+    List<LeaderFitness> replicas =
+        IntStream.range(0, 3).mapToObj(index -> new LeaderFitness(index, 0)).toList();
+    List<Long> seconds = new ArrayList<>();
+    int leaderIndex = 0;
+    for (long step = 1; step <= 360_000; step++) {
+      long nowNanos = step * StarvationDetector.SLEEP_NANOS;
+      for (int index = 0; index < replicas.size(); index++) {
+        if (step % 10 == 0 || !throttle.isThrottled(index, index == leaderIndex, nowNanos)) {
+          replicas.get(index).recordWakeUp(nowNanos);
+        }
+      }
+      if (step % 10 != 0) {
+        continue;
+      }
+      LeaderFitness leader = replicas.get(leaderIndex);
+      for (int index = 0; index < replicas.size(); index++) {
+        replicas.get(index).setOwnFitness(1, index == leaderIndex, nowNanos);
+        leader.setFitness(index, replicas.get(index).getOwnFitness(), nowNanos);
+      }
+      List<Integer> followers = List.of((leaderIndex + 1) % 3, (leaderIndex + 2) % 3);
+      if (leader.hasFitterFollower(followers, nowNanos)) {
+        leader.recordHandover(nowNanos);
+        leaderIndex = Collections.min(followers, leader.orderSuccessors(nowNanos));
+        seconds.add(nowNanos / SECOND);
+      }
+    }
+    return seconds;
   }
 }
