@@ -17,7 +17,8 @@ Bits per ID, for uniform writes to a shard of 1.25 million keys, with block head
 
 Rice blocks stay within 10% of the floor at every density, with one decoder: parameter 0 is a bitmap, and
 dense blocks code the runs between absent IDs. Three separate formats would gain 9% in one row.
-That argument counted bytes and forgot time: [heals](heal.md#bitmap-blocks) needed a real bitmap block after all.
+That argument counted bytes and forgot time: [heals](heal.md#bitmap-blocks) needed a real bitmap block after all,
+and [storms](storm-at-an-edge.md) Elias-Fano blocks, which replace the Rice blocks of this table above 256 IDs.
 
 The longest partition is not the worst. After 20 minutes 98% of the keys have changed, and all 64 shards
 take 1.7 MB. The maximum is near half of the keys, at 11 MB.

@@ -24,4 +24,4 @@ The last two rows are mutations that fail `LeaderFitnessTest`; the first three w
 **Measured,** in one run with 3,000 reads and 800 writes a second on four busy cores. At 2 ms in 100, the leader decided after about 4 s, and needed 1.7 s more to hand over.
 The last read failed at 5.2 s. With all three replicas at 10 ms in 100 for 30 s, the leadership did not move.
 
-**Cost.** 100 wake-ups a second on each replica, and about 130 lines added and 15 removed. A leader that is stopped for less than 75% of the time, or in slices under 40 ms, keeps its shard.
+**Cost.** 100 wake-ups a second on each replica, and about 145 lines added and 20 removed. A leader that is stopped for less than 75% of the time, or in slices under 40 ms, keeps its shard.

@@ -2,24 +2,14 @@ package dev.candor.core.cache;
 
 import dev.candor.core.causal.ShardStream;
 import dev.candor.core.delta.KeySet;
-import java.util.ArrayList;
-import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntArrayList;
 
 /**
  * The valid entries of one shard by key ID. It is one-to-many, because absent keys share IDs and a
  * freed ID can reach this edge in a fill before the delta that freed it.
  */
 final class KeyIdIndex {
-  /**
-   * A key set this many times larger than the index is probed instead of iterated. A probe decodes
-   * half a block of it.
-   */
-  private static final int PROBE_RATIO = 256;
-
-  /** The first probe of a smaller key set builds a filter, which costs more than an iteration. */
-  private static final int MIN_PROBED_SIZE = KeySet.MAX_FILTERED_SIZE + 1;
-
   /** A segment covers this many bits of an ID, which bounds a rehash and a filter's rebuild. */
   private static final int SEGMENT_ID_BITS = 19;
 
@@ -30,6 +20,7 @@ final class KeyIdIndex {
 
   private final ShardStream stream;
   private final Int2ObjectHashMap<Segment> segments = new Int2ObjectHashMap<>();
+  private final ProbeList probeList = new ProbeList(this::listIds);
   private int entryCount;
 
   KeyIdIndex(ShardStream stream) {
@@ -44,6 +35,7 @@ final class KeyIdIndex {
     entryCount++;
     entry.nextWithSameId = heads.put(entry.keyId, entry);
     entry.isInvalidated = false;
+    probeList.add(entry.keyId);
     if (!filter.add(entry.keyId)) {
       filter.clear(heads.size());
       heads.forEachInt((keyId, head) -> filter.add(keyId));
@@ -76,31 +68,24 @@ final class KeyIdIndex {
     entry.nextWithSameId = null;
   }
 
+  /** Works through the smaller of {@code keyIds} and this index. */
   void invalidate(KeySet keyIds, long toTick) {
     if (entryCount == 0) {
       return;
     }
-    if (keyIds.size() >= MIN_PROBED_SIZE && keyIds.size() / PROBE_RATIO > entryCount) {
-      for (Entry entry : listEntries()) {
-        if (entry.validThrough < toTick && keyIds.contains(entry.keyId)) {
-          remove(entry);
-        }
-      }
+    if (!keyIds.isSmall() && probeList.prepareProbe(keyIds.size(), entryCount)) {
+      probeList.probeSet(keyIds, keyId -> invalidateId(getSegment(keyId), keyId, toTick));
     } else {
       keyIds.forEachBatch((batch, idCount) -> invalidateBatch(batch, idCount, toTick));
     }
   }
 
-  List<Entry> listEntries() {
-    List<Entry> entries = new ArrayList<>(entryCount);
+  private int[] listIds() {
+    IntArrayList keyIds = new IntArrayList(entryCount, IntArrayList.DEFAULT_NULL_VALUE);
     for (Segment segment : segments.values()) {
-      for (Entry head : segment.heads.values()) {
-        for (Entry entry = head; entry != null; entry = entry.nextWithSameId) {
-          entries.add(entry);
-        }
-      }
+      segment.heads.forEachInt((keyId, _) -> keyIds.addInt(keyId));
     }
-    return entries;
+    return keyIds.toIntArray();
   }
 
   private Segment getSegment(int keyId) {

@@ -1,39 +1,44 @@
 package dev.candor.core.delta;
 
 import dev.candor.core.wire.MalformedMessageException;
+import java.util.function.IntConsumer;
 import java.util.function.ObjIntConsumer;
 
 /**
- * A view of one bitmap block of a key set: {@code wordCount} little-endian words at {@code offset},
- * in which bit {@code n} stands for the ID {@code firstId + n}.
+ * A block of {@code wordCount} little-endian words at {@code offset}, in which bit {@code n} stands
+ * for the ID {@code firstId + n}.
  */
-final class BitmapBlock {
+final class BitmapBlock implements KeyBlock {
   private final byte[] bytes;
   private final int offset;
   private final int wordCount;
   private final int firstId;
 
-  BitmapBlock(byte[] bytes, int offset, int wordCount, int firstId) {
+  BitmapBlock(byte[] bytes, BlockHeader header) {
     this.bytes = bytes;
-    this.offset = offset;
-    this.wordCount = wordCount;
-    this.firstId = firstId;
+    offset = header.bodyOffset();
+    wordCount = header.elementCount();
+    firstId = header.firstId();
     if (wordCount == 0
         || wordCount > (bytes.length - offset) / Long.BYTES
-        || getEndId() > Integer.MAX_VALUE) {
+        || countBits() > Integer.MAX_VALUE - firstId) {
       throw new MalformedMessageException(
           "invalid key set bitmap of " + wordCount + " words at offset " + offset);
     }
   }
 
-  /** Returns the exclusive end of the block's range of IDs. */
-  long getEndId() {
-    return firstId
-        + (long) wordCount * Long.SIZE
-        - Long.numberOfLeadingZeros(getWord(wordCount - 1) | 1);
+  @Override
+  public int getEndId() {
+    return firstId + countBits();
   }
 
-  int countIds() {
+  @Override
+  public int getEndOffset() {
+    return offset + wordCount * Long.BYTES;
+  }
+
+  @Override
+  public int getIdCount() {
     int idCount = 0;
     for (int index = 0; index < wordCount; index++) {
       idCount += Long.bitCount(getWord(index));
@@ -41,15 +46,23 @@ final class BitmapBlock {
     return idCount;
   }
 
-  boolean contains(int keyId) {
+  @Override
+  public boolean contains(int keyId) {
     int bitIndex = keyId - firstId;
-    return keyId >= firstId
-        && bitIndex / Long.SIZE < wordCount
-        && (getWord(bitIndex / Long.SIZE) >>> bitIndex & 1) != 0;
+    return (getWord(bitIndex / Long.SIZE) >>> bitIndex & 1) != 0;
   }
 
-  /** Visits the IDs in ascending order, as prefixes of {@code batch}, which holds at least 64. */
-  void forEachBatch(int[] batch, ObjIntConsumer<int[]> action) {
+  @Override
+  public void forEachContained(int[] sortedIds, int start, int end, IntConsumer action) {
+    for (int index = start; index < end; index++) {
+      if (contains(sortedIds[index])) {
+        action.accept(sortedIds[index]);
+      }
+    }
+  }
+
+  @Override
+  public void forEachBatch(int[] batch, ObjIntConsumer<int[]> action) {
     int idCount = 0;
     for (int index = 0; index < wordCount; index++) {
       if (idCount > batch.length - Long.SIZE) {
@@ -63,7 +76,12 @@ final class BitmapBlock {
     action.accept(batch, idCount);
   }
 
+  /** Counts the bits through the last ID. */
+  private int countBits() {
+    return wordCount * Long.SIZE - Long.numberOfLeadingZeros(getWord(wordCount - 1) | 1);
+  }
+
   private long getWord(int index) {
-    return (long) KeySetDecoder.LONGS.get(bytes, offset + index * Long.BYTES);
+    return Bits.readWord(bytes, offset + index * Long.BYTES);
   }
 }

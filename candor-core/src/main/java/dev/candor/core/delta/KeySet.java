@@ -17,82 +17,47 @@ import org.jspecify.annotations.Nullable;
  * therefore forwards it with one copy, and history retains about 2 B per ID.
  */
 public final class KeySet {
-  public static final KeySet EMPTY = new KeySet(new byte[0]);
+  public static final KeySet EMPTY = new KeySet(new byte[0], new int[0]);
 
-  /** The largest set for which {@link #contains} builds a filter. */
-  public static final int MAX_FILTERED_SIZE = 4_096;
-
-  private static final int FILTER_IDS_PER_WORD = 6;
-  private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+  /** The approximate heap cost of a block's view and its elements in the arrays. */
+  private static final int BLOCK_HEAP_BYTES = 56;
 
   private final byte[] bytes;
   private final int size;
 
-  /** The IDs of a set of one sparse block, which is therefore decoded only once. */
+  /** The IDs of a small set, which is therefore decoded only once. */
   private final int @Nullable [] decodedIds;
 
-  /** Null for a set of at most one block. */
+  /** Null exactly for a small set. */
   private final @Nullable BlockIndex blockIndex;
 
-  /** A blocked Bloom filter, built by the first membership test. */
-  private volatile long @Nullable [] filter;
-
-  /** The first ID and the byte offset of each block. */
-  private static final class BlockIndex {
-    int[] firstIds = new int[4];
-    int[] offsets = new int[4];
-    int blockCount;
-
-    void add(int firstId, int offset) {
-      if (blockCount == offsets.length) {
-        firstIds = Arrays.copyOf(firstIds, 2 * blockCount);
-        offsets = Arrays.copyOf(offsets, 2 * blockCount);
-      }
-      firstIds[blockCount] = firstId;
-      offsets[blockCount++] = offset;
-    }
+  private KeySet(byte[] bytes, int[] decodedIds) {
+    this.bytes = bytes;
+    this.size = decodedIds.length;
+    this.decodedIds = decodedIds;
+    this.blockIndex = null;
   }
 
-  /** Validates and indexes {@code bytes} in one pass. */
-  private KeySet(byte[] bytes) {
-    KeySetDecoder decoder = new KeySetDecoder(bytes, 0);
-    BlockIndex index = null;
-    int[] firstBlockIds = new int[0];
-    int[] laterBlockIds = null;
-    int idCount = 0;
-    for (int offset = 0; decoder.nextBlock(); offset = decoder.getOffset()) {
-      if (offset == 0 && decoder.isSparseBlock()) {
-        firstBlockIds = new int[decoder.getSparseBlockSize()];
-        idCount = decoder.readSparseBlock(firstBlockIds);
-        continue;
-      }
-      if (offset > 0) {
-        if (index == null) {
-          index = new BlockIndex();
-          index.add(0, 0);
-        }
-        index.add(decoder.getRunStart(), offset);
-      }
-      BitmapBlock bitmap = decoder.getBitmap();
-      if (bitmap != null) {
-        idCount += bitmap.countIds();
-        continue;
-      }
-      if (decoder.isSparseBlock()) {
-        if (laterBlockIds == null) {
-          laterBlockIds = new int[KeySetEncoder.BLOCK_CODES];
-        }
-        idCount += decoder.readSparseBlock(laterBlockIds);
-        continue;
-      }
-      do {
-        idCount += decoder.getRunEnd() - decoder.getRunStart();
-      } while (decoder.nextRun());
-    }
+  private KeySet(byte[] bytes, BlockIndex blockIndex) {
     this.bytes = bytes;
-    this.size = idCount;
-    this.decodedIds = idCount == firstBlockIds.length ? firstBlockIds : null;
-    this.blockIndex = index;
+    this.size = blockIndex.getIdCount();
+    this.decodedIds = null;
+    this.blockIndex = blockIndex;
+  }
+
+  /** Validates {@code bytes}, which are not empty. */
+  private static KeySet parseBytes(byte[] bytes) {
+    BlockHeader header = BlockHeader.decode(bytes, 0);
+    if (header.kind() != BlockHeader.DISTANCES
+        || header.elementCount() >= KeySetEncoder.BLOCK_CODES) {
+      return new KeySet(bytes, new BlockIndex(bytes));
+    }
+    RiceDecoder decoder = new RiceDecoder(bytes, header.bodyOffset(), header.parameter());
+    int[] keyIds = decoder.readIds(header.firstId(), header.elementCount());
+    if (decoder.getOffset() != bytes.length) {
+      throw header.createException();
+    }
+    return new KeySet(bytes, keyIds);
   }
 
   /** Returns the set of non-negative {@code keyIds}, which may be unsorted and repeated. */
@@ -148,12 +113,12 @@ public final class KeySet {
   }
 
   private static KeySet ofSorted(int[] sortedIds, int idCount) {
-    return idCount == 0 ? EMPTY : new KeySet(KeySetEncoder.encode(sortedIds, idCount));
+    return idCount == 0 ? EMPTY : parseBytes(KeySetEncoder.encode(sortedIds, idCount));
   }
 
   public static KeySet decode(WireReader reader) {
     byte[] bytes = reader.readBytes();
-    return bytes.length == 0 ? EMPTY : new KeySet(bytes);
+    return bytes.length == 0 ? EMPTY : parseBytes(bytes);
   }
 
   public void encode(WireWriter writer) {
@@ -180,56 +145,28 @@ public final class KeySet {
 
   /** Returns an estimate of the heap in the set's arrays. */
   int estimateHeapBytes() {
-    return bytes.length + (decodedIds != null ? Integer.BYTES * size : 0);
+    return bytes.length
+        + (blockIndex == null
+            ? Integer.BYTES * size
+            : BLOCK_HEAP_BYTES * blockIndex.getBlockCount());
   }
 
-  /** Decodes at most one block, and for most absent IDs none. */
   public boolean contains(int keyId) {
-    if (decodedIds != null) {
-      return Arrays.binarySearch(decodedIds, keyId) >= 0;
-    }
-    if (size <= MAX_FILTERED_SIZE) {
-      long[] words = getFilter();
-      long mask = computeFilterMask(keyId);
-      if ((words[computeFilterIndex(keyId, words.length)] & mask) != mask) {
-        return false;
-      }
-    }
-    int offset = 0;
-    if (blockIndex != null) {
-      int index = Arrays.binarySearch(blockIndex.firstIds, 1, blockIndex.blockCount, keyId);
-      offset = blockIndex.offsets[index >= 0 ? index : -index - 2];
-    }
-    KeySetDecoder decoder = new KeySetDecoder(bytes, offset);
-    boolean hasRun = decoder.nextBlock();
-    BitmapBlock bitmap = decoder.getBitmap();
-    if (bitmap != null) {
-      return bitmap.contains(keyId);
-    }
-    while (hasRun && decoder.getRunEnd() <= keyId) {
-      hasRun = decoder.nextRun();
-    }
-    return hasRun && decoder.getRunStart() <= keyId;
+    return blockIndex == null
+        ? Arrays.binarySearch(Objects.requireNonNull(decodedIds), keyId) >= 0
+        : blockIndex.contains(keyId);
   }
 
-  private long[] getFilter() {
-    long[] cached = filter;
-    if (cached != null) {
-      return cached;
+  /**
+   * Visits each of {@code keyIds[0, idCount)} that is in this set. They may be in any order, but
+   * ascending ones take a fraction of the time of {@link #contains}.
+   */
+  public void forEachContained(int[] keyIds, int idCount, IntConsumer action) {
+    if (blockIndex == null) {
+      Arrays.stream(keyIds, 0, idCount).filter(this::contains).forEach(action);
+    } else {
+      blockIndex.forEachContained(keyIds, idCount, action);
     }
-    long[] words = new long[1 + size / FILTER_IDS_PER_WORD];
-    forEach(keyId -> words[computeFilterIndex(keyId, words.length)] |= computeFilterMask(keyId));
-    filter = words;
-    return words;
-  }
-
-  private static int computeFilterIndex(int keyId, int wordCount) {
-    return (int) Math.unsignedMultiplyHigh(keyId * HASH_MULTIPLIER, wordCount);
-  }
-
-  private static long computeFilterMask(int keyId) {
-    long hash = keyId * HASH_MULTIPLIER;
-    return 1L << (hash >>> 40) | 1L << (hash >>> 34) | 1L << (hash >>> 28);
   }
 
   /** Visits the IDs in ascending order. */
@@ -247,33 +184,10 @@ public final class KeySet {
    * change nor keep.
    */
   public void forEachBatch(ObjIntConsumer<int[]> action) {
-    if (decodedIds != null) {
-      action.accept(decodedIds, size);
-      return;
-    }
-    int[] batch = new int[KeySetEncoder.BLOCK_CODES];
-    KeySetDecoder decoder = new KeySetDecoder(bytes, 0);
-    while (decoder.nextBlock()) {
-      if (decoder.isSparseBlock()) {
-        action.accept(batch, decoder.readSparseBlock(batch));
-        continue;
-      }
-      BitmapBlock bitmap = decoder.getBitmap();
-      if (bitmap != null) {
-        bitmap.forEachBatch(batch, action);
-        continue;
-      }
-      int idCount = 0;
-      do {
-        for (int keyId = decoder.getRunStart(); keyId < decoder.getRunEnd(); keyId++) {
-          if (idCount == batch.length) {
-            action.accept(batch, idCount);
-            idCount = 0;
-          }
-          batch[idCount++] = keyId;
-        }
-      } while (decoder.nextRun());
-      action.accept(batch, idCount);
+    if (blockIndex == null) {
+      action.accept(Objects.requireNonNull(decodedIds), size);
+    } else {
+      blockIndex.forEachBatch(action);
     }
   }
 

@@ -3,32 +3,28 @@ package dev.candor.core.delta;
 import dev.candor.core.wire.WireWriter;
 
 /**
- * Encodes sorted IDs as independent, byte-aligned blocks of Rice codes, each with its own
- * parameter.
+ * Encodes sorted IDs as independent, byte-aligned blocks, each with its own kind and parameter.
  *
  * <pre>
- * block = mode (1 B: RUNS_FLAG | parameter), first ID (varint), code count (varint), codes
+ * block = mode (1 B: kind | parameter), first ID (varint), element count (varint), body
  * code  = (value >> parameter) zero bits, a one bit, the low parameter bits of value
  * </pre>
  *
- * <p>A sparse block codes the number of absent IDs before each further ID. A block of runs codes
- * the length of each run of present IDs, and one absent ID follows each run. Both stay near the
- * entropy.
+ * <p>A small set of scattered IDs is one block of Rice codes, each the number of absent IDs before
+ * a further ID. That stays near the entropy, but must be decoded in order. The scattered IDs of a
+ * larger set are therefore {@link EliasFanoBlock}s, which take half a bit more per ID.
  *
- * <p>At densities from 1/5 to 4/5, a block has the mode BITMAP_MODE, and 64-bit words in place of
- * codes. It is at most 39% above the entropy, and is validated a word at a time (journal/heal.md).
+ * <p>At densities from 1/5 to 4/5, a {@link BitmapBlock} is at most 39% above the entropy, and is
+ * validated a word at a time (journal/heal.md). Denser IDs are a {@link RunBlock}.
  */
 final class KeySetEncoder {
-  static final int RUNS_FLAG = 0x20;
-  static final int BITMAP_MODE = 0x40;
-  static final int MAX_PARAMETER = 30;
   static final int MAX_RUN_LENGTH = 16_384;
 
-  /** The codes that a membership test decodes, at most twice this. */
+  /** The scattered IDs in a full block. A block of runs has at most twice as many codes. */
   static final int BLOCK_CODES = 256;
 
   /** A code with this quotient fits in 63 bits together with 7 pending bits. */
-  private static final int MAX_INLINE_QUOTIENT = 55 - MAX_PARAMETER;
+  private static final int MAX_INLINE_QUOTIENT = 55 - BlockHeader.MAX_PARAMETER;
 
   private final WireWriter writer = new WireWriter();
   private long pendingBits;
@@ -57,13 +53,16 @@ final class KeySetEncoder {
           }
           values[valueCount - 1]++;
         }
-        encoder.writeBlock(RUNS_FLAG, sortedIds[start], values, valueCount);
-      } else {
+        encoder.writeRiceCodes(BlockHeader.RUNS, sortedIds[start], values, valueCount);
+      } else if (idCount > BLOCK_CODES) {
         end = Math.min(idCount, start + BLOCK_CODES);
+        encoder.writeEliasFano(sortedIds, start, end);
+      } else {
+        end = idCount;
         for (int index = start + 1; index < end; index++) {
           values[valueCount++] = sortedIds[index] - sortedIds[index - 1] - 1;
         }
-        encoder.writeBlock(0, sortedIds[start], values, valueCount);
+        encoder.writeRiceCodes(BlockHeader.DISTANCES, sortedIds[start], values, valueCount);
       }
       start = end;
     }
@@ -89,16 +88,29 @@ final class KeySetEncoder {
       int bitIndex = sortedIds[index] - sortedIds[start];
       words[bitIndex / Long.SIZE] |= 1L << bitIndex;
     }
-    writeHeader(BITMAP_MODE, sortedIds[start], words.length);
+    BlockHeader.encode(writer, BlockHeader.BITMAP, 0, sortedIds[start], words.length);
     for (long word : words) {
       writer.writeLong(word);
     }
   }
 
-  private void writeHeader(int mode, int firstId, int elementCount) {
-    writer.writeByte(mode);
-    writer.writeVarLong(firstId);
-    writer.writeVarLong(elementCount);
+  private void writeEliasFano(int[] sortedIds, int start, int end) {
+    int firstId = sortedIds[start];
+    int idCount = end - start;
+    int span = sortedIds[end - 1] - firstId;
+    // floor(log2(mean distance)) gives fewer than two buckets per ID, and is the optimum.
+    int lowBitCount = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(Math.max(2, span / idCount));
+    byte[] highs = new byte[Math.ceilDiv((span >>> lowBitCount) + idCount, Byte.SIZE)];
+    BlockHeader.encode(writer, BlockHeader.ELIAS_FANO, lowBitCount, firstId, idCount);
+    writer.writeByte(highs.length);
+    for (int index = 0; index < idCount; index++) {
+      int distance = sortedIds[start + index] - firstId;
+      int bitIndex = (distance >>> lowBitCount) + index;
+      highs[bitIndex >>> 3] |= (byte) (1 << (bitIndex & 7));
+      writeBits(distance & ((1L << lowBitCount) - 1), lowBitCount);
+    }
+    padToByte();
+    writer.writeRawBytes(highs, 0, highs.length);
   }
 
   /** Returns the end of a block of runs at {@code start}, or {@code start} below density 2/3. */
@@ -117,7 +129,7 @@ final class KeySetEncoder {
     return end;
   }
 
-  private void writeBlock(int flags, int firstId, int[] values, int valueCount) {
+  private void writeRiceCodes(int kind, int firstId, int[] values, int valueCount) {
     long sum = 0;
     for (int index = 0; index < valueCount; index++) {
       sum += values[index];
@@ -125,7 +137,7 @@ final class KeySetEncoder {
     // floor(log2(mean + 1/2)) is near the optimum for geometrically distributed values.
     long mean = Math.max(1, (sum + valueCount / 2) / Math.max(1, valueCount));
     int parameter = Long.SIZE - 1 - Long.numberOfLeadingZeros(mean);
-    writeHeader(flags | parameter, firstId, valueCount);
+    BlockHeader.encode(writer, kind, parameter, firstId, valueCount);
     for (int index = 0; index < valueCount; index++) {
       int quotient = values[index] >>> parameter;
       for (; quotient > MAX_INLINE_QUOTIENT; quotient -= MAX_INLINE_QUOTIENT) {
@@ -134,6 +146,10 @@ final class KeySetEncoder {
       long remainder = values[index] & ((1L << parameter) - 1);
       writeBits((remainder << 1 | 1) << quotient, quotient + 1 + parameter);
     }
+    padToByte();
+  }
+
+  private void padToByte() {
     writeBits(0, -pendingBitCount & (Byte.SIZE - 1));
   }
 

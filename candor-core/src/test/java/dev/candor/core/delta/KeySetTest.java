@@ -7,10 +7,13 @@ import dev.candor.core.wire.MalformedMessageException;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -68,11 +71,92 @@ class KeySetTest {
         .allMatch(set::contains);
   }
 
+  /** Returns up to a few thousand IDs, in clusters whose spacing is from 1 to 2^23. */
+  private static int[] createClusteredIds(RandomGenerator random) {
+    IntStream.Builder keyIds = IntStream.builder();
+    long keyId = random.nextBoolean() ? 0 : random.nextInt(Integer.MAX_VALUE);
+    for (int clusterCount = random.nextInt(1, 9); clusterCount > 0; clusterCount--) {
+      int spacing = 1 << random.nextInt(random.nextBoolean() ? 4 : 24);
+      for (int count = random.nextInt(1 << random.nextInt(11)); count >= 0; count--) {
+        keyIds.add((int) Math.min(keyId, Integer.MAX_VALUE - 1));
+        keyId += 1 + random.nextInt(spacing);
+      }
+    }
+    return keyIds.build().distinct().toArray();
+  }
+
+  private static int[] listIds(KeySet set) {
+    IntStream.Builder keyIds = IntStream.builder();
+    set.forEach(keyIds);
+    return keyIds.build().toArray();
+  }
+
+  /** Probes with each of {@code keyIds} and IDs near it, ascending and then in random order. */
+  private static void assertProbesFind(int[] keyIds, KeySet set, RandomGenerator random) {
+    Set<Integer> members = IntStream.of(keyIds).boxed().collect(Collectors.toSet());
+    int[] probes =
+        IntStream.of(keyIds)
+            .flatMap(id -> IntStream.of(id, id - 1, id + 1, id ^ (1 << random.nextInt(31))))
+            .filter(id -> id >= 0)
+            .toArray();
+    int[] sortedProbes = IntStream.of(probes).sorted().toArray();
+    int[] fewProbes = IntStream.of(sortedProbes).filter(_ -> random.nextInt(100) == 0).toArray();
+    for (int[] order : List.of(probes, sortedProbes, fewProbes)) {
+      int[] expected = IntStream.of(order).filter(members::contains).toArray();
+      IntStream.Builder found = IntStream.builder();
+      set.forEachContained(order, order.length, found);
+      assertThat(found.build().toArray()).isEqualTo(expected);
+      assertThat(IntStream.of(order).filter(set::contains).toArray()).isEqualTo(expected);
+    }
+  }
+
+  @Property(seed = "3", tries = 400)
+  void probesFindExactlyTheIdsOfTheSet(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    int[] keyIds =
+        random.nextInt(8) == 0
+            ? createMixedIds(random).stream().toArray()
+            : createClusteredIds(random);
+    KeySet set = transcode(KeySet.of(keyIds));
+
+    assertThat(listIds(set)).isEqualTo(keyIds);
+    assertThat(set.size()).isEqualTo(keyIds.length);
+    assertProbesFind(keyIds, set, random);
+  }
+
+  /** An edge may iterate over a set that another edge probes, so both must find the same IDs. */
+  @Property(seed = "4", tries = 1_500)
+  void damagedSetIsMalformedOrConsistent(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    WireWriter writer = new WireWriter();
+    KeySet.of(createClusteredIds(random)).encode(writer);
+    byte[] bytes = new WireReader(writer.toByteArray()).readBytes();
+    if (random.nextInt(4) == 0) {
+      bytes = Arrays.copyOf(bytes, random.nextInt(bytes.length));
+    } else {
+      int maxOffset = random.nextBoolean() ? bytes.length : Math.min(8, bytes.length);
+      bytes[random.nextInt(maxOffset)] ^= (byte) random.nextInt(1, 256);
+    }
+    writer.clear();
+    writer.writeBytes(bytes);
+    KeySet set;
+    try {
+      set = KeySet.decode(new WireReader(writer.toByteArray()));
+    } catch (MalformedMessageException _) {
+      return;
+    }
+
+    int[] keyIds = listIds(set);
+    assertThat(keyIds).hasSize(set.size());
+    assertThat(IntStream.of(keyIds).allMatch(id -> id >= 0 && id < Integer.MAX_VALUE)).isTrue();
+    assertProbesFind(keyIds, set, random);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "0.00003, 1.12",
-    "0.001, 1.04",
-    "0.04, 1.06",
+    "0.001, 1.08",
+    "0.04, 1.13",
     "0.3, 1.15",
     "0.5, 1.01",
     "0.7, 1.15",
@@ -100,7 +184,7 @@ class KeySetTest {
   @CsvSource({"0, 0", "0, 3", "2147483600, 2"})
   void emptyTruncatedOrOverflowingBitmapIsMalformed(int firstId, int declaredWordCount) {
     WireWriter block = new WireWriter();
-    block.writeByte(KeySetEncoder.BITMAP_MODE);
+    block.writeByte(BlockHeader.BITMAP);
     block.writeVarLong(firstId);
     block.writeVarLong(declaredWordCount);
     block.writeLong(-1);
@@ -110,6 +194,17 @@ class KeySetTest {
     assertThatThrownBy(() -> KeySet.decode(new WireReader(message.toByteArray())))
         .isInstanceOf(MalformedMessageException.class)
         .hasMessageContaining("bitmap of " + declaredWordCount + " words");
+  }
+
+  @Test
+  void eliasFanoBlockBeyondTheLastIdIsMalformed() {
+    WireWriter block = new WireWriter();
+    BlockHeader.encode(block, BlockHeader.ELIAS_FANO, 8, Integer.MAX_VALUE - 255, 1);
+    block.writeRawBytes(new byte[] {1, (byte) 255, 1}, 0, 3);
+    WireWriter message = new WireWriter();
+    message.writeBytes(block.toByteArray());
+    assertThatThrownBy(() -> KeySet.decode(new WireReader(message.toByteArray())))
+        .isInstanceOf(MalformedMessageException.class);
   }
 
   @Test

@@ -1,0 +1,38 @@
+package dev.candor.core.delta;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/** Little-endian loads from an encoded key set, which is padded with zeros past its end. */
+final class Bits {
+  /** The bits that {@link #readWindow} yields at any bit offset. */
+  static final int WINDOW_BITS = 56;
+
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private Bits() {}
+
+  static long readWindow(byte[] bytes, int bitOffset) {
+    return readWord(bytes, bitOffset >>> 3) >>> (bitOffset & 7);
+  }
+
+  static long readWord(byte[] bytes, int offset) {
+    return offset <= bytes.length - Long.BYTES
+        ? (long) LONGS.get(bytes, offset)
+        : readPartialWord(bytes, offset);
+  }
+
+  private static long readPartialWord(byte[] bytes, int offset) {
+    int lastOffset = bytes.length - Long.BYTES;
+    if (offset < bytes.length && lastOffset >= 0) {
+      return (long) LONGS.get(bytes, lastOffset) >>> (Byte.SIZE * (offset - lastOffset));
+    }
+    long word = 0;
+    for (int index = bytes.length - 1; index >= offset; index--) {
+      word = word << Byte.SIZE | Byte.toUnsignedLong(bytes[index]);
+    }
+    return word;
+  }
+}

@@ -1,0 +1,53 @@
+# What a storm costs an edge
+
+A storm of 3 million keys cost an edge process with 150,000 objects 0.1 to 0.2 s of CPU. With 191 edges on a host, that ends their leases. The target is 0.02 s
+with 20,000 objects. **It is not shown to be met:** the stages below now take 12 to 34 ms, without sockets, TLS and the collector.
+
+## Roofline (estimated)
+
+A shard sends 47,000 keys in about 30 commits of 1,600, and the edge holds 312 of its keys. Copying and decrypting 4.4 MB takes about 2 ms.
+Looking at each key once, at 2 ns, takes 6 ms. Testing each cached key against each commit is 600,000 tests, or 3 ms at 5 ns. At 90 commits the two are equal.
+
+Each key was decoded twice, to validate the set and to apply it, and then filtered. Rice codes must be read in order, so probing a set paid only
+if it was 256 times the index. The receipt log and the relay already kept a large set as bytes, but the first fill that a set could have overtaken built a Bloom filter of it.
+
+## Changes
+
+1. Scattered IDs of a set of over 256 are Elias-Fano blocks. Validation counts bits, and a membership test selects a bucket, so the set's Bloom filter is gone. Small sets keep their Rice codes, byte for byte.
+2. An index probes a set that is over twice its size with a sorted list of its IDs. It builds that list once not having it has cost as much as building it.
+3. A probe compares all lows of a bucket in one word.
+
+`candor-bench/storms/ApplyStorm.java`, with an edge's JVM flags, alternately. Thread CPU in ms, the median of seven storms, three runs. The machine had a load of 60 to 250,
+and an unchanged loop varied by 40%, so only large differences count. The two cost constants in `ProbeList` are the first guesses.
+
+| Objects | Keys | Commits | Before | Change 1 | All | MB, before and after |
+| --- | --- | --- | --- | --- | --- | --- |
+| 20,000 | 3 million | 30 | 37, 42, 32 | 32, 43, 37 | **18, 12, 18** | 4.24, 4.44 |
+| 20,000 | 3 million | 90 | 41, 40, 38 | 28, 38, 39 | 32, 27, 34 | 4.89, 5.09 |
+| 150,000 | 3 million | 4 | 40, 43, 46 | | 33, 34, 30 | 3.13, 3.32 |
+| 1 million | 3 million | 30 | 170, 149, 153 | | 185, 141, 166 | 4.24, 4.44 |
+| 1 million | 1 million, 39 a delta | 400 | 92, 92, 100 | | 79, 84, 84 | 2.31, 2.31 |
+| 20,000 | 1 million, 39 a delta | 400 | 23, 21, 19 | | 23, 23, 15 | 2.31, 2.31 |
+
+Change 3 alone, with 12,000 objects and 35 commits: 15.7, 17.4, 16.6 without it, and 13.1, 16.4, 14.9 with it.
+
+The cost is 4% to 6% more bytes in a storm. At a density of 0.04 a set is 12% above the entropy, where it was under 6%.
+
+## What failed
+
+- We expected change 1 to halve the time by itself. It gains nothing measurable: what it saves in validation, a loop with two bounds checks for each load costs again.
+  It only makes change 2 possible. A probe takes about 20 ns, not 5, and decoding and filtering 9 ns a key, not 2.
+- Taking a bucket's size from the current word, to save one load: 17.8 and 10.6 ms against 15.5 and 11.0. Dropped.
+- Probing from a ratio of 1: 35 ms against 29 at 100 commits, in one run.
+- `bench stream --storms` could not resolve the change on four busy cores. With six processes, a storm's added CPU ranged from -90 to 340 ms, probably from the compiler. With ten edges
+  in one process, and both versions at once, the origins fell behind. It needs an idle machine and `--separate-edges 0`, so that edges share their compiled code.
+
+## Not done
+
+A relay still decodes and sorts every key when it merges nine or more deltas for a child that is behind, at 15 to 27 ns a key (journal/stream-cost.md).
+
+## Mutations
+
+Thirteen mutations of `KeyIdIndex`, `ProbeList`, `BlockIndex`, `EliasFanoBlock` and `RunBlock` each fail `KeyIdIndexTest` or `KeySetTest`, which compare with a bit set or a hash set.
+Among them are an added ID that is not listed, a full list that is kept, unsorted probes treated as sorted, a bucket longer than the compared word, and a bucket that runs into the next block.
+The check of a block's highest ID survived at first, and got its own test.
