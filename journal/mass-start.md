@@ -76,7 +76,7 @@ The simulator already charged for handshakes. It missed the collapse because its
 - **Extending the wait for seeds by the edge's own lateness.** An edge that only waits is on time. The reset of an unknown session is better evidence, and costs the seed no cryptography.
 - **Skipping gossip to new neighbors** broke the flood in a mass start. The previous neighbors now stand in for them.
 - **No probes of random members** lapsed a lease in 8 of 150 seeds of `SlowRelayTest`: the origins had admitted four other reserves. With a backoff it was 3. Probing in every round
-  until the lease lapses gave 0, but 4,189 handshakes under a uniform delay, so it now stops after a late answer.
+  until the lease lapses gave 0, but 4,189 handshakes under a uniform delay, so it now stops after a late answer. With that, and the gateways' fix below, one seed of 150 still lapses (`-Doverlay.seeds=150`, seed 110, a lease age of 1352 ms); 0.6.0's protocol has none.
 - **Holding later reserves back for good** was rejected on design: a partial cut can leave the only path to the origins at any rank.
 
 `PartialPathTest.distantReserveWaitsForItsGap` failed for 2 of 30 seeds both before and after. A gateway that followed a reserve still announced source rank 0, so the reserve yielded to its own stream. It now fails for none.
