@@ -201,8 +201,8 @@ final class CopySender {
     }
     if (!unacknowledged.isEmpty() && nowNanos - progressNanos > Report.SILENCE_NANOS) {
       progressNanos = nowNanos;
-      context.peers().watch(receiver);
-      context.peers().checkFillLane(receiver);
+      context.peers().probePeer(receiver);
+      context.peers().probeFillLane(receiver);
       if (isWritable() && isCopyRejected) {
         isCopyRejected = false;
         unacknowledged.forEach(copy -> context.send(receiver.address(), copy));

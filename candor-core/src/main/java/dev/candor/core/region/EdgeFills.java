@@ -65,7 +65,8 @@ public final class EdgeFills implements StateMachine {
             cache,
             evictedKeys::onEvicted,
             entry -> getSlot(entry.getShard()).onFirstRead(entry));
-    PeerMonitor peers = new PeerMonitor(environment.self, environment.network, environment.members);
+    FailureDetector peers =
+        new FailureDetector(environment.self, environment.network, environment.members);
     HeapSize heap = cache.getHeapSize();
     context =
         new RegionContext(
@@ -216,7 +217,7 @@ public final class EdgeFills implements StateMachine {
       }
       isReporting |= slots[shard] != null && getSlot(shard).hasDuties();
     }
-    context.peers().repeatPings();
+    context.peers().sendPings();
     hasPeer = !isReporting || context.peers().checkHasPeer();
   }
 

@@ -89,28 +89,44 @@ final class FlightRouter {
   /** Only a large answer may have been lost. Every edge that could be asked next is checked too. */
   void onTimeout(Flight flight) {
     if (flight.target != null) {
-      PeerMonitor peers = context.peers();
-      peers.checkPath(flight.target);
-      slot.getCandidates().forEach(peers::checkPath);
-      context.assignment().getRelays(slot.shard).forEach(peers::checkPath);
+      FailureDetector peers = context.peers();
+      peers.probePath(flight.target);
+      slot.getCandidates().forEach(peers::probePath);
+      context.assignment().getRelays(slot.shard).forEach(peers::probePath);
     }
   }
 
-  /**
-   * Returns whether {@code peer} is no longer asked. Bypassing an owner can repeat fills, so one
-   * that answers is awaited, unless the leader shows that only the path to it is slow.
-   */
+  /** Returns whether the flights that wait for {@code peer} are routed again before their retry. */
   boolean isBypassed(Peer peer, long nowNanos) {
-    PeerMonitor peers = context.peers();
-    return peers.isGone(peer)
-        || (peer.equals(slot.getOwnership().owner())
-            ? peers.isSlow(peer) && link.isOwnerTimely(nowNanos)
-            : peers.isLate(peer));
+    Verdict verdict = getVerdict(peer, nowNanos);
+    return verdict == Verdict.FAILED
+        || (verdict == Verdict.SUSPECT && !peer.equals(slot.getOwnership().owner()));
+  }
+
+  /**
+   * Bypassing an owner can repeat fills, and forwarding to it adds load. So its lateness counts
+   * only while the leader shows that the path to it is slow, and not the owner itself.
+   */
+  private Verdict getVerdict(Peer peer, long nowNanos) {
+    if (context.environment().members().isSuspected(peer.address())) {
+      context.peers().probePeer(peer);
+    }
+    boolean mayBeBusy = peer.equals(slot.getOwnership().owner()) && !link.isOwnerTimely(nowNanos);
+    return context
+        .peers()
+        .getVerdict(peer, mayBeBusy ? Expectation.ANSWER : Expectation.TIMELY_ANSWER);
+  }
+
+  private boolean isHealthy(Peer peer, long nowNanos) {
+    return getVerdict(peer, nowNanos) == Verdict.HEALTHY;
+  }
+
+  private boolean isUsable(Peer peer, Flight flight, long nowNanos) {
+    return isHealthy(peer, nowNanos) && !flight.isUnansweredBy(peer, nowNanos);
   }
 
   /** Returns the edge to ask: this one to fetch without a grant, and null to wait for a grant. */
   private @Nullable Peer selectTarget(Flight flight, long nowNanos) {
-    PeerMonitor peers = context.peers();
     Peer owner = slot.getOwnership().owner();
     if (context.self().equals(owner)) {
       return null;
@@ -119,34 +135,28 @@ final class FlightRouter {
     if (relay != null) {
       return relay;
     }
-    boolean isPathLate = false;
-    if (owner != null && peers.isLate(owner)) {
+    if (owner != null && context.peers().isLate(owner)) {
       // The answers to reports tell whether the owner itself is busy, so that no other path helps.
       link.markActive(nowNanos);
-      isPathLate = link.isOwnerTimely(nowNanos);
     }
-    if (owner != null
-        && !isDoubtful(owner)
-        && !isPathLate
-        && !flight.isUnansweredBy(owner, nowNanos)) {
+    if (owner != null && isUsable(owner, flight, nowNanos)) {
       return owner;
     }
-    if (owner != null || slot.getCandidates().stream().anyMatch(this::isDoubtful)) {
-      slot.getCandidates().forEach(peers::watch);
+    List<Peer> candidates = slot.getCandidates();
+    if (owner != null || !candidates.stream().allMatch(peer -> isHealthy(peer, nowNanos))) {
+      candidates.forEach(context.peers()::probePeer);
     }
-    if (owner != null && isBypassed(owner, nowNanos)) {
-      // Unlike an owner, a silent candidate has no values that justify a wait until it is gone.
-      return slot.getCandidates().stream()
-          .filter(peer -> !peers.isSilent(peer, Report.SILENCE_NANOS) && !peers.isLate(peer))
+    if (owner != null && getVerdict(owner, nowNanos) == Verdict.FAILED) {
+      // Unlike an owner, a suspect candidate has no values that justify a wait until it has failed.
+      return candidates.stream()
+          .filter(peer -> isHealthy(peer, nowNanos))
           .findFirst()
           .orElse(context.self());
     }
     // The candidates are the first to learn of a takeover, and may have a path to the owner.
     Peer candidate =
-        slot.getCandidates().stream()
-            .filter(
-                peer -> !peer.equals(context.self()) && !isDoubtful(peer) && !peers.isLate(peer))
-            .filter(peer -> !flight.isUnansweredBy(peer, nowNanos))
+        candidates.stream()
+            .filter(peer -> !peer.equals(context.self()) && isUsable(peer, flight, nowNanos))
             .findFirst()
             .orElse(owner);
     return flight.hopCount == 0
@@ -155,26 +165,16 @@ final class FlightRouter {
         : owner;
   }
 
-  private boolean isDoubtful(Peer peer) {
-    if (context.environment().members().isSuspected(peer.address())) {
-      context.peers().watch(peer);
-      return true;
-    }
-    return context.peers().isSilent(peer, Report.SILENCE_NANOS / 2);
-  }
-
   /** Returns null if this edge asks the owner itself. */
   private @Nullable Peer selectRelay(Flight flight, long nowNanos) {
     for (Peer relay : context.assignment().getRelays(slot.shard)) {
       if (relay.equals(context.self())) {
         return null;
       }
-      if (!isDoubtful(relay)
-          && !context.peers().isLate(relay)
-          && !flight.isUnansweredBy(relay, nowNanos)) {
+      if (isUsable(relay, flight, nowNanos)) {
         return relay;
       }
-      context.assignment().getRelays(slot.shard).forEach(context.peers()::watch);
+      context.assignment().getRelays(slot.shard).forEach(context.peers()::probePeer);
     }
     return null;
   }

@@ -149,21 +149,22 @@ final class Flights {
   private void checkFlights(boolean isRerouted, long nowNanos) {
     checkedFlights.removeIf(flight -> flight.isEnded);
     Peer target = null;
-    boolean isTargetGone = false;
+    boolean isTargetBypassed = false;
     for (Flight flight : checkedFlights.toArray(Flight[]::new)) {
       if (!Objects.equals(flight.target, target)) {
         target = flight.target;
-        isTargetGone = target != null && router.isBypassed(target, nowNanos);
+        isTargetBypassed = target != null && router.isBypassed(target, nowNanos);
       }
-      checkFlight(flight, isRerouted, isTargetGone, nowNanos);
+      checkFlight(flight, isRerouted, isTargetBypassed, nowNanos);
     }
   }
 
-  private void checkFlight(Flight flight, boolean isRerouted, boolean isTargetGone, long nowNanos) {
+  private void checkFlight(
+      Flight flight, boolean isRerouted, boolean isTargetBypassed, long nowNanos) {
     if (nowNanos >= flight.fetchRequest.deadlineNanos()) {
       router.onTimeout(flight);
       endFlight(flight, FillStatus.OK, null, nowNanos);
-    } else if (isRerouted || checkRetryDue(flight, nowNanos) || isTargetGone) {
+    } else if (isRerouted || checkRetryDue(flight, nowNanos) || isTargetBypassed) {
       routeFlight(flight, nowNanos);
     }
   }
@@ -178,9 +179,9 @@ final class Flights {
     if (nowNanos < flight.retryNanos || target == null) {
       return nowNanos >= flight.retryNanos;
     }
-    context.peers().watch(target);
+    context.peers().probePeer(target);
     return context.peers().hasEchoed(target, nowNanos - flight.retryNanos)
-        || context.peers().isSilent(target, Report.SILENCE_NANOS / 2);
+        || !context.peers().isHealthy(target, Expectation.ANSWER);
   }
 
   /**

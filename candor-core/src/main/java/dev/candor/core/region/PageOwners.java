@@ -23,18 +23,18 @@ final class PageOwners {
   private static final long SUBJECT_BASE = 1L << 41;
 
   private final EdgeFills.Environment environment;
-  private final PeerMonitor peers;
+  private final FailureDetector peers;
   private final int groupSize;
   private final Int2ObjectHashMap<List<Peer>> rankings = new Int2ObjectHashMap<>();
   private long revision;
 
-  PageOwners(EdgeFills.Environment environment, PeerMonitor peers) {
+  PageOwners(EdgeFills.Environment environment, FailureDetector peers) {
     this.environment = environment;
     this.peers = peers;
     groupSize = Math.clamp(OWNER_COUNT / environment.topology().shardCount(), 2, 8);
   }
 
-  /** Returns the best owner that is neither silent nor {@code excluded}, or else this edge. */
+  /** Returns the best owner that is healthy and not {@code excluded}, or else this edge. */
   Address selectOwner(String key, List<Address> excluded, boolean isLeaving) {
     MemberView members = environment.members();
     if (revision != members.getRevision()) {
@@ -52,10 +52,7 @@ final class PageOwners {
             peer ->
                 !(isLeaving && peer.equals(environment.self()))
                     && !excluded.contains(peer.address()))
-        .filter(
-            peer ->
-                !peers.isSilent(
-                    peer, members.isSuspected(peer.address()) ? 1 : PeerMonitor.LONG_SILENCE_NANOS))
+        .filter(peer -> peers.isHealthy(peer, Expectation.DUTY))
         .limit(groupSize)
         .map(Peer::address)
         .max(Comparator.comparingLong(address -> Rendezvous.computeWeight(address, key.hashCode())))
@@ -65,6 +62,6 @@ final class PageOwners {
   void pingOwner(Address address) {
     environment.members().getMembers().stream()
         .filter(peer -> peer.address().equals(address))
-        .forEach(peers::watch);
+        .forEach(peers::probePeer);
   }
 }

@@ -18,7 +18,7 @@ record RegionContext(
     CausalState state,
     EntryStore store,
     Assignment assignment,
-    PeerMonitor peers,
+    FailureDetector peers,
     EvictedKeys evictedKeys,
     AnswerOutbox answers,
     CacheScans scans,

@@ -203,7 +203,7 @@ final class Replication {
     }
     if (sender == null
         || !slot.isOwner()
-        || context.peers().isSilent(receiver, Report.INTERVAL_NANOS)) {
+        || !context.peers().isHealthy(receiver, Expectation.ANSWER)) {
       probationStartNanos = getRunningNanos();
     }
     if (sender == null) {
@@ -282,12 +282,10 @@ final class Replication {
    */
   private boolean isUsable(Peer standby) {
     boolean isKept = !slot.isLeaving && findSender(standby) != null;
-
+    Verdict verdict = context.peers().getVerdict(standby, Expectation.DUTY);
     return !standby.equals(context.self())
         && !leavers.contains(standby)
-        && !context
-            .peers()
-            .isSilent(standby, isKept ? Long.MAX_VALUE : PeerMonitor.LONG_SILENCE_NANOS);
+        && (verdict == Verdict.HEALTHY || (isKept && verdict == Verdict.SUSPECT));
   }
 
   /** The session to a standby that became the owner continues, so that only the rest is copied. */

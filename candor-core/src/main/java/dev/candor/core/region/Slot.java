@@ -71,13 +71,13 @@ final class Slot {
    * find them silent one after another would time out.
    */
   void checkRoutes(long nowNanos) {
-    context.assignment().getRelays(state.shard).forEach(context.peers()::watch);
-    state.getCandidates().forEach(context.peers()::watch);
+    context.assignment().getRelays(state.shard).forEach(context.peers()::probePeer);
+    state.getCandidates().forEach(context.peers()::probePeer);
     Peer owner = getOwner();
     if (owner != null) {
-      context.peers().watch(owner);
+      context.peers().probePeer(owner);
     }
-    if (owner == null || context.peers().isGone(owner)) {
+    if (owner == null || context.peers().isFailed(owner)) {
       link.markActive(nowNanos);
       scheduleDuties();
     }
@@ -199,12 +199,12 @@ final class Slot {
           replication.getSuccessor(),
           nowNanos);
       if (owner != null && !state.isOwner() && context.peers().isSuspected(owner)) {
-        // In a split region, the first read must not have to wait until the owner is gone.
-        context.peers().watch(owner);
+        // In a split region, the first read must not have to wait until the owner has failed.
+        context.peers().probePeer(owner);
       }
       if (owner != null && rank >= 0 && replication.haveCopiesStopped()) {
         // Nor if only TCP is blocked. Readers that get no answer ask the candidates.
-        context.peers().checkFillLane(owner);
+        context.peers().probeFillLane(owner);
       }
     }
     return RegionContext.alignNanos(nowNanos, Report.INTERVAL_NANOS);

@@ -154,14 +154,14 @@ final class SlotState {
     }
   }
 
-  /** Asks the awaited edges for their values, and gives up on those that are gone. */
+  /** Asks the awaited edges for their values, and gives up on those that have failed. */
   void requestHandovers(long nowNanos) {
-    stopAwaiting(context.peers()::isGone);
+    stopAwaiting(context.peers()::isFailed);
     if (isOwner() && nowNanos >= nextRequestNanos) {
       nextRequestNanos = nowNanos + 2 * Report.INTERVAL_NANOS;
       for (Peer former : awaitedOwners) {
-        context.peers().watch(former);
-        context.peers().checkFillLane(former);
+        context.peers().probePeer(former);
+        context.peers().probeFillLane(former);
         context.send(former.address(), new RegionMessage.Notice(shard, ownership, true));
       }
     }

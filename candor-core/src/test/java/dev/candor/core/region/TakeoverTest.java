@@ -418,16 +418,16 @@ class TakeoverTest {
 
   @Test
   void edgeThatStillSendsIsNotGoneHoweverLateItsRepliesAre() {
-    PeerMonitor monitor =
-        new PeerMonitor(reader.peer(), region.network.connect(reader.peer()), region);
+    FailureDetector monitor =
+        new FailureDetector(reader.peer(), region.network.connect(reader.peer()), region);
     for (long millis = 0; millis < 20_000; millis += 50) {
       monitor.advanceClock(millis * 1_000_000);
-      monitor.watch(owner.peer());
-      monitor.repeatPings();
+      monitor.probePeer(owner.peer());
+      monitor.sendPings();
       if (millis <= 10_000) {
         monitor.recordMessage(owner.peer(), Lane.DATAGRAM);
       }
-      assertThat(monitor.isGone(owner.peer())).as("at %d ms", millis).isEqualTo(millis >= 18_000);
+      assertThat(monitor.isFailed(owner.peer())).as("at %d ms", millis).isEqualTo(millis >= 18_000);
     }
   }
 

@@ -1,0 +1,235 @@
+package dev.candor.core.region;
+
+import dev.candor.core.fill.RegionMessage;
+import dev.candor.core.fill.Report;
+import dev.candor.core.lease.Stamps;
+import dev.candor.core.node.MemberView;
+import dev.candor.core.node.Network;
+import dev.candor.core.node.Peer;
+import dev.candor.core.wire.Lane;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pings the edges that this one waits for, and gives each a {@link Verdict}. An edge that nobody
+ * waits for has no {@link PeerRecord}, and is not pinged (journal/failure-detector.md).
+ */
+final class FailureDetector {
+  /** An edge counts as cut off once all its peers have answered slowly for this long. */
+  private static final long SLOW_PEER_NANOS = 2 * Stamps.LEASE_NANOS;
+
+  private static final int MIN_SPLIT_PEER_COUNT = 3;
+  private static final int MAX_PROBED_PEER_COUNT = 8;
+
+  private final Peer self;
+  private final Network network;
+  private final MemberView members;
+  private final Map<Peer, PeerRecord> records = new LinkedHashMap<>();
+  private long pollNanos = Stamps.NONE;
+  private long runningNanos;
+  private long roundTripNanos;
+
+  FailureDetector(Peer self, Network network, MemberView members) {
+    this.self = self;
+    this.network = network;
+    this.members = members;
+    // The random start keeps a replayed reply to an earlier run from matching a ping of this one.
+    runningNanos = self.bootId() >>> 4;
+  }
+
+  /** Returns whether no edge is probed. */
+  boolean isIdle() {
+    return records.isEmpty();
+  }
+
+  /** Reads a clock that stops while this edge is paused, and so receives nothing. */
+  long getRunningNanos() {
+    return runningNanos;
+  }
+
+  /** Returns the round trip of the last answered ping, which includes this edge's backlog. */
+  long getRoundTripNanos() {
+    return roundTripNanos;
+  }
+
+  /** Pings {@code peer} until it answers, or its verdict has not been needed for 8 s. */
+  void probePeer(Peer peer) {
+    if (!isOwnAddress(peer)) {
+      getOrCreateRecord(peer).awaitReply(runningNanos);
+    }
+  }
+
+  /** Finds out whether TCP reaches {@code peer}, which has failed if only datagrams do. */
+  void probeFillLane(Peer peer) {
+    if (!isOwnAddress(peer)) {
+      getOrCreateRecord(peer).awaitFillMessage(runningNanos);
+    }
+  }
+
+  /** Finds out whether TCP reaches {@code peer}, and whether it keeps answering too late. */
+  void probePath(Peer peer) {
+    probeFillLane(peer);
+    if (!isOwnAddress(peer)) {
+      getOrCreateRecord(peer).awaitTimelyReply(runningNanos);
+    }
+  }
+
+  Verdict getVerdict(Peer peer, Expectation expectation) {
+    if (isOwnAddress(peer)) {
+      return peer.bootId() == self.bootId() ? Verdict.HEALTHY : Verdict.FAILED;
+    }
+    PeerRecord record = records.get(peer);
+    Verdict verdict = Verdict.HEALTHY;
+    if (record != null) {
+      // The search of the members takes linear time, so it runs only if it can fail the edge.
+      boolean isSuspected =
+          record.getUnacknowledgedNanos(runningNanos) >= PeerRecord.RECEIPT_TIMEOUT_NANOS
+              ? isSuspected(peer)
+              : members.isSuspected(peer.address());
+      verdict = record.getVerdict(expectation, isSuspected, runningNanos);
+    }
+    return network.isRefusing(peer.address()) ? Verdict.FAILED : verdict;
+  }
+
+  boolean isHealthy(Peer peer, Expectation expectation) {
+    return getVerdict(peer, expectation) == Verdict.HEALTHY;
+  }
+
+  /** Returns whether {@code peer} has failed for every expectation, and so not by lateness. */
+  boolean isFailed(Peer peer) {
+    return getVerdict(peer, Expectation.DUTY) == Verdict.FAILED;
+  }
+
+  /** Returns whether lateness counts against {@code peer} for {@link Expectation#TIMELY_ANSWER}. */
+  boolean isLate(Peer peer) {
+    PeerRecord record = records.get(peer);
+    return record != null && record.getLatenessVerdict(runningNanos) != Verdict.HEALTHY;
+  }
+
+  /** Returns whether the membership suspects {@code peer}, or gives it no duties. */
+  boolean isSuspected(Peer peer) {
+    return members.isSuspected(peer.address()) || !members.getMembers().contains(peer);
+  }
+
+  /** Returns whether {@code peer} has answered a ping that is at most {@code ageNanos} old. */
+  boolean hasEchoed(Peer peer, long ageNanos) {
+    PeerRecord record = records.get(peer);
+    return record != null && runningNanos - record.getEchoNanos() <= ageNanos;
+  }
+
+  /**
+   * Returns whether several edges neither answer nor acknowledge, as when the region is split. A
+   * shorter silence may only be the time of this edge's own dials.
+   */
+  boolean isSplitLikely() {
+    return records.entrySet().stream()
+            .filter(
+                entry ->
+                    entry.getValue().getUnacknowledgedNanos(runningNanos)
+                            >= PeerRecord.RECEIPT_TIMEOUT_NANOS
+                        && !network.isRefusing(entry.getKey().address()))
+            .count()
+        >= MIN_SPLIT_PEER_COUNT;
+  }
+
+  /**
+   * Pings the next members in order until one answers, and returns whether one may still do so in
+   * time. The leader compares the candidates by this.
+   */
+  boolean checkHasPeer() {
+    List<Peer> peers = members.getMembers();
+    int firstIndex = peers.indexOf(self) + 1;
+    boolean hasPeer = false;
+    for (int offset = 0; offset < Math.min(MAX_PROBED_PEER_COUNT, peers.size()); offset++) {
+      Peer peer = peers.get((firstIndex + offset) % peers.size());
+      probePeer(peer);
+      PeerRecord record = records.get(peer);
+      if (record != null && record.getSlowReplyNanos(runningNanos) <= SLOW_PEER_NANOS) {
+        if (offset == 0 && record.getSilenceNanos(runningNanos) < Report.INTERVAL_NANOS) {
+          return true;
+        }
+        hasPeer |= isReachable(peer, record);
+      }
+    }
+    return hasPeer || checkHasLeavingPeer();
+  }
+
+  void recordMessage(Peer sender, Lane lane) {
+    PeerRecord record = records.get(sender);
+    if (record != null) {
+      record.recordMessage(lane, runningNanos);
+    }
+  }
+
+  void recordAnswer(Peer sender) {
+    PeerRecord record = records.get(sender);
+    if (record != null) {
+      record.recordAnswer(runningNanos);
+    }
+  }
+
+  void onPing(Peer sender, RegionMessage.Ping ping) {
+    if (!ping.isReply()) {
+      network.send(
+          sender.address(), new RegionMessage.Ping(ping.sentNanos(), ping.usesTcp(), true));
+      return;
+    }
+    recordAnswer(sender);
+    records.forEach(
+        (peer, record) -> {
+          if (peer.address().equals(sender.address())
+              && ping.sentNanos() <= runningNanos
+              && record.recordReply(ping, peer.bootId() == sender.bootId(), runningNanos)) {
+            roundTripNanos = runningNanos - ping.sentNanos();
+          }
+        });
+  }
+
+  /** A longer time between two polls than the ping interval is this edge's own pause. */
+  void advanceClock(long nowNanos) {
+    runningNanos += Math.clamp(nowNanos - pollNanos, 0, PeerRecord.PING_INTERVAL_NANOS);
+    pollNanos = nowNanos;
+  }
+
+  void sendPings() {
+    records.values().removeIf(record -> record.expireWaits(runningNanos));
+    records.forEach(
+        (peer, record) -> {
+          if (record.isWaiting() && network.isAcknowledging(peer.address())) {
+            record.recordAcknowledgement(runningNanos);
+          }
+          record.sendPings(runningNanos);
+        });
+  }
+
+  /**
+   * A leaving edge is no member, but counts this edge as its peer. If this edge did not count it in
+   * turn, the leaving edge would outrank the last edge of a region, and never yield its slots.
+   */
+  private boolean checkHasLeavingPeer() {
+    List<Peer> leavers =
+        members.listLeavers(PeerRecord.PAUSE_TIMEOUT_NANOS).stream()
+            .filter(leaver -> !isFailed(leaver))
+            .limit(MAX_PROBED_PEER_COUNT)
+            .toList();
+    leavers.forEach(this::probePeer);
+    return leavers.stream().anyMatch(leaver -> isReachable(leaver, records.get(leaver)));
+  }
+
+  /** Uses the timeout after which the leader deposes a silent owner. */
+  private boolean isReachable(Peer peer, @Nullable PeerRecord record) {
+    return (record == null || !record.isSilent(Report.SILENCE_NANOS, false, runningNanos))
+        && !isFailed(peer);
+  }
+
+  private PeerRecord getOrCreateRecord(Peer peer) {
+    return records.computeIfAbsent(
+        peer, _ -> new PeerRecord(ping -> network.send(peer.address(), ping)));
+  }
+
+  private boolean isOwnAddress(Peer peer) {
+    return peer.address().equals(self.address());
+  }
+}

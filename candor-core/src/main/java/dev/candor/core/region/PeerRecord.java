@@ -1,0 +1,273 @@
+package dev.candor.core.region;
+
+import dev.candor.core.fill.Grant;
+import dev.candor.core.fill.RegionMessage;
+import dev.candor.core.lease.Stamps;
+import dev.candor.core.wire.Lane;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * The evidence about one edge, and the {@link Verdict} that follows from it. All times are readings
+ * of {@link FailureDetector#getRunningNanos}.
+ *
+ * <p>Three replies can be outstanding: any reply to a ping, any message on the fill lane, and a
+ * timely reply on the fill lane. The edge is pinged while one of them is.
+ */
+final class PeerRecord {
+  /** Below {@link Expectation#ANSWER}'s timeout, so that late replies leave no silence. */
+  static final long PING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** The interval while the edge answers, and only its fill lane is probed. */
+  private static final long LANE_PING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /**
+   * An edge whose kernel still acknowledges has not crashed, so it gets as much time as the promise
+   * to serve again after 10 s allows (journal/one-refetch.md).
+   */
+  static final long PAUSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(8);
+
+  private static final long UNACKNOWLEDGED_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** The timeout for acknowledgements from an edge whose datagrams arrive. */
+  private static final long ONE_WAY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** After this long without any message, an edge counts as sending nothing. */
+  static final long RECEIPT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final long LATE_SUSPECT_NANOS = Stamps.LEASE_NANOS + LANE_PING_INTERVAL_NANOS;
+
+  /** With the timeout of the read that starts the check, this equals the pause timeout. */
+  private static final long LATE_FAILED_NANOS = PAUSE_TIMEOUT_NANOS - Stamps.LEASE_NANOS;
+
+  /** A narrow link drains while it is avoided, so its verdict is remembered for this long. */
+  private static final long PROBATION_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private static final long NOT_WAITING = Long.MAX_VALUE;
+
+  private final Consumer<RegionMessage.Ping> output;
+
+  /** The send time of the first unanswered ping. */
+  private long unansweredSinceNanos = NOT_WAITING;
+
+  /** The start of the wait for a message on the fill lane. */
+  private long fillSilentSinceNanos = NOT_WAITING;
+
+  /** The send time of the last timely ping on the fill lane, or else the start of the check. */
+  private long lateSinceNanos = NOT_WAITING;
+
+  /** The first of the latest replies that each took over half a lease. */
+  private long slowRepliesSinceNanos = NOT_WAITING;
+
+  /** When a caller last waited for a reply. */
+  private long neededNanos = Stamps.NONE;
+
+  /** When any message last arrived. */
+  private long receiptNanos = Stamps.NONE;
+
+  /** When the edge last answered a query or a ping, however late. */
+  private long answerNanos = Stamps.NONE;
+
+  /** When its kernel was last seen to acknowledge. */
+  private long acknowledgedNanos = Stamps.NONE;
+
+  /** The send time of the last ping that ended a silence. */
+  private long echoNanos = Stamps.NONE;
+
+  private long datagramPingNanos = Stamps.NONE;
+  private long tcpPingNanos = Stamps.NONE;
+
+  /** When lateness last made the edge at least suspect, and when it last made it failed. */
+  private long lateSuspectNanos = Stamps.NONE;
+
+  private long lateFailedNanos = Stamps.NONE;
+
+  /** Whether another run answers at the edge's address. */
+  private boolean isReplaced;
+
+  PeerRecord(Consumer<RegionMessage.Ping> output) {
+    this.output = output;
+  }
+
+  /** Starts to wait for a reply. The first ping is a datagram, because TCP may cost a handshake. */
+  void awaitReply(long nowNanos) {
+    neededNanos = nowNanos;
+    if (!isUnanswered() && nowNanos - datagramPingNanos >= PING_INTERVAL_NANOS) {
+      unansweredSinceNanos = nowNanos;
+      sendPing(false, nowNanos);
+    }
+  }
+
+  void awaitFillMessage(long nowNanos) {
+    fillSilentSinceNanos = Math.min(fillSilentSinceNanos, nowNanos);
+  }
+
+  void awaitTimelyReply(long nowNanos) {
+    lateSinceNanos = Math.min(lateSinceNanos, nowNanos);
+  }
+
+  void recordMessage(Lane lane, long nowNanos) {
+    receiptNanos = nowNanos;
+    fillSilentSinceNanos = lane == Lane.FILL ? NOT_WAITING : fillSilentSinceNanos;
+  }
+
+  void recordAnswer(long nowNanos) {
+    answerNanos = nowNanos;
+  }
+
+  void recordAcknowledgement(long nowNanos) {
+    acknowledgedNanos = nowNanos;
+  }
+
+  /** Takes a reply from the edge's address, and returns whether it answers an awaited ping. */
+  boolean recordReply(RegionMessage.Ping reply, boolean isSameRun, long nowNanos) {
+    boolean isTimely = nowNanos - reply.sentNanos() < Grant.TIMELY_ROUND_TRIP_NANOS;
+    if (isSameRun && isTimely && reply.usesTcp()) {
+      lateSinceNanos =
+          nowNanos - lateSuspectNanos < PROBATION_NANOS
+              ? Math.max(lateSinceNanos, reply.sentNanos())
+              : NOT_WAITING;
+    }
+    if (reply.sentNanos() < unansweredSinceNanos) {
+      return false;
+    }
+    echoNanos = reply.sentNanos();
+    slowRepliesSinceNanos = isTimely ? NOT_WAITING : Math.min(slowRepliesSinceNanos, nowNanos);
+    isReplaced = !isSameRun;
+    unansweredSinceNanos = isSameRun ? NOT_WAITING : unansweredSinceNanos;
+    return true;
+  }
+
+  /** {@code isSuspected} is the membership's opinion, which shortens the timeouts. */
+  Verdict getVerdict(Expectation expectation, boolean isSuspected, long nowNanos) {
+    Verdict verdict =
+        expectation == Expectation.TIMELY_ANSWER ? getLatenessVerdict(nowNanos) : Verdict.HEALTHY;
+    boolean isSilent = isSilent(expectation.silenceTimeoutNanos, isSuspected, nowNanos);
+    if (verdict == Verdict.FAILED || isFillLaneBlocked() || isUnreachable(isSuspected, nowNanos)) {
+      return Verdict.FAILED;
+    }
+    return isSilent ? Verdict.SUSPECT : verdict;
+  }
+
+  /**
+   * Returns whether the edge has answered neither pings nor queries for {@code timeoutNanos}. If it
+   * {@code isSuspected}, the time before the first unanswered ping counts too.
+   */
+  boolean isSilent(long timeoutNanos, boolean isSuspected, long nowNanos) {
+    return (getSilenceNanos(nowNanos) >= timeoutNanos || (isSuspected && isUnanswered()))
+        && nowNanos - answerNanos >= timeoutNanos;
+  }
+
+  /** Returns how long a ping has been unanswered. The pings continue while a caller asks. */
+  long getSilenceNanos(long nowNanos) {
+    neededNanos = isUnanswered() ? nowNanos : neededNanos;
+    return measureWaitNanos(unansweredSinceNanos, nowNanos);
+  }
+
+  /** Returns how long the edge's kernel has not acknowledged an unanswered ping. */
+  long getUnacknowledgedNanos(long nowNanos) {
+    return measureWaitNanos(Math.max(unansweredSinceNanos, acknowledgedNanos), nowNanos);
+  }
+
+  /** Returns for how long each reply has taken over half a lease. */
+  long getSlowReplyNanos(long nowNanos) {
+    return measureWaitNanos(slowRepliesSinceNanos, nowNanos);
+  }
+
+  long getEchoNanos() {
+    return echoNanos;
+  }
+
+  boolean isWaiting() {
+    return isUnanswered() || fillSilentSinceNanos != NOT_WAITING || lateSinceNanos != NOT_WAITING;
+  }
+
+  /** Ends the waits that no longer matter, and returns whether the record can be dropped. */
+  boolean expireWaits(long nowNanos) {
+    if (nowNanos - neededNanos > PAUSE_TIMEOUT_NANOS) {
+      unansweredSinceNanos = NOT_WAITING;
+    }
+    if (measureWaitNanos(Math.max(fillSilentSinceNanos, receiptNanos), nowNanos)
+        > RECEIPT_TIMEOUT_NANOS) {
+      fillSilentSinceNanos = NOT_WAITING;
+    }
+    if (measureWaitNanos(Math.max(lateSinceNanos, receiptNanos), nowNanos) > LATE_FAILED_NANOS) {
+      lateSinceNanos = NOT_WAITING;
+      lateSuspectNanos = Stamps.NONE;
+      lateFailedNanos = Stamps.NONE;
+    }
+    Verdict lateness = getLatenessVerdict(nowNanos);
+    lateSuspectNanos = lateness != Verdict.HEALTHY ? nowNanos : lateSuspectNanos;
+    lateFailedNanos = lateness == Verdict.FAILED ? nowNanos : lateFailedNanos;
+    return !isWaiting() && nowNanos - neededNanos > 2 * PING_INTERVAL_NANOS;
+  }
+
+  /**
+   * Sends the pings that are due. One on TCP serves all three waits: it queues behind large
+   * answers, and the kernel acknowledges it. A datagram shows whether only TCP is blocked.
+   */
+  void sendPings(long nowNanos) {
+    if (measureWaitNanos(Math.max(unansweredSinceNanos, tcpPingNanos), nowNanos)
+        >= PING_INTERVAL_NANOS) {
+      awaitTimelyReply(nowNanos);
+      sendPing(true, nowNanos);
+    } else if (Math.min(fillSilentSinceNanos, lateSinceNanos) != NOT_WAITING
+        && nowNanos - tcpPingNanos >= LANE_PING_INTERVAL_NANOS) {
+      sendPing(true, nowNanos);
+    }
+    if (fillSilentSinceNanos != NOT_WAITING
+        && nowNanos - datagramPingNanos >= LANE_PING_INTERVAL_NANOS) {
+      sendPing(false, nowNanos);
+    }
+  }
+
+  private void sendPing(boolean usesTcp, long nowNanos) {
+    if (usesTcp) {
+      tcpPingNanos = nowNanos;
+    } else {
+      datagramPingNanos = nowNanos;
+    }
+    output.accept(new RegionMessage.Ping(nowNanos, usesTcp, false));
+  }
+
+  private boolean isUnanswered() {
+    return unansweredSinceNanos != NOT_WAITING;
+  }
+
+  /**
+   * An overloaded edge is reachable, however late its replies are: its messages show that it runs,
+   * and its answers or its kernel's acknowledgements that it receives.
+   */
+  private boolean isUnreachable(boolean isSuspected, long nowNanos) {
+    long noReceiptNanos = measureWaitNanos(Math.max(unansweredSinceNanos, receiptNanos), nowNanos);
+    long suspectedTimeoutNanos =
+        noReceiptNanos >= RECEIPT_TIMEOUT_NANOS ? RECEIPT_TIMEOUT_NANOS : ONE_WAY_TIMEOUT_NANOS;
+    return isReplaced
+        || noReceiptNanos >= PAUSE_TIMEOUT_NANOS
+        || Math.min(getUnacknowledgedNanos(nowNanos), nowNanos - answerNanos)
+            >= (isSuspected ? suspectedTimeoutNanos : UNACKNOWLEDGED_TIMEOUT_NANOS);
+  }
+
+  /** Returns whether only datagrams arrive, so that neither large values nor copies can. */
+  private boolean isFillLaneBlocked() {
+    return measureWaitNanos(fillSilentSinceNanos, receiptNanos) >= PAUSE_TIMEOUT_NANOS
+        || measureWaitNanos(Math.max(fillSilentSinceNanos, acknowledgedNanos), receiptNanos)
+            >= ONE_WAY_TIMEOUT_NANOS;
+  }
+
+  /** A miss may need the other half of the lease for the owner's round trip to the leader. */
+  Verdict getLatenessVerdict(long nowNanos) {
+    long lateNanos = measureWaitNanos(lateSinceNanos, nowNanos);
+    if (lateNanos <= LATE_SUSPECT_NANOS) {
+      return Verdict.HEALTHY;
+    }
+    return lateNanos > LATE_FAILED_NANOS || nowNanos - lateFailedNanos < PROBATION_NANOS
+        ? Verdict.FAILED
+        : Verdict.SUSPECT;
+  }
+
+  /** Returns 0 if {@code startNanos} is {@link #NOT_WAITING}. */
+  private static long measureWaitNanos(long startNanos, long endNanos) {
+    return startNanos < endNanos ? endNanos - startNanos : 0;
+  }
+}
