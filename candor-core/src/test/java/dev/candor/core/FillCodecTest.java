@@ -110,7 +110,7 @@ class FillCodecTest {
               4,
               random.nextBoolean(),
               random.nextBoolean(),
-              random.nextBoolean());
+              random.nextInt(900_000_000));
       case REQUEST -> request;
       case SEGMENT -> new LogMessage.Segment(shard, 1, 2, 3, body);
       case DETOUR -> new LogMessage.Detour(peer, List.of(peer.address()), request);

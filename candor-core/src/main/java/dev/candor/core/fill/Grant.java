@@ -18,8 +18,8 @@ import java.util.List;
  *     if it gets none
  * @param isContested whether the leader considers a takeover, and needs frequent reports
  * @param isOverloaded whether a new request would be answered too late for its read
- * @param isOwnerTimely whether the owner reports on time, with a round trip below {@link
- *     #TIMELY_ROUND_TRIP_NANOS}
+ * @param ownerRoundTripNanos the owner's round trip to the leader, which includes its backlog. It
+ *     is at most a lease, and equals that if the owner's report is overdue.
  */
 public record Grant(
     int shard,
@@ -33,9 +33,9 @@ public record Grant(
     long suffixEnd,
     boolean isContested,
     boolean isOverloaded,
-    boolean isOwnerTimely)
+    long ownerRoundTripNanos)
     implements LogMessage {
-  /** The backlogs of two edges with shorter round trips to the leader add up to under a lease. */
+  /** A miss takes a round trip to the owner and one to the leader, so each gets half a lease. */
   public static final long TIMELY_ROUND_TRIP_NANOS = Stamps.LEASE_NANOS / 2;
 
   /**
@@ -60,7 +60,7 @@ public record Grant(
         reader.readSignedVarLong(),
         reader.readBoolean(),
         reader.readBoolean(),
-        reader.readBoolean());
+        Math.min(reader.readVarLong(), Stamps.LEASE_NANOS));
   }
 
   @Override
@@ -82,6 +82,6 @@ public record Grant(
     writer.writeSignedVarLong(suffixEnd);
     writer.writeBoolean(isContested);
     writer.writeBoolean(isOverloaded);
-    writer.writeBoolean(isOwnerTimely);
+    writer.writeVarLong(ownerRoundTripNanos);
   }
 }

@@ -54,6 +54,12 @@ final class FailureDetector {
     return roundTripNanos;
   }
 
+  /** Returns the round trip of the pings to {@code peer} over TCP; 0 if there are none. */
+  long getFillRoundTripNanos(Peer peer) {
+    PeerRecord record = records.get(peer);
+    return record == null ? 0 : record.getFillRoundTripNanos(runningNanos);
+  }
+
   /** Pings {@code peer} until it answers, or its verdict has not been needed for 8 s. */
   void probePeer(Peer peer) {
     if (!isOwnAddress(peer)) {

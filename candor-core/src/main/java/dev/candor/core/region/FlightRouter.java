@@ -103,18 +103,14 @@ final class FlightRouter {
         || (verdict == Verdict.SUSPECT && !peer.equals(slot.getOwnership().owner()));
   }
 
-  /**
-   * Bypassing an owner can repeat fills, and forwarding to it adds load. So its lateness counts
-   * only while the leader shows that the path to it is slow, and not the owner itself.
-   */
   private Verdict getVerdict(Peer peer, long nowNanos) {
     if (context.environment().members().isSuspected(peer.address())) {
       context.peers().probePeer(peer);
     }
-    boolean mayBeBusy = peer.equals(slot.getOwnership().owner()) && !link.isOwnerTimely(nowNanos);
+    boolean isOwner = peer.equals(slot.getOwnership().owner());
     return context
         .peers()
-        .getVerdict(peer, mayBeBusy ? Expectation.ANSWER : Expectation.TIMELY_ANSWER);
+        .getVerdict(peer, isOwner ? link.getOwnerExpectation(nowNanos) : Expectation.TIMELY_ANSWER);
   }
 
   private boolean isHealthy(Peer peer, long nowNanos) {

@@ -47,6 +47,9 @@ final class LeaderLink {
   /** When the last answered report was sent, if its grant showed a timely owner. */
   private long timelyOwnerNanos = Stamps.NONE;
 
+  /** When a grant last showed backlogs that can explain late pings to the owner. */
+  private long backlogNanos = Stamps.NONE;
+
   /** The running time at which the first report since the last grant was sent. */
   private long unansweredSinceNanos = ANSWERED;
 
@@ -73,10 +76,18 @@ final class LeaderLink {
     return grant != null && grant.isOverloaded();
   }
 
-  /** Returns whether this edge and the owner both have a short round trip to the leader. */
-  boolean isOwnerTimely(long nowNanos) {
-    return Stamps.isFresh(timelyOwnerNanos, nowNanos)
-        && roundTripNanos < Grant.TIMELY_ROUND_TRIP_NANOS;
+  /**
+   * Returns what to expect of the owner. Forwarding queries to a busy owner adds load, and
+   * bypassing it repeats fills, so its lateness counts only as far as the grants show that the path
+   * causes it.
+   */
+  Expectation getOwnerExpectation(long nowNanos) {
+    if (!Stamps.isFresh(timelyOwnerNanos, nowNanos)) {
+      return Expectation.ANSWER;
+    }
+    return nowNanos - backlogNanos > PeerRecord.LATE_FAILED_NANOS
+        ? Expectation.TIMELY_PATH
+        : Expectation.TIMELY_ANSWER;
   }
 
   /** Records a use of the log, during which reports are frequent. */
@@ -136,7 +147,7 @@ final class LeaderLink {
     if (received.echoNanos() != Stamps.NONE) {
       unansweredSinceNanos = ANSWERED;
       roundTripNanos = Math.clamp(nowNanos - received.echoNanos(), 0, Stamps.LEASE_NANOS);
-      timelyOwnerNanos = received.isOwnerTimely() ? received.echoNanos() : Stamps.NONE;
+      recordBacklogs(received, nowNanos);
       rate.recordRoundTrip(
           nowNanos - received.echoNanos(),
           context.peers().getRoundTripNanos(),
@@ -145,6 +156,23 @@ final class LeaderLink {
           nowNanos);
     }
     slot.applyGrant(received, getCursor());
+  }
+
+  /**
+   * A ping waits in the backlogs of this edge and of the owner. Their round trips to the leader are
+   * upper bounds of those, so only a ping that exceeds the sum shows a slow path.
+   */
+  private void recordBacklogs(Grant received, long nowNanos) {
+    Peer owner = received.ownership().owner();
+    boolean isTimely =
+        Math.max(roundTripNanos, received.ownerRoundTripNanos()) < Grant.TIMELY_ROUND_TRIP_NANOS;
+    timelyOwnerNanos = isTimely ? received.echoNanos() : Stamps.NONE;
+    long pingNanos = owner == null ? 0 : context.peers().getFillRoundTripNanos(owner);
+    if (!isTimely
+        || roundTripNanos + received.ownerRoundTripNanos()
+            >= Math.max(pingNanos, Grant.TIMELY_ROUND_TRIP_NANOS)) {
+      backlogNanos = nowNanos;
+    }
   }
 
   /**

@@ -38,7 +38,7 @@ final class PeerRecord {
   private static final long LATE_SUSPECT_NANOS = Stamps.LEASE_NANOS + LANE_PING_INTERVAL_NANOS;
 
   /** With the timeout of the read that starts the check, this equals the pause timeout. */
-  private static final long LATE_FAILED_NANOS = PAUSE_TIMEOUT_NANOS - Stamps.LEASE_NANOS;
+  static final long LATE_FAILED_NANOS = PAUSE_TIMEOUT_NANOS - Stamps.LEASE_NANOS;
 
   /** A narrow link drains while it is avoided, so its verdict is remembered for this long. */
   private static final long PROBATION_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -74,6 +74,10 @@ final class PeerRecord {
   /** The send time of the last ping that ended a silence. */
   private long echoNanos = Stamps.NONE;
 
+  /** The send time and the round trip of the last answered ping on the fill lane. */
+  private long fillEchoNanos = Stamps.NONE;
+
+  private long fillRoundTripNanos;
   private long datagramPingNanos = Stamps.NONE;
   private long tcpPingNanos = Stamps.NONE;
 
@@ -122,6 +126,10 @@ final class PeerRecord {
   /** Takes a reply from the edge's address, and returns whether it answers an awaited ping. */
   boolean recordReply(RegionMessage.Ping reply, boolean isSameRun, long nowNanos) {
     boolean isTimely = nowNanos - reply.sentNanos() < Grant.TIMELY_ROUND_TRIP_NANOS;
+    if (reply.usesTcp() && reply.sentNanos() > fillEchoNanos) {
+      fillEchoNanos = reply.sentNanos();
+      fillRoundTripNanos = nowNanos - fillEchoNanos;
+    }
     if (isSameRun && isTimely && reply.usesTcp()) {
       lateSinceNanos =
           nowNanos - lateSuspectNanos < PROBATION_NANOS
@@ -140,8 +148,11 @@ final class PeerRecord {
 
   /** {@code isSuspected} is the membership's opinion, which shortens the timeouts. */
   Verdict getVerdict(Expectation expectation, boolean isSuspected, long nowNanos) {
+    Verdict lateness = getLatenessVerdict(nowNanos);
     Verdict verdict =
-        expectation == Expectation.TIMELY_ANSWER ? getLatenessVerdict(nowNanos) : Verdict.HEALTHY;
+        lateness.compareTo(expectation.maxLatenessVerdict) < 0
+            ? lateness
+            : expectation.maxLatenessVerdict;
     boolean isSilent = isSilent(expectation.silenceTimeoutNanos, isSuspected, nowNanos);
     if (verdict == Verdict.FAILED || isFillLaneBlocked() || isUnreachable(isSuspected, nowNanos)) {
       return Verdict.FAILED;
@@ -172,6 +183,12 @@ final class PeerRecord {
   /** Returns for how long each reply has taken over half a lease. */
   long getSlowReplyNanos(long nowNanos) {
     return measureWaitNanos(slowRepliesSinceNanos, nowNanos);
+  }
+
+  /** Returns the last round trip on the fill lane, or the wait for the next reply if longer. */
+  long getFillRoundTripNanos(long nowNanos) {
+    long echoAgeNanos = measureWaitNanos(Math.max(lateSinceNanos, fillEchoNanos), nowNanos);
+    return Math.max(fillRoundTripNanos, echoAgeNanos - LANE_PING_INTERVAL_NANOS);
   }
 
   long getEchoNanos() {

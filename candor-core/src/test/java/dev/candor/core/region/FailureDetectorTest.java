@@ -83,16 +83,17 @@ class FailureDetectorTest implements MemberView {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void latenessCountsOnlyAgainstATimelyAnswer(boolean isSuspected) {
+  void latenessFailsOnlyATimelyPath(boolean isSuspected) {
     setRoundTripMillis(600);
     isSuspectedByMembership = isSuspected;
     runMillis(1_000);
     assertThat(detector.getVerdict(PEER, Expectation.TIMELY_ANSWER)).isEqualTo(Verdict.HEALTHY);
 
     assertThat(runUntil(Verdict.SUSPECT, Expectation.TIMELY_ANSWER)).isEqualTo(1_200);
-    assertThat(runUntil(Verdict.FAILED, Expectation.TIMELY_ANSWER)).isEqualTo(7_150);
+    assertThat(runUntil(Verdict.FAILED, Expectation.TIMELY_PATH)).isEqualTo(7_150);
     for (int count = 0; count < 400; count++) {
       runMillis(STEP_MILLIS);
+      assertThat(detector.getVerdict(PEER, Expectation.TIMELY_ANSWER)).isEqualTo(Verdict.SUSPECT);
       assertThat(detector.getVerdict(PEER, Expectation.DUTY)).isEqualTo(Verdict.HEALTHY);
       assertThat(detector.getVerdict(PEER, Expectation.ANSWER)).isEqualTo(Verdict.HEALTHY);
     }
@@ -107,7 +108,7 @@ class FailureDetectorTest implements MemberView {
     assertThat(detector.getVerdict(PEER, Expectation.TIMELY_ANSWER)).isEqualTo(Verdict.HEALTHY);
     tcpRoundTripMillis = 600;
 
-    assertThat(runUntil(Verdict.FAILED, Expectation.TIMELY_ANSWER)).isLessThan(13_000 + 1_250);
+    assertThat(runUntil(Verdict.FAILED, Expectation.TIMELY_PATH)).isLessThan(13_000 + 1_250);
   }
 
   /** A slow peer has to answer each ping, so their rate must not grow with the reads that wait. */

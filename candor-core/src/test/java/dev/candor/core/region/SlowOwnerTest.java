@@ -9,8 +9,10 @@ import dev.candor.core.node.QueuedNetwork;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An owner whose queue delays the messages of its peers must not get more of them for that. */
@@ -41,6 +43,34 @@ class SlowOwnerTest {
     assertThat(
             region.deliveredMessages.stream().filter(RegionMessage.Query.class::isInstance).count())
         .isEqualTo(500);
+  }
+
+  /** Each backlog is below half a lease, but a ping between two edges waits in both. */
+  @ParameterizedTest
+  @CsvSource({"250, 250", "400, 400", "300, 600"})
+  void backlogsThatAddUpToALatePingRepeatNoBody(int minDelayMillis, int maxDelayMillis) {
+    RegionFixture.Edge nonCandidate =
+        region.edges.stream()
+            .filter(
+                edge ->
+                    IntStream.range(0, 3).mapToObj(region::getCandidate).noneMatch(edge::equals))
+            .findFirst()
+            .orElseThrow();
+    region.isDelayed =
+        envelope ->
+            !envelope.destination().equals(RegionFixture.ORIGIN.address())
+                && nowMillis - sendMillisByMessage.computeIfAbsent(envelope, _ -> nowMillis)
+                    < (nowMillis % 4_000 < 2_000 ? minDelayMillis : maxDelayMillis);
+
+    for (; nowMillis < 15_000; nowMillis += 10) {
+      if (nowMillis % 100 == 0) {
+        String key = "/key/" + nowMillis;
+        List.of(owner, reader, nonCandidate).forEach(edge -> region.startRead(edge, key));
+      }
+      region.runMillis(10);
+    }
+
+    assertThat(region.fillLog).hasSizeGreaterThan(100).containsOnly("VALUE FIRST_READ");
   }
 
   @Test

@@ -116,6 +116,16 @@ class PartialPathTest {
     assertServed(_ -> true);
   }
 
+  /** The two round trips to the leader add up to over half a lease, but to less than the path's. */
+  @Test
+  void distantEdgeWithASlowPathToTheOwnerFetchesForItself() {
+    startCluster(3, 1, 2);
+    injectFault(
+        new LinkFault.Delay(1_200 * MILLISECOND, 0),
+        (from, to) -> from.getRegionIndex() == 1 && to.getRegionIndex() == 1);
+    assertServed(_ -> true);
+  }
+
   @Test
   void edgeWithOneSlowLinkAsksThroughACandidate() {
     startCluster(0.5, 1, 6);

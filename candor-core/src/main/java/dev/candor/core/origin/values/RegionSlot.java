@@ -260,10 +260,10 @@ final class RegionSlot {
         reporter.sender.getSpareBytes(MAX_QUEUEING_NANOS) < 0
             || requests.getQueueingNanos() > MAX_QUEUEING_NANOS;
     Reporter owner = getOwner();
-    boolean isOwnerTimely =
-        owner != null
-            && owner.getOverdueNanos(nowNanos) < Report.SILENCE_NANOS
-            && owner.report.candidacy().roundTripNanos() < Grant.TIMELY_ROUND_TRIP_NANOS;
+    long ownerRoundTripNanos =
+        owner != null && owner.getOverdueNanos(nowNanos) < Report.SILENCE_NANOS
+            ? Math.min(owner.report.candidacy().roundTripNanos(), Stamps.LEASE_NANOS)
+            : Stamps.LEASE_NANOS;
     reporter.send(
         new Grant(
             context.shard(),
@@ -277,7 +277,7 @@ final class RegionSlot {
             suffixEnd,
             election.isContested(),
             isOverloaded,
-            isOwnerTimely),
+            ownerRoundTripNanos),
         relays);
   }
 
