@@ -18,3 +18,9 @@
 **Tests.** `BlockedOutputIT`, `QueuedOutputTest`.
 
 **Cost.** SIGKILL loses the lines still queued. A thread dump and the JVM's report of a crash or an exhausted heap are still written directly, and wait for the reader. About 230 lines added and 6 removed, without tests.
+
+## Independent test
+
+The tester is a model that wrote none of the change, and used real processes.
+
+The reproduction with an unread pipe passes on real processes. Reading the queue and the exits found no defect.

@@ -15,3 +15,13 @@ Found by a model that tested the whole stack and wrote none of it.
 **Second fix.** Without a purge, the former application's stored pages stayed hits after the reload. The upstream's URL is now in the cache key. Emptying the cache at a reload would not do, because edges exchange pages during a rollout. `PageReloadIT.storedPageOfTheFormerUpstreamIsNotServedAfterAReload` failed before.
 
 A read that waited during the reload now has another key, so its page is not stored. Edges whose URLs differ share no renders. 4 lines were added and 2 removed. Hits showed no cost: 95,000, 102,000 and 96,000 a second, against 94,000, 96,000 and 93,000 of 0.6.0, in alternating runs of `wrk` with the cluster on three shared cores. The two builds also differ in other changes.
+
+## Independent test
+
+The tester is a model that wrote none of the change, and used real processes.
+
+During a rollout from one upstream to another on two edges, each served only its own upstream's pages, in 240 reads.
+
+**Found and fixed: the pages returned with their URL.** A blue-green deployment goes back to the first URL with a third release, and all 80 reads were then hits of the first release. An edge now keeps only the pages of upstreams that one of its routes has. That also holds for what it stores as an owner, since another edge would otherwise get those pages from it. All 80 reads were then new. `PageReloadIT.storedPageIsNotServedAfterItsUpstreamHasLeftAndReturned` failed before.
+
+A reload scans the cache on a thread of its own, and an owner keeps no page for edges with another URL. Pages still return if another route has kept their URL meanwhile. About 35 lines were added.

@@ -26,3 +26,19 @@ A late purge now costs reads, so these writes overtake batches, and the limit of
 A new leader's first stamp waits for one read and the next tick, and with intents for one commit. That read passes the tombstones of ended intents, which was not measured under a long load. The paths of requests in progress are purged once at each change of leader. [The keys in the intent](response-purges-lost-with-their-edge.md) have the count of lines.
 
 **Limit.** A shard that returns does not know of the purges that wait for it elsewhere. It serves the old pages until their next repeat, about 1 s later.
+
+## Independent test
+
+The tester is a model that wrote none of the change, and used real processes.
+
+**Found and fixed: a bulk load made a healthy shard refuse.** A due purge overtook batches, but waited behind up to 64 MiB of single writes, or was refused with them. With three replicas on three cores, 100 connections wrote values of 1 MiB, and one POST got 502. An edge then refused 507 of 707 reads of a cached key, and none of 734 without that POST. The purges now have their own queue, limit and share of each commit: 0 of 799. On a single copy, with values of 1 MB, the queue drained fast enough to hide it. `PurgeServiceTest.repeatedPurgeKeepsTheStampsCurrentBehindAFullQueueOfSingleWrites` failed before. Under a flood of purges, a commit and the queue can be twice as large. About 15 lines were added.
+
+| Attempt | Result |
+| --- | --- |
+| The disk fills during a POST | The first read after the 504 was refused, and the page was new once there was space |
+| The same, and the edge is killed | The old page was served for 1.36 s, then refused, then new |
+| A new POST on a full disk | 503, and 929 of 929 reads were served |
+| 490,000 anonymous POSTs of distinct paths to an application that answers 502 | 2,000 of 2,000 reads were served. 4 of 6 other POSTs got 503, as the limits on lost responses allow |
+| Two failovers after 451,000 POSTs in 70 s | No read was refused or took 100 ms once the kill command had returned. Before the load, that took 0 and 0.2 s |
+
+Two page workloads with purges ran under pauses, kills, slow links and a partition, with a checker that shares no code with `candor check`. It found no violation of identity, consistency, freshness, order, expiry or convergence in 18,661 and 11,765 served reads.

@@ -26,3 +26,9 @@ With few routes, 0.6.0 and the new build ran alternately, three times each with 
 **What remains.** A bearer token is compared with every token of its file, in constant time for each. Patterns that mix literals and wildcards at the same positions cost one node for each distinct prefix that matches the key.
 
 **Cost.** About 330 lines added and 70 removed, without tests.
+
+## Independent test
+
+The tester is a model that wrote none of the change, and used real processes.
+
+Five random lists of 41 routes had JWT routes, wildcards and upstream prefixes. 22,500 requests varied case, escapes, separators and the user. Status, body and `Cache-Control` equalled those of release 0.6.0 for each. A hit took 12 µs of CPU time on the first and on the last of 1,000 routes.

@@ -17,3 +17,11 @@ Connections used within the last second are kept: otherwise clients above the li
 **Tests.** `newConnectionReplaces…` in `HttpLimitsTest` and `HttpsTest`. `refusesConnectionsAboveLimitUntilOneCloses` held its one slot with an idle connection, and now holds it with a request.
 
 **Cost.** More new clients in a second than the limit still get 503. Watches, WebSockets and slow uploads are never replaced, so they can still take every slot. About 190 lines added, without tests.
+
+## Independent test
+
+The tester is a model that wrote none of the change, and used real processes.
+
+Clients that kept, half-closed or dropped their connections sent 2,232 POSTs and got 3,425 pages, in three runs at low limits on connections and upstream requests. No POST was applied twice or after a 503, and no page was stale or another user's. All 57 bodies that were cut off ended in an error, also over HTTP/1.0.
+
+**Found and fixed.** 19 POSTs of clients that had closed their sending side were applied, and lost their connection before the response. Only a GET or HEAD now counts as idle after a FIN. `HttpLimitsTest.writeWhoseClientClosedItsSideKeepsItsConnection` failed before. A write whose client has really gone now holds its slot until its response.

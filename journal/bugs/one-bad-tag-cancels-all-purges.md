@@ -11,3 +11,11 @@ Found by a model that wrote none of the code.
 **Test.** `PageInvalidationIT.everyInvalidatedTagIsPurged` failed before; `TagsTest` has the spellings.
 
 **Cost.** A POST with 28,001 tags took 2.8 s on cold nodes and then 1.3 s, with four nodes on three cores. 54 lines were added and 23 removed.
+
+## Independent test
+
+The tester is a model that wrote none of the change, and used real processes.
+
+Of 25 fields, with up to 25,000 tags or malformed, 23 purged the page.
+
+**Found and fixed.** Of `b a(1)` and `b o'x`, only the parts between the punctuation were purged. A word now also counts whole. Two cases of `TagsTest.tagInAMalformedInvalidationIsRecognized` failed before.

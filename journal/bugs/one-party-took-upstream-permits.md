@@ -21,3 +21,9 @@ A read that joins just as the render is cancelled gets `Abandoned`, and renders 
 **Tests.** `RequestLimitIT`, `RequestLimiterTest`, and two cases in `RenderSharingTest`. `PageProxyIT.requestsBeyondTheLimitAreRefusedWhileHitsContinue` filled the limit with one path, and now uses 32.
 
 **Cost.** An application with a single path gets 7/8 of the permits. A refusal can take 5 s. The application may still work on a cancelled request, above the limit. Connected clients of many distinct stalled paths can still take every permit. About 440 lines added and 45 removed, without tests.
+
+## Independent test
+
+The tester is a model that wrote none of the change, and used real processes.
+
+The [runs at low limits](idle-connections-refused-new-clients.md#independent-test) cancelled 303 abandoned renders. No client that kept its connection open got a truncated body, or lost the response to an applied POST. The reproductions of the abandoned renders and of the wide purge pass.

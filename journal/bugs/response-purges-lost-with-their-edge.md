@@ -29,3 +29,16 @@ A shard's 16 MiB now also hold those keys and its outbox, so 40,000 distinct pur
 Together with [the limit on stamps](full-disk-keeps-a-purged-page.md), 595 lines were added and 218 removed, without tests.
 
 **Limit.** A purge is lost if the edge dies before either the path's shard or the purge's own has stored it. No surviving disk then differs from that of a lost response.
+
+## Independent test
+
+The tester is a model that wrote none of the change, and used real processes.
+
+Two shards had three replicas each. All replicas of the tags' shard were killed, POSTs named 2,000 tags each and got 504, and then their edge and the leader of the path's shard were killed. Two replicas of the tags' shard returned.
+
+| POSTs | Pages checked | Never purged | Old pages after the return | Reads of the path's shard |
+| --- | --- | --- | --- | --- |
+| 10 | 200 | 0 | 0.5 s | 3,113, none refused |
+| 45 | 900 | 0 | 1.4 s | 4,431, none refused |
+
+With 45, the waiting purges reached their limit, so the path's shard refused unsafe requests until the other returned. The old pages break no promise, since no client had an acknowledgement.

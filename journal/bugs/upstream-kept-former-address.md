@@ -18,3 +18,11 @@ A connection also ends after 30 s, for a load balancer that moves behind one add
 **Tests.** `UpstreamAddressTest`.
 
 **Cost.** While DNS hangs, renders wait up to 1 s at the start of each lookup, and then use the last addresses. An address that accepts connections and then fails still gets its share. About 280 lines added and 50 removed, without tests.
+
+## Independent test
+
+The tester is a model that wrote none of the change, and used real processes.
+
+In six moves of a name under load, the last render at the former address came after at most 1.8 s. The first request after 3 idle seconds used the new one. A removed name kept its last address for 100 of 100 reads. With one of three addresses refusing connections, 500 of 500 requests succeeded, and none arrived twice.
+
+**Not fixed.** An address that accepts and then closes keeps its turn: with one of two doing so, 246 of 500 requests got 502.

@@ -15,3 +15,9 @@ Found by a model that tested the whole stack and wrote none of it.
 **Second fix.** The exception for local senders let a snapshot or watch report a live page's path as absent, so a developer's page could declare an input that never changes. It is deleted: 3 lines were added and 10 removed. A development set-up with a catch-all upstream now needs the same earlier route as production. `PageInvalidationIT.pathOfAPageIsNotReportedAbsent` failed before.
 
 A write token still reads the stored keys under such a route, where a page's path is absent. Refusing only the absent ones would make the answer depend on the data, and end a watch at a delete.
+
+## Independent test
+
+The tester is a model that wrote none of the change, and used real processes.
+
+Without a token, five spellings in a snapshot, a watch and a read at the origin got 403. With a write token, a snapshot reports a live page's path as absent, and its value after a PUT. That answer is right: it is about the stored key, which such a client can write.

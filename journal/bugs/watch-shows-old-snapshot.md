@@ -38,3 +38,9 @@ A client whose own clock is slewed slow has the same error. The Java client keep
 **Test.** `WatchStateTest`, `WatchTest`, `EdgeWatchTest`, `WatchLoopTest`, `WatchScriptIT` and `BrowserClientIT.portfolioPageUpdatesAndTurnsStaleInAPartitionOrPause`. Expected to fail: `WatchLoopTest.clientThatChecksNoAgeGetsNoReplacedSnapshotFromABuffer` and `WatchStateTest.fastClockOfTheEdgeDoesNotHideAGrowingDelay`.
 
 **Cost.** One more write of about 70 bytes per snapshot, and 4 heartbeats a second in place of 2; 6 with a lease 300 ms old, and 20 at most. One more request and snapshot a minute, with a second connection for that moment. A client whose round trip exceeds two thirds of what the lease leaves of 1 s reports stale. A client without `checks_age` gets fewer snapshots above 32 KiB/s, each up to 500 ms later.
+
+## Independent test
+
+The tester is a model that wrote none of the change, and used real processes.
+
+An edge's clocks ran 8% fast and 8% slow under libfaketime, twice each. In 172 heartbeats, `sent_at_ms` never exceeded the real time, and moved by at most 3 ms against it in 10 s. After the origin was paused, no `current_at_ms` lay after the pause.

@@ -11,3 +11,9 @@ Found by a model that wrote none of the code.
 **Test.** `PageInvalidationIT.wildcardPurgeIsRefusedAndAnEscapedAsteriskIsLiteral` failed before.
 
 **Cost.** A program that purges a path with a literal `*` must escape it. 23 lines were added and 6 removed.
+
+## Independent test
+
+The tester is a model that wrote none of the change, and used real processes.
+
+Four paths with a wildcard were refused by name, with `PURGE` and with the CLI. Three spellings of a literal asterisk were purged. `PURGE /p/x?*` succeeds, and rightly: it covers every query of that path.
