@@ -449,3 +449,38 @@ Torn logs ran only in `make audit`. Neither audit sends purges, HEAD, conditiona
 | `MachineDriverTest` | Came and went with a reverted mechanism |
 | The audit's exemption from commit order, and overload without a majority | Checked by a second model |
 | All others | New cases, names or signatures. The checker did not change |
+
+## Upgrades and earlier reproductions at `0edafabb`
+
+A model that wrote none of the changes ran these checks on real processes, on 5 shared cores, with PostgreSQL 15 unless a version is named. It found no regression.
+
+**Stores and backups.** `43a08f9`, `98f15d6`, `b14e640` and `d1d01d8` each wrote 2 single copies, and 1 shard of 3 replicas, with and without PostgreSQL.
+Each data set had 682 HTTP keys (binary, empty, 1 MiB, overwritten and deleted), and up to 640 rows. Rows changed while the origins were stopped.
+
+| Opened as | Runs | Keys compared | Failures |
+| --- | --- | --- | --- |
+| A directory of `cluster up`, with no step | 16 | 14,512 | 0 |
+| An origin's directory, by the changelog's steps; after SIGKILL in the 8 runs without PostgreSQL | 16 | 14,752 | 0 |
+| A backup | 16 | 14,752 | 0 |
+
+Every body, content type and version was equal, except for the changed rows, and for higher versions in the partitioned tables of `b14e640` and `d1d01d8`, which are copied once.
+Old versions worked in `Candor-After` and `If-Match`, and no slot was left unused. Only format 2 needed `store adopt`. Six of the 32 set-ups were repeated at `d8715b6d`, and passed.
+No edge outlived a restore, so `accept-loss` was not exercised.
+
+**The manuals.** The blocks of docs/deployment.md ran on 5 hosts, each a network and mount namespace: once for a new cluster, and once from 0.6.0's guide, followed by the upgrade.
+`sysctl` and `systemctl` were omitted. The units' commands ran directly as `candor`, with smaller heaps and only the first JIT tier. All 200 keys kept their status and version.
+The current Java client worked with both releases, and resumed a session of 0.6.0. The 0.6.0 client throws on every new version, as the changelog says; its `put` takes effect, and throws `OutcomeUnknownException`.
+
+| Defect in the upgrade steps | Evidence |
+| --- | --- |
+| They added `cluster_id` while 0.6.0 still ran | Its `config check` exits with 2 on that setting. The units do not restart a node after that code |
+| "A directory of `cluster up` needs no step" omitted PostgreSQL's requirements | A partitioned table answers 503 `row_withheld` without the event triggers |
+| "Install the release" did not say to replace the directory | By reading: the guide's `tar` command would leave the old jars on the class path |
+
+**The 64 reproductions of earlier losses, wrong answers and leaks.** 58 passed at once, none showed a violation, and 6 failed in their set-up. All 6 pass as adapted.
+
+| Scripts | At 0.6.0 | Cause | Adaptation |
+| --- | --- | --- | --- |
+| 2 of a rolled-back savepoint | The same failure | PostgreSQL 17.4 is refused | That refusal passes |
+| 2 of a promotion, 1 of an unreplicated commit | Pass | The listed standby replicates through a proxy, so it now counts as unlisted | Its name is also ignored, as the changelog says. The faults and assertions are the same |
+| 1 of an unlisted standby's promotion | Pass | An unlisted standby now refuses the shard from the start | Only a refusal that names `ignored_standbys` passes without the scenario |
