@@ -75,6 +75,9 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
 
   private boolean isUrgent;
 
+  /** The generation of the credentials that verify the peer. */
+  private long credentialsGeneration;
+
   Connection(MeshContext mesh, LinkTable links, boolean isDialer) {
     super(Frame.class);
     this.mesh = mesh;
@@ -219,6 +222,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
   private void startHandshake() {
     Credentials credentials = mesh.settings().credentials();
     if (credentials != null && channel != null && channel.isOpen()) {
+      credentialsGeneration = credentials.getGeneration();
       SslHandler tls = credentials.newMeshHandler(channel.alloc(), isDialer, links.handshakeThread);
       // The timers of this connection apply instead.
       tls.setHandshakeTimeoutMillis(0);
@@ -303,6 +307,11 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
   }
 
   private void receiveHello(byte[] payload) throws IOException {
+    Credentials credentials = mesh.settings().credentials();
+    if (credentials != null && credentials.getGeneration() != credentialsGeneration) {
+      // A reload shortens only the sessions that exist, so one created now would last a day.
+      throw new IOException("the certificates were reloaded during the handshake");
+    }
     Hello hello;
     try {
       hello = Hello.decode(payload);

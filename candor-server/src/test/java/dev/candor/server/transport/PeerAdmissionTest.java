@@ -27,6 +27,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -78,6 +79,40 @@ class PeerAdmissionTest {
     edge.resendUntilReceived(origin, Lane.LIVE, 3);
     assertThat(origin.receivedIndexes).containsOnly(3L);
     assertThat(edge.receivedIndexes).isEmpty();
+  }
+
+  @Test
+  void handshakeThatSpansTheRemovalOfItsAuthorityCreatesNoSession() throws IOException {
+    String ownAuthority = Files.readString(authority.getFile("ca.crt"));
+    Path bundle =
+        Files.writeString(
+            directory.resolve("bundle.crt"),
+            ownAuthority + Files.readString(otherAuthority.getFile("ca.crt")));
+    authority.issueFiles("origin", Role.ORIGIN, TestAuthority.HOST);
+    Credentials credentials = authority.loadCredentials("origin", bundle);
+    TestNode origin = mesh.startOrigin(credentials);
+    otherAuthority.issueFiles("edge", Role.EDGE, TestAuthority.HOST);
+    var sockets =
+        otherAuthority.loadCredentials("edge", bundle).getClientContext().getSocketFactory();
+    Peer edge = mesh.createPeer(Role.EDGE, TestMesh.findFreeAddress());
+    Hello hello =
+        new Hello(
+            edge,
+            1,
+            TestMesh.PLACEMENT_HASH,
+            mesh.createClaim(edge),
+            Lane.DATAGRAM,
+            new SessionTable().createOffer());
+
+    try (SSLSocket socket = (SSLSocket) connectToOrigin(sockets.createSocket())) {
+      socket.startHandshake();
+      Files.writeString(bundle, ownAuthority);
+      waitUntil(() -> credentials.getGeneration() > 1);
+      socket.getOutputStream().write(encodeHelloAndMessage(hello));
+
+      assertThat(socket.getInputStream().read()).as("first byte of the reply").isEqualTo(-1);
+    }
+    assertThat(origin.receivedIndexes).isEmpty();
   }
 
   @Test
