@@ -110,3 +110,6 @@ line in `pg_hba.conf`; that was not built.
   an unlisted standby, a rename to an ignored name, and a standby behind a proxy.
 - `ConnectedStandbysTest` was weaker. No test had a second standby beside a silent host, which 0.6.0 told apart by address or slot, or a temporary loss of the privilege. Both were bugs, and have tests again. Two rules remain weaker: the base backup above, and a host
   that leads to a second standby of the same name after the first has left, which the manual excludes.
+
+**A second model checked these fixes,** and found that the provisional count refuses in one more case (2 of 2 runs). A listed standby rejects the origin, the origin's session reconnects, and the standby restarts. The shard then stays refused, where 0.6.0 served it.
+A fix must store the settled connections in the checkpoint; it is not built. Ten ordinary restarts and changes of connections were served again.
