@@ -484,3 +484,22 @@ The current Java client worked with both releases, and resumed a session of 0.6.
 | 2 of a rolled-back savepoint | The same failure | PostgreSQL 17.4 is refused | That refusal passes |
 | 2 of a promotion, 1 of an unreplicated commit | Pass | The listed standby replicates through a proxy, so it now counts as unlisted | Its name is also ignored, as the changelog says. The faults and assertions are the same |
 | 1 of an unlisted standby's promotion | Pass | An unlisted standby now refuses the shard from the start | Only a refusal that names `ignored_standbys` passes without the scenario |
+
+## The last check of 0.7.0
+
+Models that wrote none of the changes ran these, with checkers other than the project's. The testers of each design found 16 bugs, mostly by reading; their journal files have them.
+
+| Run | Cases | Result |
+| --- | --- | --- |
+| Five histories with 6 to 132 edges, under kills, pauses, partitions, one-way cuts and storms | Integrity and freshness 598,232; causal order and no resurrection 590,037; `Candor-After` 82,639; snapshots 272,121; no blind serving 5,982; one refetch 621,647; writes 20,706 | No violation of those. With 66 TLS edges on 4 cores, 526 reads failed without a 503, 522 of them timeouts in the first 8 s; 0.6.0 had 348 timeouts there |
+| Replicas under 32 faults, at `03589633` | 50,134 reads and 5,431 writes | No violation |
+| Pages under 25 faults, the same | 62,446 reads, and 31,520 writes and purges | No violation |
+| PostgreSQL under 30 faults, the same | 7,745 commits, 19,051 reads and 12,688 snapshots; no case of a declared dependency | No violation |
+| The project's simulator, at `801ab778` | 10,000 seeds with 52 million operations and 86,270 faults | No violation |
+
+**Not tested:** `make audit`, a power loss that drops unsynced writes beside the new branch list, the starved leader's handover with PostgreSQL, a push interval of 100 ms under an independent checker, and macOS.
+No history includes `519a4f3d`, which closes a handshake that spans a reload of the certificates.
+
+**Weaker than 0.6.0,** though inside cases that it listed as known issues: a [published partition with the triggers off](postgres-event-trigger.md#independent-test), and a [host that leads to a second standby of the same name](postgres-hosts.md#independent-test).
+
+`DisseminationTest.slowEdgesReceiveALongGapOnce` exceeds its byte limit for 3 of the seeds 1 to 12, but not for its own. Any change of a message's size can fail it.
