@@ -68,3 +68,23 @@ The machines were busy, so each must get less to do.
 4. Saturated nodes take lost datagrams for blocked UDP and move them to TCP, about 120 links a host in the start and up to 1,100 in the collapse. That adds packets.
 
 **Wrong guess.** The first collapse began as the JVM ran out of files, so we blamed the load generator's connections. With 500 of those, the mesh opened the rest by itself.
+
+## Twelve edges on one machine, beside 0.6.0
+
+This checks what the fixes of 0.7.0 cost. 12 edges and 6 shards of 3 replicas share 32 cores, with TLS, a round trip of 100 ms, 23,400 writes and 24,000 reads a second.
+The runs alternated, with one load generator, and the host withheld CPU time in all of them. No difference exceeds the noise.
+
+| Three runs each | `d1d01d8` | `9a560e64` |
+| --- | --- | --- |
+| Excess p99, ms | 63, 19, 17 | 12, 25, 21 |
+| Write p99, ms | 43, 25, 19 | 21, 29, 21 |
+| Cores an edge | 0.81, 0.75, 0.78 | 0.72, 0.78, 0.88 |
+| Cores an origin | 0.42, 0.44, 0.40 | 0.39, 0.45, 0.44 |
+| Steady runs that passed every guard | 1 | 2 |
+| Storms of 281,000 keys: worst acknowledgement, ms | 1,115, 1,208, 1,063 | 1,121, 1,339, 1,065 |
+| The same: excess p99, ms | 117, 134, 110 | 100, 105, 102 |
+| The same: reads served | 97.3%, 98.3%, 100% | 97.0%, 98.9%, 100% |
+| Storm runs that passed every guard | 0 | 0 |
+| Runs with a violation of convergence: steady; storm | 1; 3 | 1; 2 |
+
+Those violations are reads that were not served although no fault was injected. They are not traced.
