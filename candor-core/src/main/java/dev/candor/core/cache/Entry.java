@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One version of a key in an edge's memory. Until it is invalidated, it is current through {@code
- * max(validThrough, received)}; from then on, through {@code validThrough}. Other threads may use
- * only the key, the value and {@link #isInvalidated}.
+ * max(validThrough, received)}; from then on, through {@code validThrough}. Other threads may load
+ * the final and volatile fields.
  */
 public final class Entry {
   /** The approximate heap cost of an entry and its indexes, without its key and body. */
@@ -29,7 +29,7 @@ public final class Entry {
   private final short shard;
 
   final int keyId;
-  long validThrough;
+  volatile long validThrough;
 
   /** False exactly while the entry is in the {@link KeyIdIndex}, where deltas can find it. */
   volatile boolean isInvalidated = true;
@@ -39,7 +39,7 @@ public final class Entry {
   byte pinCount;
 
   /** The next older version that is pinned. */
-  @Nullable Entry older;
+  volatile @Nullable Entry older;
 
   /** A byte, because a further field would make each entry 8 bytes larger. */
   private byte role = CACHED;

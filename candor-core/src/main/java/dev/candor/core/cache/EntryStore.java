@@ -5,6 +5,7 @@ import dev.candor.core.causal.CausalState;
 import dev.candor.core.causal.Invalidator;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.fill.ShardReader;
+import dev.candor.core.read.HeldValues;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -15,7 +16,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Every version that an edge holds, and the ticks at which each is known to be current. */
-public final class EntryStore implements Invalidator {
+public final class EntryStore implements Invalidator, HeldValues {
   /** Where a fill came from. */
   public enum Source {
     /**
@@ -62,11 +63,25 @@ public final class EntryStore implements Invalidator {
     return cache.getHeapSize();
   }
 
-  /** Returns the highest tick at which {@code entry} is known to be current. */
+  /** Returns the highest tick at which {@code entry} is known to be current. Thread-safe. */
   public long getCurrentThrough(Entry entry) {
-    return entry.isInvalidated
-        ? entry.validThrough
-        : Math.max(entry.validThrough, state.getStream(entry.getShard()).getReceivedTick());
+    // A delta invalidates before it publishes its tick, so the tick is loaded first.
+    long receivedTick = state.getStream(entry.getShard()).getReceivedTick();
+    return entry.isInvalidated ? entry.validThrough : Math.max(entry.validThrough, receivedTick);
+  }
+
+  @Override
+  public ShardReader.@Nullable StoredVersion findVersion(int shard, String key, long tick) {
+    Entry entry = cache.get(key);
+    if (entry == null || entry.isUnread() || entry.getShard() != shard) {
+      return null;
+    }
+    while (entry != null && entry.getVersion().tick() > tick) {
+      entry = entry.older;
+    }
+    return entry == null
+        ? null
+        : new ShardReader.StoredVersion(entry.keyId, entry.getValue(), getCurrentThrough(entry));
   }
 
   /** Returns whether {@code entry} was current at {@code tick} or, unless exact, after it. */
@@ -134,7 +149,9 @@ public final class EntryStore implements Invalidator {
     }
     boolean isHeld = held != null && held.getVersion().equals(version);
     Entry entry = held != null && isHeld ? held : new Entry(key, fill.keyId(), fill.value());
-    entry.validThrough = Math.max(entry.validThrough, fill.currentThrough());
+    if (fill.currentThrough() > entry.validThrough) {
+      entry.validThrough = fill.currentThrough();
+    }
     if (isOwner) {
       entry.markOwned(source != Source.REQUEST && (newest == null || newest.isUnread()));
     }

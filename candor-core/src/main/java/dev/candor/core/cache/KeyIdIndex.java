@@ -47,8 +47,9 @@ final class KeyIdIndex {
     if (entry.isInvalidated) {
       return;
     }
+    long validThrough = Math.max(entry.validThrough, stream.getReceivedTick());
+    entry.validThrough = validThrough;
     entry.isInvalidated = true;
-    entry.validThrough = Math.max(entry.validThrough, stream.getReceivedTick());
     entryCount--;
     Int2ObjectHashMap<Entry> heads = getSegment(entry.keyId).heads;
     // The other entries keep their order, because invalidateId is iterating over them.

@@ -28,6 +28,7 @@ final class AppliedVector {
   private final long[] candidate;
   private final int[] constraintCounts;
   private long[] constraints = new long[2 * MIN_UPDATE_LENGTH];
+  private volatile long[] publishedTicks;
   private int usedLength;
   private int updateLength = MIN_UPDATE_LENGTH;
 
@@ -36,6 +37,7 @@ final class AppliedVector {
     receivedTicks = new long[streams.length];
     appliedTicks = new long[streams.length];
     candidate = new long[streams.length];
+    publishedTicks = new long[streams.length];
     constraintCounts = new int[streams.length];
   }
 
@@ -85,12 +87,20 @@ final class AppliedVector {
       isLowered = lowerCandidate(floor);
     }
     removeAppliedConstraints();
+    if (!Arrays.equals(appliedTicks, candidate)) {
+      publishedTicks = candidate.clone();
+    }
     for (int shard = 0; shard < streams.length; shard++) {
       if (appliedTicks[shard] != candidate[shard]) {
         appliedTicks[shard] = candidate[shard];
         streams[shard].publishApplied(candidate[shard]);
       }
     }
+  }
+
+  /** Returns the result of the last {@link #update}, which is never modified. Thread-safe. */
+  long[] getPublishedTicks() {
+    return publishedTicks;
   }
 
   private boolean lowerCandidate(long floor) {

@@ -75,11 +75,24 @@ public final class CausalState {
 
   /** Returns the highest tick of {@code shard} whose whole past is invalidated or fenced. */
   public long getAppliedTick(int shard) {
+    publishApplied();
+    return streams[shard].appliedTick;
+  }
+
+  /** Brings the published applied ticks up to date. Call it after each batch of deltas. */
+  public void publishApplied() {
     if (appliedRevision != revision) {
       appliedRevision = revision;
       applied.update(floor);
     }
-    return streams[shard].appliedTick;
+  }
+
+  /**
+   * Returns a causally closed vector of applied ticks, indexed by shard, that is at or above every
+   * earlier result. Nobody may modify it. Thread-safe.
+   */
+  public long[] getPublishedAppliedTicks() {
+    return applied.getPublishedTicks();
   }
 
   /** Returns whether {@code version} may be shown. */

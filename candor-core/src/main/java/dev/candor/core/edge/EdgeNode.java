@@ -249,6 +249,7 @@ public final class EdgeNode implements StateMachine {
     }
     lastStepNanos = nowNanos;
     deltas.applyUpdates(nowNanos);
+    state.publishApplied();
   }
 
   private EdgePages createPages(PageCache cache) {

@@ -16,6 +16,8 @@ import dev.candor.core.node.Network;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.StateMachine;
 import dev.candor.core.node.Topology;
+import dev.candor.core.read.HeldValues;
+import dev.candor.core.read.HolderRoutes;
 import dev.candor.core.wire.Message;
 import java.util.List;
 import java.util.Objects;
@@ -34,6 +36,7 @@ public final class EdgeFills implements StateMachine {
   private final RegionContext context;
   private final PageOwners pageOwners;
   private final @Nullable Slot[] slots;
+  private volatile HolderRoutes routes;
   private boolean hasPeer;
   private boolean hasSlot;
   private boolean isLeaving;
@@ -83,10 +86,21 @@ public final class EdgeFills implements StateMachine {
             new EntryBudget(heap, heap.bytes() / 32));
     pageOwners = new PageOwners(environment, peers);
     slots = new Slot[shardCount];
+    routes = new HolderRoutes(shardCount);
   }
 
   public EntryStore getStore() {
     return context.store();
+  }
+
+  /** Returns the versions that the HTTP loops may look up. */
+  public HeldValues getHeldValues() {
+    return context.store();
+  }
+
+  /** Returns the holders that the HTTP loops ask. Thread-safe. */
+  public HolderRoutes getRoutes() {
+    return routes;
   }
 
   public Fetcher getFetcher() {
@@ -218,7 +232,17 @@ public final class EdgeFills implements StateMachine {
       isReporting |= slots[shard] != null && getSlot(shard).hasDuties();
     }
     context.peers().sendPings();
+    publishRoutes(nowNanos);
     hasPeer = !isReporting || context.peers().checkHasPeer();
+  }
+
+  private void publishRoutes(long nowNanos) {
+    HolderRoutes changed = routes;
+    for (int shard = 0; shard < slots.length; shard++) {
+      Slot slot = slots[shard];
+      changed = changed.withHolder(shard, slot == null ? null : slot.selectHolder(nowNanos));
+    }
+    routes = changed;
   }
 
   private Slot getSlot(int shard) {

@@ -5,6 +5,7 @@ import dev.candor.core.fill.FillQuery;
 import dev.candor.core.fill.FillReason;
 import dev.candor.core.fill.RegionMessage;
 import dev.candor.core.fill.Report;
+import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,6 +85,18 @@ final class FlightRouter {
       }
     }
     return isKnown;
+  }
+
+  /** Returns the first edge that a new flight asks, if it is another edge and is healthy. */
+  @Nullable Address selectHolder(long nowNanos) {
+    Peer owner = slot.getOwnership().owner();
+    if (owner == null || owner.equals(context.self())) {
+      return null;
+    }
+    List<Peer> relays = context.assignment().getRelays(slot.shard);
+    Peer holder =
+        relays.isEmpty() || relays.getFirst().equals(context.self()) ? owner : relays.getFirst();
+    return isHealthy(holder, nowNanos) ? holder.address() : null;
   }
 
   /** Only a large answer may have been lost. Every edge that could be asked next is checked too. */

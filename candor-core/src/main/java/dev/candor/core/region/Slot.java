@@ -12,6 +12,7 @@ import dev.candor.core.fill.Report;
 import dev.candor.core.fill.ShardReader;
 import dev.candor.core.fill.log.LogRecord;
 import dev.candor.core.lease.Stamps;
+import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,6 +46,11 @@ final class Slot {
 
   @Nullable Peer getOwner() {
     return state.getOwnership().owner();
+  }
+
+  /** Returns the edge that the HTTP loops ask, or null if {@link #fetch} must route each miss. */
+  @Nullable Address selectHolder(long nowNanos) {
+    return router.selectHolder(nowNanos);
   }
 
   boolean isOwner() {
