@@ -25,3 +25,8 @@ The last two rows are mutations that fail `LeaderFitnessTest`; the first three w
 The last read failed at 5.2 s. With all three replicas at 10 ms in 100 for 30 s, the leadership did not move.
 
 **Cost.** 100 wake-ups a second on each replica, and about 145 lines added and 20 removed. A leader that is stopped for less than 75% of the time, or in slices under 40 ms, keeps its shard.
+
+## A single pause demoted a follower
+
+`leaderHandsOverToTheFollowerThatWasNotRestarted` failed in 1 of 60 runs on a busy machine. One late window marked the warm follower as starved, while the restarted one had no complete window and so counted as fit.
+The leader then chose the cold JVM. A follower now needs two late windows in a row. The thread that measures moved from the replica to the origin, since replicas in one test JVM would measure the test machine.

@@ -29,6 +29,9 @@ public final class StarvationDetector {
   /** The share of the last complete window that the thread was late. */
   private long delayPercent;
 
+  /** The lower share of the last two windows, so that a single pause demotes no follower. */
+  private long sustainedDelayPercent;
+
   private long backoffNanos;
   private long backoffEndNanos;
 
@@ -41,7 +44,9 @@ public final class StarvationDetector {
     wakeUpCount++;
     long elapsedNanos = nowNanos - windowStartNanos;
     if (elapsedNanos >= WINDOW_NANOS) {
+      long previousPercent = delayPercent;
       delayPercent = 100 * (elapsedNanos - wakeUpCount * SLEEP_NANOS) / elapsedNanos;
+      sustainedDelayPercent = Math.min(previousPercent, delayPercent);
       windowStartNanos = nowNanos;
       wakeUpCount = 0;
     }
@@ -50,7 +55,7 @@ public final class StarvationDetector {
   public boolean isStarved(boolean isLeader, long nowNanos) {
     return isLeader
         ? delayPercent > MAX_LEADER_DELAY_PERCENT
-        : delayPercent > MAX_FOLLOWER_DELAY_PERCENT || nowNanos - backoffEndNanos < 0;
+        : sustainedDelayPercent > MAX_FOLLOWER_DELAY_PERCENT || nowNanos - backoffEndNanos < 0;
   }
 
   /** Records an attempt to hand over while starved. A retry during the backoff only restarts it. */

@@ -26,6 +26,7 @@ import dev.candor.server.replication.ReplicaGroup;
 import dev.candor.server.replication.ReplicatedStore;
 import dev.candor.server.replication.ShardHistory;
 import dev.candor.server.replication.UnusedRaftLog;
+import dev.candor.server.replication.WakeUpMonitor;
 import dev.candor.server.status.MeshStatus;
 import dev.candor.server.store.DataDirectory;
 import dev.candor.server.store.ShardStore;
@@ -271,7 +272,9 @@ public final class OriginServer implements ManagedNode {
       ReplicaGroup group =
           ReplicaGroup.create(context.config(), bootstrap, context.credentials(), context.shaper());
       history = group.history();
-      return new ReplicatedStore(group, directory, context.clock());
+      var replicatedStore = new ReplicatedStore(group, directory, context.clock());
+      resources.push(new WakeUpMonitor(replicatedStore));
+      return replicatedStore;
     }
     UnusedRaftLog.deleteIfPresent(directory);
     return SingleCopyStore.openExisting(directory, origin.blockCache().bytes());

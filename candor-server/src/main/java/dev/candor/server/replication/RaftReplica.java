@@ -5,7 +5,6 @@ import dev.candor.core.origin.StampAuthority;
 import dev.candor.core.origin.StoreSnapshot;
 import dev.candor.core.origin.StoredHistory;
 import dev.candor.core.replication.BranchList;
-import dev.candor.core.replication.StarvationDetector;
 import dev.candor.server.store.CommitLog;
 import dev.candor.server.store.DamagedStoreException;
 import dev.candor.server.store.DataDirectory;
@@ -136,7 +135,6 @@ final class RaftReplica implements AutoCloseable {
     isRunning = true;
     prober.start();
     Thread.ofPlatform().name("replica-election").daemon().start(this::runElectionTimer);
-    Thread.ofPlatform().name("replica-cpu").daemon().start(this::measureWakeUps);
   }
 
   /**
@@ -180,11 +178,8 @@ final class RaftReplica implements AutoCloseable {
         && prober.getUnreachableIndexes().size() <= group.getReplicaCount() / 2;
   }
 
-  private void measureWakeUps() {
-    while (isRunning) {
-      LockSupport.parkNanos(StarvationDetector.SLEEP_NANOS);
-      fitness.recordWakeUp(System.nanoTime());
-    }
+  void recordWakeUp(long nowNanos) {
+    fitness.recordWakeUp(nowNanos);
   }
 
   private void runElectionTimer() {

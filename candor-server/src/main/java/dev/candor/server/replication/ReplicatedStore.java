@@ -169,6 +169,14 @@ public final class ReplicatedStore implements ShardStore {
     supervisor.close();
   }
 
+  /** Takes a measurement of a {@link WakeUpMonitor}. Without any, the replica is never starved. */
+  void recordWakeUp(long nowNanos) {
+    RaftReplica current = replica;
+    if (current != null) {
+      current.recordWakeUp(nowNanos);
+    }
+  }
+
   private RaftReplica startReplica() throws IOException {
     if (damage != null) {
       DamageRepair.discardFiles(group, directory, damage);

@@ -41,6 +41,17 @@ class LeaderFitnessTest {
   }
 
   @Test
+  void singlePauseDoesNotRankAFollowerBelowARestartedOne() {
+    var paused = new LeaderFitness(1, 0);
+    paused.recordWakeUp(SECOND);
+    paused.setOwnFitness(1, false, SECOND);
+    var restarted = new LeaderFitness(2, SECOND);
+    restarted.setOwnFitness(1, false, SECOND);
+
+    assertThat(paused.getOwnFitness()).isEqualTo(restarted.getOwnFitness());
+  }
+
+  @Test
   void equallyStarvedReplicasKeepTheirLeader() {
     assertThat(listHandoverSeconds((_, _, _) -> true)).isEmpty();
   }
