@@ -1,11 +1,34 @@
 package dev.candor.core.causal;
 
 import dev.candor.core.delta.Delta;
+import dev.candor.core.delta.Dependencies;
+import dev.candor.core.delta.KeySet;
+import dev.candor.core.lease.Stamps;
+import java.util.Arrays;
 
 /** The cache as the delta stream sees it. Each call precedes the publication of its tick. */
 public interface Invalidator {
   /** Stops serving every entry under the delta's IDs that is not known current at its end. */
   void invalidate(Delta delta);
+
+  /**
+   * As {@link #invalidate(Delta)}, for the ascending {@code keyIds[offset, offset + count)} of the
+   * ticks {@code (fromTick, toTick]}. The array must be neither changed nor kept. The default
+   * builds a delta, so a cache overrides it.
+   */
+  default void invalidateIds(
+      int shard, long fromTick, long toTick, int[] keyIds, int offset, int count) {
+    KeySet keySet = KeySet.of(Arrays.copyOfRange(keyIds, offset, offset + count));
+    invalidate(
+        new Delta(
+            shard,
+            Position.NONE.lineage(),
+            fromTick,
+            toTick,
+            keySet,
+            Dependencies.NONE,
+            Stamps.NONE));
+  }
 
   /** Starts to drop every entry of a shard whose history an operator has replaced. */
   void dropShard(int shard);
