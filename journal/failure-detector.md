@@ -37,3 +37,14 @@ each come from a tested fault, so all of them stay. CPU time and throughput were
 `Election` still deposes an owner that is only as late as its region. With four real edges on one core, nine overloaded runs had about 50 takeovers. Many had no cursor and
 came 1.5 to 2 s after the last, so each blocked every key and could start a copy of the slot. The likely cause is that a deposed owner
 loses its load and then outranks its successor, whose lease lapses under that load. That is the largest amount of work that lateness still creates here.
+
+## An owner that is as late as its region
+
+Storms caused 162 grants among 256 slots on the reference fleet. `Election` compared the latest echo and health of the owner and a candidate. Saturated edges stall in turns,
+and regain their leases one after another, so some candidate always looked better for 250 ms.
+
+The leader now keeps each reporter's `Lateness`: the peak excess of its round trip over its base, which decays by half of the elapsed time, and its lowest health of 1.8 s. The owner may lag
+by twice the candidate's peak on top of the old margins. In a region that is on time the peak is near 0, so a paused owner is replaced as before (`TakeoverTest` is unchanged).
+
+`LateRegionTest` had a takeover in two of its cases before, and has none now. **Wrong guess:** delays that rise and fall by up to 1 s in different phases caused no takeover in the old code, because an
+echo that still advances already had 1.8 s. Only stalls and health did. The rule's gain in a real storm was not measured by itself.

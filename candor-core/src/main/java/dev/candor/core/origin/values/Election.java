@@ -15,7 +15,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>While the owner is late, unhealthy or yielding, the slot is contested and every candidate
  * reports often. Edges are compared with each other, by the latest message of the leader that each
- * has echoed. A pause of the leader, or a cut of the whole region, therefore deposes nobody.
+ * has echoed. A pause of the leader, or a cut of the whole region, therefore deposes nobody. The
+ * margins grow with the candidate's own recent {@link Lateness}, so neither does an overload of the
+ * region (journal/failure-detector.md).
  */
 final class Election {
   /** A takeover without a cursor blocks every key, so the owner and the standby get more time. */
@@ -25,6 +27,9 @@ final class Election {
 
   /** An owner that still makes progress keeps its slot through an overload of this duration. */
   private static final long SLOW_OWNER_DELAY_NANOS = 2 * Stamps.LEASE_NANOS;
+
+  /** The owner may be later than a candidate by this multiple of the candidate's own lateness. */
+  private static final int LATENESS_FACTOR = 2;
 
   private static final long NEVER = Long.MAX_VALUE;
 
@@ -61,7 +66,7 @@ final class Election {
                 || candidate.sender.getCursor() < candidate.deposedEnd
                 || candidate.echoNanos < contestStartNanos
                 || nowNanos - candidate.reportNanos > Report.SILENCE_NANOS
-                || (owner != null && !outranks(candidate, owner)));
+                || (owner != null && !outranks(candidate, owner, nowNanos)));
     outrankedSinceNanos = candidates.isEmpty() ? NEVER : Math.min(outrankedSinceNanos, nowNanos);
     if (candidates.isEmpty()) {
       return null;
@@ -93,15 +98,22 @@ final class Election {
         || candidate.peer.equals(candidacy.successor());
   }
 
-  private boolean outranks(Reporter candidate, Reporter owner) {
-    int advantage = candidate.report.candidacy().health() - owner.report.candidacy().health();
+  private boolean outranks(Reporter candidate, Reporter owner, long nowNanos) {
+    int ownerHealth = owner.report.candidacy().health();
+    long marginNanos =
+        (hasValidCursor(candidate, owner) ? Report.SILENCE_NANOS : NO_CURSOR_DELAY_NANOS)
+            + getAllowanceNanos(candidate, nowNanos);
     boolean isOwnerLate =
-        isSilentBeside(owner, candidate)
-            && (hasValidCursor(candidate, owner)
-                || candidate.echoNanos > owner.echoNanos + NO_CURSOR_DELAY_NANOS);
+        isSilentBeside(owner, candidate) && candidate.echoNanos > owner.echoNanos + marginNanos;
     return isOwnerLate
         || (!isSilentBeside(candidate, owner)
-            && (advantage > 0 || (advantage == 0 && isYieldingTo(owner, candidate))));
+            && (candidate.lateness.getLowestHealth(nowNanos) > ownerHealth
+                || (candidate.report.candidacy().health() >= ownerHealth
+                    && isYieldingTo(owner, candidate))));
+  }
+
+  private static long getAllowanceNanos(Reporter candidate, long nowNanos) {
+    return LATENESS_FACTOR * candidate.lateness.getPeakNanos(nowNanos);
   }
 
   /** An idle edge's echo is old until it has had the time to answer the contest's first grants. */
@@ -118,8 +130,9 @@ final class Election {
   }
 
   private static boolean isOnlySlow(Reporter owner, Reporter candidate, long nowNanos) {
-    return nowNanos - owner.echoAdvanceNanos < Report.SILENCE_NANOS
-        && owner.report.candidacy().health() >= candidate.report.candidacy().health()
+    return nowNanos - owner.echoAdvanceNanos
+            < Report.SILENCE_NANOS + getAllowanceNanos(candidate, nowNanos)
+        && owner.report.candidacy().health() >= candidate.lateness.getLowestHealth(nowNanos)
         && !isYieldingTo(owner, candidate);
   }
 

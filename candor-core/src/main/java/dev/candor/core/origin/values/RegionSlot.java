@@ -71,7 +71,7 @@ final class RegionSlot {
   void onReport(Peer edge, Report report, List<Address> relays, long nowNanos) {
     if (!reporters.containsKey(edge) && reporters.size() < MAX_REPORTER_COUNT) {
       lastLogId = Math.max(lastLogId + 1, context.getPosition().tick() << LOG_ID_SHIFT);
-      reporters.put(edge, new Reporter(edge, report, lastLogId, context.network()));
+      reporters.put(edge, new Reporter(edge, report, lastLogId, context.network(), nowNanos));
     }
     Reporter reporter = reporters.get(edge);
     if (reporter == null) {

@@ -24,6 +24,7 @@ final class Reporter {
   final long logId;
   final LogSender sender;
   final ValueLog log;
+  final Lateness lateness;
 
   /** The latest report, and the time of its arrival. */
   Report report;
@@ -53,7 +54,8 @@ final class Reporter {
   private final Network network;
   private final long[] recentSequences = new long[RECENT_SEQUENCE_COUNT];
 
-  Reporter(Peer peer, Report report, long logId, Network network) {
+  Reporter(Peer peer, Report report, long logId, Network network, long nowNanos) {
+    lateness = new Lateness(nowNanos);
     this.peer = peer;
     this.report = report;
     this.logId = logId;
@@ -83,6 +85,7 @@ final class Reporter {
     }
     report = received;
     reportNanos = nowNanos;
+    lateness.recordCandidacy(received.candidacy(), nowNanos);
     if (received.receipt().logId() == logId) {
       echoAdvanceNanos = received.receipt().echoNanos() > echoNanos ? nowNanos : echoAdvanceNanos;
       echoNanos = received.receipt().echoNanos();
