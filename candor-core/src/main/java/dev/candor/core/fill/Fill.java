@@ -41,10 +41,11 @@ public record Fill(String key, ShardReader.StoredVersion stored, boolean isBodyO
   }
 
   public int estimateBytes() {
-    return OVERHEAD_BYTES
-        + key.length()
-        + stored.value().contentType().length()
-        + stored.value().getBodyLength();
+    return estimateBytes(key, stored.value().contentType(), stored.value().getBodyLength());
+  }
+
+  public static int estimateBytes(String key, String contentType, int bodyLength) {
+    return OVERHEAD_BYTES + key.length() + contentType.length() + bodyLength;
   }
 
   /** Reads what {@link #encode} wrote with the same {@code baseTick} and {@code previous}. */

@@ -15,6 +15,10 @@ public record Change(String key, String contentType, byte @Nullable [] body) {
 
   /** Returns the approximate heap size, which the queue and commit limits count. */
   public int estimateBytes() {
-    return 96 + key.length() + contentType.length() + (body == null ? 0 : body.length);
+    return estimateBytes(key, contentType, body == null ? 0 : body.length);
+  }
+
+  static int estimateBytes(String key, String contentType, int bodyLength) {
+    return 96 + key.length() + contentType.length() + bodyLength;
   }
 }

@@ -3,7 +3,7 @@ package dev.candor.core.origin;
 import dev.candor.client.Version;
 import dev.candor.core.delta.Dependencies;
 import dev.candor.core.delta.KeySet;
-import dev.candor.core.fill.Fill;
+import dev.candor.core.origin.values.SealedChanges;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -36,7 +36,7 @@ final class GroupCommit {
   private final Mutations mutations = new Mutations();
   private ShardMetadata metadata = new ShardMetadata();
   private KeySet keyIds = KeySet.EMPTY;
-  private List<Fill> changes = List.of();
+  private SealedChanges changes = SealedChanges.NONE;
   private byte @Nullable [] sourcePosition;
   private volatile boolean isBuilt;
 
@@ -61,7 +61,12 @@ final class GroupCommit {
     keyIndex.loadRecords(view, hasWrites() ? LOAD_WEIGHT : IDLE_LOAD_WEIGHT);
     idempotencyLog.begin(view, tick, nowNanos, mutations);
     metadata = ShardMetadata.load(view);
-    RecordWriter records = new RecordWriter(shard, view, keyIndex, metadata, mutations);
+    int changeCount = 0;
+    for (PendingWrite write : writes) {
+      changeCount += write.getRequest().changes().size();
+    }
+    RecordWriter records =
+        new RecordWriter(shard, view, keyIndex, metadata, mutations, changeCount);
     for (PendingWrite write : writes) {
       results.add(applyOnce(write.getRequest(), records, view, idempotencyLog));
     }
@@ -148,9 +153,7 @@ final class GroupCommit {
 
   private Version apply(WriteRequest request, RecordWriter records) {
     Version version = new Version(shard, tick, firstIndex + results.size());
-    for (Change change : request.changes()) {
-      records.apply(change, version);
-    }
+    records.apply(request.changes(), version);
     if (request.ownRecords() != null) {
       request.ownRecords().forEach(mutations::putOrDelete);
     }
@@ -191,8 +194,7 @@ final class GroupCommit {
   /** Returns the keys of all writes, also of those whose condition failed. */
   Set<String> collectKeys() {
     return writes.stream()
-        .flatMap(write -> write.getRequest().changes().stream())
-        .map(Change::key)
+        .flatMap(write -> write.getRequest().changes().getKeys().stream())
         .collect(Collectors.toSet());
   }
 
@@ -208,7 +210,7 @@ final class GroupCommit {
     return metadata;
   }
 
-  List<Fill> getChanges() {
+  SealedChanges getChanges() {
     return changes;
   }
 

@@ -29,8 +29,69 @@ public final class KeyIndex {
   /** The cost of visiting a record, as the number of value bytes that cost as much to read. */
   private static final int RECORD_WEIGHT = 512;
 
-  /** Where a key is, or would be, in the index. Valid until the index changes. */
-  record Slot(int tableIndex, int offset, long firstHash, long secondHash) {}
+  /** The slots of this many keys are loaded together, so that their cache misses overlap. */
+  private static final int PREFETCH_KEY_COUNT = 64;
+
+  /** The hashes of a list of keys. Accesses are fastest in ascending order of their indexes. */
+  final class Lookups {
+    /** For each key, its first hash, and its second in the upper half. */
+    private long[] hashes;
+
+    private int keyCount;
+    private int prefetchEndIndex;
+
+    /** Keeps the compiler from removing the loads of a prefetch. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchedSum;
+
+    private Lookups(int initialCapacity) {
+      hashes = new long[2 * Math.max(1, initialCapacity)];
+    }
+
+    /** Appends the record key in a range of {@code bytes}, and returns its index. */
+    int addKey(byte[] bytes, int offset, int length) {
+      if (2 * keyCount == hashes.length) {
+        hashes = Arrays.copyOf(hashes, 2 * hashes.length);
+      }
+      hashes[2 * keyCount] = firstHasher.hashBytesToLong(bytes, offset, length);
+      hashes[2 * keyCount + 1] =
+          secondHasher.hashBytesToLong(bytes, offset, length) << Integer.SIZE;
+      return keyCount++;
+    }
+
+    /** Returns 64 bits of the key's hash, which a writer cannot predict. */
+    long getHash(int index) {
+      return hashes[2 * index];
+    }
+
+    /** Returns the key's ID, {@link #ABSENT} or {@link #UNKNOWN}. */
+    int getKeyId(int index) {
+      prefetchSlots(index);
+      return KeyIndex.this.getKeyId(hashes[2 * index], hashes[2 * index + 1]);
+    }
+
+    void put(int index, int keyId) {
+      prefetchSlots(index);
+      KeyIndex.this.put(hashes[2 * index], hashes[2 * index + 1], keyId);
+    }
+
+    void remove(int index) {
+      prefetchSlots(index);
+      KeyIndex.this.remove(hashes[2 * index], hashes[2 * index + 1]);
+    }
+
+    private void prefetchSlots(int fromIndex) {
+      if (fromIndex >= prefetchEndIndex) {
+        prefetchEndIndex = Math.min(keyCount, fromIndex + PREFETCH_KEY_COUNT);
+        long sum = 0;
+        for (int index = fromIndex; index < prefetchEndIndex; index++) {
+          long[] table = tables[getTableIndex(hashes[2 * index])];
+          sum += table[(int) hashes[2 * index] & (table.length - 2)];
+        }
+        prefetchedSum = sum;
+      }
+    }
+  }
 
   private final Hasher64 firstHasher;
   private final Hasher64 secondHasher;
@@ -58,7 +119,7 @@ public final class KeyIndex {
         fromKey,
         StoreKeys.forEndOfRecords(),
         (recordKey, encoded) -> {
-          put(findSlot(recordKey), KeyRecord.decode(new WireReader(encoded)).keyId());
+          lookUp(recordKey).put(0, KeyRecord.decodeKeyId(new WireReader(encoded)));
           remainingWeight[0] -= RECORD_WEIGHT + encoded.length;
           if (remainingWeight[0] <= 0) {
             nextLoadKey = Arrays.copyOf(recordKey, recordKey.length + 1);
@@ -74,57 +135,69 @@ public final class KeyIndex {
     return nextLoadKey == null;
   }
 
-  Slot findSlot(byte[] recordKey) {
-    long firstHash = firstHasher.hashBytesToLong(recordKey);
-    long secondHash = secondHasher.hashBytesToLong(recordKey) << Integer.SIZE;
-    int tableIndex = (int) (firstHash >>> (Long.SIZE - TABLE_BITS));
-    return new Slot(
-        tableIndex, findOffset(tables[tableIndex], firstHash, secondHash), firstHash, secondHash);
+  Lookups createLookups(int initialCapacity) {
+    return new Lookups(initialCapacity);
   }
 
-  /** Returns the key's ID, {@link #ABSENT} or {@link #UNKNOWN}. */
-  int getKeyId(Slot slot) {
-    int keyId = (int) tables[slot.tableIndex][slot.offset + 1];
+  /** Returns lookups that have {@code recordKey} at index 0. */
+  Lookups lookUp(byte[] recordKey) {
+    Lookups lookups = new Lookups(1);
+    lookups.addKey(recordKey, 0, recordKey.length);
+    return lookups;
+  }
+
+  private int getKeyId(long first, long second) {
+    int tableIndex = getTableIndex(first);
+    long[] table = tables[tableIndex];
+    int keyId = (int) table[findOffset(table, first, second) + 1];
     if (keyId != 0) {
       return keyId;
     }
-    return isLoaded() && !overflowedTables.get(slot.tableIndex) ? ABSENT : UNKNOWN;
+    return isLoaded() && !overflowedTables.get(tableIndex) ? ABSENT : UNKNOWN;
   }
 
-  void put(Slot slot, int keyId) {
-    long[] table = tables[slot.tableIndex];
-    boolean isFull = keyCounts[slot.tableIndex] >= table.length / 2 * 3 / 4;
-    boolean isNew = table[slot.offset + 1] == 0;
+  private void put(long first, long second, int keyId) {
+    int tableIndex = getTableIndex(first);
+    long[] table = tables[tableIndex];
+    int offset = findOffset(table, first, second);
+    boolean isFull = keyCounts[tableIndex] >= table.length / 2 * 3 / 4;
+    boolean isNew = table[offset + 1] == 0;
     if (isNew && isFull && 2L * table.length > maxTableLength) {
-      overflowedTables.set(slot.tableIndex);
+      overflowedTables.set(tableIndex);
       return;
     }
-    table[slot.offset] = slot.firstHash;
-    table[slot.offset + 1] = slot.secondHash | keyId;
+    table[offset] = first;
+    table[offset + 1] = second | keyId;
     if (isNew) {
-      keyCounts[slot.tableIndex]++;
+      keyCounts[tableIndex]++;
       if (isFull) {
-        tables[slot.tableIndex] = doubleTable(table);
+        tables[tableIndex] = doubleTable(table);
       }
     }
   }
 
-  void remove(Slot slot) {
-    long[] table = tables[slot.tableIndex];
-    if (table[slot.offset + 1] == 0) {
+  private void remove(long first, long second) {
+    int tableIndex = getTableIndex(first);
+    long[] table = tables[tableIndex];
+    int removedOffset = findOffset(table, first, second);
+    if (table[removedOffset + 1] == 0) {
       return;
     }
-    table[slot.offset + 1] = 0;
-    keyCounts[slot.tableIndex]--;
+    table[removedOffset + 1] = 0;
+    keyCounts[tableIndex]--;
     // The rest of the cluster is reinserted, so that the free slot ends no probe sequence early.
     int mask = table.length - 2;
-    for (int offset = (slot.offset + 2) & mask;
+    for (int offset = (removedOffset + 2) & mask;
         table[offset + 1] != 0;
         offset = (offset + 2) & mask) {
-      long second = table[offset + 1];
+      long moved = table[offset + 1];
       table[offset + 1] = 0;
-      insert(table, table[offset], second);
+      insert(table, table[offset], moved);
     }
+  }
+
+  private static int getTableIndex(long first) {
+    return (int) (first >>> (Long.SIZE - TABLE_BITS));
   }
 
   private static long[] doubleTable(long[] table) {

@@ -7,11 +7,18 @@ import dev.candor.core.wire.WireWriter;
 /** The header of a stored key. The content type and the body follow it in the same record. */
 record KeyRecord(int keyId, long tick, long index) {
   static KeyRecord decode(WireReader reader) {
-    return new KeyRecord(
-        reader.readVarInt(Integer.MAX_VALUE), reader.readVarLong(), reader.readVarLong());
+    return new KeyRecord(decodeKeyId(reader), reader.readVarLong(), reader.readVarLong());
+  }
+
+  static int decodeKeyId(WireReader reader) {
+    return reader.readVarInt(Integer.MAX_VALUE);
   }
 
   void encode(WireWriter writer) {
+    encode(keyId, tick, index, writer);
+  }
+
+  static void encode(int keyId, long tick, long index, WireWriter writer) {
     writer.writeVarLong(keyId);
     writer.writeVarLong(tick);
     writer.writeVarLong(index);

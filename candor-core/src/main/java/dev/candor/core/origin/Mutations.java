@@ -16,19 +16,28 @@ public final class Mutations {
   private boolean changesKeys;
 
   public void put(byte[] key, byte[] value) {
-    add(true, key);
-    writer.writeBytes(value);
+    beginPut(key, 0, key.length, value.length).writeRawBytes(value, 0, value.length);
   }
 
   /** Puts the current contents of {@code value}. */
   public void put(byte[] key, WireWriter value) {
-    add(true, key);
-    writer.writeVarLong(value.size());
-    writer.writeRawBytes(value.getBuffer(), 0, value.size());
+    beginPut(key, 0, key.length, value.size()).writeRawBytes(value.getBuffer(), 0, value.size());
+  }
+
+  /** Returns the writer to which the caller must append exactly {@code valueLength} bytes. */
+  WireWriter beginPut(byte[] keyArray, int keyOffset, int keyLength, int valueLength) {
+    add(true, keyArray, keyOffset, keyLength);
+    writer.writeVarLong(valueLength);
+    return writer;
   }
 
   public void delete(byte[] key) {
-    add(false, key);
+    add(false, key, 0, key.length);
+  }
+
+  /** Allocates {@code byteCount} further bytes at once. */
+  void reserve(int byteCount) {
+    writer.reserve(byteCount);
   }
 
   void putOrDelete(byte[] key, byte @Nullable [] value) {
@@ -62,19 +71,17 @@ public final class Mutations {
 
   /** Visits each key with its value, or with null for a delete. */
   public void forEach(BiConsumer<byte[], byte @Nullable []> visitor) {
-    forEach(new WireReader(writer.getBuffer(), 0, writer.size()), visitor);
-  }
-
-  static void forEach(WireReader reader, BiConsumer<byte[], byte @Nullable []> visitor) {
+    WireReader reader = new WireReader(writer.getBuffer(), 0, writer.size());
     while (reader.getRemainingBytes() > 0) {
       boolean isPut = reader.readBoolean();
       visitor.accept(reader.readBytes(), isPut ? reader.readBytes() : null);
     }
   }
 
-  private void add(boolean isPut, byte[] key) {
+  private void add(boolean isPut, byte[] keyArray, int keyOffset, int keyLength) {
     count++;
     writer.writeBoolean(isPut);
-    writer.writeBytes(key);
+    writer.writeVarLong(keyLength);
+    writer.writeRawBytes(keyArray, keyOffset, keyLength);
   }
 }

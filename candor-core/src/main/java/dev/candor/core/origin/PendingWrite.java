@@ -16,9 +16,7 @@ final class PendingWrite {
     this.callback = callback;
     this.arrivalNanos = Math.min(arrivalNanos, request.delivery().arrivalNanos());
     long sum = request.ownRecords() == null ? 0 : request.ownRecords().getByteCount();
-    for (Change change : request.changes()) {
-      sum += change.estimateBytes();
-    }
+    sum += request.changes().estimateBytes();
     // One batch may exceed the queue, and must neither exclude single writes nor wait for their
     // end.
     this.byteCount = Math.min(sum, WriteQueue.MAX_QUEUED_BYTES / 4 * 3);

@@ -1,19 +1,19 @@
 package dev.candor.core.origin;
 
+import dev.candor.client.Keys;
 import dev.candor.client.Version;
-import dev.candor.core.fill.Fill;
-import dev.candor.core.fill.ShardReader;
-import dev.candor.core.fill.Value;
+import dev.candor.core.origin.values.SealedChanges;
 import dev.candor.core.page.PurgeKeys;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +30,8 @@ final class RecordWriter {
 
   private static final int TAG_DELETES_PER_COMMIT = 256;
 
-  /** The last change of a key. {@code header} is null for a delete. */
-  private record LastChange(byte[] recordKey, @Nullable KeyRecord header, Change change) {}
+  /** Covers what a commit stores after its records, except for the change index's 4 B an ID. */
+  private static final int TRAILING_BYTES = 256;
 
   private final int shard;
   private final StoreView view;
@@ -40,21 +40,28 @@ final class RecordWriter {
   private final Mutations mutations;
 
   /** The changes of this commit, which {@link #view} does not show. */
-  private final Map<String, LastChange> uncommitted = new LinkedHashMap<>();
+  private final CommitChanges changes;
 
   private final Map<Integer, PurgeBucket> purgeBuckets = new HashMap<>();
-  private final Map<Integer, Version> versionsByAbsentSlot = new HashMap<>();
-  private final IntArrayList changedIds = new IntArrayList();
+  private final Int2ObjectHashMap<Version> versionsByAbsentSlot = new Int2ObjectHashMap<>();
+  private final IntArrayList changedIds;
   private final IntArrayList freedIds = new IntArrayList();
-  private final List<Fill> changes = new ArrayList<>();
   private final WireWriter writer = new WireWriter();
   private WithheldKeys withheldKeys;
 
   /** The rules of this commit have invalidated every lower ID. */
   private int invalidatedEndId;
 
+  /** Creates a writer that applies at most {@code maxChangeCount} changes, all of one tick. */
   RecordWriter(
-      int shard, StoreView view, KeyIndex keyIndex, ShardMetadata metadata, Mutations mutations) {
+      int shard,
+      StoreView view,
+      KeyIndex keyIndex,
+      ShardMetadata metadata,
+      Mutations mutations,
+      int maxChangeCount) {
+    changes = new CommitChanges(maxChangeCount, keyIndex);
+    changedIds = new IntArrayList(maxChangeCount, IntArrayList.DEFAULT_NULL_VALUE);
     this.keyIndex = keyIndex;
     this.shard = shard;
     this.view = view;
@@ -64,17 +71,20 @@ final class RecordWriter {
   }
 
   @Nullable Version findVersion(String key) {
-    KeyRecord current = findRecord(key, StoreKeys.forRecord(key));
+    KeyRecord current = findRecord(key);
     return current == null ? null : current.toVersion(shard, metadata.minimumTick);
   }
 
   /** Returns whether there is a key ID for each key that {@code requested} creates. */
-  boolean hasKeyIdsFor(List<Change> requested) {
+  boolean hasKeyIdsFor(ChangeBatch requested) {
     long idCount = (long) MAX_KEY_ID - metadata.nextKeyId;
     idCount = Math.max(0, idCount) + metadata.freeIdCount + freedIds.size();
     return requested.size() <= idCount
-        || requested.stream()
-                .filter(change -> change.body() != null && findVersion(change.key()) == null)
+        || IntStream.range(0, requested.size())
+                .filter(
+                    index ->
+                        requested.getBodyArray(index) != null
+                            && findRecord(requested.getKey(index)) == null)
                 .count()
             <= idCount;
   }
@@ -91,61 +101,24 @@ final class RecordWriter {
         (recordKey, encoded) -> {
           recordKeys.add(recordKey);
           mutations.delete(recordKey);
-          keyIndex.remove(keyIndex.findSlot(recordKey));
+          keyIndex.lookUp(recordKey).remove(0);
           freedIds.addInt(KeyRecord.decode(new WireReader(encoded)).keyId());
           return recordKeys.size() < TAG_DELETES_PER_COMMIT;
         });
     return recordKeys.size() < TAG_DELETES_PER_COMMIT ? null : recordKeys.getLast();
   }
 
-  void apply(Change change, Version version) {
-    WithheldKeys.Rule rule = WithheldKeys.parseChange(change, version.tick());
-    if (rule != null) {
-      applyRule(rule);
-      return;
+  /** Applies the changes of one request, in order. */
+  void apply(ChangeBatch batch, Version version) {
+    int firstIndex = changes.size();
+    changes.append(batch, version);
+    for (int index = firstIndex; index < changes.size(); index++) {
+      String key = changes.getKey(index);
+      boolean isClientKey = key.startsWith("/") && !Keys.isReserved(key);
+      if (isClientKey || !applyControlChange(batch.get(index - firstIndex), index)) {
+        applyRecordChange(index);
+      }
     }
-    if (PurgeKeys.isPurgeKey(change.key())) {
-      int absentId = StoreKeys.computeAbsentId(change.key());
-      purgeBuckets
-          .computeIfAbsent(absentId, _ -> new PurgeBucket(view, absentId))
-          .addPurge(change.key(), version);
-      changedIds.addInt(absentId);
-      changes.add(createFill(change, absentId, version));
-      return;
-    }
-    byte[] recordKey = StoreKeys.forRecord(change.key());
-    KeyIndex.Slot slot = keyIndex.findSlot(recordKey);
-    int keyId = keyIndex.getKeyId(slot);
-    if (keyId == KeyIndex.UNKNOWN) {
-      KeyRecord previous = findRecord(change.key(), recordKey);
-      keyId = previous == null ? KeyIndex.ABSENT : previous.keyId();
-    }
-    if (change.body() == null) {
-      uncommitted.put(change.key(), new LastChange(recordKey, null, change));
-      keyIndex.remove(slot);
-      deleteRecord(recordKey, keyId, version);
-      changes.add(createFill(change, StoreKeys.computeAbsentId(change.key()), version));
-      return;
-    }
-    // A create invalidates the key's cached 404s. Their stored version stays valid for the other
-    // keys under the absent-key ID, whose revalidation therefore finds them unchanged.
-    if (keyId == KeyIndex.ABSENT) {
-      changedIds.addInt(StoreKeys.toAbsentId(StoreKeys.computeAbsentSlot(recordKey)));
-      keyId = allocateKeyId();
-    }
-    keyIndex.put(slot, keyId);
-    KeyRecord header = new KeyRecord(keyId, version.tick(), version.index());
-    uncommitted.put(change.key(), new LastChange(recordKey, header, change));
-    changes.add(createFill(change, keyId, version));
-    changedIds.addInt(keyId);
-  }
-
-  /** Returns the applied changes that a reader may see, in order. */
-  List<Fill> getChanges() {
-    changes.removeIf(applied -> withheldKeys.isWithheld(applied.key()));
-    changes.replaceAll(
-        applied -> applied.stored().value().body() == null ? raiseDelete(applied) : applied);
-    return changes;
   }
 
   /**
@@ -153,26 +126,76 @@ final class RecordWriter {
    * repetitions.
    */
   int[] finish() {
-    uncommitted.values().forEach(this::putRecord);
     purgeBuckets.values().forEach(bucket -> bucket.save(mutations));
     for (int index = 0; index < freedIds.size(); index++) {
       writer.clear();
       writer.writeInt(freedIds.getInt(index));
       mutations.put(StoreKeys.forFreeId(metadata.freeIdCount++), writer);
     }
+    changes.putRecords(mutations, TRAILING_BYTES + Integer.BYTES * changedIds.size());
+    for (int index = 0; index < changes.size(); index++) {
+      if (withheldKeys.isWithheld(changes.getKey(index))) {
+        changes.hide(index);
+      } else if (changes.isVisible(index) && changes.isDelete(index)) {
+        changes.setVersion(index, findDeleteVersion(index));
+      }
+    }
     return changedIds.toIntArray();
   }
 
-  /** Only a key's last value of a tick is ever read, so a hot key costs one record a commit. */
-  private void putRecord(LastChange last) {
-    if (last.header != null) {
-      byte[] body = Objects.requireNonNull(last.change.body());
-      writer.clear();
-      last.header.encode(writer);
-      writer.writeString(last.change.contentType());
-      writer.writeRawBytes(body, 0, body.length);
-      mutations.put(last.recordKey, writer);
+  /** Returns the applied changes. Must follow {@link #finish}. */
+  SealedChanges getChanges() {
+    return changes;
+  }
+
+  /** Applies a withholding or a purge. Returns false if {@code change} is neither. */
+  private boolean applyControlChange(Change change, int index) {
+    Version version = changes.getVersion(index);
+    WithheldKeys.Rule rule = WithheldKeys.parseChange(change, version.tick());
+    if (rule != null) {
+      applyRule(rule);
+      return true;
     }
+    if (!PurgeKeys.isPurgeKey(change.key())) {
+      return false;
+    }
+    int absentId = StoreKeys.computeAbsentId(change.key());
+    purgeBuckets
+        .computeIfAbsent(absentId, _ -> new PurgeBucket(view, absentId))
+        .addPurge(change.key(), version);
+    changedIds.addInt(absentId);
+    changes.markApplied(index, absentId);
+    return true;
+  }
+
+  /** Every put and delete of a stored key passes here, whatever its source. */
+  private void applyRecordChange(int index) {
+    String key = changes.getKey(index);
+    KeyIndex.Lookups lookups = changes.getLookups();
+    int indexedId = lookups.getKeyId(index);
+    int keyId = indexedId;
+    if (keyId == KeyIndex.UNKNOWN) {
+      KeyRecord previous = findRecord(key);
+      keyId = previous == null ? KeyIndex.ABSENT : previous.keyId();
+    }
+    if (changes.isDelete(index)) {
+      lookups.remove(index);
+      changes.markApplied(
+          index, deleteRecord(StoreKeys.forRecord(key), keyId, changes.getVersion(index)));
+      return;
+    }
+    // A create invalidates the key's cached 404s. Their stored version stays valid for the other
+    // keys under the absent-key ID, whose revalidation therefore finds them unchanged.
+    if (keyId == KeyIndex.ABSENT) {
+      changedIds.addInt(
+          StoreKeys.toAbsentId(StoreKeys.computeAbsentSlot(StoreKeys.forRecord(key))));
+      keyId = allocateKeyId();
+    }
+    if (keyId != indexedId) {
+      lookups.put(index, keyId);
+    }
+    changes.markApplied(index, keyId);
+    changedIds.addInt(keyId);
   }
 
   /** Markers are cached under the absent-key IDs, like the 404s that they replace. */
@@ -207,10 +230,11 @@ final class RecordWriter {
     return remainingWeight[0] > 0;
   }
 
-  private void deleteRecord(byte[] recordKey, int keyId, Version version) {
+  /** Returns the ID under which the key is now cached as absent. */
+  private int deleteRecord(byte[] recordKey, int keyId, Version version) {
     int absentSlot = StoreKeys.computeAbsentSlot(recordKey);
     writer.clear();
-    new KeyRecord(absentSlot, version.tick(), version.index()).encode(writer);
+    KeyRecord.encode(absentSlot, version.tick(), version.index(), writer);
     mutations.put(StoreKeys.forAbsentSlot(absentSlot), writer);
     versionsByAbsentSlot.put(absentSlot, version);
     changedIds.addInt(StoreKeys.toAbsentId(absentSlot));
@@ -219,24 +243,21 @@ final class RecordWriter {
       changedIds.addInt(keyId);
       freedIds.addInt(keyId);
     }
+    return StoreKeys.toAbsentId(absentSlot);
   }
 
   /**
-   * Returns {@code delete} with the version that a read of the store finds. That is the version of
-   * another key's delete, if a later one of this commit has the same absent slot.
+   * Returns the version that a read of the store finds for the delete at {@code index}. That is the
+   * version of another key's delete, if a later one of this commit has the same absent slot.
    */
-  private Fill raiseDelete(Fill delete) {
-    String key = delete.key();
-    Version version =
-        PurgeKeys.isPurgeKey(key)
-            ? Objects.requireNonNull(purgeBuckets.get(delete.stored().keyId()))
-                .getRecord(key)
-                .toVersion(shard, metadata.minimumTick)
-            : Objects.requireNonNull(
-                versionsByAbsentSlot.get(StoreKeys.computeAbsentSlot(StoreKeys.forRecord(key))));
-    return version.equals(delete.getVersion())
-        ? delete
-        : new Fill(key, delete.replaceValue(new Value(version, "", null)), false);
+  private Version findDeleteVersion(int index) {
+    String key = changes.getKey(index);
+    return PurgeKeys.isPurgeKey(key)
+        ? Objects.requireNonNull(purgeBuckets.get(changes.getKeyId(index)))
+            .getRecord(key)
+            .toVersion(shard, metadata.minimumTick)
+        : Objects.requireNonNull(
+            versionsByAbsentSlot.get(StoreKeys.computeAbsentSlot(StoreKeys.forRecord(key))));
   }
 
   private int allocateKeyId() {
@@ -250,19 +271,16 @@ final class RecordWriter {
     return new WireReader(Objects.requireNonNull(encoded)).readInt();
   }
 
-  private @Nullable KeyRecord findRecord(String key, byte[] recordKey) {
-    LastChange last = uncommitted.get(key);
-    if (last != null) {
-      return last.header;
+  private @Nullable KeyRecord findRecord(String key) {
+    byte[] recordKey = StoreKeys.forRecord(key);
+    int lastIndex = changes.findLastIndex(key, keyIndex.lookUp(recordKey).getHash(0));
+    if (lastIndex != CommitChanges.NONE) {
+      Version version = changes.getVersion(lastIndex);
+      return changes.isDelete(lastIndex)
+          ? null
+          : new KeyRecord(changes.getKeyId(lastIndex), version.tick(), version.index());
     }
     byte[] encoded = view.get(recordKey);
     return encoded == null ? null : KeyRecord.decode(new WireReader(encoded));
-  }
-
-  private static Fill createFill(Change change, int keyId, Version version) {
-    Value value =
-        new Value(version, change.body() == null ? "" : change.contentType(), change.body());
-    return new Fill(
-        change.key(), new ShardReader.StoredVersion(keyId, value, version.tick()), false);
   }
 }

@@ -8,10 +8,10 @@ import dev.candor.core.delta.Delta;
 import dev.candor.core.delta.Dependencies;
 import dev.candor.core.delta.KeySet;
 import dev.candor.core.delta.Lineage;
-import dev.candor.core.fill.Fill;
 import dev.candor.core.fill.ShardReader;
 import dev.candor.core.fill.ShardReader.Seal;
 import dev.candor.core.lease.LeaseClock;
+import dev.candor.core.origin.values.SealedChanges;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -75,7 +75,7 @@ final class Sequencer {
   private Lineage lineage;
   private long sealedTick;
   private long polledTick;
-  private List<Fill> sealedChanges = List.of();
+  private SealedChanges sealedChanges = SealedChanges.NONE;
   private @Nullable GroupCommit runningCommit;
   private long commitStartNanos;
   private long stampLimitNanos;
@@ -247,7 +247,7 @@ final class Sequencer {
   }
 
   /** Returns the changes of the delta that the seal listener is being called with. */
-  List<Fill> getSealedChanges() {
+  SealedChanges getSealedChanges() {
     return sealedChanges;
   }
 
@@ -489,7 +489,7 @@ final class Sequencer {
     history.add(commit.getTick(), snapshot, nowNanos);
     sealedChanges = commit.getChanges();
     seal(commit.getTick(), commit.getKeyIds(), commit.getDependencies(), nowNanos);
-    sealedChanges = List.of();
+    sealedChanges = SealedChanges.NONE;
     commit.completeWrites();
   }
 

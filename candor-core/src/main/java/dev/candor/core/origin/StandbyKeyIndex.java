@@ -1,7 +1,9 @@
 package dev.candor.core.origin;
 
 import dev.candor.core.wire.WireReader;
+import java.nio.ByteBuffer;
 import java.util.function.LongSupplier;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,10 +26,10 @@ public final class StandbyKeyIndex {
   /**
    * Must follow each write to the store.
    *
-   * @param mutations the encoded {@link Mutations} of that write
+   * @param mutations the encoded {@link Mutations} of that write, on the heap
    * @param view the store after it; null to neither begin nor load an index, as on a leader
    */
-  public synchronized void applyCommit(byte[] mutations, @Nullable StoreView view) {
+  public synchronized void applyCommit(ByteBuffer mutations, @Nullable StoreView view) {
     if (index == null && view != null) {
       index = new KeyIndex(seeds.getAsLong(), maxBytes);
     }
@@ -37,18 +39,7 @@ public final class StandbyKeyIndex {
     }
     // An exception leaves no index that is partly updated.
     index = null;
-    Mutations.forEach(
-        new WireReader(mutations),
-        (key, value) -> {
-          if (!StoreKeys.isRecord(key)) {
-            return;
-          }
-          if (value == null) {
-            current.remove(current.findSlot(key));
-          } else {
-            current.put(current.findSlot(key), KeyRecord.decode(new WireReader(value)).keyId());
-          }
-        });
+    applyMutations(mutations, current);
     if (view != null) {
       current.loadRecords(view, LOAD_WEIGHT);
     }
@@ -60,5 +51,35 @@ public final class StandbyKeyIndex {
     KeyIndex taken = index;
     index = null;
     return taken;
+  }
+
+  /** Hashes all keys first, so that the index can prefetch their slots. */
+  private static void applyMutations(ByteBuffer mutations, KeyIndex target) {
+    byte[] bytes = mutations.array();
+    WireReader reader =
+        new WireReader(
+            bytes, mutations.arrayOffset() + mutations.position(), mutations.remaining());
+    int expectedCount = mutations.remaining() / 128;
+    KeyIndex.Lookups lookups = target.createLookups(expectedCount);
+    IntArrayList keyIds = new IntArrayList(expectedCount, IntArrayList.DEFAULT_NULL_VALUE);
+    while (reader.getRemainingBytes() > 0) {
+      boolean isPut = reader.readBoolean();
+      int keyLength = reader.readVarInt(reader.getRemainingBytes());
+      int keyOffset = reader.advance(keyLength);
+      int valueLength = isPut ? reader.readVarInt(reader.getRemainingBytes()) : 0;
+      int bytesAfterValue = reader.getRemainingBytes() - valueLength;
+      if (StoreKeys.isRecord(bytes, keyOffset)) {
+        lookups.addKey(bytes, keyOffset, keyLength);
+        keyIds.addInt(isPut ? KeyRecord.decodeKeyId(reader) : KeyIndex.ABSENT);
+      }
+      reader.advance(reader.getRemainingBytes() - bytesAfterValue);
+    }
+    for (int keyIndex = 0; keyIndex < keyIds.size(); keyIndex++) {
+      if (keyIds.getInt(keyIndex) == KeyIndex.ABSENT) {
+        lookups.remove(keyIndex);
+      } else {
+        lookups.put(keyIndex, keyIds.getInt(keyIndex));
+      }
+    }
   }
 }

@@ -3,6 +3,7 @@ package dev.candor.core.origin;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.candor.core.page.PurgeKeys;
+import dev.candor.core.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 
@@ -50,8 +51,15 @@ public final class StoreKeys {
     return ("v" + key).getBytes(StandardCharsets.UTF_8);
   }
 
-  static boolean isRecord(byte[] storeKey) {
-    return storeKey[0] == 'v';
+  /** Appends {@link #forRecord} of {@code key} to {@code writer}. */
+  static void writeRecordKey(String key, WireWriter writer) {
+    writer.writeByte('v');
+    writer.writeRawString(key);
+  }
+
+  /** Returns whether the store key at {@code offset} of {@code bytes} is that of a record. */
+  static boolean isRecord(byte[] bytes, int offset) {
+    return bytes[offset] == 'v';
   }
 
   static byte[] forEndOfRecords() {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param ownRecords if not null, records of the shard itself that are stored with the changes
  */
 public record WriteRequest(
-    List<Change> changes,
+    ChangeBatch changes,
     List<Version> after,
     Precondition precondition,
     byte @Nullable [] sourcePosition,
@@ -28,7 +28,7 @@ public record WriteRequest(
       Precondition precondition,
       byte @Nullable [] sourcePosition,
       Delivery delivery) {
-    this(changes, after, precondition, sourcePosition, delivery, 0, null);
+    this(ChangeBatch.of(changes), after, precondition, sourcePosition, delivery, 0, null);
   }
 
   public WriteRequest(
@@ -46,7 +46,7 @@ public record WriteRequest(
   public static WriteRequest createSourced(
       List<Change> changes, List<Version> after, byte[] position, long instant) {
     return new WriteRequest(
-        changes, after, Precondition.NONE, position, Delivery.LOCAL, instant, null);
+        ChangeBatch.of(changes), after, Precondition.NONE, position, Delivery.LOCAL, instant, null);
   }
 
   public WriteRequest withOwnRecords(Mutations records) {
@@ -56,6 +56,6 @@ public record WriteRequest(
 
   static WriteRequest createInternal(List<Change> changes, Mutations ownRecords) {
     return new WriteRequest(
-        changes, List.of(), Precondition.NONE, null, Delivery.LOCAL, 0, ownRecords);
+        ChangeBatch.of(changes), List.of(), Precondition.NONE, null, Delivery.LOCAL, 0, ownRecords);
   }
 }

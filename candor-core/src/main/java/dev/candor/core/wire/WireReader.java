@@ -120,7 +120,8 @@ public final class WireReader {
     throw new MalformedMessageException("variable-length integer exceeds 10 bytes");
   }
 
-  private int advance(int length) {
+  /** Skips {@code length} bytes, and returns their offset in the array. */
+  public int advance(int length) {
     if (length < 0 || length > getRemainingBytes()) {
       throw new MalformedMessageException(
           "field of " + length + " bytes exceeds the remaining " + getRemainingBytes());

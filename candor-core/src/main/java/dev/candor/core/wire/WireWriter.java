@@ -89,6 +89,22 @@ public final class WireWriter {
     writeBytes(value.getBytes(StandardCharsets.UTF_8));
   }
 
+  /** Writes {@code text} as UTF-8, without its length. Allocates nothing if it is ASCII. */
+  public void writeRawString(String text) {
+    reserve(text.length());
+    int characterBits = 0;
+    for (int index = 0; index < text.length(); index++) {
+      characterBits |= text.charAt(index);
+      buffer[size + index] = (byte) text.charAt(index);
+    }
+    if (characterBits < 0x80) {
+      size += text.length();
+    } else {
+      byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+      writeRawBytes(bytes, 0, bytes.length);
+    }
+  }
+
   public <T> void writeOptional(@Nullable T value, BiConsumer<T, WireWriter> encoder) {
     writeBoolean(value != null);
     if (value != null) {
@@ -125,7 +141,8 @@ public final class WireWriter {
     size = 0;
   }
 
-  private void reserve(int byteCount) {
+  /** Ensures that {@code byteCount} more bytes fit the backing array. */
+  public void reserve(int byteCount) {
     if (buffer.length - size < byteCount) {
       buffer = Arrays.copyOf(buffer, Math.max(buffer.length * 2, size + byteCount));
     }

@@ -29,20 +29,20 @@ class KeyIndexTest {
       }
       int number = random.nextInt(20_000);
       byte[] key = StoreKeys.forRecord("/" + number);
-      KeyIndex.Slot slot = index.findSlot(key);
-      if (index.getKeyId(slot) == KeyIndex.UNKNOWN) {
+      KeyIndex.Lookups lookups = index.lookUp(key);
+      if (lookups.getKeyId(0) == KeyIndex.UNKNOWN) {
         lastUnknownStep = step;
       } else {
-        assertThat(index.getKeyId(slot))
+        assertThat(lookups.getKeyId(0))
             .isEqualTo(expectedIds.getOrDefault(number, KeyIndex.ABSENT));
       }
       Mutations mutations = new Mutations();
       if (random.nextInt(3) == 0) {
-        index.remove(slot);
+        lookups.remove(0);
         expectedIds.remove(number);
         mutations.delete(key);
       } else {
-        index.put(slot, step);
+        lookups.put(0, step);
         expectedIds.put(number, step);
         WireWriter writer = new WireWriter();
         new KeyRecord(step, 1, 0).encode(writer);
@@ -66,7 +66,7 @@ class KeyIndexTest {
     assertThatThrownBy(() -> index.loadRecords(store.openSnapshot(), 20_000))
         .isInstanceOf(RuntimeException.class);
 
-    assertThat(index.getKeyId(index.findSlot(StoreKeys.forRecord("/undecodable"))))
+    assertThat(index.lookUp(StoreKeys.forRecord("/undecodable")).getKeyId(0))
         .isEqualTo(KeyIndex.UNKNOWN);
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.candor.client.Version;
 import dev.candor.core.fill.Fill;
 import dev.candor.core.fill.ShardReader;
+import dev.candor.core.origin.values.SealedChanges;
 import dev.candor.core.page.PurgeKeys;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,10 +45,12 @@ class RecordWriterTest {
             new MemoryStore().openSnapshot(),
             new KeyIndex(1, 1 << 17),
             new ShardMetadata(),
-            new Mutations());
+            new Mutations(),
+            3);
     for (int index = 0; index < 3; index++) {
       records.apply(
-          WithheldKeys.createWithholding("/" + index + "/*", "copy"), new Version(0, TICK, 0));
+          createBatch(WithheldKeys.createWithholding("/" + index + "/*", "copy")),
+          new Version(0, TICK, 0));
     }
     int idCount = records.finish().length;
 
@@ -62,16 +65,21 @@ class RecordWriterTest {
     Mutations mutations = new Mutations();
     var records =
         new RecordWriter(
-            0, store.openSnapshot(), new KeyIndex(1, 1 << 17), new ShardMetadata(), mutations);
+            0,
+            store.openSnapshot(),
+            new KeyIndex(1, 1 << 17),
+            new ShardMetadata(),
+            mutations,
+            changes.length());
     for (int index = 0; index < changes.length(); index++) {
       byte[] body = changes.charAt(index) == '-' ? null : new byte[changes.charAt(index) - '0'];
-      records.apply(new Change("/key", "", body), new Version(0, TICK, index));
+      records.apply(createBatch(new Change("/key", "", body)), new Version(0, TICK, index));
     }
     records.finish();
     store.apply(mutations);
 
     List<byte[]> storedValues = new ArrayList<>();
-    mutations.forEach((key, value) -> storedValues.add(StoreKeys.isRecord(key) ? value : null));
+    mutations.forEach((key, value) -> storedValues.add(StoreKeys.isRecord(key, 0) ? value : null));
     assertThat(storedValues).filteredOn(Objects::nonNull).hasSize(expectedLength == null ? 0 : 1);
     byte[] body =
         new VersionReader(
@@ -82,6 +90,18 @@ class RecordWriterTest {
             .value()
             .body();
     assertThat(body == null ? null : body.length).isEqualTo(expectedLength);
+  }
+
+  static List<Fill> listVisibleFills(RecordWriter records) {
+    SealedChanges changes = records.getChanges();
+    return IntStream.range(0, changes.size())
+        .filter(changes::isVisible)
+        .mapToObj(changes::createFill)
+        .toList();
+  }
+
+  private static ChangeBatch createBatch(Change change) {
+    return ChangeBatch.of(List.of(change));
   }
 
   private static List<String> listCollidingKeys(
@@ -99,12 +119,17 @@ class RecordWriterTest {
     Mutations mutations = new Mutations();
     var records =
         new RecordWriter(
-            0, store.openSnapshot(), new KeyIndex(1, 1 << 17), new ShardMetadata(), mutations);
+            0,
+            store.openSnapshot(),
+            new KeyIndex(1, 1 << 17),
+            new ShardMetadata(),
+            mutations,
+            keys.size());
     for (int index = 0; index < keys.size(); index++) {
-      records.apply(Change.createDelete(keys.get(index)), new Version(0, TICK, index));
+      records.apply(createBatch(Change.createDelete(keys.get(index))), new Version(0, TICK, index));
     }
     records.finish();
-    List<Fill> pushes = records.getChanges();
+    List<Fill> pushes = listVisibleFills(records);
     store.apply(mutations);
 
     var history = List.of(new SnapshotHistory.Entry(TICK, store.openSnapshot()));

@@ -24,7 +24,7 @@ class StandbyKeyIndexTest {
       KeyIndex index = standby.takeIndex();
       int[] actualIds = new int[expectedIds.length];
       Arrays.setAll(
-          actualIds, number -> index.getKeyId(index.findSlot(StoreKeys.forRecord("/" + number))));
+          actualIds, number -> index.lookUp(StoreKeys.forRecord("/" + number)).getKeyId(0));
       assertThat(actualIds).isEqualTo(expectedIds);
     }
   }
@@ -46,9 +46,7 @@ class StandbyKeyIndexTest {
         }
       }
       store.apply(mutations);
-      byte[] encoded = new byte[mutations.getEncoded().remaining()];
-      mutations.getEncoded().get(encoded);
-      standby.applyCommit(encoded, isLeader ? null : store.openSnapshot());
+      standby.applyCommit(mutations.getEncoded(), isLeader ? null : store.openSnapshot());
     }
   }
 }

@@ -63,13 +63,12 @@ class WithheldKeysTest {
 
   private int[] commitChanges(Change... changes) {
     Mutations mutations = new Mutations();
-    var records = new RecordWriter(0, store.openSnapshot(), keyIndex, metadata, mutations);
+    var records =
+        new RecordWriter(0, store.openSnapshot(), keyIndex, metadata, mutations, changes.length);
     tick++;
-    for (Change change : changes) {
-      records.apply(change, new Version(0, tick, 0));
-    }
+    records.apply(ChangeBatch.of(List.of(changes)), new Version(0, tick, 0));
     int[] changedIds = records.finish();
-    sealedChanges = records.getChanges();
+    sealedChanges = RecordWriterTest.listVisibleFills(records);
     store.apply(mutations);
     history.add(new SnapshotHistory.Entry(tick, store.openSnapshot()));
     return changedIds;

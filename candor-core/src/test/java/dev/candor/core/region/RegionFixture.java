@@ -27,6 +27,7 @@ import dev.candor.core.node.StateMachine;
 import dev.candor.core.node.Topology;
 import dev.candor.core.origin.values.FillService;
 import dev.candor.core.origin.values.MemoryGrantStore;
+import dev.candor.core.origin.values.SealedChanges;
 import dev.candor.core.wire.Message;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -308,7 +309,7 @@ final class RegionFixture implements ShardReader, MemberView {
     Delta delta =
         new Delta(
             0, getSeal().lineage(), tick - TICK_MILLIS, tick, keyIds, Dependencies.NONE, nowNanos);
-    service.onSealed(delta, changes);
+    service.onSealed(delta, SealedChanges.of(changes));
     edges.forEach(edge -> edge.backlog.add(delta));
     List<Edge> running = listRunningEdges();
     for (Edge edge : running) {

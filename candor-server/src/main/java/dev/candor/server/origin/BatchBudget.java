@@ -40,16 +40,15 @@ final class BatchBudget {
   /** The weight of one batch. */
   final class Reservation {
     private final int bodyBytes;
-    private long lineCount;
     private long weightBytes;
 
     private Reservation(int bodyBytes) {
       this.bodyBytes = bodyBytes;
     }
 
-    /** Counts a parsed line. Throws status 413 if the batch can never fit, and 503 if not now. */
-    void addLine() {
-      if (!canFit(bodyBytes, ++lineCount)) {
+    /** Counts the parsed lines. Throws 413 if the batch can never fit, and 503 if not now. */
+    void setLineCount(int lineCount) {
+      if (!canFit(bodyBytes, lineCount)) {
         String detail =
             "with this origin's heap, a batch of %d bytes may have %d lines; send smaller batches"
                 .formatted(bodyBytes, lineCount - 1);

@@ -25,13 +25,13 @@ final class BatchCompletion {
   private static final String REMAINDER_SUFFIX = "\n";
 
   private final LocalShard localShard;
-  private final List<ConditionalChange> batch;
+  private final ConditionalBatch batch;
   private final WriteFields fields;
   private final WriteFields remainderFields;
   private final Function<WriteRequest, ShardOutcome> writer;
   private final List<ToIntFunction<String>> placements = new ArrayList<>();
   private final ToIntFunction<String> currentPlacement;
-  private final List<ConditionalChange> missingLines;
+  private ConditionalBatch missingLines;
   private final List<ShardOutcome> outcomes = new ArrayList<>();
 
   /**
@@ -42,7 +42,7 @@ final class BatchCompletion {
   BatchCompletion(
       LocalShard localShard,
       ToIntFunction<String> placement,
-      List<ConditionalChange> batch,
+      ConditionalBatch batch,
       WriteFields fields,
       Function<WriteRequest, ShardOutcome> writer) {
     this.localShard = localShard;
@@ -51,7 +51,7 @@ final class BatchCompletion {
     this.writer = writer;
     remainderFields = fields.withIdempotencyKey(fields.idempotencyKey() + REMAINDER_SUFFIX);
     currentPlacement = placement;
-    missingLines = new ArrayList<>(selectPart(placement, localShard.getShard()));
+    missingLines = selectPart(placement, localShard.getShard());
   }
 
   ShardOutcome completePart() {
@@ -59,7 +59,7 @@ final class BatchCompletion {
     if (formerPlacements == null) {
       return new ShardOutcome.Failed(localShard.describeUnavailability());
     }
-    if (formerPlacements.isEmpty() || missingLines.isEmpty()) {
+    if (formerPlacements.isEmpty() || missingLines.size() == 0) {
       return new ShardOutcome.Failed(ShardProblems.createKeyReused());
     }
     placements.addAll(formerPlacements);
@@ -67,16 +67,14 @@ final class BatchCompletion {
     int ownShard = localShard.getShard();
     int[] formerShards =
         placements.stream()
-            .flatMapToInt(
-                placement ->
-                    missingLines.stream().map(ConditionalChange::getKey).mapToInt(placement))
+            .flatMapToInt(placement -> missingLines.getKeys().stream().mapToInt(placement))
             .filter(shard -> shard != ownShard)
             .distinct()
             .toArray();
     for (int shard : formerShards) {
       // A remainder from before a further placement change has unknown lines.
       ShardOutcome failure =
-          localShard.queryFormerShard(shard, createKey(remainderFields, List.of()));
+          localShard.queryFormerShard(shard, createKey(remainderFields, new ConditionalBatch()));
       if (failure == null) {
         failure = removeRecordedLines(shard, key -> localShard.queryFormerShard(shard, key));
       }
@@ -99,7 +97,9 @@ final class BatchCompletion {
     for (ToIntFunction<String> placement : placements) {
       outcome = lookup.apply(createKey(fields, selectPart(placement, shard)));
       if (outcome != null && isResult(outcome)) {
-        if (missingLines.removeIf(line -> placement.applyAsInt(line.getKey()) == shard)) {
+        int missingCount = missingLines.size();
+        missingLines = missingLines.selectLines(key -> placement.applyAsInt(key) != shard);
+        if (missingLines.size() < missingCount) {
           outcomes.add(outcome);
         }
         return null;
@@ -113,7 +113,7 @@ final class BatchCompletion {
 
   /** Returns null if every line has a result, and otherwise the failure. */
   private @Nullable ShardOutcome writeMissingLines(WriteFields keyedFields) {
-    if (missingLines.isEmpty()) {
+    if (missingLines.size() == 0) {
       return null;
     }
     ShardOutcome outcome = writer.apply(keyedFields.createRequest(missingLines));
@@ -142,11 +142,11 @@ final class BatchCompletion {
             "a placement change has joined lines that were written with lines whose condition failed"));
   }
 
-  private List<ConditionalChange> selectPart(ToIntFunction<String> placement, int shard) {
-    return batch.stream().filter(line -> placement.applyAsInt(line.getKey()) == shard).toList();
+  private ConditionalBatch selectPart(ToIntFunction<String> placement, int shard) {
+    return batch.selectLines(key -> placement.applyAsInt(key) == shard);
   }
 
-  private static IdempotencyKey createKey(WriteFields keyedFields, List<ConditionalChange> lines) {
+  private static IdempotencyKey createKey(WriteFields keyedFields, ConditionalBatch lines) {
     return Objects.requireNonNull(keyedFields.createIdempotencyKey(lines));
   }
 

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.candor.core.fill.Value;
 import dev.candor.core.origin.Change;
+import dev.candor.core.origin.ChangeBatch;
 import dev.candor.server.config.StrictText;
 import dev.candor.server.http.Problem;
 import dev.candor.server.http.ProblemException;
@@ -24,11 +25,10 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
+import java.util.function.IntConsumer;
 
 /** The JSON Lines body of a batch. */
 final class BatchFormat {
@@ -43,27 +43,37 @@ final class BatchFormat {
    *
    * @throws ProblemException naming the first invalid line
    */
-  static List<ConditionalChange> parse(byte[] body) {
-    return parse(body, () -> {});
+  static ConditionalBatch parse(byte[] body) {
+    return parse(body, _ -> {});
   }
 
   /**
-   * Like {@link #parse(byte[])}, and runs {@code lineListener}, which may throw, before each line.
+   * Like {@link #parse(byte[])}.
+   *
+   * @param lineCountListener receives the number of lines so far, and may throw. The count can skip
+   *     values, and begin again at 1
    */
-  static List<ConditionalChange> parse(byte[] body, Runnable lineListener) {
-    List<ConditionalChange> changes = new ArrayList<>();
+  static ConditionalBatch parse(byte[] body, IntConsumer lineCountListener) {
+    ChangeBatch scanned = BatchScanner.scanBody(body, lineCountListener);
+    return scanned != null ? new ConditionalBatch(scanned) : parseTokens(body, lineCountListener);
+  }
+
+  /** Parses any batch, with several objects for each line. */
+  static ConditionalBatch parseTokens(byte[] body, IntConsumer lineCountListener) {
+    ConditionalBatch lines = new ConditionalBatch();
     Set<String> conditionalKeys = new HashSet<>();
     try (JsonParser parser = JSON.createParser(new ByteArrayInputStream(body))) {
       checkEncoding(parser, body);
       while (parser.nextToken() != null) {
-        lineListener.run();
+        lineCountListener.accept(lines.size() + 1);
         int lineNumber = parser.currentTokenLocation().getLineNr();
         try {
-          ConditionalChange line = parseLine(parser);
-          if (!line.condition().equals(KeyCondition.NONE) && !conditionalKeys.add(line.getKey())) {
-            throw createSyntaxError("an earlier line already has a condition on " + line.getKey());
+          parseLine(parser, lines);
+          String key = lines.changes().getKey(lines.size() - 1);
+          if (lines.conditionsByIndex().containsKey(lines.size() - 1)
+              && !conditionalKeys.add(key)) {
+            throw createSyntaxError("an earlier line already has a condition on " + key);
           }
-          changes.add(line);
         } catch (ProblemException e) {
           Problem problem = e.getProblem();
           String detail = "line " + lineNumber + ": " + problem.detail();
@@ -78,13 +88,13 @@ final class BatchFormat {
     } catch (IOException e) {
       throw createSyntaxError("the batch is not JSON Lines: " + e.getMessage());
     }
-    if (changes.isEmpty()) {
+    if (lines.size() == 0) {
       throw createSyntaxError("the batch has no lines");
     }
-    return changes;
+    return lines;
   }
 
-  static byte[] format(List<ConditionalChange> lines) {
+  static byte[] format(ConditionalBatch lines) {
     // A growing buffer would need up to three times the result.
     byte[] body = new byte[countBytes(lines)];
     writeLines(lines, new ByteBufOutputStream(Unpooled.wrappedBuffer(body).clear()));
@@ -92,31 +102,35 @@ final class BatchFormat {
   }
 
   /** Returns the length of the result of {@link #format}. */
-  static int countBytes(List<ConditionalChange> lines) {
+  static int countBytes(ConditionalBatch lines) {
     DataOutputStream counter = new DataOutputStream(OutputStream.nullOutputStream());
     writeLines(lines, counter);
     return counter.size();
   }
 
-  private static void writeLines(List<ConditionalChange> lines, OutputStream output) {
+  private static void writeLines(ConditionalBatch lines, OutputStream output) {
     try (JsonGenerator generator = JSON.createGenerator(output)) {
-      for (ConditionalChange line : lines) {
-        Change change = line.change();
+      ChangeBatch changes = lines.changes();
+      for (int index = 0; index < changes.size(); index++) {
+        byte[] bodyArray = changes.getBodyArray(index);
+        KeyCondition condition = lines.getCondition(index);
         generator.writeStartObject();
-        generator.writeStringField("key", change.key());
-        if (change.body() == null) {
+        generator.writeStringField("key", changes.getKey(index));
+        if (bodyArray == null) {
           generator.writeBooleanField("delete", true);
         } else {
-          generator.writeBinaryField("value_base64", change.body());
+          generator.writeFieldName("value_base64");
+          generator.writeBinary(
+              bodyArray, changes.getBodyOffset(index), changes.getBodyLength(index));
         }
-        if (!change.contentType().isEmpty()) {
-          generator.writeStringField("content_type", change.contentType());
+        if (!changes.getContentType(index).isEmpty()) {
+          generator.writeStringField("content_type", changes.getContentType(index));
         }
-        if (line.condition().ifMatch() != null) {
-          generator.writeStringField("if_match", line.condition().ifMatch());
+        if (condition.ifMatch() != null) {
+          generator.writeStringField("if_match", condition.ifMatch());
         }
-        if (line.condition().ifNoneMatch() != null) {
-          generator.writeStringField("if_none_match", line.condition().ifNoneMatch());
+        if (condition.ifNoneMatch() != null) {
+          generator.writeStringField("if_none_match", condition.ifNoneMatch());
         }
         generator.writeEndObject();
       }
@@ -157,7 +171,7 @@ final class BatchFormat {
     }
   }
 
-  private static ConditionalChange parseLine(JsonParser parser) throws IOException {
+  private static void parseLine(JsonParser parser, ConditionalBatch lines) throws IOException {
     if (!parser.isExpectedStartObjectToken()) {
       throw createSyntaxError("expected an object such as {\"key\": \"/a\", \"value\": \"1\"}");
     }
@@ -207,7 +221,7 @@ final class BatchFormat {
       throw new Problem(HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, "body_too_large", detail)
           .toException();
     }
-    return new ConditionalChange(new Change(key, contentType, body), condition);
+    lines.append(new Change(key, contentType, body), condition);
   }
 
   private static byte[] encodeText(String text) {

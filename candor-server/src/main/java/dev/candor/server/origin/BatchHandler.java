@@ -20,7 +20,6 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -97,10 +96,10 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
 
   private CompletableFuture<Map<Integer, ShardOutcome>> writeBatch(
       byte[] body, WriteFields fields, BatchBudget.Reservation reservation) {
-    List<ConditionalChange> batch = BatchFormat.parse(body, reservation::addLine);
-    for (ConditionalChange line : batch) {
-      access.checkRouted(line.getKey());
-      localShard.checkUnmapped(line.getKey());
+    ConditionalBatch batch = BatchFormat.parse(body, reservation::setLineCount);
+    for (String key : batch.getKeys()) {
+      access.checkRouted(key);
+      localShard.checkUnmapped(key);
     }
     String fingerprint = fields.headers().get(OriginForwarder.COMPLETION_HEADER);
     if (fields.isForwarded() && fields.idempotencyKey() != null && fingerprint != null) {
@@ -111,7 +110,7 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
           () -> Map.of(localShard.getShard(), completeLocalPart(batch, fields)),
           Thread::startVirtualThread);
     }
-    Map<Integer, List<ConditionalChange>> changesByShard = splitByShard(batch);
+    Map<Integer, ConditionalBatch> changesByShard = batch.splitByShard(topology::getShard);
     if (!fields.isForwarded()) {
       changesByShard.forEach(this::checkForwardedSize);
     }
@@ -128,7 +127,7 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
 
   /** A part that differs from the recorded one may be a repeat after a placement change. Blocks. */
   private Map<Integer, ShardOutcome> completeParts(
-      List<ConditionalChange> batch, WriteFields fields, Map<Integer, ShardOutcome> outcomes) {
+      ConditionalBatch batch, WriteFields fields, Map<Integer, ShardOutcome> outcomes) {
     boolean canForward = canForward(BatchFormat.countBytes(batch), batch.size());
     outcomes.replaceAll(
         (shard, outcome) -> {
@@ -145,7 +144,7 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
     return outcomes;
   }
 
-  private ShardOutcome completeLocalPart(List<ConditionalChange> batch, WriteFields fields) {
+  private ShardOutcome completeLocalPart(ConditionalBatch batch, WriteFields fields) {
     return new BatchCompletion(
             localShard,
             topology::getShard,
@@ -160,7 +159,7 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
   }
 
   /** The receiver's 413 would come after other parts were written, and at each repeat. */
-  private void checkForwardedSize(int shard, List<ConditionalChange> part) {
+  private void checkForwardedSize(int shard, ConditionalBatch part) {
     if (localShard.isLeaderOf(shard)) {
       return;
     }
@@ -188,28 +187,18 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
 
   /** Writes each shard's part here, or posts it to {@code path} at that shard's leader. */
   CompletableFuture<Map<Integer, ShardOutcome>> writeChanges(
-      List<ConditionalChange> batch,
+      ConditionalBatch batch,
       WriteFields fields,
       String path,
-      Function<List<ConditionalChange>, byte[]> formatter) {
-    return writeParts(splitByShard(batch), fields, path, formatter);
-  }
-
-  private Map<Integer, List<ConditionalChange>> splitByShard(List<ConditionalChange> batch) {
-    Map<Integer, List<ConditionalChange>> changesByShard = new HashMap<>();
-    for (ConditionalChange line : batch) {
-      changesByShard
-          .computeIfAbsent(topology.getShard(line.getKey()), _ -> new ArrayList<>())
-          .add(line);
-    }
-    return changesByShard;
+      Function<ConditionalBatch, byte[]> formatter) {
+    return writeParts(batch.splitByShard(topology::getShard), fields, path, formatter);
   }
 
   private CompletableFuture<Map<Integer, ShardOutcome>> writeParts(
-      Map<Integer, List<ConditionalChange>> changesByShard,
+      Map<Integer, ConditionalBatch> changesByShard,
       WriteFields fields,
       String path,
-      Function<List<ConditionalChange>, byte[]> formatter) {
+      Function<ConditionalBatch, byte[]> formatter) {
     if (fields.isForwarded() && !changesByShard.keySet().equals(Set.of(localShard.getShard()))) {
       throw ShardProblems.createPlacementChanging().toException();
     }

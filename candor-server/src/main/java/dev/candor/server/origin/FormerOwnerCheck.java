@@ -4,7 +4,6 @@ import dev.candor.client.Keys;
 import dev.candor.client.Version;
 import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.node.Address;
-import dev.candor.core.origin.Change;
 import dev.candor.core.origin.IdempotencyKey;
 import dev.candor.core.origin.OriginMessage.RepeatAnswer;
 import dev.candor.core.origin.OriginMessage.RepeatQuery;
@@ -83,7 +82,7 @@ final class FormerOwnerCheck {
   void checkWrite(WriteRequest request, Consumer<@Nullable WriteResult> callback, long nowNanos) {
     IdempotencyKey key = request.delivery().idempotencyKey();
     if (key != null && isActive()) {
-      BitSet formerShards = findFormerShards(request.changes());
+      BitSet formerShards = findFormerShards(request.changes().getKeys());
       if (!formerShards.isEmpty()) {
         addWaiter(new Waiter(createQuery(key), formerShards, nowNanos, true, callback));
         return;
@@ -197,11 +196,11 @@ final class FormerOwnerCheck {
     waiter.callback.accept(result);
   }
 
-  private BitSet findFormerShards(List<Change> changes) {
+  private BitSet findFormerShards(List<String> keys) {
     BitSet shards = new BitSet();
-    for (Change change : changes) {
-      if (!Keys.isReserved(change.key())) {
-        formerPlacements.forEach(placement -> shards.set(placement.applyAsInt(change.key())));
+    for (String key : keys) {
+      if (!Keys.isReserved(key)) {
+        formerPlacements.forEach(placement -> shards.set(placement.applyAsInt(key)));
       }
     }
     shards.clear(shard);

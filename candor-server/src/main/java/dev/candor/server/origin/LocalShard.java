@@ -8,7 +8,6 @@ import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.Role;
 import dev.candor.core.node.StateMachine;
-import dev.candor.core.origin.Change;
 import dev.candor.core.origin.IdempotencyKey;
 import dev.candor.core.origin.OriginMessage;
 import dev.candor.core.origin.OriginNode;
@@ -187,8 +186,7 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
     handoverGate.onWriteStarted();
     submittedWrites.add(
         nowNanos -> {
-          if (movingKeys != null
-              && request.changes().stream().map(Change::key).anyMatch(this::isMoving)) {
+          if (movingKeys != null && request.changes().getKeys().stream().anyMatch(this::isMoving)) {
             Problem problem = ShardProblems.createPlacementChanging();
             handoverGate.onWriteEnded();
             executor.execute(() -> callback.accept(new ShardOutcome.Failed(problem)));

@@ -195,9 +195,9 @@ final class OriginHandler implements HttpHandler {
 
   private void write(HttpExchange exchange, Change change) {
     WriteFields fields = WriteFields.parse(exchange, context);
-    var line = new ConditionalChange(change, KeyCondition.parse(exchange.getHeaders()));
+    var line = ConditionalBatch.of(change, KeyCondition.parse(exchange.getHeaders()));
     localShard.write(
-        fields.createRequest(List.of(line)),
+        fields.createRequest(line),
         exchange.getEventLoop(),
         outcome -> exchange.execute(() -> exchange.respond(createResponse(outcome))));
     // A later write of this connection could overtake one that waits for a dependency.

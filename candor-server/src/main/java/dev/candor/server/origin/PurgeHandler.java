@@ -17,7 +17,6 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** {@code POST /_candor/purge} and {@code PURGE /path}. */
@@ -51,10 +50,9 @@ final class PurgeHandler implements HttpHandler {
   /** Purges {@code keys} and the tags in the request's fields. */
   private void purge(HttpExchange exchange, List<String> keys) {
     HttpHeaders headers = exchange.getHeaders();
-    List<ConditionalChange> changes =
+    List<Change> changes =
         Stream.concat(keys.stream(), parseTags(headers).stream().map(PurgeKeys::forTag))
             .map(Change::createDelete)
-            .map(ConditionalChange::new)
             .toList();
     if (changes.isEmpty()) {
       throw Problem.createBadRequest("missing_tags", "a purge needs tags, as in Surrogate-Key: a b")
@@ -63,7 +61,10 @@ final class PurgeHandler implements HttpHandler {
     exchange.respond(
         batches
             .writeChanges(
-                changes, WriteFields.parse(exchange, context), PATH, PurgeHandler::formatForwarded)
+                new ConditionalBatch(changes),
+                WriteFields.parse(exchange, context),
+                PATH,
+                PurgeHandler::formatForwarded)
             .thenApplyAsync(
                 outcomes -> createResponse(outcomes, headers), exchange.getEventLoop()));
   }
@@ -103,11 +104,8 @@ final class PurgeHandler implements HttpHandler {
     }
   }
 
-  private static byte[] formatForwarded(List<ConditionalChange> changes) {
-    return changes.stream()
-        .map(ConditionalChange::getKey)
-        .collect(Collectors.joining("\n"))
-        .getBytes(StandardCharsets.ISO_8859_1);
+  private static byte[] formatForwarded(ConditionalBatch purges) {
+    return String.join("\n", purges.getKeys()).getBytes(StandardCharsets.ISO_8859_1);
   }
 
   private static List<String> parseForwarded(byte[] body) {

@@ -5,10 +5,9 @@ import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.candor.client.TickRange;
 import dev.candor.client.Version;
-import dev.candor.core.origin.Change;
+import dev.candor.core.origin.ChangeBatch;
 import dev.candor.core.origin.Delivery;
 import dev.candor.core.origin.IdempotencyKey;
-import dev.candor.core.origin.Precondition;
 import dev.candor.core.origin.WriteRequest;
 import dev.candor.server.admin.NodeContext;
 import dev.candor.server.http.HttpExchange;
@@ -16,11 +15,7 @@ import dev.candor.server.http.Problem;
 import dev.candor.server.http.Requests;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.AsciiString;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What a write, a batch and a purge all take from their request, besides the changes. */
@@ -49,24 +44,16 @@ record WriteFields(
     return headers.contains(OriginForwarder.SHARD_HEADER);
   }
 
-  WriteRequest createRequest(List<ConditionalChange> lines) {
-    List<Change> changes = new ArrayList<>(lines.size());
-    Map<String, Predicate<@Nullable Version>> conditions = new HashMap<>();
-    for (ConditionalChange line : lines) {
-      changes.add(line.change());
-      if (!line.condition().equals(KeyCondition.NONE)) {
-        conditions.put(line.getKey(), line.condition());
-      }
-    }
+  WriteRequest createRequest(ConditionalBatch lines) {
     return new WriteRequest(
-        changes,
+        lines.changes(),
         after,
-        new Precondition(conditions),
+        lines.createPrecondition(),
         null,
         new Delivery(arrivalNanos, allowedTicks, createIdempotencyKey(lines)));
   }
 
-  @Nullable IdempotencyKey createIdempotencyKey(List<ConditionalChange> lines) {
+  @Nullable IdempotencyKey createIdempotencyKey(ConditionalBatch lines) {
     if (idempotencyKey == null) {
       return null;
     }
@@ -80,15 +67,17 @@ record WriteFields(
   }
 
   /** Omits the dependencies and the tick range, which may differ between attempts. */
-  private static int computeFingerprint(List<ConditionalChange> lines) {
+  private static int computeFingerprint(ConditionalBatch lines) {
     HashStream64 stream = Hashing.komihash5_0().hashStream();
-    for (ConditionalChange line : lines) {
-      byte[] body = line.change().body();
-      stream.putString(line.getKey()).putString(line.change().contentType());
-      stream.putString(String.valueOf(line.condition().ifMatch()));
-      stream.putString(String.valueOf(line.condition().ifNoneMatch()));
+    ChangeBatch changes = lines.changes();
+    for (int index = 0; index < changes.size(); index++) {
+      byte[] body = changes.getBodyArray(index);
+      stream.putString(changes.getKey(index)).putString(changes.getContentType(index));
+      stream.putString(String.valueOf(lines.getCondition(index).ifMatch()));
+      stream.putString(String.valueOf(lines.getCondition(index).ifNoneMatch()));
       if (body != null) {
-        stream.putByteArray(body);
+        int bodyLength = changes.getBodyLength(index);
+        stream.putBytes(body, changes.getBodyOffset(index), bodyLength).putInt(bodyLength);
       }
       stream.putBoolean(body != null);
     }

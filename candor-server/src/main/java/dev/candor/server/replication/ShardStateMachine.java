@@ -404,7 +404,7 @@ final class ShardStateMachine extends BaseStateMachine
           !division.getInfo().isLeader()
               && division.getRaftLog().getNextIndex() - position.getIndex() < MAX_STANDBY_LAG;
       try (StoreSnapshot view = isStandby ? getStore().openSnapshot() : null) {
-        standbyIndex.applyCommit(mutations, view);
+        standbyIndex.applyCommit(ByteBuffer.wrap(mutations), view);
       }
     } catch (IOException | UncheckedIOException e) {
       IOException cause = new IOException(e.getMessage(), e);

@@ -32,8 +32,8 @@ class BatchBudgetTest {
 
   private BatchBudget.Reservation reserveBatch(int bodyBytes, int lineCount) {
     BatchBudget.Reservation reservation = budget.reserveBody(bodyBytes);
-    for (int count = 0; count < lineCount; count++) {
-      reservation.addLine();
+    for (int count = 1; count <= lineCount; count++) {
+      reservation.setLineCount(count);
     }
     return reservation;
   }

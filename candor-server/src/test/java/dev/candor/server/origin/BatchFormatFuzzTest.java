@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import dev.candor.server.http.ProblemException;
 import java.nio.charset.StandardCharsets;
-import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -21,15 +20,14 @@ class BatchFormatFuzzTest {
   @MethodSource("createSeeds")
   @FuzzTest(maxDuration = "30s")
   void inputIsAClientErrorOrCanBeForwardedUnchanged(byte[] body) {
-    List<ConditionalChange> changes;
+    BatchScannerTest.assertAgreement(Objects.requireNonNullElse(body, new byte[0]));
+    ConditionalBatch changes;
     try {
       changes = BatchFormat.parse(Objects.requireNonNullElse(body, new byte[0]));
     } catch (ProblemException e) {
       assertThat(e.getProblem().status().code()).isBetween(400, 414);
       return;
     }
-    assertThat(BatchFormat.parse(BatchFormat.format(changes)))
-        .usingRecursiveComparison()
-        .isEqualTo(changes);
+    BatchScannerTest.assertSameLines(BatchFormat.parse(BatchFormat.format(changes)), changes);
   }
 }

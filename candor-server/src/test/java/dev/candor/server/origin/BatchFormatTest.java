@@ -21,8 +21,7 @@ class BatchFormatTest {
     String text =
         "\ufeff{\"key\": \"/a/../b\", \"value\": \"é😀\"}\r\n\r\n{\"key\": \"/c\", \"delete\": true}";
     for (var charset : List.of(StandardCharsets.UTF_8, StandardCharsets.UTF_16LE)) {
-      assertThat(BatchFormat.parse(text.getBytes(charset)))
-          .map(ConditionalChange::change)
+      assertThat(BatchFormat.parse(text.getBytes(charset)).changes())
           .usingRecursiveComparison()
           .isEqualTo(
               List.of(
@@ -67,13 +66,11 @@ class BatchFormatTest {
       @ForAll @AlphaChars String name,
       @ForAll @AlphaChars String contentType,
       @ForAll @WithNull byte[] body) {
-    List<ConditionalChange> changes =
-        List.of(
-            new ConditionalChange(new Change("/" + name, contentType, body)),
-            new ConditionalChange(Change.createDelete("/b"), new KeyCondition("\"0:1:2\"", "*")));
+    ConditionalBatch lines = new ConditionalBatch();
+    lines.append(new Change("/" + name, contentType, body), KeyCondition.NONE);
+    BatchScannerTest.assertSameLines(BatchFormat.parse(BatchFormat.format(lines)), lines);
 
-    assertThat(BatchFormat.parse(BatchFormat.format(changes)))
-        .usingRecursiveComparison()
-        .isEqualTo(changes);
+    lines.append(Change.createDelete("/b"), new KeyCondition("\"0:1:2\"", "*"));
+    BatchScannerTest.assertSameLines(BatchFormat.parse(BatchFormat.format(lines)), lines);
   }
 }

@@ -22,6 +22,7 @@ import dev.candor.core.node.StateMachine;
 import dev.candor.core.origin.StoreKeys;
 import dev.candor.core.origin.values.FillService;
 import dev.candor.core.origin.values.MemoryGrantStore;
+import dev.candor.core.origin.values.SealedChanges;
 import dev.candor.core.wire.Message;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -126,7 +127,7 @@ public final class SyntheticOrigin implements StateMachine, DeltaSource, ShardRe
     }
     deltas.add(delta);
     publisher.publish(delta, nowNanos);
-    fills.onSealed(delta, List.of());
+    fills.onSealed(delta, SealedChanges.NONE);
     pendingProbes.values().forEach(Runnable::run);
     pendingProbes.clear();
   }

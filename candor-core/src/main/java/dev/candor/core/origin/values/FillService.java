@@ -2,7 +2,6 @@ package dev.candor.core.origin.values;
 
 import dev.candor.core.causal.Position;
 import dev.candor.core.delta.Delta;
-import dev.candor.core.fill.Fill;
 import dev.candor.core.fill.FillMessage;
 import dev.candor.core.fill.FillObserver;
 import dev.candor.core.fill.LogMessage;
@@ -27,7 +26,7 @@ public final class FillService implements StateMachine {
   /** Reports of further regions are ignored. */
   private static final int MAX_REGION_COUNT = 256;
 
-  private record SealedTick(Position position, List<Fill> changes) {}
+  private record SealedTick(Position position, SealedChanges changes) {}
 
   private record ReceivedReport(Peer edge, Report report, List<Address> relays) {}
 
@@ -78,10 +77,10 @@ public final class FillService implements StateMachine {
   }
 
   /** Takes each sealed delta, with its changes in the order of their writes. */
-  public void onSealed(Delta delta, List<Fill> changes) {
+  public void onSealed(Delta delta, SealedChanges changes) {
     setEpoch(delta.lineage().epoch());
     context.sentVersions().onSealed(delta);
-    if (!changes.isEmpty() && !slots.isEmpty() && !isPaused) {
+    if (changes.size() > 0 && !slots.isEmpty() && !isPaused) {
       hasUnflushedDelta = unpushedTicks.isEmpty();
       unpushedTicks.add(new SealedTick(new Position(delta.lineage(), delta.toTick()), changes));
     }
@@ -112,7 +111,7 @@ public final class FillService implements StateMachine {
     }
     answerReports(nowNanos);
     for (SealedTick tick : unpushedTicks) {
-      List<PushFilter.Offer> offers = listOffers(tick.changes, nowNanos);
+      PushOffers offers = new PushOffers(tick.changes, pushPolicies, bursts, nowNanos);
       slots.values().forEach(slot -> slot.pushValues(tick.position, offers, nowNanos));
     }
     unpushedTicks.clear();
@@ -185,22 +184,6 @@ public final class FillService implements StateMachine {
                 }
               });
     }
-  }
-
-  /** Only the last change of a key in a tick is ever read. */
-  private List<PushFilter.Offer> listOffers(List<Fill> changes, long nowNanos) {
-    Map<String, PushFilter.Offer> offers = LinkedHashMap.newLinkedHashMap(changes.size());
-    for (Fill fill : changes) {
-      String key = fill.key();
-      PushPolicy policy = pushPolicies.apply(key);
-      if (policy != PushPolicy.NEVER) {
-        offers.put(
-            key,
-            new PushFilter.Offer(
-                fill, policy == PushPolicy.RECENT, bursts.recordWrite(key, nowNanos)));
-      }
-    }
-    return List.copyOf(offers.values());
   }
 
   private boolean isServing() {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.agrona.collections.IntArrayList;
 
 /** Selects the sealed values that one region is sent: by its interest, and within its budget. */
 final class PushFilter {
@@ -16,9 +17,6 @@ final class PushFilter {
 
   private static final int INTEREST_BITS = 22;
   private static final int HASH_MULTIPLIER = 0x9E3779B9;
-
-  /** A sealed value that its route allows to be pushed. */
-  record Offer(Fill fill, boolean needsInterest, WriteBursts.Activity activity) {}
 
   private BitSet interest = new BitSet();
   private BitSet previousInterest = new BitSet();
@@ -39,21 +37,20 @@ final class PushFilter {
    * Lists the offers that the region is interested in, and those of new bursts. Keys that change
    * often come first, so that the other keys of a storm do not spend their budget.
    */
-  List<Offer> selectByInterest(List<Offer> offers, long nowNanos) {
+  IntArrayList selectByInterest(PushOffers offers, long nowNanos) {
     if (nowNanos - periodStartNanos > INTEREST_PERIOD_NANOS) {
       periodStartNanos = nowNanos;
       previousInterest = interest;
       interest = new BitSet();
     }
-    List<Offer> selected = new ArrayList<>();
-    List<Offer> occasional = new ArrayList<>();
-    for (Offer offer : offers) {
-      int bitIndex = getBitIndex(offer.fill.key().hashCode());
-      if (!offer.needsInterest
-          || offer.activity == WriteBursts.Activity.NEW_BURST
+    IntArrayList selected = new IntArrayList();
+    IntArrayList occasional = new IntArrayList();
+    for (int offer = 0; offer < offers.size(); offer++) {
+      int bitIndex = offers.getInterestBit(offer);
+      if (!offers.needsInterest(offer)
           || interest.get(bitIndex)
           || previousInterest.get(bitIndex)) {
-        (offer.activity == WriteBursts.Activity.OCCASIONAL ? occasional : selected).add(offer);
+        (offers.isOccasional(offer) ? occasional : selected).addInt(offer);
       }
     }
     selected.addAll(occasional);
@@ -61,10 +58,15 @@ final class PushFilter {
   }
 
   /**
-   * Lists the fills that fit {@code maxBytes} and the budget, of which occasionally written keys
-   * leave half.
+   * Lists the fills of the {@code candidates} that fit {@code maxBytes} and the budget, of which
+   * occasionally written keys leave half.
    */
-  List<Fill> selectByBudget(List<Offer> offers, int bytesPerSecond, long maxBytes, long nowNanos) {
+  List<Fill> selectByBudget(
+      PushOffers offers,
+      IntArrayList candidates,
+      int bytesPerSecond,
+      long maxBytes,
+      long nowNanos) {
     budgetBytes =
         Math.min(
             BUDGET_SECONDS * bytesPerSecond,
@@ -72,14 +74,15 @@ final class PushFilter {
     refillNanos = nowNanos;
     double reservedBytes = Math.max(0, budgetBytes - (double) maxBytes);
     List<Fill> selected = new ArrayList<>();
-    for (Offer offer : offers) {
-      Fill fill = offer.fill;
-      if (offer.activity == WriteBursts.Activity.OCCASIONAL) {
+    for (int index = 0; index < candidates.size(); index++) {
+      int offer = candidates.getInt(index);
+      int byteCount = offers.estimateBytes(offer);
+      if (offers.isOccasional(offer)) {
         reservedBytes = Math.max(reservedBytes, BUDGET_SECONDS * bytesPerSecond / 2);
       }
-      if (budgetBytes - fill.estimateBytes() >= reservedBytes) {
-        budgetBytes -= fill.estimateBytes();
-        selected.add(fill);
+      if (budgetBytes - byteCount >= reservedBytes) {
+        budgetBytes -= byteCount;
+        selected.add(offers.getFill(offer));
       }
     }
     return selected;

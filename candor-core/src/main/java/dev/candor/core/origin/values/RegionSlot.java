@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's side of one region's slot: the grant, the logs, and what is appended to them. */
@@ -108,13 +109,14 @@ final class RegionSlot {
     requests.add(reporter, request, nowNanos);
   }
 
-  void pushValues(Position position, List<PushFilter.Offer> offers, long nowNanos) {
-    List<PushFilter.Offer> selected = pushes.selectByInterest(offers, nowNanos);
+  void pushValues(Position position, PushOffers offers, long nowNanos) {
+    IntArrayList selected = pushes.selectByInterest(offers, nowNanos);
     List<Fill> fills = List.of();
     Reporter owner = getOwner();
     if (owner != null) {
       fills =
           pushes.selectByBudget(
+              offers,
               selected,
               owner.report.receipt().pushBytesPerSecond(),
               owner.sender.getSpareBytes(MAX_PUSH_QUEUEING_NANOS) - delayedBytes,

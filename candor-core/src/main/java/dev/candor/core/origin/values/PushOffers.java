@@ -1,0 +1,79 @@
+package dev.candor.core.origin.values;
+
+import dev.candor.core.fill.Fill;
+import dev.candor.core.fill.PushPolicy;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The changes of one tick that their routes allow to be pushed, in columns. Every region selects
+ * from the same instance, and shares the fills that it creates.
+ */
+final class PushOffers {
+  private final SealedChanges changes;
+  private final int[] changeIndexes;
+  private final int[] interestBits;
+  private final boolean[] needsInterest;
+  private final boolean[] isOccasional;
+  private final @Nullable Fill[] fills;
+  private int size;
+
+  PushOffers(
+      SealedChanges changes,
+      Function<String, PushPolicy> policies,
+      WriteBursts bursts,
+      long nowNanos) {
+    this.changes = changes;
+    changeIndexes = new int[changes.size()];
+    interestBits = new int[changes.size()];
+    needsInterest = new boolean[changes.size()];
+    isOccasional = new boolean[changes.size()];
+    for (int index = 0; index < changes.size(); index++) {
+      String key = changes.getKey(index);
+      PushPolicy policy = policies.apply(key);
+      if (policy == PushPolicy.NEVER) {
+        continue;
+      }
+      WriteBursts.Activity activity = bursts.recordWrite(key, nowNanos);
+      if (changes.isVisible(index)) {
+        changeIndexes[size] = index;
+        interestBits[size] = PushFilter.getBitIndex(key.hashCode());
+        needsInterest[size] =
+            policy == PushPolicy.RECENT && activity != WriteBursts.Activity.NEW_BURST;
+        isOccasional[size++] = activity == WriteBursts.Activity.OCCASIONAL;
+      }
+    }
+    fills = new Fill[size];
+  }
+
+  int size() {
+    return size;
+  }
+
+  /** Returns the key's {@link PushFilter#getBitIndex}. */
+  int getInterestBit(int offer) {
+    return interestBits[offer];
+  }
+
+  /** Returns false if the route or a new burst pushes the change to every region. */
+  boolean needsInterest(int offer) {
+    return needsInterest[offer];
+  }
+
+  boolean isOccasional(int offer) {
+    return isOccasional[offer];
+  }
+
+  int estimateBytes(int offer) {
+    return changes.estimateFillBytes(changeIndexes[offer]);
+  }
+
+  Fill getFill(int offer) {
+    Fill fill = fills[offer];
+    if (fill == null) {
+      fill = changes.createFill(changeIndexes[offer]);
+      fills[offer] = fill;
+    }
+    return fill;
+  }
+}
