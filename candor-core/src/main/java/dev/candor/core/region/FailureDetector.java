@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Pings the edges that this one waits for, and gives each a {@link Verdict}. An edge that nobody
  * waits for has no {@link PeerRecord}, and is not pinged (journal/failure-detector.md).
+ *
+ * <p>While the {@link PingBudget} is exhausted, the clock of all waits stops and no wait starts.
+ * Verdicts then come later, but none rests on a ping that was withheld.
  */
 final class FailureDetector {
   /** An edge counts as cut off once all its peers have answered slowly for this long. */
@@ -27,6 +30,8 @@ final class FailureDetector {
   private final Network network;
   private final MemberView members;
   private final Map<Peer, PeerRecord> records = new LinkedHashMap<>();
+  private final PingBudget budget = new PingBudget();
+  private long membersRevision = Long.MIN_VALUE;
   private long pollNanos = Stamps.NONE;
   private long runningNanos;
   private long roundTripNanos;
@@ -44,7 +49,7 @@ final class FailureDetector {
     return records.isEmpty();
   }
 
-  /** Reads a clock that stops while this edge is paused, and so receives nothing. */
+  /** Reads a clock that stops while this edge is paused, or may send no ping. */
   long getRunningNanos() {
     return runningNanos;
   }
@@ -62,14 +67,14 @@ final class FailureDetector {
 
   /** Pings {@code peer} until it answers, or its verdict has not been needed for 8 s. */
   void probePeer(Peer peer) {
-    if (!isOwnAddress(peer)) {
-      getOrCreateRecord(peer).awaitReply(runningNanos);
+    if (mayProbe(peer) && getOrCreateRecord(peer).awaitReply(runningNanos)) {
+      budget.spend(1);
     }
   }
 
   /** Finds out whether TCP reaches {@code peer}, which has failed if only datagrams do. */
   void probeFillLane(Peer peer) {
-    if (!isOwnAddress(peer)) {
+    if (mayProbe(peer)) {
       getOrCreateRecord(peer).awaitFillMessage(runningNanos);
     }
   }
@@ -77,7 +82,7 @@ final class FailureDetector {
   /** Finds out whether TCP reaches {@code peer}, and whether it keeps answering too late. */
   void probePath(Peer peer) {
     probeFillLane(peer);
-    if (!isOwnAddress(peer)) {
+    if (mayProbe(peer)) {
       getOrCreateRecord(peer).awaitTimelyReply(runningNanos);
     }
   }
@@ -126,8 +131,8 @@ final class FailureDetector {
   }
 
   /**
-   * Returns whether several edges neither answer nor acknowledge, as when the region is split. A
-   * shorter silence may only be the time of this edge's own dials.
+   * Returns whether several edges neither answer nor acknowledge, as when the region is split. The
+   * membership must suspect them too, since their silence may only be this edge's own lateness.
    */
   boolean isSplitLikely() {
     return records.entrySet().stream()
@@ -135,6 +140,7 @@ final class FailureDetector {
                 entry ->
                     entry.getValue().getUnacknowledgedNanos(runningNanos)
                             >= PeerRecord.RECEIPT_TIMEOUT_NANOS
+                        && isSuspected(entry.getKey())
                         && !network.isRefusing(entry.getKey().address()))
             .count()
         >= MIN_SPLIT_PEER_COUNT;
@@ -150,8 +156,13 @@ final class FailureDetector {
     boolean hasPeer = false;
     for (int offset = 0; offset < Math.min(MAX_PROBED_PEER_COUNT, peers.size()); offset++) {
       Peer peer = peers.get((firstIndex + offset) % peers.size());
+      if (offset == 0 && !isOwnAddress(peer)) {
+        // This ping is routine, so it is outside the budget.
+        getOrCreateRecord(peer).awaitReply(runningNanos);
+      }
       probePeer(peer);
       PeerRecord record = records.get(peer);
+      hasPeer |= record == null && budget.isExhausted() && !isOwnAddress(peer);
       if (record != null && record.getSlowReplyNanos(runningNanos) <= SLOW_PEER_NANOS) {
         if (offset == 0 && record.getSilenceNanos(runningNanos) < Report.INTERVAL_NANOS) {
           return true;
@@ -195,7 +206,9 @@ final class FailureDetector {
 
   /** A longer time between two polls than the ping interval is this edge's own pause. */
   void advanceClock(long nowNanos) {
-    runningNanos += Math.clamp(nowNanos - pollNanos, 0, PeerRecord.PING_INTERVAL_NANOS);
+    long elapsedNanos = Math.clamp(nowNanos - pollNanos, 0, PeerRecord.PING_INTERVAL_NANOS);
+    budget.refill(elapsedNanos);
+    runningNanos += budget.isExhausted() ? 0 : elapsedNanos;
     pollNanos = nowNanos;
   }
 
@@ -232,7 +245,19 @@ final class FailureDetector {
 
   private PeerRecord getOrCreateRecord(Peer peer) {
     return records.computeIfAbsent(
-        peer, _ -> new PeerRecord(ping -> network.send(peer.address(), ping)));
+        peer, _ -> new PeerRecord(ping -> network.send(peer.address(), ping), budget));
+  }
+
+  private boolean mayProbe(Peer peer) {
+    if (membersRevision != members.getRevision()) {
+      membersRevision = members.getRevision();
+      budget.setOtherEdgeCount(
+          members.getMembers().stream()
+              .filter(member -> member.address().host().equals(self.address().host()))
+              .filter(member -> !isOwnAddress(member))
+              .count());
+    }
+    return !isOwnAddress(peer) && !budget.isExhausted();
   }
 
   private boolean isOwnAddress(Peer peer) {

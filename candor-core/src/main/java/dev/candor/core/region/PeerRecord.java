@@ -46,6 +46,7 @@ final class PeerRecord {
   private static final long NOT_WAITING = Long.MAX_VALUE;
 
   private final Consumer<RegionMessage.Ping> output;
+  private final PingBudget budget;
 
   /** The send time of the first unanswered ping. */
   private long unansweredSinceNanos = NOT_WAITING;
@@ -61,6 +62,9 @@ final class PeerRecord {
 
   /** When a caller last waited for a reply. */
   private long neededNanos = Stamps.NONE;
+
+  /** When a caller last asked for the verdict. */
+  private long consultedNanos = Stamps.NONE;
 
   /** When any message last arrived. */
   private long receiptNanos = Stamps.NONE;
@@ -89,17 +93,23 @@ final class PeerRecord {
   /** Whether another run answers at the edge's address. */
   private boolean isReplaced;
 
-  PeerRecord(Consumer<RegionMessage.Ping> output) {
+  PeerRecord(Consumer<RegionMessage.Ping> output, PingBudget budget) {
     this.output = output;
+    this.budget = budget;
   }
 
-  /** Starts to wait for a reply. The first ping is a datagram, because TCP may cost a handshake. */
-  void awaitReply(long nowNanos) {
+  /**
+   * Starts to wait for a reply, and returns whether that took a ping. It is a datagram, because TCP
+   * may cost a handshake.
+   */
+  boolean awaitReply(long nowNanos) {
     neededNanos = nowNanos;
-    if (!isUnanswered() && nowNanos - datagramPingNanos >= PING_INTERVAL_NANOS) {
+    boolean isDue = !isUnanswered() && nowNanos - datagramPingNanos >= PING_INTERVAL_NANOS;
+    if (isDue) {
       unansweredSinceNanos = nowNanos;
       sendPing(false, nowNanos);
     }
+    return isDue;
   }
 
   void awaitFillMessage(long nowNanos) {
@@ -148,6 +158,7 @@ final class PeerRecord {
 
   /** {@code isSuspected} is the membership's opinion, which shortens the timeouts. */
   Verdict getVerdict(Expectation expectation, boolean isSuspected, long nowNanos) {
+    consultedNanos = nowNanos;
     Verdict lateness = getLatenessVerdict(nowNanos);
     Verdict verdict =
         lateness.compareTo(expectation.maxLatenessVerdict) < 0
@@ -208,7 +219,8 @@ final class PeerRecord {
         > RECEIPT_TIMEOUT_NANOS) {
       fillSilentSinceNanos = NOT_WAITING;
     }
-    if (measureWaitNanos(Math.max(lateSinceNanos, receiptNanos), nowNanos) > LATE_FAILED_NANOS) {
+    if (measureWaitNanos(Math.max(lateSinceNanos, receiptNanos), nowNanos) > LATE_FAILED_NANOS
+        || measureWaitNanos(Math.max(lateSinceNanos, consultedNanos), nowNanos) > PROBATION_NANOS) {
       lateSinceNanos = NOT_WAITING;
       lateSuspectNanos = Stamps.NONE;
       lateFailedNanos = Stamps.NONE;
@@ -221,25 +233,35 @@ final class PeerRecord {
 
   /**
    * Sends the pings that are due. One on TCP serves all three waits: it queues behind large
-   * answers, and the kernel acknowledges it. A datagram shows whether only TCP is blocked.
+   * answers, and the kernel acknowledges it. A datagram shows whether only TCP is blocked. The
+   * intervals grow while the edge sends nothing.
    */
   void sendPings(long nowNanos) {
+    long backoffNanos =
+        Math.min(
+            measureWaitNanos(
+                    Math.max(Math.min(unansweredSinceNanos, lateSinceNanos), receiptNanos),
+                    nowNanos)
+                / 4,
+            RECEIPT_TIMEOUT_NANOS);
     if (measureWaitNanos(Math.max(unansweredSinceNanos, tcpPingNanos), nowNanos)
-        >= PING_INTERVAL_NANOS) {
+        >= Math.max(PING_INTERVAL_NANOS, backoffNanos)) {
       awaitTimelyReply(nowNanos);
       sendPing(true, nowNanos);
     } else if (Math.min(fillSilentSinceNanos, lateSinceNanos) != NOT_WAITING
-        && nowNanos - tcpPingNanos >= LANE_PING_INTERVAL_NANOS) {
+        && nowNanos - tcpPingNanos >= Math.max(LANE_PING_INTERVAL_NANOS, backoffNanos)) {
       sendPing(true, nowNanos);
     }
     if (fillSilentSinceNanos != NOT_WAITING
-        && nowNanos - datagramPingNanos >= LANE_PING_INTERVAL_NANOS) {
+        && nowNanos - datagramPingNanos >= Math.max(LANE_PING_INTERVAL_NANOS, backoffNanos)) {
+      budget.spend(1);
       sendPing(false, nowNanos);
     }
   }
 
   private void sendPing(boolean usesTcp, long nowNanos) {
     if (usesTcp) {
+      budget.spend(tcpPingNanos == Stamps.NONE ? PingBudget.DIAL_PING_COUNT : 1);
       tcpPingNanos = nowNanos;
     } else {
       datagramPingNanos = nowNanos;

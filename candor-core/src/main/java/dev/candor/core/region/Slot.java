@@ -16,6 +16,7 @@ import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One edge's part in one shard's fills, as a reader, a candidate, the standby or the owner. */
@@ -73,17 +74,21 @@ final class Slot {
   }
 
   /**
-   * Pings every edge that a read may ask, and learns the owner from the leader. A read that had to
-   * find them silent one after another would time out.
+   * Pings the suspected edges that a read may ask, and learns the owner from the leader if no
+   * candidate is left to tell it. A read that had to find them failed in turn would time out.
    */
   void checkRoutes(long nowNanos) {
-    context.assignment().getRelays(state.shard).forEach(context.peers()::probePeer);
-    state.getCandidates().forEach(context.peers()::probePeer);
+    FailureDetector peers = context.peers();
     Peer owner = getOwner();
-    if (owner != null) {
-      context.peers().probePeer(owner);
-    }
-    if (owner == null || context.peers().isFailed(owner)) {
+    Stream.of(
+            Stream.ofNullable(owner),
+            state.getCandidates().stream(),
+            context.assignment().getRelays(state.shard).stream())
+        .flatMap(route -> route)
+        .filter(peers::isSuspected)
+        .forEach(peers::probePeer);
+    if ((owner == null || peers.isFailed(owner))
+        && state.getCandidates().stream().allMatch(peers::isSuspected)) {
       link.markActive(nowNanos);
       scheduleDuties();
     }

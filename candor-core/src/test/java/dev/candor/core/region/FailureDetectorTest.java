@@ -12,6 +12,7 @@ import dev.candor.core.node.Role;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,6 +30,8 @@ class FailureDetectorTest implements MemberView {
   private final QueuedNetwork network = new QueuedNetwork();
   private final FailureDetector detector = new FailureDetector(SELF, network.connect(SELF), this);
   private final List<Reply> replies = new ArrayList<>();
+  private List<Peer> members = List.of(SELF, PEER);
+  private List<Peer> probedPeers = List.of(PEER);
   private Peer responder = PEER;
   private long datagramRoundTripMillis = NEVER;
   private long tcpRoundTripMillis = NEVER;
@@ -123,6 +126,26 @@ class FailureDetectorTest implements MemberView {
   }
 
   @Test
+  void twiceTheSilenceAddsFewPings() {
+    runMillis(2_000);
+    int firstCount = pingCount;
+    runMillis(2_000);
+
+    assertThat(pingCount - firstCount).isLessThan(firstCount / 3);
+  }
+
+  /** Without a budget, 100 silent peers would get over 1,000 pings a second. */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 200})
+  void edgesOfAHostShareOneRateOfPings(int peerCount) {
+    members = IntStream.rangeClosed(1, 200).mapToObj(port -> createPeer(port, port)).toList();
+    probedPeers = members.subList(0, peerCount);
+    runMillis(20_000);
+
+    assertThat(pingCount).isLessThanOrEqualTo(2 * 64 + 20 * 3);
+  }
+
+  @Test
   void ownPauseIsNoSilence() {
     runMillis(STEP_MILLIS);
     nowMillis += 20_000;
@@ -133,7 +156,7 @@ class FailureDetectorTest implements MemberView {
 
   @Override
   public List<Peer> getMembers() {
-    return List.of(SELF, PEER);
+    return members;
   }
 
   @Override
@@ -170,8 +193,10 @@ class FailureDetectorTest implements MemberView {
   private void runMillis(long millis) {
     for (long endMillis = nowMillis + millis; nowMillis < endMillis; nowMillis += STEP_MILLIS) {
       detector.advanceClock(TimeUnit.MILLISECONDS.toNanos(nowMillis));
-      detector.probePeer(PEER);
-      detector.probePath(PEER);
+      for (Peer peer : probedPeers) {
+        detector.probePeer(peer);
+        detector.probePath(peer);
+      }
       detector.sendPings();
       for (QueuedNetwork.Envelope envelope : network.takeMessages(_ -> true)) {
         var ping = (RegionMessage.Ping) envelope.message();

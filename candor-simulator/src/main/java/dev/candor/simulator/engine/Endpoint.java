@@ -1,5 +1,6 @@
 package dev.candor.simulator.engine;
 
+import dev.candor.core.membership.MembershipMessage;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Network;
 import dev.candor.core.node.Peer;
@@ -72,6 +73,8 @@ final class Endpoint implements Network {
   private final Map<ConnectionKey, Connection> connections = new HashMap<>();
   private final SendQueue liveEgress = new SendQueue();
   private final SendQueue bulkEgress = new SendQueue();
+  private final Map<Host, Integer> pendingPacketBytes = new HashMap<>();
+  private long batchNanos;
   private int cleanupSize;
 
   Endpoint(SimulatedNetwork network, Host host, RandomGenerator random) {
@@ -189,6 +192,24 @@ final class Endpoint implements Network {
     }
 
     long nowNanos = host.getCompletionNanos();
+    PacketQueues packets = network.getPacketQueues();
+    if (packets != null) {
+      long waitNanos = packets.getWaitNanos(host, destination, network.getNowNanos());
+      // Every second segment is acknowledged, and a single one too.
+      int acknowledgementCount = lane == Lane.DATAGRAM ? 0 : Math.ceilDiv(packetCount, 2);
+      if (lane != Lane.DATAGRAM || !joinsPacket(envelope)) {
+        packets.addPackets(
+            host,
+            destination,
+            describeType(envelope.message()),
+            packetCount + acknowledgementCount,
+            network.getNowNanos());
+      }
+      if (lane == Lane.DATAGRAM && waitNanos > PacketQueues.MAX_WAIT_NANOS) {
+        return;
+      }
+      delayNanos += waitNanos;
+    }
     Connection connection = openConnection(destination, lane, nowNanos, delayNanos);
     SendQueue egress = lane == Lane.DATAGRAM || lane == Lane.LIVE ? liveEgress : bulkEgress;
     if (lane == Lane.DATAGRAM
@@ -227,6 +248,24 @@ final class Endpoint implements Network {
     }
   }
 
+  /** Returns whether the datagram fits the packet that this batch has begun for its destination. */
+  private boolean joinsPacket(SimulatedNetwork.Envelope envelope) {
+    if (batchNanos != network.getNowNanos()) {
+      batchNanos = network.getNowNanos();
+      pendingPacketBytes.clear();
+    }
+    int pendingBytes = pendingPacketBytes.getOrDefault(envelope.destination(), 0);
+    int messageBytes = envelope.byteCount() - DATAGRAM_HEADER_BYTES;
+    boolean fits = pendingBytes > 0 && pendingBytes + messageBytes <= Lane.MAX_DATAGRAM_BYTES;
+    pendingPacketBytes.put(envelope.destination(), (fits ? pendingBytes : 0) + messageBytes);
+    return fits;
+  }
+
+  private static String describeType(Message message) {
+    Object body = message instanceof MembershipMessage membership ? membership.body() : message;
+    return message.protocol() + " " + body.getClass().getSimpleName();
+  }
+
   private Connection openConnection(Host destination, Lane lane, long nowNanos, long delayNanos) {
     if (connections.size() > cleanupSize) {
       connections.keySet().removeIf(key -> !key.peer.isRunning());
@@ -256,6 +295,15 @@ final class Endpoint implements Network {
         dialed.dialNanos = nowNanos;
         dialed.isPending = true;
         host.chargeHandshake();
+        PacketQueues packets = network.getPacketQueues();
+        if (packets != null) {
+          packets.addPackets(
+              host,
+              destination,
+              "handshake",
+              PacketQueues.HANDSHAKE_PACKET_COUNT,
+              network.getNowNanos());
+        }
         destination.scheduleTask(
             readyNanos - nowNanos,
             _ -> {

@@ -35,6 +35,7 @@ public final class SimulatedNetwork {
   private final Map<Address, Host> hosts = new LinkedHashMap<>();
   private final List<ActiveFault> faults = new ArrayList<>();
   private final Transcoder transcoder = new Transcoder();
+  private @Nullable PacketQueues packetQueues;
   private @Nullable PrintStream trace;
   private long maxRouteSetupNanos;
 
@@ -98,8 +99,22 @@ public final class SimulatedNetwork {
     maxRouteSetupNanos = maxNanos;
   }
 
+  /** Starts to count the packets between IP addresses. */
+  public PacketQueues enablePacketQueues() {
+    packetQueues = new PacketQueues();
+    return packetQueues;
+  }
+
+  @Nullable PacketQueues getPacketQueues() {
+    return packetQueues;
+  }
+
   long getMaxRouteSetupNanos() {
     return maxRouteSetupNanos;
+  }
+
+  long getNowNanos() {
+    return scheduler.getNowNanos();
   }
 
   Geography getGeography() {

@@ -1,0 +1,133 @@
+#!/usr/bin/env python3
+"""Runs a fleet on one machine, with a network namespace for each host, and counts the packets between hosts.
+
+The phases are a mass start, an idle period, the load, and an idle period in which the region must recover.
+With --max-packets, a host drops what exceeds that rate, in and out together. It needs Linux, root, ip and nft.
+"""
+
+import argparse
+import os
+import statistics
+import subprocess
+import sys
+import threading
+import time
+from collections import Counter
+from pathlib import Path
+
+FLEET_DIRECTORY = Path(__file__).resolve().parent
+LAUNCHER = os.environ.get("CANDOR", str(FLEET_DIRECTORY.parents[1] / "bin" / "candor"))
+REPORT_INTERVAL_SECONDS = 5
+# Every process of the fleet ends with the PID namespace.
+UNSHARE = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
+
+
+class Host:
+    """A network namespace on the bridge."""
+
+    def __init__(self, index: int, role: str, options: argparse.Namespace) -> None:
+        self.name = f"10.0.0.{index + 1}"
+        self.role = role
+        self.directory: Path = options.data_dir / self.name
+        self.process_id = subprocess.Popen(["unshare", "--net", "sleep", "infinity"]).pid
+        while os.readlink(f"/proc/{self.process_id}/ns/net") == os.readlink("/proc/self/ns/net"):
+            time.sleep(0.01)
+        # Without segmentation offload, the counters and the limit see packets of at most one MTU.
+        run_shell(f"ip link add veth{index} gso_max_segs 1 type veth peer name eth0 gso_max_segs 1 "
+                  f"netns {self.process_id} && ip link set veth{index} master bridge0 up")
+        self.run_shell(f"ip link set lo up && ip address add {self.name}/24 dev eth0 && ip link set eth0 up")
+        if role == "edge" and options.max_packets:
+            # An egress drop would be reported to the sender, so the bridge applies the limit.
+            rate = f"rate over {options.max_packets}/second burst {options.max_packets // 10} packets"
+            run_shell(f"nft 'add limit bridge fleet host{index} {{ {rate}; }}'")
+            for match in ("iifname", "oifname"):
+                run_shell(f"nft add rule bridge fleet limits {match} veth{index} limit name host{index} drop")
+
+    def start_process(self, *command: str) -> subprocess.Popen[bytes]:
+        return subprocess.Popen(["nsenter", f"--net=/proc/{self.process_id}/ns/net", *command])
+
+    def run_shell(self, command: str) -> None:
+        wait_for_success([self.start_process("sh", "-c", command)])
+
+    def start_step(self, *arguments: str) -> subprocess.Popen[bytes]:
+        return self.start_process(str(FLEET_DIRECTORY / "node"), str(self.directory), *arguments)
+
+    def read_counters(self) -> Counter[str]:
+        """Returns the host's totals. Dials and connections include those of its load generator."""
+        directory = Path(f"/proc/{self.process_id}/net")
+        devices = {line.split()[0]: line.split() for line in (directory / "dev").read_text().splitlines()}
+        names, values = (line.split() for line in (directory / "snmp").read_text().splitlines() if line[:4] == "Tcp:")
+        return Counter({"packets": int(devices["eth0:"][2]) + int(devices["eth0:"][10]),
+                        "local packets": int(devices["lo:"][10]),
+                        "dials": int(values[names.index("ActiveOpens")]),
+                        "sockets": int(values[names.index("CurrEstab")])})
+
+
+def run_shell(command: str) -> None:
+    subprocess.run(command, shell=True, check=True)
+
+
+def wait_for_success(processes: list[subprocess.Popen[bytes]]) -> None:
+    for process in processes:
+        if process.wait() != 0:
+            sys.exit(f"rehearse: {process.args!r} exited with {process.returncode}")
+
+
+def print_counters(hosts: list[Host]) -> None:
+    """Prints the mean and the maximum over the hosts, until the program ends."""
+    start_time = time.monotonic()
+    previous = [host.read_counters() for host in hosts]
+    while True:
+        time.sleep(REPORT_INTERVAL_SECONDS)
+        current = [host.read_counters() for host in hosts]
+        columns = {f"{name}/s": [(new[name] - old[name]) / REPORT_INTERVAL_SECONDS
+                                 for old, new in zip(previous, current)] for name in ("packets", "local packets")}
+        columns |= {name: [float(counters[name]) for counters in current] for name in ("dials", "sockets")}
+        print(f"{time.monotonic() - start_time:4.0f} s, an edge host has: "
+              + "; ".join(f"{statistics.mean(values):.0f} {name} (at most {max(values):.0f})"
+                          for name, values in columns.items()), flush=True)
+        previous = current
+
+
+def run_rehearsal(options: argparse.Namespace) -> None:
+    options.data_dir.mkdir(parents=True)
+    run_shell("ip link add bridge0 type bridge && ip link set bridge0 up && nft 'add table bridge fleet; "
+              "add chain bridge fleet limits { type filter hook forward priority 0; }'")
+    hosts = [Host(index, "edge" if index else "origin", options) for index in range(1 + options.hosts)]
+    hosts_file = options.data_dir / "hosts.txt"
+    hosts_file.write_text("".join(f"{host.name} virginia {host.role}\n" for host in hosts))
+    subprocess.run([LAUNCHER, "fleet", "init", options.data_dir / "fleet"], check=True)
+    flags = ["--hosts", str(hosts_file), "--credentials", str(options.data_dir / "fleet" / "credentials"),
+             *options.up_flags.split()]
+    wait_for_success([hosts[0].start_step("start", "--host", hosts[0].name, *flags)])
+    threading.Thread(target=print_counters, args=[hosts[1:]], daemon=True).start()
+    wait_for_success([host.start_step("start", "--host", host.name, *flags) for host in hosts[1:]])
+    print("Idle", flush=True)
+    time.sleep(options.idle_seconds)
+    if options.bench_flags:
+        print("Load", flush=True)
+        plan_file = options.data_dir / "plan.txt"
+        plan_file.write_text(f"load: {options.bench_flags}\n")
+        wait_for_success([host.start_step("run", "--plan", str(plan_file), "--output-dir", str(options.data_dir))
+                          for host in hosts])
+        hosts[0].start_step("wait").wait()
+        print("Idle after the load", flush=True)
+        time.sleep(options.idle_seconds)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--data-dir", type=Path, required=True, help="a new directory for data, logs and the report")
+    parser.add_argument("--hosts", type=int, default=4, help="edge hosts; one more has the origins")
+    parser.add_argument("--max-packets", type=int, default=0, help="packets a second of each edge host; 0: no limit")
+    parser.add_argument("--idle-seconds", type=int, default=20, help="the length of each idle period")
+    parser.add_argument("--up-flags", default="--shards 8 --edges-per-host 24", help="flags of 'candor fleet up'")
+    parser.add_argument("--bench-flags", default="", help="arguments of 'candor bench'; without them, no load runs")
+    options = parser.parse_args()
+    if os.getpid() != 1:
+        os.execvp(UNSHARE[0], [*UNSHARE, sys.executable, *sys.argv])
+    run_rehearsal(options)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,42 @@
+package dev.candor.core.region;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The pings that an edge may send, as a token bucket. The edges of a host share one rate, so a
+ * region that is late as a whole cannot keep its network congested with them (journal/collapse.md).
+ */
+final class PingBudget {
+  /** The cost of a peer's first ping on TCP, whose handshake takes about 20 packets. */
+  static final int DIAL_PING_COUNT = 8;
+
+  private static final int HOST_PINGS_PER_SECOND = 600;
+
+  /** Enough for the holders of one failed process. */
+  private static final int MIN_BURST_COUNT = 64;
+
+  private double pingsPerSecond = HOST_PINGS_PER_SECOND;
+  private double availableCount = HOST_PINGS_PER_SECOND;
+
+  /** Takes the number of other edges on this edge's host. */
+  void setOtherEdgeCount(long edgeCount) {
+    pingsPerSecond = (double) HOST_PINGS_PER_SECOND / (1 + edgeCount);
+    refill(0);
+  }
+
+  void refill(long elapsedNanos) {
+    availableCount =
+        Math.min(
+            Math.max(MIN_BURST_COUNT, pingsPerSecond),
+            availableCount + pingsPerSecond * elapsedNanos / TimeUnit.SECONDS.toNanos(1));
+  }
+
+  /** The balance may become negative, which later refills repay. */
+  void spend(int pingCount) {
+    availableCount -= pingCount;
+  }
+
+  boolean isExhausted() {
+    return availableCount <= 0;
+  }
+}
