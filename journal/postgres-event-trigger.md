@@ -103,3 +103,23 @@ The last fix needs no ancestry. A row change of a relation that is not published
 With the triggers on, that happens only if a written table was removed before a reconnect. It added 60 lines. A relation that is also published otherwise remains unnoticed with the triggers off, which 0.6.0 noticed.
 
 The changed tests are as strict as those of 0.6.0, or stricter: four lost `@ExpectedToFail` with their assertions intact, one allows no copy instead of one, and `partitionsAreFollowed` has the same statements. No test covers partitions without the triggers any more, other than their refusal.
+
+## A published relation that was a partition without a message
+
+The rule above, "a written relation that nothing explains", missed a mapped table or a partition of one that a session with `event_triggers = off` attaches elsewhere, writes and detaches.
+`PartitionAncestry` of 0.6.0 is back and replaces that rule. At the first change after each description of a relation, it asks whether the relation's catalog rows are older than the stream's position.
+Only partitioned tables whose served columns the relation has are suspected, so most databases never run the query.
+
+| Option | Result |
+| --- | --- |
+| Copy when the catalog shows DDL and no message has arrived by the next fence | Not built: the other changes of that time have been served by then |
+| Suspect every relation of a table whose columns were altered | Not built: SET DEFAULT beside writes would copy other tables |
+| 0.6.0's ancestry alone | A partition that is created, written and dropped copies every similar table, which `removalOfAWrittenPartitionCopiesOnlyItsTable` forbids |
+| Ancestry, except for the first description after the relation's own message | Chosen |
+
+The command IDs of 0.6.0 are not needed. Moves inside the creating transaction are never visible, so a column's row with the `xmin` of a system column's proves the parent.
+
+Two histories leave the same stream and catalog: "attach with a message, write, drop", and the same with a move to another table, without a message, before the first write. No rule notices the second without copying for the first.
+The first is routine, so the second stays unnoticed, although 0.6.0 copied for both. For a partition's first write of a session, followed at once by its removal, the choice is the opposite: similar tables are copied.
+
+`publishedTableThatIsAttachedAndWrittenWithoutEventTriggersCausesACopy` failed in both cases before. The main code gained about 190 lines and lost 55.

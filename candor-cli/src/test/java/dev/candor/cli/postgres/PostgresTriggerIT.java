@@ -41,6 +41,7 @@ class PostgresTriggerIT {
       CREATE TABLE marks (id int PRIMARY KEY);
       CREATE TABLE prices (id int PRIMARY KEY, value text);
       CREATE TABLE trades (id int PRIMARY KEY, value text) PARTITION BY LIST (id);
+      CREATE TABLE movable (id int PRIMARY KEY, value text);
       CREATE TABLE older (LIKE trades INCLUDING ALL);
       CREATE TABLE trades_0 PARTITION OF trades FOR VALUES IN (0);
       CREATE TABLE archive (LIKE trades INCLUDING ALL) PARTITION BY LIST (id);
@@ -77,6 +78,7 @@ class PostgresTriggerIT {
             - {table: prices, key: '/prices/{id}', columns: [id, value]}
             - {table: trades, key: '/trades/{id}', columns: [id, value]}
             - {table: archive, key: '/archive/{id}'}
+            - {table: movable, key: '/movable/{id}'}
             - {table: parts, key: '/parts/{id}'}
             - {table: events, key: '/events/{id}'}
         """;
@@ -217,6 +219,36 @@ class PostgresTriggerIT {
         "INSERT INTO trades VALUES ($ID, 'transient')",
         prefix + removal);
     assertThat(readNewLog()).containsPattern("trades.*needs a copy");
+  }
+
+  /** The relation is published before and afterward, so only its catalog rows show the move. */
+  @ParameterizedTest
+  @CsvSource({"movable, SELECT", "archive_$ID, ALTER TABLE archive DETACH PARTITION archive_$ID"})
+  void publishedTableThatIsAttachedAndWrittenWithoutEventTriggersCausesACopy(
+      String relation, String removal) throws Exception {
+    assumeTrue(database.queryText("SELECT current_setting('event_triggers', true)") != null);
+    executeAsApplication(
+        "CREATE TABLE archive_$ID PARTITION OF archive FOR VALUES IN ($ID); INSERT INTO archive VALUES ($ID, 'archived')");
+    awaitStream();
+    String prefix = "RESET ROLE; SET event_triggers = off; SET ROLE application; ";
+    executeUnobserved(
+        prefix
+            + removal
+            + "; ALTER TABLE trades ATTACH PARTITION "
+            + relation
+            + " FOR VALUES IN ($ID)",
+        "INSERT INTO trades VALUES ($ID, 'transient') ON CONFLICT (id) DO UPDATE SET value = 'transient'",
+        prefix + "ALTER TABLE trades DETACH PARTITION " + relation);
+    assertThat(readNewLog()).containsPattern("trades.*needs a copy");
+  }
+
+  @Test
+  void harmlessDdlOfAWrittenTableCopiesNoPartitionedTable() throws Exception {
+    executeUnobserved(
+        "ANALYZE prices, trades_0; UPDATE prices SET value = value; UPDATE trades_0 SET value = value",
+        "ALTER TABLE prices ALTER value SET DEFAULT '$ID'; UPDATE prices SET value = value",
+        "CREATE INDEX ON trades_0 (value); UPDATE trades_0 SET value = value");
+    assertThat(readNewLog()).doesNotContain("needs a copy");
   }
 
   @Test

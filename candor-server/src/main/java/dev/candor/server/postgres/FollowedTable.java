@@ -5,6 +5,7 @@ import dev.candor.server.config.PostgresConfig;
 import dev.candor.server.postgres.catalog.CatalogProbe;
 import dev.candor.server.postgres.catalog.DdlMessage;
 import dev.candor.server.postgres.catalog.DdlTrigger;
+import dev.candor.server.postgres.catalog.PartitionAncestry;
 import dev.candor.server.postgres.catalog.Publication;
 import dev.candor.server.postgres.catalog.TableCheck;
 import dev.candor.server.postgres.catalog.TableSchema;
@@ -16,6 +17,7 @@ import dev.candor.server.postgres.sql.SqlConnection;
 import dev.candor.server.postgres.wal.WalMessage;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
@@ -158,13 +160,29 @@ final class FollowedTable {
     }
   }
 
-  /** Called for a row change of a relation that may have been a partition of any table. */
-  void applyUnexplainedChange(TransactionBuffer transaction) {
+  /**
+   * Withholds the table, or restarts its copy, if {@code relation} may have been its partition
+   * without a message. The rest of the transaction would otherwise be served without that row.
+   *
+   * @param ownersByOid see {@link PartitionAncestry#mayHaveBelonged}
+   */
+  void checkAncestry(
+      WalMessage.Relation relation,
+      PartitionAncestry ancestry,
+      Map<Long, TableSignature> ownersByOid,
+      TransactionBuffer transaction)
+      throws SQLException {
     ChangeBacklog backlog = copy == null ? null : copy.getBacklog();
     ChangeMapper current = backlog == null ? mapper : backlog.getMapper();
     if (current != null
         && current.getTable().isPartitioned()
-        && (backlog == null || !backlog.isInSnapshot(transaction.getXid()))) {
+        && !current.hasLeaf(relation.oid())
+        && (backlog == null || !backlog.isInSnapshot(transaction.getXid()))
+        && relation.columns().stream()
+            .map(WalMessage.Column::name)
+            .toList()
+            .containsAll(current.getTable().listColumnNames())
+        && ancestry.mayHaveBelonged(relation.oid(), current.getTable(), ownersByOid)) {
       withholdTable(
           new SourceException.CopyRequired(
               "a table that may have been its partition was written and removed"),

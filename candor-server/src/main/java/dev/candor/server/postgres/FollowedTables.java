@@ -4,6 +4,7 @@ import dev.candor.server.postgres.catalog.CatalogProbe;
 import dev.candor.server.postgres.catalog.CatalogWatch;
 import dev.candor.server.postgres.catalog.DdlMessage;
 import dev.candor.server.postgres.catalog.DdlTrigger;
+import dev.candor.server.postgres.catalog.PartitionAncestry;
 import dev.candor.server.postgres.catalog.Publication;
 import dev.candor.server.postgres.catalog.TableSchema;
 import dev.candor.server.postgres.catalog.TableSignature;
@@ -12,10 +13,8 @@ import dev.candor.server.postgres.wal.WalMessage;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
@@ -44,16 +43,7 @@ final class FollowedTables {
   private final Publication publication;
   private final CatalogWatch watch;
   private final List<FollowedTable> tables;
-
-  /**
-   * The relations whose row changes need no served table: the published ones, and those of a table
-   * that has been withheld or had a message since all tables were last confirmed. Any other one was
-   * a partition for which the trigger did not fire, as with {@code event_triggers = off}.
-   */
-  private final Set<Long> explainedOids = new HashSet<>();
-
-  /** The relations that the publication has lacked since the last {@link CatalogProbe}. */
-  private final Set<Long> unexplainedOids = new HashSet<>();
+  private final PartitionAncestry ancestry;
 
   private @Nullable Index index;
   private boolean isWatchCurrent;
@@ -65,6 +55,7 @@ final class FollowedTables {
   FollowedTables(SourceContext context, Publication publication, MisplacedRows misplacedRows) {
     this.publication = publication;
     watch = new CatalogWatch(publication);
+    ancestry = new PartitionAncestry(publication.connection(), context.clock());
     var copyPermits = new Semaphore(MAX_RUNNING_COPY_COUNT, true);
     tables =
         context.listTables().stream()
@@ -80,8 +71,10 @@ final class FollowedTables {
             .toList();
   }
 
-  void resumeTables(Map<String, TableSignature> stored, TransactionBuffer transaction)
+  void resumeTables(
+      String slotName, Map<String, TableSignature> stored, TransactionBuffer transaction)
       throws SQLException {
+    ancestry.loadHorizon(slotName);
     for (FollowedTable table : tables) {
       table.resumeTable(stored.get(table.getKeyPattern()), transaction);
     }
@@ -92,6 +85,7 @@ final class FollowedTables {
     if (isWatchCurrent) {
       CatalogWatch.Poll poll = watch.pollChanges();
       if (!poll.isChanged()) {
+        ancestry.applyPoll(poll.snapshot());
         return poll.snapshot();
       }
     }
@@ -117,15 +111,15 @@ final class FollowedTables {
       WalMessage.Relation relation, WalMessage.RowChange change, TransactionBuffer transaction)
       throws SQLException, InterruptedException {
     Index current = getIndex();
-    if (!current.servedByRelationOid.containsKey(relation.oid()) && !isExplained(relation.oid())) {
-      tables.forEach(table -> table.applyUnexplainedChange(transaction));
-    }
     for (FollowedTable table :
         current.servedByRelationOid.getOrDefault(relation.oid(), List.of())) {
       table.applyRowChange(relation, change, transaction);
     }
     for (FollowedTable table : current.withheld) {
       table.applyRowChange(relation, change, transaction);
+    }
+    if (ancestry.recordChange(relation)) {
+      checkAncestry(relation, transaction);
     }
   }
 
@@ -142,7 +136,7 @@ final class FollowedTables {
     applyOwnDdl(transaction);
     DdlMessage message = DdlMessage.parse(content);
     if (message != null) {
-      explainedOids.addAll(message.relationOids());
+      ancestry.applyMessage(message);
       for (FollowedTable table : listCandidates(message.tableOids())) {
         table.applyDdlMessage(message, transaction);
       }
@@ -152,6 +146,7 @@ final class FollowedTables {
   /** Called when the stream has delivered every transaction before {@code startNanos}. */
   void applyFence(long startNanos, TransactionBuffer transaction)
       throws SQLException, InterruptedException {
+    ancestry.applyFence(startNanos);
     for (FollowedTable table : getIndex().pending) {
       table.applyFence(startNanos, transaction);
     }
@@ -171,18 +166,20 @@ final class FollowedTables {
   }
 
   private void recordChange(boolean hasNewSchema) {
-    if (index != null) {
-      explainedOids.addAll(index.servedByRelationOid.keySet());
-    }
     index = null;
     isWatchCurrent &= !hasNewSchema;
   }
 
-  private boolean isExplained(long relationOid) throws SQLException {
-    if (!explainedOids.contains(relationOid) && unexplainedOids.add(relationOid)) {
-      explainedOids.addAll(publication.queryRelationOids());
+  private void checkAncestry(WalMessage.Relation relation, TransactionBuffer transaction)
+      throws SQLException {
+    Map<Long, TableSignature> ownersByOid = new HashMap<>();
+    for (FollowedTable owner :
+        getIndex().servedByRelationOid.getOrDefault(relation.oid(), List.of())) {
+      ownersByOid.put(owner.getMapper().getTable().getOid(), owner.getMapper().getSignature());
     }
-    return explainedOids.contains(relationOid);
+    for (FollowedTable table : tables) {
+      table.checkAncestry(relation, ancestry, ownersByOid, transaction);
+    }
   }
 
   private void applyOwnDdl(TransactionBuffer transaction) throws SQLException {
@@ -197,8 +194,8 @@ final class FollowedTables {
     for (int position = 0; position < served.size(); position++) {
       served.get(position).checkHash(state.hashes().get(position), transaction);
     }
-    unexplainedOids.clear();
     probedXids = state.snapshot();
+    ancestry.applyPoll(probedXids);
     return probedXids;
   }
 
@@ -226,10 +223,6 @@ final class FollowedTables {
               tables.stream().filter(FollowedTable::isPending).toList(),
               new HashMap<>(),
               new HashMap<>());
-      if (index.pending.isEmpty()) {
-        explainedOids.clear();
-        unexplainedOids.clear();
-      }
       for (FollowedTable table : index.served) {
         index.signaturesByKeyPattern.put(table.getKeyPattern(), table.getMapper().getSignature());
         for (long oid : table.getMapper().getTable().listRelationOids()) {

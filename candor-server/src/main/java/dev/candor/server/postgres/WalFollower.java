@@ -81,7 +81,7 @@ final class WalFollower implements AutoCloseable {
       skipStoredTransaction(start.transaction());
     }
     var transaction = new TransactionBuffer(context, writer, misplacedRows, start, readBegin());
-    tables.resumeTables(start.tables(), transaction);
+    tables.resumeTables(fences.slotName(), start.tables(), transaction);
     misplacedRows.startThread();
     Checkpoint stored = start;
     long confirmedNanos = Stamps.NONE;

@@ -23,19 +23,6 @@ public record Publication(SqlConnection connection, Database database) {
             "SELECT coalesce(max(oid::int8), 0) FROM pg_publication WHERE pubname = ?", getName()));
   }
 
-  /** Returns the OIDs of its tables, and of their partitions at every level. */
-  public List<Long> queryRelationOids() throws SQLException {
-    return connection.queryRows(
-        """
-        WITH RECURSIVE tree(oid) AS (
-          SELECT prrelid FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid WHERE pubname = ?
-          UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = tree.oid)
-        SELECT oid FROM tree
-        """,
-        row -> row.getLong(1),
-        getName());
-  }
-
   /** Returns whether it has stored generated columns, or gets them from {@link #prepareOptions}. */
   boolean includesGeneratedColumns() throws SQLException {
     return supportsGeneratedColumns()

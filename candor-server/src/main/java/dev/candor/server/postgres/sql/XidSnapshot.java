@@ -7,9 +7,10 @@ import java.util.Set;
 /**
  * The result of {@code pg_current_snapshot()}, with the 32-bit transaction IDs of the WAL.
  *
+ * @param xmin the first ID that was still running
  * @param xmax the first ID that had not completed
  */
-public record XidSnapshot(int xmax, Set<Integer> runningXids) {
+public record XidSnapshot(int xmin, int xmax, Set<Integer> runningXids) {
   /** Returns SQL for the status of the 32-bit ID {@code xid}, widened to the nearest 64-bit one. */
   public static String formatStatus(String xid) {
     return "pg_xact_status((SELECT lowest + (("
@@ -21,7 +22,7 @@ public record XidSnapshot(int xmax, Set<Integer> runningXids) {
   public static XidSnapshot parse(String text) {
     List<Integer> xids =
         Arrays.stream(text.split("[:,]")).map(xid -> (int) Long.parseLong(xid)).toList();
-    return new XidSnapshot(xids.get(1), Set.copyOf(xids.subList(2, xids.size())));
+    return new XidSnapshot(xids.get(0), xids.get(1), Set.copyOf(xids.subList(2, xids.size())));
   }
 
   /** Returns whether the snapshot shows the committed transaction {@code xid}. */
