@@ -113,3 +113,23 @@ line in `pg_hba.conf`; that was not built.
 
 **A second model checked these fixes,** and found that the provisional count refuses in one more case (2 of 2 runs). A listed standby rejects the origin, the origin's session reconnects, and the standby restarts. The shard then stays refused, where 0.6.0 served it.
 A fix must store the settled connections in the checkpoint; it is not built. Ten ordinary restarts and changes of connections were served again.
+
+## Slots and addresses again
+
+Counting alone was weaker than 0.6.0 in three variants, each of which `ConnectedStandbysTest` now has and failed before.
+
+| Variant | Before | Now |
+| --- | --- | --- |
+| A standby with a listed name, and another slot or address | Counted after three fences, or 1.2 s | At its first poll |
+| The same with equal slot and address, beside the listed one | After three fences | Once the older connection acknowledges WAL from after the newer one appeared |
+| A listed host leads to a standby with another endpoint and slot | Never | At once |
+
+`StandbyClients` remembers each slot, or without one each address. The earlier design's bugs were in rules that retired an identity. Here the direction is reversed: a client counts as a further standby until it is matched,
+and only matched ones are ever forgotten. A slot is matched by the receiver that names it. An address is matched by a receiver with that address, or behind address translation by the census. Matching takes up to three fences, which the lease covers.
+
+Making every new connection provisional would need no memory. It lost because a listed standby whose receiver fails in a loop would refuse its shard.
+
+**No fix:** a standby that takes over a listed host with the same name, and with the same slot or the same endpoint, gives the same answers as a restart with a new address or slot. Physical standbys share their system identifier,
+and the start time changes at each restart too. 0.6.0 did not notice it either. Distinct names, or distinct slots and endpoints, exclude it.
+
+The checkpoint has format 6. The main code gained about 210 lines and lost 15.

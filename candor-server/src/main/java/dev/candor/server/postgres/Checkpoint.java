@@ -36,7 +36,7 @@ record Checkpoint(
     Map<String, TableSignature> tables,
     Members members,
     WalMessage.@Nullable Begin transaction) {
-  private static final int FORMAT_VERSION = 5;
+  private static final int FORMAT_VERSION = 6;
   private static final int FORMAT_2_SIGNATURE_BYTES = 9 * Long.BYTES;
 
   /** What identifies a stream. After any change, the WAL does not continue the store. */
@@ -145,6 +145,11 @@ record Checkpoint(
           output.writeString(provisional.name());
           output.writeInt(provisional.count());
         });
+    writer.writeList(
+        members.clients(),
+        (client, output) ->
+            List.of(client.name(), client.address(), client.slotName(), client.endpoint())
+                .forEach(output::writeString));
     writer.writeList(members.primaryHosts(), (host, output) -> output.writeString(host));
     writeMap(
         writer,
@@ -191,6 +196,7 @@ record Checkpoint(
           reader.readList(WireReader::readString),
           readMap(
               reader, input -> new Members.ProvisionalCount(input.readString(), input.readInt())),
+          version > 5 ? reader.readList(Checkpoint::readClient) : List.of(),
           reader.readList(WireReader::readString),
           readMap(
               reader, input -> new Members.ListedStandby(input.readString(), input.readString())));
@@ -206,7 +212,12 @@ record Checkpoint(
           .forEach(
               (host, proven) -> proven.ifPresent(standby -> standbysByHost.put(host, standby)));
     }
-    return new Members("", standbyNames, Map.of(), primaryHosts, standbysByHost);
+    return new Members("", standbyNames, Map.of(), List.of(), primaryHosts, standbysByHost);
+  }
+
+  private static Members.Client readClient(WireReader reader) {
+    return new Members.Client(
+        reader.readString(), reader.readString(), reader.readString(), reader.readString());
   }
 
   private static String readFormat4Name(WireReader reader) {
@@ -247,7 +258,7 @@ record Checkpoint(
         null,
         0,
         Map.of(),
-        new Members("", standbyNames, Map.of(), List.of(), Map.of()),
+        new Members("", standbyNames, Map.of(), List.of(), List.of(), Map.of()),
         null);
   }
 }

@@ -44,7 +44,8 @@ class CheckpointTest {
                 null,
                 77,
                 Map.of(),
-                new Members("", List.of("standby"), Map.of(), List.of("first:5432"), Map.of()),
+                new Members(
+                    "", List.of("standby"), Map.of(), List.of(), List.of("first:5432"), Map.of()),
                 new WalMessage.Begin(1, 2, 3)));
   }
 
@@ -84,8 +85,33 @@ class CheckpointTest {
                 "",
                 List.of("a", "b"),
                 Map.of(),
+                List.of(),
                 List.of("first"),
                 Map.of("host-a", new Members.ListedStandby("a", "10.0.0.2:5432"))));
+  }
+
+  @Test
+  void format5KeepsItsMembersAndHasNoClients() {
+    WireWriter writer = new WireWriter();
+    writer.writeByte(5);
+    writer.writeString("system");
+    writer.writeVarLong(3);
+    writer.writeVarLong(16_400);
+    writer.writeList(List.of("/items/{id}"), (pattern, output) -> output.writeString(pattern));
+    writer.writeBoolean(false);
+    writer.writeLong(77);
+    writer.writeList(List.<String>of(), (pattern, output) -> output.writeString(pattern));
+    writer.writeString("system");
+    for (List<String> list :
+        List.<List<String>>of(List.of("standby"), List.of(), List.of("first"), List.of())) {
+      writer.writeList(list, (element, output) -> output.writeString(element));
+    }
+    writer.writeBoolean(false);
+
+    assertThat(loadCheckpoint(writer.toByteArray()).members())
+        .isEqualTo(
+            new Members(
+                "system", List.of("standby"), Map.of(), List.of(), List.of("first"), Map.of()));
   }
 
   @Test
@@ -101,6 +127,7 @@ class CheckpointTest {
                 "system",
                 List.of("standby", "standby"),
                 Map.of("7@1", new Members.ProvisionalCount("standby", 3)),
+                List.of(new Members.Client("standby", "10.0.0.2", "slot", "10.0.0.2:5432")),
                 List.of("first"),
                 Map.of("second", new Members.ListedStandby("standby", "10.0.0.2:5432"))),
             new WalMessage.Begin(1, 2, 3));
@@ -138,7 +165,7 @@ class CheckpointTest {
                 null,
                 0,
                 Map.of(),
-                new Members("", List.of("standby"), Map.of(), List.of(), Map.of()),
+                new Members("", List.of("standby"), Map.of(), List.of(), List.of(), Map.of()),
                 null));
   }
 

@@ -1,11 +1,13 @@
 package dev.candor.server.postgres.failover;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -16,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  * counts the standbys of each name, and that count must not exceed the listed hosts with the name.
  * A count falls only if its name is ignored, since a standby that has left may have been promoted.
  *
- * <p>A connection proves one standby. More than one needs a {@link Census}, because a standby that
- * reconnects leaves its old connection behind until {@code wal_sender_timeout}. Thread-safe.
+ * <p>A connection proves one standby. More than one needs distinct {@link StandbyClients} or
+ * acknowledgements, because a standby that reconnects leaves its old connection behind until {@code
+ * wal_sender_timeout}. Thread-safe.
  */
 final class ConnectedStandbys {
   /** After this, a host that has not answered since a connection appeared counts as silent. */
@@ -38,11 +41,13 @@ final class ConnectedStandbys {
     }
   }
 
-  private record Connection(WalSender sender, long firstSeenNanos, @Nullable Census census) {}
+  private record Connection(
+      WalSender sender, long firstSeenNanos, long firstSeenLsn, @Nullable Census census) {}
 
   private final ServerState primary;
   private final Map<String, Integer> countsByName = new TreeMap<>();
   private final Map<String, Members.ProvisionalCount> provisionalCountsById;
+  private final StandbyClients clients;
   private Map<String, Members.ListedStandby> standbysByHost;
   private Map<String, Connection> connectionsById = Map.of();
   private List<WalSender> senders = List.of();
@@ -52,6 +57,7 @@ final class ConnectedStandbys {
 
   ConnectedStandbys(ServerState primary, Members stored) {
     this.primary = primary;
+    clients = new StandbyClients(stored.clients());
     standbysByHost = stored.standbysByHost();
     provisionalCountsById = new HashMap<>(stored.provisionalCountsById());
     stored.standbyNames().forEach(name -> countsByName.merge(name, 1, Integer::sum));
@@ -75,12 +81,14 @@ final class ConnectedStandbys {
     for (WalSender sender : senders) {
       Connection previous =
           connectionsById.getOrDefault(
-              sender.connectionId(), new Connection(sender, nowNanos, null));
+              sender.connectionId(), new Connection(sender, nowNanos, primaryLsn, null));
       Census census = takeCensus(previous, listed, primaryLsn, nowNanos);
       if (previous.census != null && (census == null || !previous.census.isOutdatedBy(census))) {
         census = previous.census;
       }
-      current.put(sender.connectionId(), new Connection(sender, previous.firstSeenNanos, census));
+      current.put(
+          sender.connectionId(),
+          new Connection(sender, previous.firstSeenNanos, previous.firstSeenLsn, census));
     }
     connectionsById = current;
     current.values().forEach(this::countStandbys);
@@ -92,14 +100,27 @@ final class ConnectedStandbys {
         });
     provisionalCountsById.keySet().retainAll(current.keySet());
     countsByName.keySet().removeIf(isIgnored);
+    clients.removeClients(isIgnored);
+    Set<String> endpoints = listed.listEndpoints(primary);
+    clients.recordSenders(
+        senders,
+        listed.answersByHost().values().stream()
+            .filter(
+                answer ->
+                    answer.receiver() != null
+                        && answer.receiver().hasListedUpstream(endpoints, senders))
+            .toList(),
+        this::isCounted,
+        standbysByHost.values());
   }
 
   /** Returns each name that more standbys have had than hosts of {@code listed} have. */
   synchronized List<String> listUnlistedNames(ListedHosts listed) {
     if (cachedNames == null || !cachedNames.getKey().equals(listed)) {
-      List<String> listedNames =
-          identifyHosts(listed).values().stream().map(Members.ListedStandby::name).toList();
+      Collection<Members.ListedStandby> standbys = identifyHosts(listed).values();
+      List<String> listedNames = standbys.stream().map(Members.ListedStandby::name).toList();
       Map<String, Integer> counts = new TreeMap<>(countsByName);
+      counts.replaceAll((name, count) -> Math.max(count, clients.countStandbys(name, standbys)));
       provisionalCountsById
           .values()
           .forEach(provisional -> counts.merge(provisional.name(), provisional.count(), Math::max));
@@ -120,7 +141,12 @@ final class ConnectedStandbys {
     List<String> names = new ArrayList<>();
     countsByName.forEach((name, count) -> names.addAll(Collections.nCopies(count, name)));
     return new Members(
-        primary.systemId(), names, Map.copyOf(provisionalCountsById), primaryHosts, standbysByHost);
+        primary.systemId(),
+        names,
+        Map.copyOf(provisionalCountsById),
+        clients.listClients(),
+        primaryHosts,
+        standbysByHost);
   }
 
   /**
@@ -176,11 +202,26 @@ final class ConnectedStandbys {
         : new Census(primaryLsn, disconnectedHostCount, silentHostCount);
   }
 
+  private boolean isCounted(WalSender sender) {
+    Census census = Objects.requireNonNull(connectionsById.get(sender.connectionId())).census;
+    return census != null && census.silentHostCount == 0 && sender.writeLsn() > census.lsn;
+  }
+
   /** Records how many standbys with its name {@code connection} proves. */
   private void countStandbys(Connection connection) {
     WalSender sender = connection.sender;
     Census census = connection.census;
-    countsByName.putIfAbsent(sender.name(), 1);
+    // A standby never returns to a connection once it has opened a later one.
+    long olderCount =
+        connectionsById.values().stream()
+            .filter(
+                other ->
+                    other.sender.name().equals(sender.name())
+                        && other.firstSeenNanos < connection.firstSeenNanos
+                        && other.sender.startMicros() < sender.startMicros()
+                        && other.sender.writeLsn() > connection.firstSeenLsn)
+            .count();
+    countsByName.merge(sender.name(), 1 + (int) olderCount, Math::max);
     if (census == null || sender.writeLsn() <= census.lsn) {
       return;
     }

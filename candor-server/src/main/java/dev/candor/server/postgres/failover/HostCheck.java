@@ -54,7 +54,12 @@ public final class HostCheck {
         new ConnectedStandbys(
             primary,
             new Members(
-                "", senders.stream().map(WalSender::name).toList(), Map.of(), List.of(), Map.of()));
+                "",
+                senders.stream().map(WalSender::name).toList(),
+                Map.of(),
+                List.of(),
+                List.of(),
+                Map.of()));
     connected.recordPoll(listed, senders, config::isIgnored, Long.MAX_VALUE, 0);
     connected.listUnlistedNames(listed).forEach(name -> findings.add(describeUnlisted(name)));
     return findings;

@@ -17,9 +17,11 @@ public record Members(
     String systemId,
     List<String> standbyNames,
     Map<String, ProvisionalCount> provisionalCountsById,
+    List<Client> clients,
     List<String> primaryHosts,
     Map<String, ListedStandby> standbysByHost) {
-  public static final Members NONE = new Members("", List.of(), Map.of(), List.of(), Map.of());
+  public static final Members NONE =
+      new Members("", List.of(), Map.of(), List.of(), List.of(), Map.of());
 
   /**
    * The standby to which a host led when it was last connected to a listed server.
@@ -31,13 +33,27 @@ public record Members(
   /** The number of standbys with {@code name} if a connection belongs to no silent host. */
   public record ProvisionalCount(String name, int count) {}
 
+  /**
+   * The slot of a connection, or without one its address.
+   *
+   * @param endpoint that of the listed standby with which {@link StandbyClients} has matched it, or
+   *     empty
+   */
+  public record Client(String name, String address, String slotName, String endpoint) {
+    boolean matches(WalSender sender) {
+      return name.equals(sender.name())
+          && slotName.equals(sender.slotName())
+          && (!slotName.isEmpty() || address.equals(sender.address()));
+    }
+  }
+
   /** Returns the members on a new timeline of the same system. */
   public Members withoutStandbyNames() {
-    return new Members(systemId, List.of(), Map.of(), primaryHosts, standbysByHost);
+    return new Members(systemId, List.of(), Map.of(), List.of(), primaryHosts, standbysByHost);
   }
 
   public Members withSystemId(String newSystemId) {
     return new Members(
-        newSystemId, standbyNames, provisionalCountsById, primaryHosts, standbysByHost);
+        newSystemId, standbyNames, provisionalCountsById, clients, primaryHosts, standbysByHost);
   }
 }

@@ -16,13 +16,16 @@ import org.jspecify.annotations.Nullable;
  * @param name its {@code application_name}
  * @param address the address at which the origin reached the standby
  * @param port the port on which the standby listens
+ * @param slotName its permanent slot, or empty
  */
-record WalReceiver(String name, String address, int port, String senderHost, int senderPort) {
+record WalReceiver(
+    String name, String address, int port, String senderHost, int senderPort, String slotName) {
   private static final String QUERY =
       """
       SELECT coalesce(conninfo, 'application_name=?'),
         coalesce(nullif(current_setting('cluster_name'), ''), 'walreceiver'),
-        host(inet_server_addr()), inet_server_port(), coalesce(sender_host, ''), sender_port
+        host(inet_server_addr()), inet_server_port(), coalesce(sender_host, ''), sender_port,
+        CASE WHEN slot_name !~ '^pg_walreceiver_[0-9]+$' THEN slot_name ELSE '' END
       FROM pg_stat_wal_receiver
       WHERE (sender_host IS NOT NULL OR status IS NULL) AND inet_server_addr() IS NOT NULL
       """;
@@ -51,7 +54,12 @@ record WalReceiver(String name, String address, int port, String senderHost, int
                   ? Optional.<WalReceiver>empty()
                   : Optional.of(
                       new WalReceiver(
-                          name, row.getString(3), row.getInt(4), row.getString(5), row.getInt(6)));
+                          name,
+                          row.getString(3),
+                          row.getInt(4),
+                          row.getString(5),
+                          row.getInt(6),
+                          row.getString(7)));
             })
         .stream()
         .flatMap(Optional::stream)

@@ -18,7 +18,11 @@ class ConnectedStandbysTest {
   private static final long POLL_INTERVAL_NANOS = 25_000_000;
 
   /** A standby that a host leads to. {@code upstream} is null while it is disconnected. */
-  private record Standby(String name, String address, String upstream) {}
+  private record Standby(String name, String address, String upstream, String slotName) {
+    Standby(String name, String address, String upstream) {
+      this(name, address, upstream, "");
+    }
+  }
 
   private final Map<String, Standby> standbysByHost = new TreeMap<>();
   private final Map<String, HostAnswer> answersByHost = new HashMap<>();
@@ -221,14 +225,97 @@ class ConnectedStandbysTest {
     assertThat(pollStandbys()).containsExactly("a");
   }
 
-  private void connectListedStandby() {
-    standbysByHost.put("host", new Standby("a", "10.0.0.1", "db"));
+  @ParameterizedTest
+  @CsvSource({
+    "'', 192.0.2.2, '', false",
+    "'', 192.0.2.2, '', true",
+    "first, 192.0.2.1, second, false",
+    "first, 192.0.2.1, second, true",
+    "first, 192.0.2.1, '', false"
+  })
+  void standbyWithAnotherAddressOrSlotCountsFromItsFirstPoll(
+      String listedSlot, String address, String slotName, boolean isHostSilent) {
+    connectListedStandby(listedSlot);
+    if (isHostSilent) {
+      silentHosts.add("host");
+    }
+    connectSender("2", "a", address, slotName);
+    pollStandbys(1);
+    sendersById.remove("2");
+    silentHosts.clear();
+    restartSession();
+    assertThat(pollStandbys()).containsExactly("a");
+    ignoredNames.add("a");
+    pollStandbys();
+    ignoredNames.clear();
+    assertThat(pollStandbys()).isEmpty();
+  }
+
+  @Test
+  void standbyWithTheSameAddressCountsOnceTheListedOneAcknowledges() {
+    connectListedStandby();
+    connectSender("2", "a");
+    frozenIds.add("2");
+    assertThat(pollStandbys(2)).containsExactly("a");
+  }
+
+  @Test
+  void hostThatLeadsToAStandbyWithAnotherEndpointAndSlotNoLongerListsTheFirst() {
+    connectListedStandby("first");
+    sendersById.clear();
+    standbysByHost.put("host", new Standby("a", "10.0.0.2", "db", "second"));
+    connectSender("2", "a", "192.0.2.2", "second");
+    assertThat(pollStandbys()).containsExactly("a");
+  }
+
+  /** A standby that is not behind address translation need not acknowledge anything. */
+  @ParameterizedTest
+  @CsvSource({
+    "'', 10.0.0.2, 192.0.2.2, '', false",
+    "'', 10.0.0.2, 10.0.0.2, '', true",
+    "'', 10.0.0.1, 192.0.2.1, first, true",
+    "first, 10.0.0.2, 192.0.2.2, first, true",
+    "first, 10.0.0.1, 192.0.2.1, second, true",
+    "first, 10.0.0.1, 192.0.2.1, '', false"
+  })
+  void listedStandbyMayChangeItsAddressOrItsSlot(
+      String formerSlot, String address, String clientAddress, String slotName, boolean isLagging) {
+    connectListedStandby(formerSlot);
+    frozenIds.addAll(isLagging ? List.of("1", "2") : List.of("1"));
+    standbysByHost.put("host", new Standby("a", address, "db", slotName));
+    connectSender("2", "a", clientAddress, slotName);
+    assertThat(pollStandbys()).isEmpty();
+    restartSession();
+    assertThat(pollStandbys()).isEmpty();
+    sendersById.remove("1");
+    assertThat(pollStandbys()).isEmpty();
+    assertThat(standbys.getMembers(List.of()).clients()).hasSize(1);
+  }
+
+  @Test
+  void senderThatHasReleasedItsSlotIsNoFurtherStandby() {
+    connectListedStandby("first");
     connectSender("1", "a");
+    assertThat(pollStandbys(1)).isEmpty();
+  }
+
+  private void connectListedStandby() {
+    connectListedStandby("");
+  }
+
+  private void connectListedStandby(String slotName) {
+    standbysByHost.put("host", new Standby("a", "10.0.0.1", "db", slotName));
+    connectSender("1", "a", "192.0.2.1", slotName);
     assertThat(pollStandbys()).isEmpty();
   }
 
   private void connectSender(String connectionId, String name) {
-    sendersById.put(connectionId, new WalSender(connectionId, name, "192.0.2.1", 1));
+    connectSender(connectionId, name, "192.0.2.1", "");
+  }
+
+  private void connectSender(String connectionId, String name, String address, String slotName) {
+    sendersById.put(
+        connectionId, new WalSender(connectionId, name, address, slotName, pollCount, 1));
   }
 
   private void restartSession() {
@@ -244,13 +331,23 @@ class ConnectedStandbysTest {
 
   /** Returns the unlisted names after the three polls that a census needs. */
   private List<String> pollStandbys() {
-    for (int count = 0; count < 3; count++) {
+    return pollStandbys(3);
+  }
+
+  private List<String> pollStandbys(int totalCount) {
+    for (int count = 0; count < totalCount; count++) {
       pollCount++;
       sendersById.replaceAll(
           (id, sender) ->
               frozenIds.contains(id)
                   ? sender
-                  : new WalSender(id, sender.name(), sender.address(), pollCount));
+                  : new WalSender(
+                      id,
+                      sender.name(),
+                      sender.address(),
+                      sender.slotName(),
+                      sender.startMicros(),
+                      pollCount));
       standbys.recordPoll(
           queryHosts(),
           List.copyOf(sendersById.values()),
@@ -275,7 +372,12 @@ class ConnectedStandbysTest {
                     standby.upstream == null
                         ? null
                         : new WalReceiver(
-                            standby.name, standby.address, 5432, standby.upstream, 5432),
+                            standby.name,
+                            standby.address,
+                            5432,
+                            standby.upstream,
+                            5432,
+                            standby.slotName),
                     List.of()));
           }
         });

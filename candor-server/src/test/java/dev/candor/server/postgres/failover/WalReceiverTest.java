@@ -38,10 +38,10 @@ class WalReceiverTest {
   void upstreamIsListedOnlyIfTheReceiverCannotCascadeFromTheSender(
       String senderHost, int senderPort, String senderAddress, boolean isListed) {
     assertThat(
-            new WalReceiver("a", "10.0.0.1", 5433, senderHost, senderPort)
+            new WalReceiver("a", "10.0.0.1", 5433, senderHost, senderPort, "")
                 .hasListedUpstream(
                     Set.of("db:5432", "127.0.0.1:5432"),
-                    List.of(new WalSender("1", "a", senderAddress, 1))))
+                    List.of(new WalSender("1", "a", senderAddress, "", 1, 1))))
         .isEqualTo(isListed);
   }
 
@@ -49,9 +49,10 @@ class WalReceiverTest {
   @CsvSource({"localhost, 5432, true", "alias, 5433, false"})
   void loopbackAddressProvesNoUpstream(String senderHost, int senderPort, boolean isListed) {
     assertThat(
-            new WalReceiver("a", "127.0.0.1", 5433, senderHost, senderPort)
+            new WalReceiver("a", "127.0.0.1", 5433, senderHost, senderPort, "")
                 .hasListedUpstream(
-                    Set.of("127.0.0.1:5432"), List.of(new WalSender("1", "a", "127.0.0.1", 1))))
+                    Set.of("127.0.0.1:5432"),
+                    List.of(new WalSender("1", "a", "127.0.0.1", "", 1, 1))))
         .isEqualTo(isListed);
   }
 }
