@@ -1,7 +1,6 @@
 package dev.candor.client;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -57,7 +56,7 @@ final class EdgeWatch implements AutoCloseable {
                   ? SUCCESSOR_POLL_MILLIS
                   : TimeUnit.NANOSECONDS.toMillis(renewalNanos - System.nanoTime()) + 1);
       if (change != null) {
-        return recordSnapshot(parseSnapshot(change));
+        return recordSnapshot(change.snapshot());
       }
     }
   }
@@ -86,7 +85,8 @@ final class EdgeWatch implements AutoCloseable {
     }
     try {
       WatchStream opened = successor.get();
-      Snapshot snapshot = parseSnapshot(opened.awaitChange(0));
+      WatchStream.Change change = opened.awaitChange(0);
+      Snapshot snapshot = change == null ? null : change.snapshot();
       if (snapshot == null || hasOlderVersion(getVersions(snapshot))) {
         return null;
       }
@@ -117,11 +117,6 @@ final class EdgeWatch implements AutoCloseable {
     isFresh = snapshot != null;
     versions = snapshot == null ? versions : getVersions(snapshot);
     return snapshot;
-  }
-
-  private static @Nullable Snapshot parseSnapshot(WatchStream.@Nullable Change change) {
-    String json = change == null ? null : change.json();
-    return json == null ? null : Snapshot.parse(json.getBytes(StandardCharsets.UTF_8), "");
   }
 
   private static List<Version> getVersions(Snapshot snapshot) {

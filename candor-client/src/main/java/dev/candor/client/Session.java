@@ -23,6 +23,9 @@ import java.util.stream.Collectors;
  * <p>Every call may throw {@link CandorException} or {@link InvalidKeyException}.
  */
 public final class Session {
+  /** RFC 9110 asks proxies to accept targets of this length. */
+  private static final int MAX_WATCH_TARGET_LENGTH = 8_000;
+
   private final CandorClient client;
   private final AtomicReference<VersionVector> after;
   private final WriteFence fence = new WriteFence();
@@ -64,7 +67,8 @@ public final class Session {
     if (keys.isEmpty()) {
       return new Snapshot(List.of(), "");
     }
-    HttpResponse<byte[]> response = sendRead(formatTarget("snapshot", keys));
+    HttpResponse<byte[]> response =
+        sendRead(Keys.RESERVED_PREFIX + "snapshot?" + formatKeyParameters(keys));
     Snapshot snapshot =
         Snapshot.parse(
             response.body(), String.join(", ", response.headers().allValues("Candor-Inputs")));
@@ -73,10 +77,20 @@ public final class Session {
   }
 
   /**
-   * Follows 1 to 256 keys until the watch or the client is closed. The session sees each snapshot.
+   * Follows 1 to 4,096 keys until the watch or the client is closed. The session sees each
+   * snapshot.
    */
   public Watch watchKeys(List<String> keys, Watch.Listener listener) {
-    Request request = new Request("GET", formatTarget("watch", keys) + "&checks_age", Map.of());
+    String target = Keys.RESERVED_PREFIX + "watch?changes&checks_age";
+    String parameters = formatKeyParameters(keys);
+    Request request =
+        target.length() + parameters.length() < MAX_WATCH_TARGET_LENGTH
+            ? new Request("GET", target + "&" + parameters, Map.of())
+            : new Request(
+                "POST",
+                target,
+                Map.of("Content-Type", "application/x-www-form-urlencoded"),
+                parameters.getBytes(StandardCharsets.UTF_8));
     return client.startWatch(() -> addCandorAfter(request), this::addVersions, listener);
   }
 
@@ -246,9 +260,9 @@ public final class Session {
     return Map.of("If-Match", "\"" + expected + "\"");
   }
 
-  private static String formatTarget(String endpoint, List<String> keys) {
+  private static String formatKeyParameters(List<String> keys) {
     return keys.stream()
         .map(key -> "key=" + URLEncoder.encode(Keys.normalize(key), StandardCharsets.UTF_8))
-        .collect(Collectors.joining("&", Keys.RESERVED_PREFIX + endpoint + "?", ""));
+        .collect(Collectors.joining("&"));
   }
 }

@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +53,15 @@ public record Snapshot(List<Entry> entries, String inputs) {
     } catch (IOException | IllegalArgumentException exception) {
       throw new CandorException("malformed snapshot: " + exception.getMessage(), 200, exception);
     }
+  }
+
+  /** Returns this snapshot with the entries of a watch's {@code changes} event. */
+  Snapshot withChanges(Snapshot changes) {
+    Map<String, Entry> changesByKey = new HashMap<>();
+    changes.entries.forEach(entry -> changesByKey.put(entry.key(), entry));
+    return new Snapshot(
+        entries.stream().map(entry -> changesByKey.getOrDefault(entry.key(), entry)).toList(),
+        inputs);
   }
 
   private static byte @Nullable [] parseValue(JsonNode entry) {

@@ -34,8 +34,8 @@ final class WatchState {
   private long lastByteMillis;
   private long staleSinceMillis;
   private long freshUntilMillis;
-  private @Nullable String unconfirmedSnapshot;
-  private @Nullable String freshSnapshot;
+  private @Nullable Snapshot unconfirmedSnapshot;
+  private @Nullable Snapshot freshSnapshot;
   private long changeCount;
 
   /**
@@ -69,8 +69,8 @@ final class WatchState {
     line.write(bytes, lineStart, bytes.length - lineStart);
   }
 
-  /** Returns the JSON of the snapshot that is fresh until the deadline, or null if none is. */
-  @Nullable String getFreshSnapshot() {
+  /** Returns the snapshot that is fresh until the deadline, or null if none is. */
+  @Nullable Snapshot getFreshSnapshot() {
     return freshSnapshot;
   }
 
@@ -105,9 +105,13 @@ final class WatchState {
 
   private void dispatchEvent(long nowMillis) throws IOException {
     switch (eventName) {
-      case "snapshot" -> {
-        staleSinceMillis = unconfirmedSnapshot == null ? nowMillis : staleSinceMillis;
-        unconfirmedSnapshot = eventData;
+      case "snapshot" -> setUnconfirmedSnapshot(parseEntries(), nowMillis);
+      case "changes" -> {
+        Snapshot base = unconfirmedSnapshot != null ? unconfirmedSnapshot : freshSnapshot;
+        if (base == null) {
+          throw new IOException("the event changes follows no snapshot");
+        }
+        setUnconfirmedSnapshot(base.withChanges(parseEntries()), nowMillis);
       }
       case "heartbeat" -> confirmSnapshot(nowMillis);
       case "stale" -> {
@@ -123,6 +127,15 @@ final class WatchState {
       }
       default -> {}
     }
+  }
+
+  private Snapshot parseEntries() {
+    return Snapshot.parse(eventData.getBytes(StandardCharsets.UTF_8), "");
+  }
+
+  private void setUnconfirmedSnapshot(Snapshot snapshot, long nowMillis) {
+    staleSinceMillis = unconfirmedSnapshot == null ? nowMillis : staleSinceMillis;
+    unconfirmedSnapshot = snapshot;
   }
 
   private void confirmSnapshot(long nowMillis) throws IOException {

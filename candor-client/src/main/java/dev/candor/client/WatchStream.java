@@ -27,23 +27,29 @@ final class WatchStream implements HttpResponse.BodySubscriber<Void>, AutoClosea
   /** A timed wait does not count a suspend, so this bounds the time to notice one. */
   private static final long CLOCK_POLL_MILLIS = 100;
 
-  /** The JSON of the fresh snapshot, or null if the edge has none. */
-  record Change(@Nullable String json) {}
+  /** The fresh snapshot, or null if the edge has none. */
+  record Change(@Nullable Snapshot snapshot) {}
 
   /**
-   * An empty body that records when the request leaves. The head names the body's length, so the
-   * HTTP client asks for it before it sends the head, and does so after the TCP and TLS handshakes.
+   * A body that records when the request leaves. The head names the body's length, so the HTTP
+   * client asks for it before it sends the head, and does so after the TCP and TLS handshakes.
    */
   private final class SendTimeRecorder implements HttpRequest.BodyPublisher {
+    private final HttpRequest.BodyPublisher body;
+
+    SendTimeRecorder(HttpRequest.BodyPublisher body) {
+      this.body = body;
+    }
+
     @Override
     public long contentLength() {
       recordSendTime();
-      return 0;
+      return body.contentLength();
     }
 
     @Override
     public void subscribe(Flow.Subscriber<? super ByteBuffer> subscriber) {
-      HttpRequest.BodyPublishers.noBody().subscribe(subscriber);
+      body.subscribe(subscriber);
     }
   }
 
@@ -74,9 +80,10 @@ final class WatchStream implements HttpResponse.BodySubscriber<Void>, AutoClosea
   /** Sends {@code request}, which must have a timeout. */
   static WatchStream open(HttpClient http, HttpRequest request, InstantSource wallClock) {
     WatchStream stream = new WatchStream(request, wallClock);
+    var body = request.bodyPublisher().orElseGet(HttpRequest.BodyPublishers::noBody);
     HttpRequest timedRequest =
         HttpRequest.newBuilder(request, (_, _) -> true)
-            .method(request.method(), stream.new SendTimeRecorder())
+            .method(request.method(), stream.new SendTimeRecorder(body))
             .build();
     var _ =
         http.sendAsync(timedRequest, stream::onHead)

@@ -101,6 +101,11 @@ public final class HttpExchange {
 
   /** Returns the query's parameters, percent-decoded once. {@code +} and {@code ;} are literal. */
   public Map<String, List<String>> getParameters() {
+    return parseParameters(target);
+  }
+
+  /** As {@link #getParameters}, for any request target. */
+  public static Map<String, List<String>> parseParameters(String target) {
     try {
       return QueryStringDecoder.builder()
           .htmlQueryDecoding(false)

@@ -16,6 +16,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Lets the scripts of a route's {@code cors_origins} read it. Other routes are left untouched. */
@@ -29,10 +30,17 @@ public final class CorsHandler implements HttpHandler {
   private final HttpHandler next;
   private final boolean hasPages;
 
-  private CorsHandler(AccessControl access, HttpHandler next, boolean hasPages) {
+  /** The {@code cors_origins} of all routes. */
+  private final Set<String> listedOrigins;
+
+  private CorsHandler(AccessControl access, HttpHandler next, List<RouteConfig> sharedRoutes) {
     this.access = access;
     this.next = next;
-    this.hasPages = hasPages;
+    hasPages = sharedRoutes.stream().anyMatch(route -> route.upstream() != null);
+    listedOrigins =
+        sharedRoutes.stream()
+            .flatMap(route -> route.corsOrigins().stream())
+            .collect(Collectors.toUnmodifiableSet());
   }
 
   /** Returns {@code next} itself if no route has {@code cors_origins}. */
@@ -40,42 +48,49 @@ public final class CorsHandler implements HttpHandler {
       List<RouteConfig> routes, AccessControl access, HttpHandler next) {
     List<RouteConfig> shared =
         routes.stream().filter(route -> !route.corsOrigins().isEmpty()).toList();
-    return shared.isEmpty()
-        ? next
-        : new CorsHandler(
-            access, next, shared.stream().anyMatch(route -> route.upstream() != null));
+    return shared.isEmpty() ? next : new CorsHandler(access, next, shared);
+  }
+
+  static boolean haveCorsOrigins(AccessControl access, List<String> paths) {
+    return !paths.isEmpty() && paths.stream().map(access::getCorsOrigins).noneMatch(Set::isEmpty);
+  }
+
+  /** Returns the origin that the response will allow, or null if it allows none. */
+  static @Nullable String addFieldsToResponse(
+      HttpExchange exchange, AccessControl access, List<String> paths) {
+    String allowed = access.findAllowedOrigin(paths, getOrigin(exchange));
+    exchange.setHeadDecorator(response -> addFields(response, allowed));
+    return allowed;
   }
 
   @Override
   public void handle(HttpExchange exchange) {
-    HttpHeaders request = exchange.getHeaders();
-    boolean isPreflight =
+    String requestedMethod =
         exchange.getMethod().equals(HttpMethod.OPTIONS)
-            && Set.of("GET", "HEAD")
-                .contains(request.get(HttpHeaderNames.ACCESS_CONTROL_REQUEST_METHOD, ""));
+            ? exchange.getHeaders().get(HttpHeaderNames.ACCESS_CONTROL_REQUEST_METHOD, "")
+            : "";
+    if (requestedMethod.equals("POST") && exchange.getPath().equals(WatchHandler.PATH)) {
+      // The keys follow in the body, so their routes decide only on the response to the POST.
+      String origin = getOrigin(exchange);
+      String fallback =
+          listedOrigins.contains(AccessControl.ANY_ORIGIN) ? AccessControl.ANY_ORIGIN : null;
+      String allowed = listedOrigins.contains(origin) ? origin : fallback;
+      exchange.setHeadDecorator(response -> addFields(response, allowed));
+      answerPreflight(exchange, allowed, "POST");
+      return;
+    }
+    boolean isPreflight = Set.of("GET", "HEAD").contains(requestedMethod);
     List<String> paths =
         isPreflight || Requests.isRead(exchange.getMethod()) ? listPaths(exchange) : List.of();
-    if (paths.isEmpty() || paths.stream().map(access::getCorsOrigins).anyMatch(Set::isEmpty)) {
+    if (!haveCorsOrigins(access, paths)) {
       next.handle(exchange);
       return;
     }
-    String origin = request.get(HttpHeaderNames.ORIGIN, "");
-    String allowed = access.findAllowedOrigin(paths, origin);
-    exchange.setHeadDecorator(response -> addFields(response, allowed));
-    if (!isPreflight) {
-      next.handle(exchange);
-    } else if (allowed == null) {
-      exchange.respond(AccessControl.describeForbiddenOrigin(origin));
+    String allowed = addFieldsToResponse(exchange, access, paths);
+    if (isPreflight) {
+      answerPreflight(exchange, allowed, "GET, HEAD");
     } else {
-      FullHttpResponse response = Responses.create(HttpResponseStatus.NO_CONTENT);
-      response
-          .headers()
-          .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS, "GET, HEAD")
-          .set(
-              HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS,
-              request.getAll(HttpHeaderNames.ACCESS_CONTROL_REQUEST_HEADERS))
-          .setInt(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, PREFLIGHT_LIFETIME_SECONDS);
-      exchange.respond(response);
+      next.handle(exchange);
     }
   }
 
@@ -98,9 +113,32 @@ public final class CorsHandler implements HttpHandler {
 
   private static List<String> listPaths(HttpExchange exchange) {
     String path = Requests.parseUrlPath(exchange.getPath());
-    return path.equals(EdgeHandler.SNAPSHOT_PATH) || path.equals(WatchHandler.PATH)
-        ? EdgeHandler.parseKeys(exchange)
-        : List.of(path);
+    return switch (path) {
+      case EdgeHandler.SNAPSHOT_PATH -> EdgeHandler.parseKeys(exchange);
+      case WatchHandler.PATH -> WatchHandler.parseKeys(exchange.getParameters());
+      default -> List.of(path);
+    };
+  }
+
+  private static String getOrigin(HttpExchange exchange) {
+    return exchange.getHeaders().get(HttpHeaderNames.ORIGIN, "");
+  }
+
+  private static void answerPreflight(
+      HttpExchange exchange, @Nullable String allowedOrigin, String methods) {
+    if (allowedOrigin == null) {
+      exchange.respond(AccessControl.describeForbiddenOrigin(getOrigin(exchange)));
+      return;
+    }
+    FullHttpResponse response = Responses.create(HttpResponseStatus.NO_CONTENT);
+    response
+        .headers()
+        .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS, methods)
+        .set(
+            HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS,
+            exchange.getHeaders().getAll(HttpHeaderNames.ACCESS_CONTROL_REQUEST_HEADERS))
+        .setInt(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, PREFLIGHT_LIFETIME_SECONDS);
+    exchange.respond(response);
   }
 
   private static void addFields(HttpHeaders response, @Nullable String allowedOrigin) {

@@ -29,6 +29,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -211,12 +212,17 @@ public final class EdgeHandler implements HttpHandler {
 
   /** Returns the normalized keys of a snapshot or a watch. */
   static List<String> parseKeys(HttpExchange exchange) {
-    List<String> rawKeys = exchange.getParameters().getOrDefault("key", List.of());
-    if (rawKeys.isEmpty() || rawKeys.size() > ReadRequest.MAX_KEY_COUNT) {
+    return parseKeys(exchange.getParameters(), "snapshot", ReadRequest.MAX_KEY_COUNT);
+  }
+
+  static List<String> parseKeys(
+      Map<String, List<String>> parameters, String endpoint, int maxKeyCount) {
+    List<String> rawKeys = parameters.getOrDefault("key", List.of());
+    if (rawKeys.isEmpty() || rawKeys.size() > maxKeyCount) {
       throw Problem.createBadRequest(
               "invalid_key_count",
-              "a snapshot needs 1 to %d key parameters, but has %d"
-                  .formatted(ReadRequest.MAX_KEY_COUNT, rawKeys.size()))
+              "a %s needs 1 to %d key parameters, but has %d"
+                  .formatted(endpoint, maxKeyCount, rawKeys.size()))
           .toException();
     }
     return rawKeys.stream().map(Requests::parseKey).toList();

@@ -8,12 +8,14 @@ import dev.candor.core.lease.Stamps;
 import dev.candor.core.read.ReadRequest;
 import dev.candor.core.read.ReadResult;
 import dev.candor.server.http.Problem;
-import dev.candor.server.http.ProblemException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -181,7 +183,9 @@ final class WatchGroup {
   private void onServed(List<Value> values, long nowNanos) {
     List<Version> previousVersions = versions;
     long previousStampNanos = stampNanos;
-    versions = values.stream().map(Value::version).toList();
+    List<Version> readVersions = values.stream().map(Value::version).toList();
+    // An unchanged list keeps its identity, which makes each watcher's comparison free.
+    versions = readVersions.equals(versions) ? versions : readVersions;
     long leaseStampNanos = computeLeaseStamp(nowNanos);
     for (int index = 0; index < entries.length; index++) {
       Entry hit = source.reader().findHit(request.keys().get(index), List.of());
@@ -196,34 +200,41 @@ final class WatchGroup {
       return;
     }
     isStale = false;
-    List<Watcher> receivers =
-        watchers.stream()
-            .filter(watcher -> watcher.offerVersions(versions, previousStampNanos))
-            .toList();
-    if (!receivers.isEmpty()) {
-      try {
-        byte[][] event = encodeSnapshot(values);
-        receivers.forEach(watcher -> watcher.sendSnapshot(versions, event, stampNanos));
-      } catch (ProblemException e) {
-        receivers.forEach(watcher -> watcher.endWatch(e.getProblem()));
+    // Watchers that took the same event hold the same list.
+    var receiversByBase = new IdentityHashMap<List<Version>, List<Watcher>>();
+    for (Watcher watcher : watchers) {
+      if (watcher.offerVersions(versions, previousStampNanos)) {
+        receiversByBase
+            .computeIfAbsent(watcher.getBaseVersions(), _ -> new ArrayList<>())
+            .add(watcher);
       }
     }
+    receiversByBase.forEach((base, receivers) -> sendEvent(base, values, receivers));
   }
 
-  private byte[][] encodeSnapshot(List<Value> values) {
+  private void sendEvent(List<Version> base, List<Value> values, List<Watcher> receivers) {
+    int[] indexes =
+        IntStream.range(0, values.size())
+            .filter(index -> base.isEmpty() || !base.get(index).equals(versions.get(index)))
+            .toArray();
     byte[][] event =
-        new SnapshotBody(request.keys(), values)
+        new SnapshotBody(
+                Arrays.stream(indexes).mapToObj(request.keys()::get).toList(),
+                Arrays.stream(indexes).mapToObj(values::get).toList())
             .encodeParts(
-                "event: snapshot\nid: " + new VersionVector(versions) + "\ndata: ",
+                (base.isEmpty() ? "event: snapshot" : "event: changes")
+                    + ("\nid: " + new VersionVector(versions) + "\ndata: "),
                 "\n\n",
                 MAX_EVENT_BYTES);
     if (event == null) {
-      throw Problem.createBadRequest(
+      Problem problem =
+          Problem.createBadRequest(
               "event_too_large",
-              "the snapshot exceeds the limit of " + MAX_EVENT_BYTES + " bytes for a watch")
-          .toException();
+              "the snapshot exceeds the limit of " + MAX_EVENT_BYTES + " bytes for a watch");
+      receivers.forEach(watcher -> watcher.endWatch(problem));
+    } else {
+      receivers.forEach(watcher -> watcher.sendSnapshot(versions, event, stampNanos));
     }
-    return event;
   }
 
   /** Of the time that the stamp has left, two thirds are for the client's round trip. */

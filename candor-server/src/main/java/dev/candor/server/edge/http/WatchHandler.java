@@ -7,6 +7,7 @@ import dev.candor.server.http.DirectRequest;
 import dev.candor.server.http.DirectResponse;
 import dev.candor.server.http.HttpExchange;
 import dev.candor.server.http.HttpHandler;
+import dev.candor.server.http.Problem;
 import dev.candor.server.http.Requests;
 import dev.candor.server.http.Responses;
 import io.netty.channel.EventLoop;
@@ -16,6 +17,7 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,6 +25,9 @@ import java.util.concurrent.ConcurrentHashMap;
 /** Serves {@code /_candor/watch}: snapshots as server-sent events (journal/watch.md). */
 public final class WatchHandler implements HttpHandler {
   static final String PATH = "/_candor/watch";
+
+  private static final int MAX_KEY_COUNT = 4_096;
+  private static final int MAX_FORM_BYTES = 1 << 20;
 
   private final WatchSource source;
   private final AccessControl access;
@@ -44,9 +49,11 @@ public final class WatchHandler implements HttpHandler {
       next.handle(exchange);
     } else if (exchange.getMethod().equals(HttpMethod.GET)
         || exchange.getMethod().equals(HttpMethod.HEAD)) {
-      startWatch(exchange);
+      startWatch(exchange, parseKeys(exchange.getParameters()));
+    } else if (exchange.getMethod().equals(HttpMethod.POST)) {
+      exchange.readBody(MAX_FORM_BYTES, body -> startPostedWatch(exchange, body));
     } else {
-      exchange.respond(Responses.createMethodNotAllowed(exchange, "GET, HEAD"));
+      exchange.respond(Responses.createMethodNotAllowed(exchange, "GET, HEAD, POST"));
     }
   }
 
@@ -55,9 +62,31 @@ public final class WatchHandler implements HttpHandler {
     next.respondDirectly(request, response);
   }
 
-  private void startWatch(HttpExchange exchange) {
+  static List<String> parseKeys(Map<String, List<String>> parameters) {
+    return EdgeHandler.parseKeys(parameters, "watch", MAX_KEY_COUNT);
+  }
+
+  /** The body has the keys that a request line is too short for. */
+  private void startPostedWatch(HttpExchange exchange, byte[] body) {
+    if (exchange.getParameters().containsKey("key")) {
+      throw Problem.createBadRequest(
+              "malformed_query", "a POST of a watch has its key parameters in the body only")
+          .toException();
+    }
+    String form = new String(body, StandardCharsets.UTF_8).strip();
+    if (form.contains("#")) {
+      throw Problem.createBadRequest("malformed_query", "the body has an unescaped #")
+          .toException();
+    }
+    List<String> keys = parseKeys(HttpExchange.parseParameters("?" + form));
+    if (CorsHandler.haveCorsOrigins(access, keys)) {
+      var _ = CorsHandler.addFieldsToResponse(exchange, access, keys);
+    }
+    startWatch(exchange, keys);
+  }
+
+  private void startWatch(HttpExchange exchange, List<String> keys) {
     HttpHeaders headers = exchange.getHeaders();
-    List<String> keys = EdgeHandler.parseKeys(exchange);
     Runnable tokenCheck = access.authorizeWatch(keys, headers);
     headers.getAll(Watcher.LAST_EVENT_ID).stream()
         .filter(id -> !id.isEmpty())

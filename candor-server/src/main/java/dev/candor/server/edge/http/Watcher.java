@@ -13,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,9 @@ final class Watcher {
   /** The query parameter of a client that shows a snapshot only while a heartbeat proves it. */
   private static final String CHECKS_AGE = "checks_age";
 
+  /** The query parameter of a client that merges {@code changes} events into its snapshot. */
+  private static final String CHANGES = "changes";
+
   /** Any other client would show a backlog as fresh, so it gets what a slow link can carry. */
   private static final long PACED_BYTES_PER_SECOND = 32 << 10;
 
@@ -42,6 +46,7 @@ final class Watcher {
   private final Runnable tokenCheck;
   private final LeaseClock clock;
   private final boolean isPaced;
+  private final boolean acceptsChanges;
 
   /** Heartbeats count on this clock, because a client cannot follow a jump or a slew of another. */
   private final long startNanos = RawClock.readNanos();
@@ -62,7 +67,9 @@ final class Watcher {
   /** Creates a watcher whose {@code tokenCheck} throws once its token has expired or is revoked. */
   Watcher(HttpExchange exchange, Runnable tokenCheck, LeaseClock clock) {
     this.clock = clock;
-    isPaced = !exchange.getParameters().containsKey(CHECKS_AGE);
+    Set<String> parameterNames = exchange.getParameters().keySet();
+    isPaced = !parameterNames.contains(CHECKS_AGE);
+    acceptsChanges = parameterNames.contains(CHANGES);
     this.exchange = exchange;
     this.tokenCheck = tokenCheck;
     exchange.setAbortListener(() -> isEnded = true);
@@ -92,6 +99,11 @@ final class Watcher {
                   TimeUnit.NANOSECONDS);
     }
     return isNeeded && canTakeSnapshot();
+  }
+
+  /** Returns the versions that the next event may omit. It is empty if that must have all. */
+  List<Version> getBaseVersions() {
+    return acceptsChanges ? sentVersions : List.of();
   }
 
   void sendSnapshot(List<Version> versions, byte[][] event, long stampNanos) {
