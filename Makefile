@@ -24,6 +24,7 @@ demo: build
 test: check-maven
 	@$(MAVEN) --threads $(TEST_THREADS) -DskipTests clean spotless:check package
 	@bin/candor aot-cache
+	@if command -v npm >/dev/null; then $(MAKE) --no-print-directory typescript-client; fi
 	@$(MAKE) --no-print-directory --keep-going --jobs=$(TEST_THREADS) run-unit-tests run-integration-tests
 
 # The core and the simulator, concurrently, without a clean, the linters or the fuzz tests.
@@ -77,6 +78,12 @@ dist: build
 
 install-client: check-maven
 	@$(MAVEN) --quiet -Dlint.skip -Dmaven.test.skip=true --projects candor-client --also-make install
+
+# Lints, tests and packs clients/typescript/target/candor-client-VERSION.tgz, which TypeScriptClientIT installs.
+.PHONY: typescript-client
+typescript-client:
+	@cd clients/typescript && rm -rf dist target && npm ci --silent && npm run --silent lint && npm test --silent && \
+	  npm pack --silent --pack-destination target
 
 format: check-maven
 	@$(MAVEN) --quiet spotless:apply

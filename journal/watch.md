@@ -20,3 +20,27 @@ A refusal is a `stale` event in a 200, because `EventSource` does not reconnect 
 `candor-bench/misses/measure.py watch` has 10,000 watchers with distinct key sets, of which 100 get each write. The first poll loaded each group's leases and watcher lists, and the edge used 1.0 core on a busy machine. A poll now reads each shard's lease once and only the entries of each group: 0.85 cores. Of those, the 20,000 heartbeats a second are 43%, nearly all in `send`, and polling is 11%. An index from invalidations to watchers could save only that 11%, and would move work to the read thread, so it is still not built.
 
 On an idle machine, events arrived 3.8 to 4.3 ms after the write's acknowledgement at the median, and 11.0 to 13.9 ms at p99 (six rounds; 0.69 to 0.83 cores). One key that all 10,000 watch was not measured: its sends alone would take about 100 ms of processor time.
+
+## Sending only changes
+
+One price change resent every key. With `changes`, the edge compares each watcher's last versions with the new ones, and watchers that hold the same list share one encoding. A slow client therefore gets one event that covers all it skipped.
+
+| Option | Outcome |
+| --- | --- |
+| Read only the invalidated keys, and keep the rest | Not built. The result must also respect commit order across databases, which would be a second read rule. |
+| Read the whole snapshot, and send the difference (chosen) | The edge's cost for an event still grows with the key count. |
+| A longer request line for 4,096 keys | Every connection could then hold 100 KB before it is authorized, and proxies refuse such targets. The keys go in the body of a POST. |
+
+Three alternating rounds of 200 single writes, with the TypeScript client, 3 edges and 2 shards, on a machine at a load of 50 on 32 cores. Times are from the write's acknowledgement to the listener.
+
+| Keys | Bytes an event: whole; changes | Median ms: whole; changes | p99 ms: whole; changes |
+| --- | --- | --- | --- |
+| 256 | 25,200; 275 | 7.0, 4.4, 4.6; 4.9, 4.2, 4.1 | 11.5, 8.5, 9.8; 8.7, 7.5, 6.9 |
+| 4,096 | 408,700; 280 | 14.5, 15.5, 18.2; 9.4, 11.4, 10.8 | 33, 25, 29; 20, 20, 17 |
+
+The 6 ms that 4,096 keys add are the whole read and the client's merge. Many different watches of that size on one edge were not measured.
+
+## The TypeScript client
+
+It reads the stream with `fetch`, since `EventSource` can send neither a token nor a body. `fetch` does not tell when a request left, so age counts from the call, after a `HEAD` has opened the connection.
+Node.js closes a connection after a `HEAD`, so there the handshakes count as age, which errs toward stale. Redirects are followed by hand, because `fetch` drops `Authorization` between hosts.
