@@ -11,4 +11,4 @@ On seven hosts, 336 edges collapsed under 4 reads a second each, and 1,337 did n
 2. Three peers that are silent for 1 s count as a split. The edge then pings the relays, candidates and owner of every shard, and reports to every leader.
 3. Those peers wait for handshakes too, so they are silent, and the split never ends. Each gets 10 to 14 pings a second.
 
-After 65 s the 128 edges sent 49,000 pings a second, which were four of five messages between edges and caused three of four dials.
+After 65 s the 128 edges sent 49,000 pings a second, four of five messages between edges. In 160 s they dialed 121,000 times, 82% of them for a ping.

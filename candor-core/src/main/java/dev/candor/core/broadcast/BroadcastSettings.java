@@ -12,7 +12,7 @@ import java.util.Map;
  * @param gatewayCount edges per region and stripe that subscribe to the origins
  * @param groupsByHost whether one edge of each host receives a stripe for the host's other edges.
  *     With 10 edges a host, the network carries a tenth of the packets (journal/mesh-tuning.md). It
- *     is off because it adds up to two hops. Use it for scale tests with many edges a host.
+ *     adds up to two hops, so turn it off where separate machines advertise one host name.
  * @param bundleNanos the least time between two pushes by a gateway
  * @param silenceNanos the silence after which an edge follows a peer that is ahead
  * @param renewNanos the time between an edge's acknowledgements, clock samples and digests on each
@@ -51,7 +51,7 @@ public record BroadcastSettings(
           2,
           5,
           2,
-          false,
+          true,
           5 * MILLISECOND,
           50 * MILLISECOND,
           200 * MILLISECOND,

@@ -1,6 +1,7 @@
 package dev.candor.core.broadcast;
 
 import dev.candor.core.node.Address;
+import dev.candor.core.node.MemberView;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.Rendezvous;
 import java.util.Comparator;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * eight times nearer to them, so a stream that enters at a reserve reaches every edge in a
  * logarithmic number of hops, with a bounded number of followers each. Its other peers are uniform,
  * so that any edge can be the entry. A new peer costs a handshake, so the first peers stay while
- * they are members, and the uniform ones are the membership's neighbors.
+ * they are members, and the uniform ones are the membership's neighbors. On a packed host, only the
+ * first two edges have their first peers on other hosts.
  *
  * @param rank the number of members other than gateways that precede this edge
  * @param uniformPeers the substitutes for the neighbors that a small region lacks
@@ -49,17 +51,21 @@ record ReservePosition(
                 Comparator.comparingLong(peer -> Rendezvous.computeWeight(peer.address(), subject)))
             .toList();
     int rank = preceding.size();
+    List<Peer> local = listOnHost(self, preceding);
+    boolean isPacked = 1 + listOnHost(self, others).size() >= MemberView.PACKED_HOST_EDGE_COUNT;
+    List<Peer> choices = isPacked && local.size() >= NEARER_PEER_COUNT ? local : preceding;
+    int count = choices.size();
     List<Peer> nearer =
-        preceding.subList(rank / 8, Math.min(rank, Math.max(NEARER_PEER_COUNT, rank / 2)));
+        choices.subList(count / 8, Math.min(count, Math.max(NEARER_PEER_COUNT, count / 2)));
     Stream<Peer> kept =
-        preceding.stream()
+        choices.stream()
             .filter(peer -> previous != null && previous.nearerPeers.contains(peer.address()));
     return new ReservePosition(
         subject,
         weight,
         rank,
         tree,
-        selectFallback(tree, others, previous == null ? null : previous.fallback),
+        selectFallback(self, tree, others, previous == null ? null : previous.fallback),
         Stream.concat(kept, Rendezvous.selectTop(nearer, weight, NEARER_PEER_COUNT).stream())
             .map(Peer::address)
             .distinct()
@@ -68,6 +74,10 @@ record ReservePosition(
         Rendezvous.selectTop(others, weight, UNIFORM_PEER_COUNT).stream()
             .map(Peer::address)
             .toList());
+  }
+
+  private static List<Peer> listOnHost(Address self, List<Peer> peers) {
+    return peers.stream().filter(peer -> peer.address().host().equals(self.host())).toList();
   }
 
   /** Lists the edges whose digests this edge requests, best first. */
@@ -91,16 +101,21 @@ record ReservePosition(
 
   /**
    * After a single failure, another relay of the parent's level adds no hop. A child of a gateway
-   * always takes the other gateway; deeper edges keep their choice, which still outranks them.
+   * always takes the other gateway; deeper edges keep their choice, which still outranks them,
+   * unless their own host now has a relay.
    */
   private static @Nullable Address selectFallback(
-      TreePosition tree, List<Peer> others, @Nullable Address previous) {
+      Address self, TreePosition tree, List<Peer> others, @Nullable Address previous) {
+    Address next = tree.parents().stream().skip(1).findFirst().orElse(null);
     boolean keepsPrevious =
         previous != null
+            && (next == null
+                || !next.host().equals(self.host())
+                || previous.host().equals(self.host()))
             && tree.depth() > 1
             && tree.parents().indexOf(previous) != 0
             && others.stream().anyMatch(peer -> peer.address().equals(previous));
-    return keepsPrevious ? previous : tree.parents().stream().skip(1).findFirst().orElse(null);
+    return keepsPrevious ? previous : next;
   }
 
   private static boolean isPreceding(

@@ -4,12 +4,14 @@ import dev.candor.core.membership.MembershipMessage.Body;
 import dev.candor.core.membership.MembershipMessage.Probe;
 import dev.candor.core.node.Address;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Probes each neighbor that was silent for a round, first directly and then through other
@@ -30,6 +32,9 @@ final class FailureDetector {
   /** Extra rounds for a new neighbor: its first datagram may need a handshake and a route. */
   private static final int FIRST_CONTACT_ROUNDS = 4;
 
+  /** Monitors probe less often, since each of their packets crosses between hosts. */
+  private static final int MONITOR_INTERVAL_ROUNDS = 4;
+
   private static final int INDIRECT_PROBE_COUNT = 3;
   private static final int MAX_HEALTH_MULTIPLIER = 3;
 
@@ -39,6 +44,7 @@ final class FailureDetector {
     int unansweredRoundCount;
     boolean hasAnswered;
     boolean wasHeard;
+    int idleRoundCount;
     long digestDifference;
   }
 
@@ -58,13 +64,14 @@ final class FailureDetector {
     this.output = output;
   }
 
-  /** Sends one round of probes, and returns the neighbors whose timeout has expired. */
-  List<Address> runRound(List<Address> neighbors, boolean isLate) {
-    links.keySet().retainAll(neighbors);
+  /** Sends one round of probes, and returns the targets whose timeout has expired. */
+  List<Address> runRound(List<Address> neighbors, List<Address> monitored, boolean isLate) {
+    List<Address> targets = Stream.concat(neighbors.stream(), monitored.stream()).toList();
+    links.keySet().retainAll(targets);
     List<Address> relays = new ArrayList<>();
     links.forEach(
         (address, link) -> {
-          if (link.unansweredRoundCount == 0 && relays.size() < INDIRECT_PROBE_COUNT) {
+          if (link.unansweredRoundCount == 0) {
             relays.add(address);
           }
         });
@@ -75,12 +82,13 @@ final class FailureDetector {
     falseAlarmCount = Math.max(0, falseAlarmCount - 1);
 
     List<Address> unresponsive = new ArrayList<>();
-    for (Address neighbor : neighbors) {
+    for (Address neighbor : targets) {
       Link link = links.computeIfAbsent(neighbor, _ -> new Link());
-      if (link.wasHeard) {
-        link.wasHeard = false;
+      int skippedRoundCount = monitored.contains(neighbor) ? MONITOR_INTERVAL_ROUNDS - 1 : 1;
+      if (link.wasHeard && link.idleRoundCount++ < skippedRoundCount) {
         continue;
       }
+      link.wasHeard = false;
       Probe probe = new Probe(selfAddress, neighbor);
       output.accept(neighbor, probe);
       if (!link.hasAnswered && isBusy.test(neighbor)) {
@@ -90,13 +98,24 @@ final class FailureDetector {
       // A relay must dial the neighbor, so each round adds only one.
       int relayCount =
           1 + link.unansweredRoundCount - INDIRECT_AFTER_ROUNDS * healthMultiplier - extraRounds;
-      relays.stream().limit(Math.max(0, relayCount)).forEach(relay -> output.accept(relay, probe));
+      if (relayCount > 0) {
+        // A relay on a third host has another path. A packed host has hundreds of monitors.
+        relays.stream()
+            .sorted(Comparator.comparing(relay -> sharesHost(relay, neighbor)))
+            .limit(Math.min(relayCount, monitored.contains(neighbor) ? 1 : INDIRECT_PROBE_COUNT))
+            .forEach(relay -> output.accept(relay, probe));
+      }
       int timeoutRounds = SUSPECT_AFTER_ROUNDS * healthMultiplier + extraRounds;
       if (link.unansweredRoundCount++ >= timeoutRounds) {
         unresponsive.add(neighbor);
       }
     }
     return unresponsive;
+  }
+
+  private boolean sharesHost(Address relay, Address target) {
+    return !target.host().equals(selfAddress.host())
+        && (relay.host().equals(selfAddress.host()) || relay.host().equals(target.host()));
   }
 
   /**
@@ -115,6 +134,7 @@ final class FailureDetector {
     link.unansweredRoundCount = 0;
     link.hasAnswered = true;
     link.wasHeard = digestDifference == 0;
+    link.idleRoundCount = 0;
     link.digestDifference = digestDifference;
     return isDiverged;
   }
@@ -133,6 +153,7 @@ final class FailureDetector {
     Link link = links.get(neighbor);
     if (link != null && link.unansweredRoundCount == 0 && link.digestDifference == 0) {
       link.wasHeard = true;
+      link.idleRoundCount = 0;
       link.hasAnswered = true;
     }
   }

@@ -6,27 +6,23 @@ import dev.candor.core.node.Rendezvous;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The latest record of each address, and the view, digest and neighbors that follow from them. */
+/** The latest record of each address, and the view, digest and rings that follow from them. */
 final class MemberTable {
   /** The limit on members and tombstones together. Further addresses are ignored. */
   static final int MAX_RECORD_COUNT = 16_384;
 
-  private static final int RING_COUNT = 3;
-  private static final long FIRST_RING_SUBJECT = 0x52494E47_00000000L;
   private static final Comparator<Peer> PEER_ORDER =
       Comparator.comparing(Peer::address, MemberTable::compareAddresses);
 
-  private final Address selfAddress;
+  final Rings rings;
+
   private final Map<Address, Member> records = new TreeMap<>(MemberTable::compareAddresses);
   private final Map<Address, Member> tombstones = new LinkedHashMap<>();
 
@@ -34,17 +30,13 @@ final class MemberTable {
   private final List<Peer> members = new ArrayList<>();
   private final List<Peer> eligibleMembers = new ArrayList<>();
 
-  /** The last neighbors, and the members that have joined since. */
-  private Set<Address> neighborCandidates = new HashSet<>();
-
   private @Nullable List<Peer> cachedMembers;
   private @Nullable List<Peer> cachedEligibleMembers;
-  private @Nullable List<Address> cachedNeighbors;
   private long revision;
   private long digest;
 
   MemberTable(Address selfAddress) {
-    this.selfAddress = selfAddress;
+    rings = new Rings(selfAddress);
   }
 
   @Nullable Member findRecord(Address address) {
@@ -114,45 +106,6 @@ final class MemberTable {
     return revision;
   }
 
-  /**
-   * Returns this edge's successor and predecessor on each of {@link #RING_COUNT} hash rings. The
-   * relation is symmetric, its graph is connected with a logarithmic diameter, and one join or
-   * leave changes the neighbors of at most six edges.
-   */
-  List<Address> getNeighbors() {
-    if (cachedNeighbors == null) {
-      Set<Address> neighbors = new LinkedHashSet<>();
-      for (int ring = 0; ring < RING_COUNT; ring++) {
-        addRingNeighbors(FIRST_RING_SUBJECT + ring, neighbors);
-      }
-      neighbors.remove(selfAddress);
-      neighborCandidates = neighbors;
-      cachedNeighbors = List.copyOf(neighbors);
-    }
-    return cachedNeighbors;
-  }
-
-  private void addRingNeighbors(long subject, Set<Address> neighbors) {
-    long selfPosition = Rendezvous.computeWeight(selfAddress, subject);
-    Address successor = selfAddress;
-    Address predecessor = selfAddress;
-    long lowestDistance = Long.MAX_VALUE;
-    long highestDistance = 0;
-    for (Address candidate : neighborCandidates) {
-      long distance = (Rendezvous.computeWeight(candidate, subject) - selfPosition) >>> 1;
-      if (distance > 0 && distance < lowestDistance) {
-        lowestDistance = distance;
-        successor = candidate;
-      }
-      if (distance > highestDistance) {
-        highestDistance = distance;
-        predecessor = candidate;
-      }
-    }
-    neighbors.add(successor);
-    neighbors.add(predecessor);
-  }
-
   private void updateView(@Nullable Member previous, @Nullable Member current) {
     digest ^= computeHash(previous) ^ computeHash(current);
     if (!Objects.equals(findLivePeer(previous), findLivePeer(current))
@@ -160,7 +113,6 @@ final class MemberTable {
       revision++;
       cachedMembers = null;
       cachedEligibleMembers = null;
-      cachedNeighbors = null;
       Peer previousPeer = findLivePeer(previous);
       Peer peer = findLivePeer(current);
       replacePeer(members, previousPeer, peer);
@@ -169,11 +121,9 @@ final class MemberTable {
           isEligible(previous) ? previousPeer : null,
           isEligible(current) ? peer : null);
       if (previousPeer == null && peer != null) {
-        neighborCandidates.add(peer.address());
-      } else if (previousPeer != null
-          && peer == null
-          && neighborCandidates.remove(previousPeer.address())) {
-        members.forEach(member -> neighborCandidates.add(member.address()));
+        rings.addMember(peer.address());
+      } else if (previousPeer != null && peer == null) {
+        rings.removeMember(previousPeer.address());
       }
     }
   }

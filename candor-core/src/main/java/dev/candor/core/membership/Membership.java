@@ -14,6 +14,7 @@ import dev.candor.core.node.Backoff;
 import dev.candor.core.node.MemberView;
 import dev.candor.core.node.Network;
 import dev.candor.core.node.Peer;
+import dev.candor.core.node.Rendezvous;
 import dev.candor.core.node.Role;
 import dev.candor.core.node.StateMachine;
 import dev.candor.core.wire.Message;
@@ -55,6 +56,7 @@ public final class Membership implements StateMachine, MemberView {
   private final Newcomers newcomers = new Newcomers();
   private final Backoff gossipBackoff = new Backoff();
   private final Backoff stateBackoff = new Backoff();
+  private List<Address> monitored = List.of();
   private long nextRoundNanos = Stamps.NONE;
   private int joiningRoundsLeft = JOINING_ROUNDS;
   private int settlingRoundsLeft = SETTLING_ROUNDS;
@@ -264,12 +266,15 @@ public final class Membership implements StateMachine, MemberView {
       case Discover() -> {
         // Otherwise a mass start forms many small groups, each with its own gateways.
         if (isJoined() || discovery.isFounder()) {
-          sendBody(sender.address(), new Contacts(List.of()));
+          sendBody(sender.address(), new Contacts(referToHost(sender, nowNanos)));
         }
       }
-      case Contacts _ -> {
+      case Contacts contacts -> {
         discovery.recordAnswer(true);
-        if (!isMember(sender.address())) {
+        if (isMember(sender.address())) {
+          return;
+        }
+        if (isJoined() || !discovery.followReferral(contacts.addresses())) {
           requestState(sender.address(), nowNanos);
         }
       }
@@ -277,7 +282,7 @@ public final class Membership implements StateMachine, MemberView {
       case Ack ack -> {
         if (!ack.prober().equals(self.address())) {
           forwardBody(ack.prober(), ack);
-        } else if (detector.recordAck(ack.target(), ack.viewDigest() ^ table.getDigest())) {
+        } else if (detector.recordAck(ack.target(), compareDigests(ack))) {
           requestState(sender.address(), nowNanos);
         }
       }
@@ -287,13 +292,36 @@ public final class Membership implements StateMachine, MemberView {
         hasReceivedState = true;
         if (state.isRequest()) {
           sendState(sender.address(), false);
+          if (state.isJoining()) {
+            newcomers.setJoiner(sender.address());
+          }
         }
       }
     }
   }
 
+  /** A monitored edge gets no gossip from this one, so it is not the one to repair a difference. */
+  private long compareDigests(Ack ack) {
+    return monitored.contains(ack.target()) ? 0 : ack.viewDigest() ^ table.getDigest();
+  }
+
+  /** Returns a member on the host of {@code caller}, whose state need not cross the network. */
+  private List<Address> referToHost(Peer caller, long nowNanos) {
+    String host = caller.address().host();
+    if (host.equals(self.address().host())) {
+      return List.of();
+    }
+    List<Peer> local =
+        table.getMembers().stream()
+            .filter(member -> member.address().host().equals(host))
+            .filter(member -> !member.address().equals(caller.address()))
+            .filter(member -> !isSuspected(member.address()))
+            .toList();
+    return Rendezvous.selectTop(local, nowNanos, 1).stream().map(Peer::address).toList();
+  }
+
   private List<Address> listContactedNeighbors() {
-    return newcomers.replaceNewcomers(table.getNeighbors(), this::isMember);
+    return newcomers.replaceNewcomers(table.rings.getNeighbors(), this::isMember);
   }
 
   private void mergeGossip(Member member) {
@@ -326,7 +354,12 @@ public final class Membership implements StateMachine, MemberView {
     boolean isLate = nowNanos - nextRoundNanos > FailureDetector.ROUND_NANOS / 2;
     nextRoundNanos = nowNanos + FailureDetector.ROUND_NANOS;
     newcomers.runRound();
-    for (Address address : detector.runRound(listContactedNeighbors(), isLate)) {
+    List<Address> neighbors = listContactedNeighbors();
+    monitored =
+        table.rings.getMonitored().stream()
+            .filter(address -> !neighbors.contains(address) && !newcomers.contains(address))
+            .toList();
+    for (Address address : detector.runRound(neighbors, monitored, isLate)) {
       updater.reportStatus(address, Status.SUSPECT);
     }
     updater.runRound();
@@ -341,7 +374,7 @@ public final class Membership implements StateMachine, MemberView {
   private void advanceClock(long nowNanos) {
     clock.advanceTo(nowNanos);
     if (!hasLeft && nowNanos - nextRoundNanos > RETENTION_NANOS) {
-      table.getNeighbors().forEach(neighbor -> sendBody(neighbor, new Discover()));
+      table.rings.getNeighbors().forEach(neighbor -> sendBody(neighbor, new Discover()));
       updater.clearView();
       nextRoundNanos = nowNanos;
       joiningRoundsLeft = JOINING_ROUNDS;
@@ -384,7 +417,8 @@ public final class Membership implements StateMachine, MemberView {
   }
 
   private void sendGossip(List<Member> members) {
-    List<Address> neighbors = hasLeft ? table.getNeighbors() : listContactedNeighbors();
+    List<Address> neighbors =
+        hasLeft ? table.rings.getNeighbors() : newcomers.addJoiner(listContactedNeighbors());
     for (int start = 0; start < members.size(); start += RECORDS_PER_DATAGRAM) {
       Gossip gossip =
           new Gossip(

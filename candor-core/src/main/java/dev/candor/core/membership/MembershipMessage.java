@@ -18,7 +18,10 @@ public record MembershipMessage(long regionMillis, Body body) implements Message
   /** Asks a seed of any region for edges of the sender's region. */
   public record Discover() implements Body {}
 
-  /** Answers {@link Discover}. A seed of the same region is itself the contact, and lists none. */
+  /**
+   * Answers {@link Discover}. A seed of the same region is itself a contact, and lists only one on
+   * the caller's host.
+   */
   public record Contacts(List<Address> addresses) implements Body {}
 
   /** Probes {@code target} for {@code prober}. Any other receiver forwards it to the target. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The members that gossip has introduced in this round or the last, and that have sent nothing yet.
@@ -15,6 +16,8 @@ final class Newcomers {
   private Set<Address> current = new HashSet<>();
   private Set<Address> previous = new HashSet<>();
   private List<Address> contactedNeighbors = List.of();
+  private @Nullable Address joiner;
+  private int joinerRoundsLeft;
 
   void add(Address address) {
     current.add(address);
@@ -25,7 +28,25 @@ final class Newcomers {
     previous.remove(address);
   }
 
+  boolean contains(Address address) {
+    return current.contains(address) || previous.contains(address);
+  }
+
+  /** Records the edge that has just got this edge's state. */
+  void setJoiner(Address address) {
+    joiner = address;
+    joinerRoundsLeft = 2;
+  }
+
+  /** Adds the last joiner, which would miss the gossip until it has reached its neighbors. */
+  List<Address> addJoiner(List<Address> neighbors) {
+    return joinerRoundsLeft == 0
+        ? neighbors
+        : Stream.concat(neighbors.stream(), Stream.ofNullable(joiner)).distinct().toList();
+  }
+
   void runRound() {
+    joinerRoundsLeft = Math.max(0, joinerRoundsLeft - 1);
     previous = current;
     current = new HashSet<>();
   }
@@ -36,7 +57,7 @@ final class Newcomers {
   List<Address> replaceNewcomers(List<Address> neighbors, Predicate<Address> isMember) {
     contactedNeighbors =
         Stream.concat(neighbors.stream(), contactedNeighbors.stream().filter(isMember))
-            .filter(address -> !current.contains(address) && !previous.contains(address))
+            .filter(address -> !contains(address))
             .distinct()
             .limit(neighbors.size())
             .toList();

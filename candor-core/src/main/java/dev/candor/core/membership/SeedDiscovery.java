@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds edges of this region through the seeds, and never stops, so that split halves merge. A seed
@@ -45,7 +46,12 @@ final class SeedDiscovery {
   private final RandomGenerator random;
   private final Map<String, LinkedHashMap<Address, Long>> callersByRegion = new HashMap<>();
   private List<Address> resolvedSeeds = List.of();
-  private int attemptCount;
+
+  /** The seeds that have been asked. The last {@link #JOIN_FANOUT} of them are asked again. */
+  private int askedCount;
+
+  private @Nullable Address referredContact;
+  private long referralNanos;
   private long joinIntervalNanos = INTERVAL_NANOS;
 
   /** The sum of the intervals that have passed, which excludes this edge's own pauses. */
@@ -104,6 +110,23 @@ final class SeedDiscovery {
     }
   }
 
+  /**
+   * Asks the first edge to which a seed has referred this one. Returns false if there is none, or
+   * if it has had its time, so that the seed's own state is needed.
+   */
+  boolean followReferral(List<Address> contacts) {
+    if (contacts.isEmpty()) {
+      return false;
+    }
+    if (referredContact == null) {
+      referredContact = contacts.getFirst();
+      referralNanos = waitedNanos;
+    }
+    output.accept(referredContact, new Discover());
+    return waitedNanos - referralNanos < ANSWER_TIMEOUT_NANOS
+        && !network.isRefusing(referredContact);
+  }
+
   /** Contacts the seeds that are due, and returns the next deadline. */
   long poll(boolean isJoined, int liveCount, long nowNanos) {
     if (seeds.isEmpty()) {
@@ -128,18 +151,29 @@ final class SeedDiscovery {
     return deadlineNanos;
   }
 
-  /** Each new seed costs a handshake, so attempts back off, and advance slowly after an answer. */
+  /**
+   * Each new seed costs a handshake, so attempts back off and add one seed each, apart from those
+   * that replace a refusing seed. Seeds start with more, to meet each other. None is added while
+   * one is busy.
+   */
   private void sendJoinRequests() {
     boolean isBusy =
         joinTimeoutNanos == STATE_TIMEOUT_NANOS && seeds.stream().anyMatch(network::isBusy);
     waitedNanos += joinIntervalNanos / (isBusy ? BUSY_WAIT_FACTOR : 1);
     joinIntervalNanos = Math.min(waitedNanos + INTERVAL_NANOS, MAX_JOIN_INTERVAL_NANOS);
-    attemptCount += hasContact && attemptCount > 0 ? 1 : JOIN_FANOUT;
-    for (int index = 0; index < Math.min(JOIN_FANOUT, seeds.size()); index++) {
-      output.accept(seeds.get((attemptCount - JOIN_FANOUT + index) % seeds.size()), new Discover());
+    if (askedCount == 0) {
+      askedCount = isFounder ? JOIN_FANOUT : 1;
+    } else if (network.isRefusing(seeds.get((askedCount - 1) % seeds.size()))) {
+      askedCount += JOIN_FANOUT;
+    } else if (!isBusy) {
+      askedCount++;
+    }
+    int firstIndex = askedCount - Math.min(askedCount, Math.min(JOIN_FANOUT, seeds.size()));
+    for (int index = firstIndex; index < askedCount; index++) {
+      output.accept(seeds.get(index % seeds.size()), new Discover());
     }
     // A silent seed may only be busy, and an edge that serves alone subscribes to every origin.
-    if (attemptCount >= seeds.size() && seeds.stream().allMatch(network::isRefusing)) {
+    if (seeds.stream().allMatch(network::isRefusing)) {
       recordAnswer(false);
     }
   }

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Lifeguard's suspicion timers: each independent reporter shortens the time left to refute. */
 final class Suspicions {
@@ -49,12 +50,16 @@ final class Suspicions {
         : (suspicion.roundCount + GOSSIP_ROUNDS) * FailureDetector.ROUND_NANOS;
   }
 
-  /** Advances every timer by one round, and returns the addresses whose timer has expired. */
-  List<Address> runRound(int liveCount, int falseAlarmRounds) {
-    int expectedCount = Math.clamp(liveCount - 2L, 0, MAX_CONFIRMATION_COUNT);
+  /**
+   * Advances every timer by one round, and returns the addresses whose timer has expired. If a
+   * packed host fails, each of its edges has only two reporters, its monitors.
+   */
+  List<Address> runRound(int liveCount, Predicate<Address> isMonitored, int falseAlarmRounds) {
     List<Address> expired = new ArrayList<>();
     suspicions.forEach(
         (address, suspicion) -> {
+          int expectedCount =
+              Math.clamp(liveCount - 2L, 0, isMonitored.test(address) ? 1 : MAX_CONFIRMATION_COUNT);
           int missingCount = Math.max(0, expectedCount - (suspicion.reporterBootIds.size() - 1));
           int extraRounds =
               (MAX_TIMEOUT_ROUNDS - MIN_TIMEOUT_ROUNDS) * missingCount / MAX_CONFIRMATION_COUNT;

@@ -136,7 +136,7 @@ final class ViewUpdater {
   /** Runs one round of the suspicion timers and of tombstone expiry. */
   void runRound() {
     suspicions
-        .runRound(table.getLiveCount(), detector.getExtraRounds())
+        .runRound(table.getLiveCount(), table.rings::isMonitored, detector.getExtraRounds())
         .forEach(address -> reportStatus(address, Status.DEAD));
     table.removeExpiredTombstones(clock);
   }

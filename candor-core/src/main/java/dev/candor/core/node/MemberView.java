@@ -5,6 +5,12 @@ import java.util.concurrent.TimeUnit;
 
 /** The edges of this region that are believed alive. It may be wrong at any moment. */
 public interface MemberView {
+  /**
+   * A host with this many members is packed: they choose their neighbors and peers among
+   * themselves, so that its control traffic to other hosts stays small (journal/collapse.md).
+   */
+  int PACKED_HOST_EDGE_COUNT = 24;
+
   /** Returns the least time between computations over all members, which bounds their CPU share. */
   static long getUpdateIntervalNanos(int memberCount) {
     return TimeUnit.MILLISECONDS.toNanos(memberCount);

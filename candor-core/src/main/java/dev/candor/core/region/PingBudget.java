@@ -10,10 +10,10 @@ final class PingBudget {
   /** The cost of a peer's first ping on TCP, whose handshake takes about 20 packets. */
   static final int DIAL_PING_COUNT = 8;
 
-  private static final int HOST_PINGS_PER_SECOND = 600;
+  private static final int HOST_PINGS_PER_SECOND = 200;
 
   /** Enough for the holders of one failed process. */
-  private static final int MIN_BURST_COUNT = 64;
+  private static final int MIN_BURST_COUNT = 32;
 
   private double pingsPerSecond = HOST_PINGS_PER_SECOND;
   private double availableCount = HOST_PINGS_PER_SECOND;

@@ -142,7 +142,7 @@ class FailureDetectorTest implements MemberView {
     probedPeers = members.subList(0, peerCount);
     runMillis(20_000);
 
-    assertThat(pingCount).isLessThanOrEqualTo(2 * 64 + 20 * 3);
+    assertThat(pingCount).isLessThanOrEqualTo(2 * 32 + 20);
   }
 
   @Test

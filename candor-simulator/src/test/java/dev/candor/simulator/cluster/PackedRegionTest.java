@@ -1,0 +1,56 @@
+package dev.candor.simulator.cluster;
+
+import static dev.candor.simulator.engine.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The packets between hosts that have many edges each. */
+class PackedRegionTest {
+  private static final int EDGES_PER_HOST = 32;
+
+  private final PackedRegion region = new PackedRegion(3, EDGES_PER_HOST, 2, 1);
+
+  private void startEdges() {
+    region.cluster.startEdges();
+    region.scheduler.runFor(5 * SECOND);
+  }
+
+  @Test
+  void idleEdgeExchangesFewPacketsWithOtherHosts() {
+    startEdges();
+    PackedRegion.Period idle = region.runReads(4, 0);
+
+    assertThat(idle.sumPacketRates("MEMBERSHIP")).isLessThan(6 * EDGES_PER_HOST);
+    assertThat(idle.sumPacketRates("REPAIR")).isLessThan(4 * EDGES_PER_HOST);
+    assertThat(idle.sumPacketRates("CLOCK")).isLessThan(2 * EDGES_PER_HOST);
+    assertThat(idle.sumPacketRates("BROADCAST")).isLessThan(500);
+  }
+
+  @Test
+  void joiningEdgeGetsItsStateOnItsHost() {
+    List<SimulatedEdge> joiners = region.hosts.getLast().subList(1, 9);
+    region.cluster.getEdges().stream()
+        .filter(edge -> !joiners.contains(edge))
+        .forEach(SimulatedEdge::startNode);
+    region.scheduler.runFor(5 * SECOND);
+    region.packets.takePacketCounts();
+
+    joiners.forEach(SimulatedEdge::startNode);
+
+    assertThat(region.scheduler.runUntil(region.cluster::hasCompleteViews, SECOND)).isTrue();
+    assertThat(region.packets.takePacketCounts()).doesNotContainKey("MEMBERSHIP State");
+  }
+
+  @Test
+  void everyEdgeOfAFailedHostIsRemoved() {
+    startEdges();
+    for (SimulatedEdge edge : region.hosts.getLast()) {
+      edge.killNode();
+      edge.getHost().cutPower();
+    }
+
+    assertThat(region.scheduler.runUntil(region.cluster::hasCompleteViews, 10 * SECOND)).isTrue();
+  }
+}
