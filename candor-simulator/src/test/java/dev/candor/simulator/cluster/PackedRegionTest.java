@@ -23,8 +23,9 @@ class PackedRegionTest {
     PackedRegion.Period idle = region.runReads(4, 0);
 
     assertThat(idle.sumPacketRates("MEMBERSHIP")).isLessThan(6 * EDGES_PER_HOST);
-    assertThat(idle.sumPacketRates("REPAIR")).isLessThan(4 * EDGES_PER_HOST);
-    assertThat(idle.sumPacketRates("CLOCK")).isLessThan(2 * EDGES_PER_HOST);
+    // Only the first few edges of a host have peers or upstreams on other hosts.
+    assertThat(idle.sumPacketRates("REPAIR")).isLessThan(200);
+    assertThat(idle.sumPacketRates("CLOCK")).isLessThan(100);
     assertThat(idle.sumPacketRates("BROADCAST")).isLessThan(500);
   }
 
