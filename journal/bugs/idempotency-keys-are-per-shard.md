@@ -25,4 +25,4 @@ The second is wrong in every fault, and still makes each write wait for another 
 
 No design avoids this choice. A shard that cannot reach another has the same inputs whether or not that one has used the key.
 
-The scope of one shard is therefore the [documented contract](../../docs/contributing/origin.md#writing).
+The scope of one shard is therefore the [documented contract](../../docs/writing.md).

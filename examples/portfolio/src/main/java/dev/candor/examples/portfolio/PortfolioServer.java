@@ -134,7 +134,8 @@ public final class PortfolioServer implements AutoCloseable {
       System.err.println("usage: PortfolioServer EDGE_URL...");
       System.exit(2);
     }
-    PortfolioServer application = new PortfolioServer(DEFAULT_PORT);
+    String port = System.getenv().getOrDefault("PORT", Integer.toString(DEFAULT_PORT));
+    PortfolioServer application = new PortfolioServer(Integer.parseInt(port));
     application.start(
         CandorClient.builder().edges(Stream.of(edgeUrls).map(URI::create).toList()).build());
     System.out.println(
