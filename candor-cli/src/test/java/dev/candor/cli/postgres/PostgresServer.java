@@ -4,10 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.candor.cli.Candor;
+import dev.candor.cli.cluster.PortReservation;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -33,6 +32,7 @@ final class PostgresServer implements AutoCloseable {
   private static Path rootDirectory;
 
   private final Path directory;
+  private final PortReservation ports = PortReservation.reserve(1);
   private final int port;
   private Process process;
   private Process pooler;
@@ -73,7 +73,7 @@ final class PostgresServer implements AutoCloseable {
               "--no-locale",
               "--no-sync"));
     }
-    port = selectPort(requestedPort, stoppedPrimary == null ? 0 : stoppedPrimary.port);
+    port = requestedPort == 0 ? ports.getMeshPort(0) : requestedPort;
     Files.writeString(
         getDataDirectory().resolve("postgresql.conf"),
         """
@@ -116,10 +116,7 @@ final class PostgresServer implements AutoCloseable {
 
   /** Starts PgBouncer with one server connection in transaction mode, and returns its port. */
   int startPooler(String program) throws IOException {
-    int poolerPort;
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      poolerPort = socket.getLocalPort();
-    }
+    int poolerPort = ports.getMeshPort(0) + 1;
     Path config =
         Files.writeString(
             directory.resolve("pgbouncer.ini"),
@@ -229,6 +226,7 @@ final class PostgresServer implements AutoCloseable {
       runCommand(createCommand("pg_ctl", "--mode=immediate", "stop"));
     }
     deleteTree(directory);
+    ports.close();
   }
 
   private List<String> createCommand(String program, String... arguments) {
@@ -241,16 +239,6 @@ final class PostgresServer implements AutoCloseable {
     command.addAll(List.of("-D", getDataDirectory().toString()));
     command.addAll(List.of(arguments));
     return command;
-  }
-
-  /** {@code reservedPort} is that of a stopped server, which the kernel considers free. */
-  private static int selectPort(int requestedPort, int reservedPort) throws IOException {
-    try (ServerSocket socket =
-        new ServerSocket(requestedPort, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort() == reservedPort
-          ? selectPort(0, reservedPort)
-          : socket.getLocalPort();
-    }
   }
 
   private static synchronized Path getRootDirectory() throws IOException {

@@ -14,10 +14,8 @@ import dev.candor.server.store.ShardStore;
 import dev.candor.server.store.StoreBootstrap;
 import dev.candor.server.transport.LinkRule;
 import dev.candor.server.transport.LinkShaper;
+import dev.candor.server.transport.TestPorts;
 import java.io.IOException;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,7 +23,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.AfterEach;
@@ -95,33 +92,15 @@ abstract class ReplicaCluster {
   @BeforeEach
   void startReplicas() throws IOException {
     memoryRoot = Files.createTempDirectory(Path.of("/dev/shm"), "candor-test");
-    List<ServerSocket> sockets = new ArrayList<>();
     for (int index = 0; index < 3; index++) {
-      sockets.add(bindStablePort());
-      endpoints.add(formatEndpoint(index, sockets.getLast()));
+      endpoints.add(reserveEndpoint(index));
       replicas.add(new Replica());
     }
     StoreBootstrap.initialize(replicas.getFirst().createConfig());
     for (Replica replica : replicas) {
-      sockets.get(replica.index).close();
       replica.start();
     }
     replicas.forEach(this::waitUntilCaughtUp);
-  }
-
-  /**
-   * An outgoing connection could take an ephemeral port while its replica is stopped, and local
-   * clusters use the ports from 10,000.
-   */
-  private static ServerSocket bindStablePort() throws IOException {
-    while (true) {
-      try {
-        int port = ThreadLocalRandom.current().nextInt(2_000, 10_000);
-        return new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
-      } catch (BindException _) {
-        // Another process listens there.
-      }
-    }
   }
 
   @AfterEach
@@ -149,9 +128,9 @@ abstract class ReplicaCluster {
     await().atMost(TIMEOUT).until(() -> replica.store.getLeaderIndex() != ShardStore.NO_LEADER);
   }
 
-  static String formatEndpoint(int index, ServerSocket socket) {
+  static String reserveEndpoint(int index) {
     return "{host: 127.0.0.1, mesh_port: %d, replication_port: %d}"
-        .formatted(index + 1, socket.getLocalPort());
+        .formatted(index + 1, TestPorts.reservePort());
   }
 
   /** A write needs only one follower, so the other may still be behind. */

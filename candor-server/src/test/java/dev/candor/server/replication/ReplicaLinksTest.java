@@ -11,9 +11,8 @@ import dev.candor.server.security.Credentials;
 import dev.candor.server.security.TestAuthority;
 import dev.candor.server.store.DataDirectory;
 import dev.candor.server.store.StoreBootstrap;
+import dev.candor.server.transport.TestPorts;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,20 +27,17 @@ class ReplicaLinksTest {
   private static final byte[] PAYLOAD = {1, 2, 3};
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
+  private final int port = TestPorts.reservePort();
   private final AtomicInteger handledCallCount = new AtomicInteger();
   @TempDir Path directory;
   private TestAuthority authority;
   private ReplicaLinks receiver;
-  private int port;
 
   @BeforeEach
   void startReceiver() throws IOException {
     authority = new TestAuthority(directory);
     Credentials credentials = authority.issueCredentials("receiver", Role.ORIGIN);
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      port = socket.getLocalPort();
-      receiver = createLinks(0, 0, credentials);
-    }
+    receiver = createLinks(0, 0, credentials);
     receiver.listen(
         (_, payload, _) -> {
           handledCallCount.incrementAndGet();

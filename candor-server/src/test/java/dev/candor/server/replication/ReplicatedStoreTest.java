@@ -9,8 +9,6 @@ import dev.candor.core.origin.StoreSnapshot;
 import dev.candor.server.store.CommitLog;
 import dev.candor.server.store.StoreFiles;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -234,9 +232,7 @@ class ReplicatedStoreTest extends ReplicaCluster {
     replaced.stop();
     replaced.path = root.resolve("replacement");
     replaced.reboot();
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      endpoints.set(replaced.index, formatEndpoint(replaced.index, socket));
-    }
+    endpoints.set(replaced.index, reserveEndpoint(replaced.index));
     replaced.start();
     for (Replica replica : replicas) {
       if (!replica.equals(replaced)) {

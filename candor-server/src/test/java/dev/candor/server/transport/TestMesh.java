@@ -9,10 +9,8 @@ import dev.candor.server.security.Credentials;
 import dev.candor.server.security.TestAuthority;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -78,10 +76,6 @@ final class TestMesh implements AutoCloseable {
   }
 
   static Address findFreeAddress() {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.ofLiteral(TestAuthority.HOST))) {
-      return new Address(TestAuthority.HOST, socket.getLocalPort());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return new Address(TestAuthority.HOST, TestPorts.reservePort());
   }
 }
