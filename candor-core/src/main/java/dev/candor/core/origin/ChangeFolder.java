@@ -6,8 +6,9 @@ import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.LongArrayList;
 
 /**
  * Folds the log of a {@link ChangeIndex} into pages of ticks. That changes no answer, so each
@@ -23,17 +24,29 @@ public final class ChangeFolder {
   private static final int RECORD_WEIGHT = 32;
   private static final int DELETES_PER_WRITE = 256;
 
-  private final List<byte[]> logKeys = new ArrayList<>();
+  /** One fold ends at this weight, so it has under 2^19 records, and a change fits an int. */
+  static final int MAX_WEIGHT = 1 << 24;
 
-  /** For each page, by ID, the index into {@link #logKeys} of its last change. */
-  private final Int2ObjectHashMap<Int2IntHashMap> changesByPage = new Int2ObjectHashMap<>();
+  private final List<byte[]> logKeys = new ArrayList<>();
+  private final LongArrayList logTicks = new LongArrayList();
+
+  /**
+   * For each page, its changes in the order of the log. An element is an index into {@link
+   * #logKeys} times {@link ChangeIndex#PAGE_ID_COUNT}, plus the ID's offset in the page.
+   */
+  private final Int2ObjectHashMap<IntArrayList> changesByPage = new Int2ObjectHashMap<>();
+
+  private long foldedWeight;
 
   private ChangeFolder() {}
 
-  /** Folds the log of {@code view} if it has {@code minWeight}. No other fold may run meanwhile. */
+  /**
+   * Folds the start of the log of {@code view} if that has {@code minWeight}. No other fold may run
+   * meanwhile.
+   */
   public static void foldLog(StoreView view, long minWeight, Consumer<Mutations> writer) {
     long[] weight = {0};
-    ChangeIndex.scanLog(view, 0, (_, keyIds) -> weight[0] += RECORD_WEIGHT + keyIds.remaining());
+    ChangeIndex.scanLog(view, 0, (_, keyIds) -> (weight[0] += computeWeight(keyIds)) < minWeight);
     if (weight[0] >= minWeight) {
       ChangeFolder folder = new ChangeFolder();
       ChangeIndex.scanLog(view, 0, folder::addRecord);
@@ -43,26 +56,35 @@ public final class ChangeFolder {
     }
   }
 
-  private void addRecord(byte[] logKey, IntBuffer keyIds) {
+  private static int computeWeight(IntBuffer keyIds) {
+    return RECORD_WEIGHT + keyIds.remaining();
+  }
+
+  /** Returns whether this fold takes another record. */
+  private boolean addRecord(byte[] logKey, IntBuffer keyIds) {
+    foldedWeight += computeWeight(keyIds);
     while (keyIds.hasRemaining()) {
       int keyId = keyIds.get();
       changesByPage
-          .computeIfAbsent(keyId / ChangeIndex.PAGE_ID_COUNT, (int _) -> new Int2IntHashMap(-1))
-          .put(keyId, logKeys.size());
+          .computeIfAbsent(keyId / ChangeIndex.PAGE_ID_COUNT, (int _) -> new IntArrayList())
+          .addInt(logKeys.size() * ChangeIndex.PAGE_ID_COUNT + keyId % ChangeIndex.PAGE_ID_COUNT);
     }
     logKeys.add(logKey);
+    logTicks.addLong(StoreKeys.getNumber(logKey));
+    return foldedWeight < MAX_WEIGHT;
   }
 
-  private Mutations foldPage(StoreView view, int pageIndex, Int2IntHashMap changes) {
+  private Mutations foldPage(StoreView view, int pageIndex, IntArrayList changes) {
     byte[] key = StoreKeys.forTickPage(pageIndex);
     byte[] stored = view.get(key);
     byte[] page =
         stored == null ? new byte[ChangeIndex.PAGE_ID_COUNT * Long.BYTES] : stored.clone();
     LongBuffer ticks = ByteBuffer.wrap(page).asLongBuffer();
-    changes.forEachInt(
-        (keyId, logIndex) ->
-            ticks.put(
-                keyId % ChangeIndex.PAGE_ID_COUNT, StoreKeys.getNumber(logKeys.get(logIndex))));
+    for (int index = 0; index < changes.size(); index++) {
+      int change = changes.getInt(index);
+      ticks.put(
+          change % ChangeIndex.PAGE_ID_COUNT, logTicks.getLong(change / ChangeIndex.PAGE_ID_COUNT));
+    }
     Mutations mutations = new Mutations();
     mutations.put(key, page);
     return mutations;

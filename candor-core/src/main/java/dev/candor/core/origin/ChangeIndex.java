@@ -4,7 +4,7 @@ import java.nio.ByteBuffer;
 import java.nio.IntBuffer;
 import java.nio.LongBuffer;
 import java.util.BitSet;
-import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 
 /**
  * Stores the last tick of every key ID, which answers "what changed since tick t" for any t.
@@ -40,6 +40,7 @@ final class ChangeIndex {
           while (loggedIds.hasRemaining()) {
             keyIds.set(loggedIds.get());
           }
+          return true;
         });
     if (fromTick < loadCheckpointTick(view)) {
       view.scan(
@@ -73,10 +74,11 @@ final class ChangeIndex {
     return lastDeletedKey == null ? 0 : StoreKeys.getNumber(lastDeletedKey);
   }
 
-  static void scanLog(StoreView view, long fromTick, BiConsumer<byte[], IntBuffer> visitor) {
-    view.scan(
+  /** Visits the records after {@code fromTick} until {@code visitor} returns false. */
+  static void scanLog(StoreView view, long fromTick, BiPredicate<byte[], IntBuffer> visitor) {
+    view.scanWhile(
         StoreKeys.forChangeLog(Math.max(fromTick, loadCheckpointTick(view)) + 1),
         StoreKeys.forChangeLog(Long.MAX_VALUE),
-        (key, value) -> visitor.accept(key, ByteBuffer.wrap(value).asIntBuffer()));
+        (key, value) -> visitor.test(key, ByteBuffer.wrap(value).asIntBuffer()));
   }
 }

@@ -14,9 +14,11 @@ import dev.candor.server.http.Problem;
 import dev.candor.server.http.Responses;
 import dev.candor.server.store.StorageThreads;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -258,8 +261,14 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
         });
     FullHttpResponse response;
     if (problems.isEmpty()) {
-      List<String> texts = versions.stream().map(Version::toString).toList();
-      response = Responses.createJson(HttpResponseStatus.OK, Map.of("versions", texts));
+      // A version needs no escaping, and a JSON mapper costs a batch as much as parsing 500 lines.
+      StringJoiner body = new StringJoiner(",", "{\"versions\":[", "]}");
+      versions.forEach(version -> body.add("\"" + version + "\""));
+      response =
+          Responses.create(
+              HttpResponseStatus.OK,
+              HttpHeaderValues.APPLICATION_JSON,
+              body.toString().getBytes(StandardCharsets.US_ASCII));
     } else if (requestHeaders.contains(OriginForwarder.SHARD_HEADER)) {
       response = problems.firstEntry().getValue().toResponse();
     } else {

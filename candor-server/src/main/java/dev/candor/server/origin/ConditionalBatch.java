@@ -75,11 +75,19 @@ record ConditionalBatch(ChangeBatch changes, Map<Integer, KeyCondition> conditio
 
   /** Returns the lines of each shard that has any. They share this batch's bodies. */
   Map<Integer, ConditionalBatch> splitByShard(ToIntFunction<String> placement) {
+    int[] shards = new int[size()];
+    boolean isOneShard = true;
+    for (int index = 0; index < shards.length; index++) {
+      shards[index] = placement.applyAsInt(changes.getKey(index));
+      isOneShard &= shards[index] == shards[0];
+    }
+    if (isOneShard && shards.length > 0) {
+      return Map.of(shards[0], this);
+    }
     Int2ObjectHashMap<ConditionalBatch> parts = new Int2ObjectHashMap<>();
-    for (int index = 0; index < size(); index++) {
+    for (int index = 0; index < shards.length; index++) {
       parts
-          .computeIfAbsent(
-              placement.applyAsInt(changes.getKey(index)), (int _) -> new ConditionalBatch())
+          .computeIfAbsent(shards[index], (int _) -> new ConditionalBatch())
           .appendLine(this, index);
     }
     return new HashMap<>(parts);

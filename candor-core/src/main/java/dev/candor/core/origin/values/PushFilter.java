@@ -2,7 +2,6 @@ package dev.candor.core.origin.values;
 
 import dev.candor.core.fill.Fill;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.IntArrayList;
@@ -16,10 +15,15 @@ final class PushFilter {
   private static final double BUDGET_SECONDS = 0.5;
 
   private static final int INTEREST_BITS = 22;
+  static final int BIT_COUNT = 1 << INTEREST_BITS;
   private static final int HASH_MULTIPLIER = 0x9E3779B9;
 
-  private BitSet interest = new BitSet();
-  private BitSet previousInterest = new BitSet();
+  /** The bit set of the key hashes that were read in this period. */
+  private long[] currentInterest = new long[BIT_COUNT / Long.SIZE];
+
+  /** The same for this period and the previous one, so that an offer costs one cache miss. */
+  private long[] recentInterest = new long[BIT_COUNT / Long.SIZE];
+
   private long periodStartNanos;
   private double budgetBytes;
   private long refillNanos;
@@ -30,7 +34,9 @@ final class PushFilter {
   }
 
   void addInterest(int keyHashCode) {
-    interest.set(getBitIndex(keyHashCode));
+    int bitIndex = getBitIndex(keyHashCode);
+    currentInterest[bitIndex / Long.SIZE] |= 1L << bitIndex;
+    recentInterest[bitIndex / Long.SIZE] |= 1L << bitIndex;
   }
 
   /**
@@ -40,16 +46,19 @@ final class PushFilter {
   IntArrayList selectByInterest(PushOffers offers, long nowNanos) {
     if (nowNanos - periodStartNanos > INTEREST_PERIOD_NANOS) {
       periodStartNanos = nowNanos;
-      previousInterest = interest;
-      interest = new BitSet();
+      recentInterest = currentInterest;
+      currentInterest = new long[BIT_COUNT / Long.SIZE];
+    }
+    // No branch depends on these loads, so their cache misses overlap.
+    byte[] interestFlags = new byte[offers.size()];
+    for (int offer = 0; offer < interestFlags.length; offer++) {
+      int bitIndex = offers.getInterestBit(offer);
+      interestFlags[offer] = (byte) (recentInterest[bitIndex / Long.SIZE] >>> bitIndex & 1);
     }
     IntArrayList selected = new IntArrayList();
     IntArrayList occasional = new IntArrayList();
     for (int offer = 0; offer < offers.size(); offer++) {
-      int bitIndex = offers.getInterestBit(offer);
-      if (!offers.needsInterest(offer)
-          || interest.get(bitIndex)
-          || previousInterest.get(bitIndex)) {
+      if (interestFlags[offer] != 0 || !offers.needsInterest(offer)) {
         (offers.isOccasional(offer) ? occasional : selected).addInt(offer);
       }
     }

@@ -29,15 +29,18 @@ final class PushOffers {
     needsInterest = new boolean[changes.size()];
     isOccasional = new boolean[changes.size()];
     for (int index = 0; index < changes.size(); index++) {
-      String key = changes.getKey(index);
-      PushPolicy policy = policies.apply(key);
+      interestBits[index] = PushFilter.getBitIndex(changes.getKey(index).hashCode());
+    }
+    bursts.beginTick(interestBits, nowNanos);
+    for (int index = 0; index < changes.size(); index++) {
+      PushPolicy policy = policies.apply(changes.getKey(index));
       if (policy == PushPolicy.NEVER) {
         continue;
       }
-      WriteBursts.Activity activity = bursts.recordWrite(key, nowNanos);
+      WriteBursts.Activity activity = bursts.recordWrite(interestBits[index]);
       if (changes.isVisible(index)) {
         changeIndexes[size] = index;
-        interestBits[size] = PushFilter.getBitIndex(key.hashCode());
+        interestBits[size] = interestBits[index];
         needsInterest[size] =
             policy == PushPolicy.RECENT && activity != WriteBursts.Activity.NEW_BURST;
         isOccasional[size++] = activity == WriteBursts.Activity.OCCASIONAL;

@@ -8,7 +8,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.agrona.collections.IntHashSet;
 
 /**
@@ -86,18 +85,17 @@ final class SentVersions {
 
   private Replacement replaceVersions(KeySet keyIds) {
     Replacement replacement = new Replacement(keyIds, new HashMap<>());
-    IntStream.Builder decoded = IntStream.builder();
-    keyIds.forEach(decoded);
-    int[] changedIds = decoded.build().toArray();
-    sentIdsByRegion.forEach(
-        (region, sentIds) -> {
-          for (int keyId : changedIds) {
-            if (sentIds.get(keyId)) {
-              sentIds.clear(keyId);
-              replacement.addSentId(region, keyId);
-            }
-          }
-        });
+    keyIds.forEachBatch(
+        (changedIds, idCount) ->
+            sentIdsByRegion.forEach(
+                (region, sentIds) -> {
+                  for (int index = 0; index < idCount; index++) {
+                    if (sentIds.get(changedIds[index])) {
+                      sentIds.clear(changedIds[index]);
+                      replacement.addSentId(region, changedIds[index]);
+                    }
+                  }
+                }));
     return replacement;
   }
 }
