@@ -259,7 +259,10 @@ class AbandonedLogTest extends ReplicaCluster {
         replica.stop();
         replica.start();
       }
-    } while (writeEntries(3, 60) <= abandonedTerm);
+    } while (writeEntries(3, 1) <= abandonedTerm);
+    // In abandonedTerm these would repeat the term and index of the last abandoned entry, and Raft
+    // cannot distinguish such logs.
+    writeEntries(3, 59);
     returning.start();
 
     await()
