@@ -7,7 +7,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Opens the stores and backups of formats 3 to 5; see {@code create-fixtures}. */
+/** Opens the stores and backups of formats 3 to 6; see {@code create-fixtures}. */
 class Format3StoreTest {
   @ParameterizedTest
   @CsvSource({
@@ -22,7 +22,11 @@ class Format3StoreTest {
     "format-5/single-copy.zip, 1",
     "format-5/three-replicas.zip, 3",
     "format-5/single-copy-backup.zip, 3",
-    "format-5/three-replicas-backup.zip, 1"
+    "format-5/three-replicas-backup.zip, 1",
+    "format-6/single-copy.zip, 1",
+    "format-6/three-replicas.zip, 3",
+    "format-6/single-copy-backup.zip, 3",
+    "format-6/three-replicas-backup.zip, 1"
   })
   void opensStoresAndBackups(String fixtureName, int replicaCount, @TempDir Path root)
       throws Exception {

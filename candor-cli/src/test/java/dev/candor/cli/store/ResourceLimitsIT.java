@@ -81,12 +81,16 @@ class ResourceLimitsIT {
     limitFileSize("1");
     try {
       assertThat(cluster.send("POST", url, "").statusCode()).isEqualTo(504);
+      assertThat(cluster.get(origin, "/lost").statusCode()).isEqualTo(503);
     } finally {
       limitFileSize("unlimited");
     }
 
-    waitUntilAsserted(() -> assertThat(cluster.send("POST", url, "").statusCode()).isEqualTo(200));
-    assertThat(cluster.get(origin, "/lost").body()).isEqualTo("old");
+    // The pending commit of the acceptance is repeated until the disk takes it.
+    waitUntilAsserted(() -> assertThat(cluster.get(origin, "/lost").body()).isEqualTo("old"));
+    cluster.getControl().killNode(origin.name());
+    cluster.getControl().startNode(origin.name());
+    waitUntilAsserted(() -> assertThat(cluster.get(origin, "/lost").body()).isEqualTo("old"));
   }
 
   @Test

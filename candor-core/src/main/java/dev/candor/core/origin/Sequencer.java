@@ -106,7 +106,7 @@ final class Sequencer {
     sealedTick = start.firstDelta().fromTick();
     dependencies = new DependencyChecker(context.topology(), context.network(), context.clock());
     instants = new CommitInstants(authority);
-    queue = new WriteQueue(instants, context.clock(), dependencies);
+    queue = new WriteQueue(instants, context.clock(), dependencies, storage::isBacklogged);
     indexes = context.indexesFactory().get();
     indexes.keyIndex = Objects.requireNonNullElse(storage.takeKeyIndex(), indexes.keyIndex);
     changeIndex = new ChangeIndex(start.firstDelta().toTick());
@@ -482,7 +482,7 @@ final class Sequencer {
     durableSnapshot = null;
     metadata = commit.getMetadata();
     if (!commit.hasWrites()) {
-      snapshot.close();
+      history.renewLast(snapshot, nowNanos);
       return;
     }
     lineage = new Lineage(lineage.incarnation(), lineage.epoch(), metadata.writeCount);

@@ -59,6 +59,14 @@ final class SnapshotHistory {
     immutableCopy = null;
   }
 
+  /**
+   * Succeeds the last entry with a later {@code snapshot} of the same keys. An idle shard would
+   * otherwise hold one snapshot forever, and with it the files' copies of deleted values.
+   */
+  void renewLast(StoreSnapshot snapshot, long nowNanos) {
+    add(entries.getLast().tick, snapshot, nowNanos);
+  }
+
   /** Runs {@code task} off the mesh thread on the unexpired entries, oldest first. */
   <T> void read(
       Storage.ReadKind kind,

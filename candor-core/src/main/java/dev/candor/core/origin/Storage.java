@@ -56,6 +56,14 @@ public interface Storage {
   }
 
   /**
+   * Returns whether the store's background work is behind its commits. Batches must then wait, or
+   * else every commit will.
+   */
+  default boolean isBacklogged() {
+    return false;
+  }
+
+  /**
    * Repeats {@code step} on the thread that builds commits, with the result of all earlier ones,
    * until it returns false. A commit waits for one step at most. A store may omit any step.
    */

@@ -10,7 +10,7 @@ import java.nio.charset.StandardCharsets;
 /** The layout of a shard's store. The first byte of a store key selects the table. */
 public final class StoreKeys {
   /** Rises with any change to this layout, to a record's encoding or to the absent-key hash. */
-  public static final int FORMAT_VERSION = 6;
+  public static final int FORMAT_VERSION = 7;
 
   /** Absent keys hash into the IDs below this one, and stored keys are numbered from it. */
   public static final int FIRST_KEY_ID = 1 << 18;
@@ -71,7 +71,7 @@ public final class StoreKeys {
     return createKey('a', absentSlot);
   }
 
-  /** Exists if {@code batchIndex} is 0, or that of the last batch that this copy has synced. */
+  /** Exists if {@code batchIndex} is 0, or that of the last logged commit in the tables. */
   public static byte[] forWriteChain(long batchIndex) {
     return createKey('c', batchIndex);
   }

@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 
 /**
  * The writes that wait for a commit. Single-key writes overtake batches, and a commit has a bounded
@@ -30,12 +31,18 @@ final class WriteQueue {
   private final Queue<PendingWrite> batches = new ArrayDeque<>();
   private final Queue<PendingWrite> purges = new ArrayDeque<>();
   private final List<Queue<PendingWrite>> queues = List.of(purges, singles, batches);
+  private final BooleanSupplier isStoreBacklogged;
   private long queuedBytes;
 
   /** The part of {@link #queuedBytes} in {@link #purges}. */
   private long purgeBytes;
 
-  WriteQueue(CommitInstants instants, TickClock clock, DependencyChecker dependencies) {
+  WriteQueue(
+      CommitInstants instants,
+      TickClock clock,
+      DependencyChecker dependencies,
+      BooleanSupplier isStoreBacklogged) {
+    this.isStoreBacklogged = isStoreBacklogged;
     this.instants = instants;
     this.clock = clock;
 
@@ -73,7 +80,9 @@ final class WriteQueue {
   }
 
   boolean hasWritesFor(long tick) {
-    return !purges.isEmpty() || isHeadReady(singles, tick) || isHeadReady(batches, tick);
+    return !purges.isEmpty()
+        || isHeadReady(singles, tick)
+        || (isHeadReady(batches, tick) && admitsBatches());
   }
 
   long getQueuedBytes() {
@@ -85,7 +94,7 @@ final class WriteQueue {
     List<PendingWrite> writes = new ArrayList<>();
     takeWrites(purges, tick, MAX_SINGLE_BYTES, writes, nowNanos);
     takeWrites(singles, tick, MAX_SINGLE_BYTES, writes, nowNanos);
-    takeWrites(batches, tick, MAX_BATCH_BYTES, writes, nowNanos);
+    takeWrites(batches, tick, admitsBatches() ? MAX_BATCH_BYTES : 0, writes, nowNanos);
     instants.startCommit(tick, writes);
     return writes;
   }
@@ -141,6 +150,12 @@ final class WriteQueue {
 
   private static boolean isPurge(PendingWrite write) {
     return write.getRequest().sourcePosition() == null && write.getRequest().ownRecords() != null;
+  }
+
+  /** A source's writes are in the same queue, and delaying those would expire the leases. */
+  private boolean admitsBatches() {
+    return !isStoreBacklogged.getAsBoolean()
+        || batches.stream().anyMatch(write -> write.getRequest().sourcePosition() != null);
   }
 
   private boolean isHeadReady(Queue<PendingWrite> queue, long tick) {

@@ -11,6 +11,7 @@ final class ManualStorage implements Storage {
   final MemoryStore store;
   boolean isFull;
   boolean canReserveTicks;
+  boolean isBacklogged;
 
   /** Commits are built, but stay pending, because their sync fails. */
   boolean isSyncFailing;
@@ -57,6 +58,11 @@ final class ManualStorage implements Storage {
       store.apply(mutations);
     }
     callback.accept(canReserveTicks);
+  }
+
+  @Override
+  public boolean isBacklogged() {
+    return isBacklogged;
   }
 
   @Override

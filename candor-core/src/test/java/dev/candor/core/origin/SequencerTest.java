@@ -664,6 +664,43 @@ class SequencerTest {
     assertThat(submit(Precondition.NONE, changes)).containsExactly(new Refused(Cause.OVERLOADED));
   }
 
+  @Test
+  void backloggedStoreDelaysBatchesButNoSingleOrSourcedWrite() {
+    storage.isBacklogged = true;
+    List<WriteResult> batch = submit(Precondition.NONE, createPut("/a", "1"), createPut("/b", "1"));
+    put("/c", "1");
+    advanceMillis(1_000);
+    assertThat(batch).isEmpty();
+    storage.isBacklogged = false;
+    advanceMillis(10);
+    assertThat(batch).singleElement().isInstanceOf(Written.class);
+
+    storage.isBacklogged = true;
+    submit(Precondition.NONE, createPut("/a", "2"), createPut("/b", "2"));
+    List<WriteResult> sourced = new ArrayList<>();
+    var request =
+        new WriteRequest(List.of(createPut("/d", "1")), List.of(), Precondition.NONE, new byte[1]);
+    leadership.getSequencer().write(request, sourced::add, nowNanos);
+    advanceMillis(10);
+    assertThat(sourced).singleElement().isInstanceOf(Written.class);
+  }
+
+  @Test
+  void idleShardReadsFromARecentSnapshot() {
+    Version version = put("/a", "1");
+    Mutations marker = new Mutations();
+    marker.put(StoreKeys.forCompactionTime(), new byte[1]);
+    storage.store.apply(marker);
+    advanceMillis(1_000);
+
+    List<Boolean> results = new ArrayList<>();
+    leadership
+        .getSequencer()
+        .readStore(view -> view.get(StoreKeys.forCompactionTime()) != null, results::add, nowNanos);
+    assertThat(read("/a").value().version()).isEqualTo(version);
+    assertThat(results).containsExactly(true);
+  }
+
   /** Returns once the delete is durable, and before its inverse has been built. */
   private List<WriteResult> storeSlowDelete(String key) {
     isDiskStalled = true;

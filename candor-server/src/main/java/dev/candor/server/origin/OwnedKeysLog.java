@@ -41,8 +41,8 @@ record OwnedKeysLog(CommitLog log, KeyOwnership ownership) implements CommitLog 
   }
 
   @Override
-  public StoreSnapshot openBuilderView() {
-    return addOwnership(log.openBuilderView());
+  public boolean hasBacklog() {
+    return log.hasBacklog();
   }
 
   private StoreSnapshot addOwnership(StoreSnapshot snapshot) {

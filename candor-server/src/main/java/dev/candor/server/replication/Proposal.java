@@ -10,12 +10,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 final class Proposal implements Message {
   final CommitFragment fragment;
 
-  /** True once a majority has the fragment; false if Ratis has refused it. */
-  final CompletableFuture<Boolean> committed = new CompletableFuture<>();
-
-  /**
-   * Completes after {@link #committed}, on the thread that applies entries, before the next one.
-   */
+  /** True once a majority has the fragment and this replica has applied it; false if refused. */
   final CompletableFuture<Boolean> applied = new CompletableFuture<>();
 
   private final ByteString content;

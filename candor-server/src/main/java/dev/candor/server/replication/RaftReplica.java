@@ -397,7 +397,9 @@ final class RaftReplica implements AutoCloseable {
     stateMachine.close();
   }
 
-  /** Returns true once a majority has {@code proposal}; otherwise its outcome may be unknown. */
+  /**
+   * Returns true once {@code proposal} is committed and applied; else its outcome may be unknown.
+   */
   boolean replicate(Proposal proposal) throws InterruptedException {
     if (proposal.fragment.changesKeys()) {
       gate.recordWrite();
@@ -416,10 +418,10 @@ final class RaftReplica implements AutoCloseable {
       var _ =
           ((RaftClientAsynchronousProtocol) division)
               .submitClientRequestAsync(request)
-              .whenComplete((_, _) -> proposal.committed.complete(false));
+              .whenComplete((_, _) -> proposal.applied.complete(false));
       while (getLeadingTerm() == proposal.fragment.term()) {
         try {
-          boolean isCommitted = proposal.committed.get(POLL_MILLIS, TimeUnit.MILLISECONDS);
+          boolean isCommitted = proposal.applied.get(POLL_MILLIS, TimeUnit.MILLISECONDS);
           gate.rememberBounds(stateMachine.getSyncedBounds());
           return isCommitted;
         } catch (TimeoutException _) {

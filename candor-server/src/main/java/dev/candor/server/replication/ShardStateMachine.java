@@ -12,6 +12,7 @@ import dev.candor.core.replication.ForkDetector;
 import dev.candor.server.config.NodeConfig;
 import dev.candor.server.store.DamagedStoreException;
 import dev.candor.server.store.DataDirectory;
+import dev.candor.server.store.FlushSchedule;
 import dev.candor.server.store.RocksStore;
 import dev.candor.server.store.ShardStore;
 import dev.candor.server.store.StorageThreads;
@@ -26,7 +27,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -63,12 +63,6 @@ final class ShardStateMachine extends BaseStateMachine
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardStateMachine.class);
 
-  /** Bounds the replay at a restart to about 2 s, and fits in one RocksDB write buffer. */
-  private static final long SNAPSHOT_BYTES = 48 << 20;
-
-  /** Intervals are random, so that neither a shard's replicas nor a host's snapshot together. */
-  private static final double MIN_INTERVAL_FRACTION = 0.75;
-
   /** In entries. A replica that lags by more catches up before it loads its key index. */
   private static final long MAX_STANDBY_LAG = 32;
 
@@ -83,6 +77,7 @@ final class ShardStateMachine extends BaseStateMachine
   private final AtomicBoolean isTakingSnapshot = new AtomicBoolean();
   private final StandbyKeyIndex standbyIndex =
       new StandbyKeyIndex(new SecureRandom()::nextLong, ShardStore.MAX_KEY_INDEX_BYTES);
+  private final FlushSchedule schedule;
   private ByteString pendingData = ByteString.EMPTY;
   private volatile @Nullable SnapshotDirectory snapshots;
   private volatile @Nullable RocksStore store;
@@ -90,9 +85,6 @@ final class ShardStateMachine extends BaseStateMachine
   private volatile long earliestSnapshotNanos = System.nanoTime();
   private long lastCommitTerm;
   private long snapshotIndex;
-  private long entriesSinceSnapshot;
-  private long bytesSinceSnapshot;
-  private double intervalFraction = ThreadLocalRandom.current().nextDouble(0.25, 1);
   private volatile long postponedSnapshotBytes;
 
   /**
@@ -111,6 +103,7 @@ final class ShardStateMachine extends BaseStateMachine
     this.directory = directory;
     this.branchFile = branchFile;
     this.changeListener = changeListener;
+    schedule = new FlushSchedule(config.replication().snapshotEntries(), System.nanoTime());
   }
 
   @Override
@@ -158,25 +151,21 @@ final class ShardStateMachine extends BaseStateMachine
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
     RaftClientRequest request = transaction.getClientRequest();
-    if (request != null
-        && request.getMessage() instanceof Proposal proposal
-        && proposal.fragment.term() == entry.getTerm()) {
-      proposal.committed.complete(true);
-      try {
-        applyFragment(proposal.fragment, TermIndex.valueOf(entry));
-      } catch (RuntimeException e) {
-        proposal.applied.completeExceptionally(e);
-        throw e;
-      }
-      proposal.applied.complete(true);
-    } else {
-      CommitFragment fragment = CommitFragment.decode(entry);
-      if (fragment != null) {
-        applyFragment(fragment, TermIndex.valueOf(entry));
-      }
+    Proposal proposal =
+        request != null
+                && request.getMessage() instanceof Proposal own
+                && own.fragment.term() == entry.getTerm()
+            ? own
+            : null;
+    CommitFragment fragment = proposal == null ? CommitFragment.decode(entry) : proposal.fragment;
+    if (fragment != null) {
+      applyFragment(fragment, TermIndex.valueOf(entry));
     }
-    entriesSinceSnapshot++;
+    schedule.recordCommit(fragment == null ? 0 : fragment.data().size(), System.nanoTime());
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+    if (proposal != null) {
+      proposal.applied.complete(true);
+    }
     return CompletableFuture.completedFuture(Message.EMPTY);
   }
 
@@ -188,9 +177,7 @@ final class ShardStateMachine extends BaseStateMachine
   @Override
   public long takeSnapshot() {
     if (isSnapshotDue() && isTakingSnapshot.compareAndSet(false, true)) {
-      entriesSinceSnapshot = 0;
-      bytesSinceSnapshot = 0;
-      intervalFraction = ThreadLocalRandom.current().nextDouble(MIN_INTERVAL_FRACTION, 1);
+      schedule.beginInterval();
       snapshotThread.execute(this::runSnapshot);
     }
     long index = Objects.requireNonNull(getLatestSnapshot()).getIndex();
@@ -372,15 +359,13 @@ final class ShardStateMachine extends BaseStateMachine
   }
 
   private boolean isSnapshotDue() {
-    if (System.nanoTime() - earliestSnapshotNanos < 0) {
-      return bytesSinceSnapshot >= SNAPSHOT_BYTES + postponedSnapshotBytes;
-    }
-    return entriesSinceSnapshot >= intervalFraction * config.replication().snapshotEntries()
-        || bytesSinceSnapshot >= intervalFraction * SNAPSHOT_BYTES;
+    long nowNanos = System.nanoTime();
+    return nowNanos - earliestSnapshotNanos < 0
+        ? schedule.getByteCount() >= FlushSchedule.MAX_BYTES + postponedSnapshotBytes
+        : schedule.isDue(nowNanos);
   }
 
   private void applyFragment(CommitFragment fragment, TermIndex position) {
-    bytesSinceSnapshot += fragment.data().size();
     pendingData = fragment.isFirst() ? fragment.data() : pendingData.concat(fragment.data());
     if (!fragment.isLast()) {
       return;
@@ -388,12 +373,7 @@ final class ShardStateMachine extends BaseStateMachine
     byte[] mutations = pendingData.toByteArray();
     pendingData = ByteString.EMPTY;
     try {
-      getStore()
-          .write(
-              fragment.mutationCount() + 1,
-              false,
-              ByteBuffer.wrap(mutations),
-              encodePosition(position));
+      getStore().write(ByteBuffer.wrap(mutations), encodePosition(position));
       // Only the first commit of a term can add a branch; see BranchCommitter.
       if (position.getTerm() != lastCommitTerm) {
         lastCommitTerm = position.getTerm();
@@ -431,7 +411,7 @@ final class ShardStateMachine extends BaseStateMachine
         long minIndex = view.get(StoreKeys.forEpochChain()) == null ? 0 : 1;
         long index = Math.max(minIndex, ShardMetadata.load(view).getWriteCount());
         TermIndex position = TermIndex.valueOf(FIRST_TERM, index);
-        getStore().write(1, true, encodePosition(position));
+        getStore().write(encodePosition(position));
       }
     }
     addSnapshot();

@@ -25,14 +25,6 @@ public interface CommitLog {
   /** Returns a snapshot that contains every appended commit. */
   StoreSnapshot openSnapshot();
 
-  /**
-   * Like {@link #openSnapshot}, but its lookups never wait. They may disagree with its scans about
-   * the change index, which is folded in the background.
-   */
-  default StoreSnapshot openBuilderView() {
-    return openSnapshot();
-  }
-
   /** Returns what the snapshots of this log return from {@code getOwnership}. */
   default KeyOwnership ownership() {
     return KeyOwnership.ALL_KEYS;
@@ -57,6 +49,11 @@ public interface CommitLog {
 
   /** See {@code Storage.hasFailed}. Does not block. */
   default boolean isFailing() {
+    return false;
+  }
+
+  /** See {@code Storage.isBacklogged}. Does not block. */
+  default boolean hasBacklog() {
     return false;
   }
 

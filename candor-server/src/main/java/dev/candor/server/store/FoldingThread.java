@@ -1,7 +1,6 @@
 package dev.candor.server.store;
 
 import dev.candor.core.origin.ChangeFolder;
-import dev.candor.core.origin.StoreKeys;
 import dev.candor.core.origin.StoreSnapshot;
 import java.time.Duration;
 import java.util.concurrent.Executors;
@@ -39,13 +38,11 @@ final class FoldingThread implements AutoCloseable {
 
   private void foldLog(RocksStore store) {
     try (StoreSnapshot view = store.openSnapshot()) {
-      // Only a single copy has a write-ahead log; a replica's snapshots make its store durable.
-      boolean isDurable = view.get(StoreKeys.forAppliedEntry()) == null;
       ChangeFolder.foldLog(
           view,
           ChangeFolder.DEFAULT_MIN_WEIGHT,
           mutations -> {
-            store.write(mutations.getCount(), isDurable, mutations.getEncoded());
+            store.write(mutations.getEncoded());
             LockSupport.parkNanos(WRITE_INTERVAL.toNanos());
           });
     } catch (RuntimeException e) {

@@ -1,87 +1,84 @@
 package dev.candor.server.store;
 
+import dev.candor.core.origin.Mutations;
 import dev.candor.core.origin.StoreSnapshot;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
-import java.util.Properties;
-import java.util.Queue;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.locks.StampedLock;
-import java.util.function.BiPredicate;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.util.IOUtils;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.BlockBasedTableConfig;
-import org.rocksdb.BloomFilter;
-import org.rocksdb.Checkpoint;
-import org.rocksdb.ColumnFamilyOptions;
-import org.rocksdb.CompactRangeOptions;
-import org.rocksdb.CompressionType;
-import org.rocksdb.DBOptions;
-import org.rocksdb.DataBlockIndexType;
-import org.rocksdb.FlushOptions;
-import org.rocksdb.LRUCache;
-import org.rocksdb.Options;
-import org.rocksdb.Priority;
-import org.rocksdb.ReadOptions;
-import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
-import org.rocksdb.Slice;
-import org.rocksdb.Snapshot;
-import org.rocksdb.WALRecoveryMode;
-import org.rocksdb.WriteBatch;
-import org.rocksdb.WriteOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A shard's RocksDB database. Thread-safe: after {@link #close}, every operation, on snapshots too,
- * throws instead of touching freed native memory.
+ * A shard's keys: a {@link WriteBuffer} over a RocksDB database (journal/write-buffer.md).
+ *
+ * <p>A commit is only appended to the buffer, and is durable through the Raft log or the {@link
+ * WriteAheadLog}. A flush freezes the buffer between two commits, and ingests it as one table,
+ * which holds the log position that it ends at. Only then may the log be purged.
+ *
+ * <p>Thread-safe: after {@link #close}, every operation, on snapshots too, throws.
  */
 public final class RocksStore implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RocksStore.class);
-  private static final int BATCH_HEADER_BYTES = Long.BYTES + Integer.BYTES;
 
-  private interface Operation<T extends @Nullable Object> {
-    T run() throws RocksDBException, IOException;
-  }
+  /** An active buffer of this size is flushed even if its log is not due. */
+  static final long MAX_ACTIVE_BYTES = 72 << 20;
 
-  private final Path directory;
-  private final RocksDB database;
-  private final Set<RocksSnapshot> snapshots = ConcurrentHashMap.newKeySet();
-  private final Queue<RocksSnapshot> closedSnapshots = new ConcurrentLinkedQueue<>();
-  private final StampedLock closeLock = new StampedLock();
-  private final SyncedSequence syncedSequence;
+  /** From this many unflushed bytes, or {@link #BACKLOG_TABLE_COUNT}, batches must wait. */
+  static final long BACKLOG_BYTES = 112 << 20;
+
+  private static final int BACKLOG_TABLE_COUNT = 20;
+
+  /** From this many unflushed bytes, every write waits for a flush. */
+  static final long MAX_UNFLUSHED_BYTES = 192 << 20;
+
+  /** Exceeds the time for which a serving shard keeps a snapshot. */
+  private static final Duration SNAPSHOT_TIMEOUT = Duration.ofSeconds(5);
+
+  private static final Duration SNAPSHOT_POLL_INTERVAL = Duration.ofMillis(100);
+
+  private final RocksDatabase database;
+  private final StoreLayers layers;
+  private final WriteAheadLog log;
+  private final FlushSchedule schedule = new FlushSchedule(Long.MAX_VALUE, System.nanoTime());
+  private final FlushThread flushThread = new FlushThread();
   private final FoldingThread folding = new FoldingThread();
   private final StoreMaintenance maintenance = new StoreMaintenance();
-  private final CompactRangeOptions compaction =
-      new CompactRangeOptions()
-          .setBottommostLevelCompaction(
-              CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
-  private volatile @Nullable DamagedStoreException damage;
+
+  /** Guards {@link #linkedIndex}, and is taken before {@link #writeLock}. */
+  private final Object flushLock = new Object();
+
+  /** Guards {@link #log} and appends to the active buffer. */
+  private final Object writeLock = new Object();
+
+  /** The last index of the {@link WriteChain}, in the frozen buffer or else in the database. */
+  private long linkedIndex;
+
+  private volatile @Nullable UncheckedIOException flushFailure;
+  private volatile int level0TableCount;
   private boolean isClosed;
 
-  /** The last index of the {@link WriteChain}. Guarded by {@link #syncedSequence}. */
-  private long batchIndex;
-
-  private RocksStore(
-      Path directory, RocksDB database, SyncedSequence syncedSequence, long batchIndex) {
-    this.batchIndex = batchIndex;
-    this.directory = directory;
-    this.database = database;
-    this.syncedSequence = syncedSequence;
+  private RocksStore(Path directory, long blockCacheBytes, WriteAheadLog log, WriteBuffer replayed)
+      throws IOException {
+    this.log = log;
+    database =
+        RocksDatabase.open(
+            directory,
+            blockCacheBytes,
+            log.readBound(),
+            flushedIndex -> {
+              linkedIndex = flushedIndex;
+              log.replay(flushedIndex, replayed::append);
+            });
+    layers = new StoreLayers(database, replayed);
   }
 
-  /** Opens or creates the database, and replays its write-ahead log. */
+  /** Opens or creates the store, and replays its write-ahead log. */
   public static RocksStore open(DataDirectory dataDirectory, long blockCacheBytes)
       throws IOException {
     StoreFiles.loadLibrary(dataDirectory);
@@ -89,265 +86,195 @@ public final class RocksStore implements AutoCloseable {
     Files.createDirectories(directory);
     DataDirectory.sync(dataDirectory.getRoot());
     RocksStore store = openDirectory(directory, blockCacheBytes);
+    store.flushThread.start(store);
     store.maintenance.start(store);
     store.folding.start(store, Duration.ofSeconds(10));
     return store;
   }
 
+  /** Like {@link #open}, without background threads. */
   static RocksStore openDirectory(Path directory, long blockCacheBytes) throws IOException {
-    SyncedSequence syncedSequence = new SyncedSequence(directory);
-    // Shards fill at the same rate. With equal sizes, those of a host would all compact at once.
-    long memtableBytes = ThreadLocalRandom.current().nextLong(6 << 20, 10 << 20);
-    try (LRUCache cache = new LRUCache(blockCacheBytes);
-        BloomFilter filter = new BloomFilter(10);
-        DBOptions databaseOptions = new DBOptions();
-        ColumnFamilyOptions familyOptions = createFamilyOptions();
-        Options options = new Options(databaseOptions, familyOptions)) {
-      options
-          .setCompressionType(CompressionType.NO_COMPRESSION)
-          .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
-          .setAllowFAllocate(false)
-          .setAvoidFlushDuringShutdown(true)
-
-          // A small skip list stays in the CPU caches, and eight make a flush of about 64 MB.
-          .setWriteBufferSize(memtableBytes)
-          // The default would round the larger sizes to whole MiB.
-          .setArenaBlockSize(memtableBytes / 8)
-          .setMinWriteBufferNumberToMerge(8)
-          .setMaxWriteBufferNumber(17)
-          // A compaction rewrites nearly the whole shard, so it waits for twice the default input.
-          .setLevel0FileNumCompactionTrigger(8)
-          .setMaxBytesForLevelBase(512 << 20)
-          .setMemtablePrefixBloomSizeRatio(0.02)
-          .setMemtableWholeKeyFiltering(true)
-          // A flush would otherwise leave 64 MB for one sync, which the log's syncs wait behind.
-          .setBytesPerSync(1 << 20)
-          .setKeepLogFileNum(4)
-          .setMaxLogFileSize(8 << 20)
-          .setTableFormatConfig(
-              new BlockBasedTableConfig()
-                  .setBlockCache(cache)
-                  .setFilterPolicy(filter)
-                  .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash));
-      options.getEnv().lowerThreadPoolCPUPriority(Priority.LOW);
-      SyncedSequence.Bound bound = syncedSequence.readBound();
-      options.setWalRecoveryMode(
-          bound.sequenceNumber() == 0
-              ? WALRecoveryMode.TolerateCorruptedTailRecords
-              : WALRecoveryMode.PointInTimeRecovery);
-      boolean isNew = bound.sequenceNumber() == 0 && !StoreFiles.hasDatabase(directory);
-      long batchIndex = isNew ? 0 : StoreFiles.verifyBatches(directory, options, bound);
-      RocksDB database = RocksDB.open(options.setCreateIfMissing(isNew), directory.toString());
-      return new RocksStore(directory, database, syncedSequence, batchIndex);
-    } catch (RocksDBException e) {
-      syncedSequence.close();
-      throw StoreFiles.convertFailure(directory, e);
-    } catch (IOException e) {
-      syncedSequence.close();
+    WriteAheadLog log = new WriteAheadLog(directory);
+    WriteBuffer replayed = new WriteBuffer(0);
+    RocksStore store;
+    try {
+      store = new RocksStore(directory, blockCacheBytes, log, replayed);
+    } catch (IOException | RuntimeException e) {
+      replayed.close();
+      IOUtils.cleanup(LOGGER, log);
       throw e;
+    }
+    try {
+      // The last replayed commit may be in the page cache only. This also begins a missing chain.
+      store.flush();
+      log.deleteIncompleteSegment();
+      return store;
+    } catch (IOException | UncheckedIOException e) {
+      store.close();
+      throw e instanceof UncheckedIOException unchecked ? unchecked.getCause() : (IOException) e;
     }
   }
 
   /**
-   * Applies encoded {@link Mutations} atomically. Their encoding is that of the records in a
-   * RocksDB write batch, which its log format fixes, so a commit crosses JNI once and not for each
-   * key.
-   *
-   * @param isDurable true to sync the write-ahead log; false to bypass it, if another log has the
-   *     commit
+   * Applies encoded {@link Mutations} atomically. They are durable only after a flush, so another
+   * log must have them, or their loss must be harmless.
    */
-  public void write(int mutationCount, boolean isDurable, ByteBuffer... parts) {
-    int byteCount = Arrays.stream(parts).mapToInt(ByteBuffer::remaining).sum();
-    ByteBuffer encoded = ByteBuffer.allocate(BATCH_HEADER_BYTES + byteCount);
-    encoded.order(ByteOrder.LITTLE_ENDIAN).putLong(0).putInt(mutationCount);
-    for (ByteBuffer part : parts) {
-      encoded.put(part);
-    }
-    run(
+  public void write(ByteBuffer... parts) {
+    awaitCapacity();
+    database.runWhileOpen(
         () -> {
-          releaseClosedSnapshots();
-          try (WriteBatch batch = new WriteBatch(encoded.array());
-              WriteOptions options = new WriteOptions()) {
-            if (isDurable) {
-              writeDurably(batch, options.setSync(true));
-            } else {
-              database.write(options.setDisableWAL(true), batch);
-            }
+          requireSuccessfulFlush();
+          synchronized (writeLock) {
+            layers.getActive().append(parts);
           }
           return true;
         });
   }
 
-  private void writeDurably(WriteBatch batch, WriteOptions options)
-      throws RocksDBException, IOException {
-    synchronized (syncedSequence) {
-      if (batchIndex == 0) {
-        // The chain covers the existing tables only if it begins in a later MANIFEST record.
-        try (WriteBatch firstBatch = new WriteBatch();
-            FlushOptions flushOptions = new FlushOptions()) {
-          WriteChain.addLink(firstBatch, 1);
-          database.write(options, firstBatch);
-          database.flush(flushOptions.setWaitForFlush(true));
-        }
-        batchIndex = 1;
-      }
-      WriteChain.addLink(batch, batchIndex + 1);
-      database.write(options, batch);
-      batchIndex++;
-      syncedSequence.raiseBound(
-          new SyncedSequence.Bound(database.getLatestSequenceNumber(), batchIndex));
-    }
+  /**
+   * Syncs {@code mutations} to the write-ahead log, and applies them atomically.
+   *
+   * @throws UncheckedIOException caused by a {@link WriteAheadLog.IncompleteWriteException} if they
+   *     cannot appear after a crash
+   */
+  void writeDurably(Mutations mutations) {
+    awaitCapacity();
+    database.runWhileOpen(
+        () -> {
+          requireSuccessfulFlush();
+          ByteBuffer encoded = mutations.getEncoded();
+          synchronized (writeLock) {
+            log.append(encoded);
+            layers.getActive().append(encoded);
+            schedule.recordCommit(encoded.remaining(), System.nanoTime());
+          }
+          return true;
+        });
+  }
+
+  /** Returns whether flushes or compactions are behind the writes. Does not block. */
+  public boolean isBacklogged() {
+    return flushFailure == null
+        && (layers.getUnflushedBytes() >= BACKLOG_BYTES || level0TableCount >= BACKLOG_TABLE_COUNT);
   }
 
   public StoreSnapshot openSnapshot() {
-    return run(
-        () -> {
-          RocksSnapshot snapshot = new RocksSnapshot(database.getSnapshot());
-          snapshots.add(snapshot);
-          return snapshot;
-        });
+    return database.runWhileOpen(layers::openSnapshot);
   }
 
-  /** Creates a consistent, durable copy from hard links in the new directory {@code target}. */
+  /** Creates a durable copy with every earlier write, from hard links, in a new directory. */
   public void createCheckpoint(Path target) {
-    run(
-        () -> {
-          try (Checkpoint checkpoint = Checkpoint.create(database)) {
-            checkpoint.createCheckpoint(target.toString());
-          }
-          // An open database never reads its MANIFEST, which the checkpoint has copied.
-          StoreFiles.verifyManifest(target);
-          return true;
-        });
+    flush();
+    database.createCheckpoint(target);
   }
 
   /** Returns the damage that any operation has found, or null. */
   public @Nullable DamagedStoreException getDamage() {
-    return damage;
+    return database.getDamage();
   }
 
   /** Reads every block of every table file. */
   public void verifyChecksums() {
-    run(
-        () -> {
-          database.verifyChecksum();
-          return true;
-        });
+    database.verifyChecksums();
+  }
+
+  /** Returns once the database has every earlier write. */
+  void flush() {
+    synchronized (flushLock) {
+      try {
+        // A failed flush has left its buffer frozen.
+        ingestFrozen();
+        database.runWhileOpen(this::freezeActive);
+        ingestFrozen();
+        database.runWhileOpen(
+            () -> {
+              log.deleteThrough(linkedIndex);
+              return true;
+            });
+        flushFailure = null;
+      } catch (UncheckedIOException e) {
+        flushFailure = e;
+        throw e;
+      }
+    }
+  }
+
+  /** Frees unused buffers, and flushes if that is due or the last flush has failed. */
+  void flushIfDue(long nowNanos) {
+    var _ = layers.freeUnused();
+    level0TableCount = database.countLevel0Tables();
+    if (flushFailure != null
+        || schedule.isDue(nowNanos)
+        || layers.getActive().getByteCount() >= MAX_ACTIVE_BYTES) {
+      flush();
+    }
   }
 
   /** Rewrites every file, without the deleted and replaced values that no open snapshot shows. */
   void compactFully() {
-    run(
-        () -> {
-          releaseClosedSnapshots();
-          database.compactRange(database.getDefaultColumnFamily(), null, null, compaction);
-          return true;
-        });
+    flush();
+    // A snapshot from before the flush holds the values that the buffer has deleted.
+    long deadlineNanos = System.nanoTime() + SNAPSHOT_TIMEOUT.toNanos();
+    while (!layers.freeUnused() && System.nanoTime() - deadlineNanos < 0) {
+      LockSupport.parkNanos(SNAPSHOT_POLL_INTERVAL.toNanos());
+    }
+    database.compactFully();
   }
 
   @Override
   public synchronized void close() {
-    if (isClosed) {
-      return;
-    }
-    maintenance.close();
-    folding.close();
-    compaction.setCanceled(true);
-    long stamp = closeLock.writeLock();
-    try {
+    if (!isClosed) {
       isClosed = true;
-      closedSnapshots.addAll(snapshots);
-      releaseClosedSnapshots();
+      flushThread.close();
+      maintenance.close();
+      folding.close();
       database.close();
-      compaction.close();
-      IOUtils.cleanup(LOGGER, syncedSequence);
-    } finally {
-      closeLock.unlockWrite(stamp);
+      layers.close();
+      IOUtils.cleanup(LOGGER, log);
     }
   }
 
-  /**
-   * A shard always holds snapshots, so a compaction keeps a few replaced versions. By default
-   * RocksDB rewrites all of its output as soon as those snapshots close. The option that delays
-   * this, in seconds, has no Java setter.
-   */
-  private static ColumnFamilyOptions createFamilyOptions() {
-    Properties properties = new Properties();
-    properties.setProperty("bottommost_file_compaction_delay", "3600");
-    return ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties);
-  }
-
-  private void releaseClosedSnapshots() {
-    for (RocksSnapshot closed; (closed = closedSnapshots.poll()) != null; ) {
-      if (snapshots.remove(closed)) {
-        closed.options.close();
-        database.releaseSnapshot(closed.snapshot);
+  private void awaitCapacity() {
+    if (flushFailure == null && layers.getUnflushedBytes() >= MAX_UNFLUSHED_BYTES) {
+      synchronized (flushLock) {
+        if (layers.getUnflushedBytes() >= MAX_UNFLUSHED_BYTES) {
+          flush();
+        }
       }
     }
   }
 
-  private <T extends @Nullable Object> T run(Operation<T> operation) {
-    long stamp = closeLock.readLock();
-    try {
-      if (isClosed) {
-        throw new RocksDBException("it is closed");
+  /** The log must not take the disk space that the flush lacks, nor the buffer all memory. */
+  private void requireSuccessfulFlush() throws WriteAheadLog.IncompleteWriteException {
+    UncheckedIOException failure = flushFailure;
+    if (failure != null) {
+      throw new WriteAheadLog.IncompleteWriteException(
+          "its write buffer cannot be flushed: " + failure.getMessage(), failure);
+    }
+  }
+
+  private boolean freezeActive() {
+    synchronized (writeLock) {
+      log.endSegment();
+      schedule.beginInterval();
+      if (log.getLastIndex() > linkedIndex) {
+        Mutations link = WriteChain.createLink(linkedIndex, log.getLastIndex());
+        layers.getActive().append(link.getEncoded());
+        linkedIndex = log.getLastIndex();
       }
-      return operation.run();
-    } catch (RocksDBException e) {
-      throw recordFailure(StoreFiles.convertFailure(directory, e));
-    } catch (DamagedStoreException e) {
-      throw recordFailure(e);
-    } catch (IOException e) {
-      throw new UncheckedIOException("the store " + directory + " failed: " + e.getMessage(), e);
-    } finally {
-      closeLock.unlockRead(stamp);
+      boolean hasEntries = layers.getActive().getVisibleCount() > 0;
+      if (hasEntries) {
+        layers.freezeActive();
+      }
+      return hasEntries;
     }
   }
 
-  private UncheckedIOException recordFailure(IOException failure) {
-    if (failure instanceof DamagedStoreException found) {
-      damage = found;
-    }
-    return new UncheckedIOException(failure.getMessage(), failure);
-  }
-
-  private final class RocksSnapshot implements StoreSnapshot {
-    final Snapshot snapshot;
-    final ReadOptions options;
-
-    RocksSnapshot(Snapshot snapshot) {
-      this.snapshot = snapshot;
-      this.options = new ReadOptions().setSnapshot(snapshot);
-    }
-
-    @Override
-    public byte @Nullable [] get(byte[] key) {
-      return RocksStore.this.<byte @Nullable []>run(() -> database.get(options, key));
-    }
-
-    @Override
-    public void scanWhile(byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
-      run(
-          () -> {
-            try (Slice upperBound = new Slice(toKey);
-                ReadOptions scanOptions = new ReadOptions(options);
-                RocksIterator iterator =
-                    database.newIterator(
-                        scanOptions.setFillCache(false).setIterateUpperBound(upperBound))) {
-              iterator.seek(fromKey);
-              while (iterator.isValid() && visitor.test(iterator.key(), iterator.value())) {
-                iterator.next();
-              }
-              iterator.status();
-            }
-            return true;
-          });
-    }
-
-    /** Leaves the release, which takes the database's mutex, to the next write. */
-    @Override
-    public void close() {
-      closedSnapshots.add(this);
+  private void ingestFrozen() {
+    WriteBuffer frozen = layers.getFrozen();
+    if (frozen != null) {
+      database.ingest(frozen);
+      layers.dropFrozen();
     }
   }
 }

@@ -65,7 +65,7 @@ final class SingleCopyLog implements CommitLog, AutoCloseable {
   @Override
   public boolean tryAppend(Mutations mutations) throws InterruptedException {
     UncheckedIOException error = writeCommit(mutations);
-    if (error != null && StoreFiles.isIncompleteWrite(error)) {
+    if (error != null && error.getCause() instanceof WriteAheadLog.IncompleteWriteException) {
       throw new RejectedException(error);
     }
     return error == null || append(mutations);
@@ -88,6 +88,11 @@ final class SingleCopyLog implements CommitLog, AutoCloseable {
   @Override
   public boolean isFailing() {
     return failure != null;
+  }
+
+  @Override
+  public boolean hasBacklog() {
+    return store.isBacklogged();
   }
 
   @Override
@@ -130,7 +135,7 @@ final class SingleCopyLog implements CommitLog, AutoCloseable {
   /** Returns the disk's error, or null if the commit is durable. */
   private @Nullable UncheckedIOException writeCommit(Mutations mutations) {
     try {
-      store.write(mutations.getCount(), true, mutations.getEncoded());
+      store.writeDurably(mutations);
       if (failure != null) {
         LOGGER.info("The store takes writes again");
         failure = null;

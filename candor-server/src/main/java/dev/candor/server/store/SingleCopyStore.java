@@ -56,7 +56,7 @@ public final class SingleCopyStore implements ShardStore {
     // A restored backup of a replica leaves that group's log with its first commit here.
     Mutations mutations = new Mutations();
     mutations.delete(StoreKeys.forAppliedEntry());
-    store.write(mutations.getCount(), true, mutations.getEncoded());
+    store.writeDurably(mutations);
     return new SingleCopyStore(store, directory, blockCacheBytes);
   }
 

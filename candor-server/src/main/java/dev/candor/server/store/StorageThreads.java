@@ -86,9 +86,7 @@ public final class StorageThreads implements AutoCloseable {
             () -> {
               try {
                 long startNanos = System.nanoTime();
-                Mutations mutations =
-                    buildMutations(
-                        onRejected == null ? log.openSnapshot() : log.openBuilderView(), builder);
+                Mutations mutations = buildMutations(log.openSnapshot(), builder);
                 if (mutations == null) {
                   // A new epoch would meet the same damage, so other commits stay pending.
                   if (onRejected != null) {
@@ -126,6 +124,11 @@ public final class StorageThreads implements AutoCloseable {
       @Override
       public boolean hasFailed() {
         return log.isFailing();
+      }
+
+      @Override
+      public boolean isBacklogged() {
+        return log.hasBacklog();
       }
 
       @Override

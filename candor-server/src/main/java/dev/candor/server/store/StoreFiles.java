@@ -12,12 +12,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
@@ -83,20 +83,19 @@ public final class StoreFiles {
 
   /** Returns false if no database was created in {@code directory}, or its creation did not end. */
   static boolean hasDatabase(Path directory) throws IOException {
-    return !listFileNames(directory, "CURRENT|\\d+\\.(sst|log)").isEmpty();
+    return !listFileNames(directory, "CURRENT|.*\\d\\.(sst|log)").isEmpty();
   }
 
   /**
-   * Verifies that a database holds every batch up to {@code bound}, and returns the last index of
-   * its {@link WriteChain}. Changes no file, whereas opening for writing deletes the unlisted
-   * tables and the log after an invalid record.
+   * Verifies that a database has reached the sequence number of {@code bound}, and returns the last
+   * index of its {@link WriteChain}. Changes no file, whereas opening for writing deletes the
+   * unlisted tables and the log after an invalid record.
    */
   static long verifyBatches(Path directory, Options options, SyncedSequence.Bound bound)
       throws RocksDBException, IOException {
     try (RocksDB database = openReadOnly(directory, options)) {
       long missingCount = bound.sequenceNumber() - database.getLatestSequenceNumber();
       long lastIndex = WriteChain.readLastIndex(database, directory);
-      missingCount = Math.max(missingCount, bound.batchIndex() - lastIndex);
       if (missingCount > 0) {
         throw new DamagedStoreException(
             directory,
@@ -112,26 +111,15 @@ public final class StoreFiles {
         : new IOException("the store " + directory + " failed: " + failure.getMessage(), failure);
   }
 
-  /**
-   * Returns whether {@code failure} came from opening or extending a file, as on a full disk. The
-   * write-ahead log then lacks the end of the batch, which is not so after a failed sync. RocksDB
-   * tells these apart only in its message.
-   */
-  static boolean isIncompleteWrite(UncheckedIOException failure) {
-    String message = String.valueOf(failure.getMessage());
-    return message.contains("While appending to file")
-        || message.contains("While open a file for appending");
-  }
-
   /** Returns whether RocksDB reported {@code failure}, and will not resume its writes by itself. */
   static boolean requiresReopening(UncheckedIOException failure) {
-    return Objects.requireNonNull(failure.getCause()).getCause() instanceof RocksDBException cause
+    return Throwables.getRootCause(failure) instanceof RocksDBException cause
         && (cause.getStatus() == null || cause.getStatus().getSubCode() != Status.SubCode.NoSpace);
   }
 
   /**
    * Returns whether the disk now syncs as many bytes as opening the database writes, which copies
-   * the write-ahead logs into tables.
+   * the write-ahead log into a table.
    */
   static boolean probeDisk(Path directory) {
     try (FileChannel probe =
@@ -142,7 +130,7 @@ public final class StoreFiles {
             StandardOpenOption.DELETE_ON_CLOSE)) {
       ByteBuffer block = ByteBuffer.allocate(1 << 20);
       long remainingBytes = block.capacity();
-      for (String name : listFileNames(directory, "\\d+\\.log")) {
+      for (String name : listFileNames(directory, WriteAheadLog.NAME_PATTERN)) {
         remainingBytes += Files.size(directory.resolve(name));
       }
       // A compressing file system stores zeros without any space.

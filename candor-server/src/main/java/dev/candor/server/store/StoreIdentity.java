@@ -25,7 +25,8 @@ public final class StoreIdentity {
   private static final String FORMAT_WITHOUT_IDS = "2";
 
   /** Later formats read these as they are. */
-  private static final List<String> READABLE_FORMATS = List.of(FORMAT_WITHOUT_IDS, "3", "4", "5");
+  private static final List<String> READABLE_FORMATS =
+      List.of(FORMAT_WITHOUT_IDS, "3", "4", "5", "6");
 
   /** A property that is absent until it is known. */
   enum Field {

@@ -43,10 +43,8 @@ final class StoreMaintenance implements AutoCloseable {
 
   void compactIfDue(RocksStore store, long nowSeconds) {
     byte[] stored;
-    boolean hasWriteAheadLog;
     try (StoreSnapshot view = store.openSnapshot()) {
       stored = view.get(StoreKeys.forCompactionTime());
-      hasWriteAheadLog = view.get(StoreKeys.forAppliedEntry()) == null;
     }
     if (stored != null) {
       long ageSeconds = nowSeconds - ByteBuffer.wrap(stored).getLong();
@@ -58,7 +56,8 @@ final class StoreMaintenance implements AutoCloseable {
     Mutations mutations = new Mutations();
     mutations.put(
         StoreKeys.forCompactionTime(), ByteBuffer.allocate(Long.BYTES).putLong(nowSeconds).array());
-    store.write(mutations.getCount(), hasWriteAheadLog, mutations.getEncoded());
+    store.write(mutations.getEncoded());
+    store.flush();
   }
 
   @Override

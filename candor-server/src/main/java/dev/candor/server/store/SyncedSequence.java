@@ -8,47 +8,64 @@ import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 
 /**
- * A lower bound on what RocksDB has synced, in a file beside its write-ahead log. RocksDB stops
- * replaying at the first invalid record, and only this bound tells damage from a write that a power
- * cut interrupted. The file is synced once a second, which keeps a second sync out of most commits.
+ * A lower bound on what a single copy has synced, in a file beside its {@link WriteAheadLog}. A
+ * replay stops at the first invalid record, and only this bound tells damage from a write that a
+ * power cut interrupted. The file is synced once a second, which keeps a second sync out of most
+ * commits. Thread-safe.
  */
 final class SyncedSequence implements Closeable {
   private static final String FILE_NAME = "synced-sequence";
   private static final long SYNC_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** RocksDB's sequence number and the index in the {@link WriteChain}; 0 if not recorded. */
-  record Bound(long sequenceNumber, long batchIndex) {}
+  /**
+   * Each field is 0 if it is not recorded.
+   *
+   * @param sequenceNumber RocksDB's, which only formats up to 6 record
+   * @param batchIndex the index in the {@link WriteChain}
+   */
+  record Bound(long sequenceNumber, long batchIndex) {
+    boolean isEmpty() {
+      return sequenceNumber == 0 && batchIndex == 0;
+    }
+  }
 
   /** An interrupt would close a {@code FileChannel}. */
   private final RandomAccessFile file;
 
   private long syncNanos = System.nanoTime();
+  private long writtenIndex;
 
   SyncedSequence(Path storeDirectory) throws IOException {
     file = new RandomAccessFile(storeDirectory.resolve(FILE_NAME).toFile(), "rw");
   }
 
-  Bound readBound() throws IOException {
+  synchronized Bound readBound() throws IOException {
     file.seek(0);
     return new Bound(
         file.length() < Long.BYTES ? 0 : file.readLong(),
         file.length() < 2 * Long.BYTES ? 0 : file.readLong());
   }
 
-  synchronized void raiseBound(Bound bound) throws IOException {
-    ByteBuffer encoded = ByteBuffer.allocate(2 * Long.BYTES);
-    file.seek(0);
-    file.write(encoded.putLong(bound.sequenceNumber).putLong(bound.batchIndex).array());
+  synchronized void raiseBound(long batchIndex) throws IOException {
+    if (batchIndex > writtenIndex) {
+      file.seek(0);
+      file.write(ByteBuffer.allocate(2 * Long.BYTES).putLong(0).putLong(batchIndex).array());
+      writtenIndex = batchIndex;
+    }
     if (System.nanoTime() - syncNanos > SYNC_INTERVAL_NANOS) {
-      file.getFD().sync();
+      sync();
       syncNanos = System.nanoTime();
     }
+  }
+
+  void sync() throws IOException {
+    file.getFD().sync();
   }
 
   @Override
   public void close() throws IOException {
     try (file) {
-      file.getFD().sync();
+      sync();
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.candor.server.store;
 
+import dev.candor.core.origin.Mutations;
 import dev.candor.core.origin.StoreKeys;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -9,28 +10,30 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
-import org.rocksdb.WriteBatch;
 
 /**
  * Proves that a database lacks no durable batch before its last one. RocksDB opens without an error
  * if a write-ahead log or the end of its MANIFEST is missing.
  *
- * <p>Each durable batch puts a key with its index, and deletes its predecessor's. The first also
- * puts the key of index 0, which is never deleted. A gap thus leaves a third key, or removes key 0.
+ * <p>Each flush of logged commits puts a key with its last one's index, and deletes that of the
+ * previous flush. The first also puts the key of index 0, which is never deleted. A gap thus leaves
+ * a third key, or removes key 0.
  */
 final class WriteChain {
   private static final byte[] EMPTY_VALUE = {};
 
   private WriteChain() {}
 
-  /** Makes {@code batch} the one at {@code batchIndex}, which counts from 1. */
-  static void addLink(WriteBatch batch, long batchIndex) throws RocksDBException {
-    if (batchIndex == 1) {
-      batch.put(StoreKeys.forWriteChain(0), EMPTY_VALUE);
+  /** Returns the mutations that extend the chain from {@code flushedIndex}, which is 0 at first. */
+  static Mutations createLink(long flushedIndex, long lastIndex) {
+    Mutations link = new Mutations();
+    if (flushedIndex == 0) {
+      link.put(StoreKeys.forWriteChain(0), EMPTY_VALUE);
     } else {
-      batch.delete(StoreKeys.forWriteChain(batchIndex - 1));
+      link.delete(StoreKeys.forWriteChain(flushedIndex));
     }
-    batch.put(StoreKeys.forWriteChain(batchIndex), EMPTY_VALUE);
+    link.put(StoreKeys.forWriteChain(lastIndex), EMPTY_VALUE);
+    return link;
   }
 
   /** Returns the index of the last batch, or 0 if there is no chain. Throws if there is a gap. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.candor.core.origin.Mutations;
+import dev.candor.core.origin.StoreSnapshot;
 import dev.candor.server.store.FileDamage;
 import dev.candor.server.store.RocksStore;
 import dev.candor.server.store.StoreFiles;
@@ -39,6 +40,58 @@ class ReplicaFaultTest extends ReplicaCluster {
     }
 
     assertThat(read(1)).hasSize(10);
+  }
+
+  @Test
+  void groupRestartsWithEveryWriteAfterAPowerCutAtEachStageOfAFlush() throws Exception {
+    for (int key = 0; key < 2 * snapshotEntries; key++) {
+      write(key, key);
+    }
+    waitUntilApplied();
+    write(100, 100);
+    // One replica has ingested its buffer and has no snapshot of it, and one is writing its table.
+    replicas.get(0).store.createCheckpoint(root.resolve("checkpoint"));
+    for (Replica replica : replicas) {
+      replica.stop();
+    }
+    Files.write(replicas.get(1).path.resolve("store/new-table.tmp"), new byte[100]);
+    for (Replica replica : replicas) {
+      replica.reboot();
+      replica.start();
+    }
+
+    assertThat(read(100)).hasSize(100);
+    for (Replica replica : replicas) {
+      await().atMost(TIMEOUT).until(replica.store::isCurrent);
+      try (StoreSnapshot view = replica.store.openSnapshot()) {
+        for (int key = 0; key < 2 * snapshotEntries; key++) {
+          assertThat(view.get(createKey(key))).hasSize(key);
+        }
+      }
+    }
+  }
+
+  @Test
+  void leaderThatCannotFlushKeepsItsLogAndRestartsWithEveryWrite() throws Exception {
+    snapshotEntries = 4_096;
+    for (Replica replica : replicas) {
+      replica.stop();
+      replica.start();
+    }
+    Replica leader = writeMarker();
+    // The restart replaces the store's directory, which ends the fault.
+    var _ = FileDamage.blockFlushes(leader.path);
+
+    assertThatThrownBy(() -> leader.store.createCheckpoint(root.resolve("refused")))
+        .hasMessageContaining("new-table.tmp");
+    await().atMost(TIMEOUT).ignoreExceptions().until(() -> write(2, 10) != null);
+    await().atMost(TIMEOUT).until(() -> leader.store.getFailure() != null);
+    await().atMost(TIMEOUT).until(leader.store::isCurrent);
+    leader.store.createCheckpoint(root.resolve("checkpoint"));
+    assertThat(StoreFiles.readKey(root.resolve("checkpoint"), createKey(1)))
+        .asString(StandardCharsets.UTF_8)
+        .isEqualTo(MARKER);
+    assertThat(StoreFiles.readKey(root.resolve("checkpoint"), createKey(2))).hasSize(10);
   }
 
   @Test

@@ -94,7 +94,7 @@ class ReplicatedStoreTest extends ReplicaCluster {
   }
 
   @Test
-  void snapshotsAndViewsEndWithACommitThatIsStillBeingApplied() throws Exception {
+  void snapshotsEndWithTheLastAppendedCommit() throws Exception {
     CommitLog log = write(1, 10).log;
     List<StoreSnapshot> snapshots = new ArrayList<>();
     for (int round = 0; round < 10; round++) {
@@ -106,7 +106,7 @@ class ReplicatedStoreTest extends ReplicaCluster {
       assertThat(log.append(mutations)).isTrue();
       snapshots.add(log.openSnapshot());
 
-      try (StoreSnapshot view = log.openBuilderView()) {
+      try (StoreSnapshot view = log.openSnapshot()) {
         assertThat(view.get(createKey(1))).hasSize(10);
         assertThat(view.get(createKey(2))).hasSize(round);
         assertThat(view.get(createKey(3))).isNull();

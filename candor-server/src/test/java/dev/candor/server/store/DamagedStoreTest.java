@@ -38,7 +38,7 @@ class DamagedStoreTest {
         Mutations mutations = new Mutations();
         mutations.put(
             new byte[] {(byte) index}, formatValue(index).getBytes(StandardCharsets.UTF_8));
-        store.write(1, true, mutations.getEncoded());
+        store.writeDurably(mutations);
       }
     }
   }
@@ -105,7 +105,7 @@ class DamagedStoreTest {
     try (RocksStore store = openStore()) {
       Mutations mutations = new Mutations();
       mutations.delete(new byte[] {0});
-      store.write(1, true, mutations.getEncoded());
+      store.writeDurably(mutations);
 
       assertThat(createBackup(store)).contains(formatValue(1)).doesNotContain(formatValue(0));
       store.compactFully();
@@ -122,7 +122,7 @@ class DamagedStoreTest {
         if (hour == 0) {
           Mutations mutations = new Mutations();
           mutations.delete(new byte[] {0});
-          store.write(1, true, mutations.getEncoded());
+          store.writeDurably(mutations);
         }
       }
     }

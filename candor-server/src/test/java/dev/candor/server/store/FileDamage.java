@@ -1,5 +1,6 @@
 package dev.candor.server.store;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
@@ -8,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
 
 /** Damages files as a failing disk does. */
 public final class FileDamage {
@@ -30,6 +32,18 @@ public final class FileDamage {
   /** Runs the daily compaction of {@code store}. */
   public static void compactStore(RocksStore store) {
     store.compactFully();
+  }
+
+  /** Makes every attempt to create {@code file} fail, until the result is closed. */
+  public static Closeable blockFile(Path file) throws IOException {
+    Files.createDirectories(file.resolve("entry"));
+    return () -> FileUtils.deleteFully(file);
+  }
+
+  /** Makes the flushes of the store in {@code dataDirectory} fail, until the result is closed. */
+  public static Closeable blockFlushes(Path dataDirectory) throws IOException {
+    return blockFile(
+        dataDirectory.resolve(DataDirectory.STORE_DIRECTORY).resolve(RocksDatabase.NEW_TABLE_FILE));
   }
 
   public static int findOffset(Path file, String text) throws IOException {

@@ -23,7 +23,7 @@ class FoldingThreadTest {
     try (DataDirectory directory = DataDirectory.lock(root);
         RocksStore store = RocksStore.open(directory, 1 << 20);
         FoldingThread thread = new FoldingThread()) {
-      store.write(mutations.getCount(), true, mutations.getEncoded());
+      store.writeDurably(mutations);
 
       thread.start(store, Duration.ofMillis(10));
 

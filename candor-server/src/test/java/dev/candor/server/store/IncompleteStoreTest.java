@@ -110,7 +110,7 @@ class IncompleteStoreTest {
   private static void writeValue(RocksStore store, String key, int byteCount) {
     Mutations mutations = new Mutations();
     mutations.put(key.getBytes(StandardCharsets.UTF_8), new byte[byteCount]);
-    store.write(1, true, mutations.getEncoded());
+    store.writeDurably(mutations);
   }
 
   private RocksStore openStore() throws IOException {

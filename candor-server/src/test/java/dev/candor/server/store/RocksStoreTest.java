@@ -36,7 +36,7 @@ class RocksStoreTest {
         for (int commitIndex = 0; commitIndex < 30; commitIndex++) {
           Mutations mutations = createMutations(random);
           expected.apply(mutations);
-          store.write(mutations.getCount(), true, mutations.getEncoded());
+          store.writeDurably(mutations);
           snapshots.put(store.openSnapshot(), expected.openSnapshot());
         }
         snapshots.forEach(
@@ -84,7 +84,7 @@ class RocksStoreTest {
     try (DataDirectory directory = DataDirectory.lock(root.resolve("source"));
         RocksStore store = RocksStore.open(directory, 1 << 20)) {
       Mutations mutations = createMutations(new SplittableRandom(1));
-      store.write(mutations.getCount(), true, mutations.getEncoded());
+      store.writeDurably(mutations);
       expectedRows = listRows(store.openSnapshot());
       BackupArchive.write(new SingleCopyStore(store, directory, 0), directory, output);
     }

@@ -1,0 +1,140 @@
+package dev.candor.server.store;
+
+import java.util.Arrays;
+import org.agrona.collections.IntArrayList;
+
+/**
+ * The order of a {@link WriteBuffer}'s keys, as their first entries. A commit sorts nothing: each
+ * table, which is a key's first byte, is brought up to date when a scan or the flush reaches it.
+ * Thread-safe.
+ */
+final class SortedKeys {
+  static final int TABLE_COUNT = 256;
+
+  /** A sort item is a key prefix of 35 bits and an entry. */
+  private static final int ENTRY_BITS = 28;
+
+  /** Inserting a key costs about as much as sorting this many. */
+  private static final int INSERTION_COST = 8;
+
+  /** Its monitor guards {@code sortedEntries}, and that of its owner guards {@code newEntries}. */
+  private static final class Table {
+    IntArrayList newEntries = new IntArrayList();
+    int[] sortedEntries = {};
+  }
+
+  private final WriteBuffer buffer;
+  private final Table[] tables = new Table[TABLE_COUNT];
+
+  /** Each lower first entry is in a table. */
+  private int nextEntry;
+
+  SortedKeys(WriteBuffer buffer) {
+    this.buffer = buffer;
+    Arrays.setAll(tables, _ -> new Table());
+  }
+
+  static int getTableIndex(byte[] key) {
+    return key.length == 0 ? 0 : Byte.toUnsignedInt(key[0]);
+  }
+
+  /** Returns the first entries of all visible keys in a table. The array is never changed. */
+  int[] sortTable(int tableIndex) {
+    Table table = tables[tableIndex];
+    synchronized (table) {
+      int[] added = takeNewEntries(table);
+      int[] sorted = table.sortedEntries;
+      if (added.length > sorted.length / INSERTION_COST) {
+        int[] all = Arrays.copyOf(sorted, sorted.length + added.length);
+        System.arraycopy(added, 0, all, sorted.length, added.length);
+        table.sortedEntries = sortEntries(all);
+      } else if (added.length > 0) {
+        table.sortedEntries = insertEntries(sorted, sortEntries(added));
+      }
+      return table.sortedEntries;
+    }
+  }
+
+  /** Returns the first index from {@code startIndex} whose key is at least {@code key}. */
+  int findLowerBound(int[] entries, int startIndex, byte[] key) {
+    int low = startIndex;
+    int high = entries.length;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (Arrays.compareUnsigned(buffer.copyKey(entries[middle]), key) < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private synchronized int[] takeNewEntries(Table table) {
+    for (int endEntry = buffer.getVisibleCount(); nextEntry < endEntry; nextEntry++) {
+      if (buffer.isFirstEntry(nextEntry)) {
+        int firstByte = (int) (buffer.readKeyPrefix(nextEntry, 0) >>> 27);
+        tables[firstByte].newEntries.addInt(nextEntry);
+      }
+    }
+    int[] entries = table.newEntries.toIntArray();
+    table.newEntries = new IntArrayList();
+    return entries;
+  }
+
+  private int[] insertEntries(int[] sorted, int[] added) {
+    int[] merged = new int[sorted.length + added.length];
+    int start = 0;
+    for (int index = 0; index < added.length; index++) {
+      int end = findLowerBound(sorted, start, buffer.copyKey(added[index]));
+      System.arraycopy(sorted, start, merged, start + index, end - start);
+      merged[end + index] = added[index];
+      start = end;
+    }
+    System.arraycopy(sorted, start, merged, start + added.length, sorted.length - start);
+    return merged;
+  }
+
+  /** Sorts by 4 key bytes at a time, as primitive longs, and then each run of equal prefixes. */
+  private int[] sortEntries(int[] entries) {
+    long[] items = new long[entries.length];
+    Arrays.setAll(items, index -> entries[index]);
+    // Triples of a start, an end and the number of key bytes that are equal within that range.
+    IntArrayList ranges = new IntArrayList();
+    pushRange(ranges, 0, items.length, 0);
+    while (!ranges.isEmpty()) {
+      int depth = ranges.popInt();
+      int end = ranges.popInt();
+      sortRange(items, ranges.popInt(), end, depth, ranges);
+    }
+    Arrays.setAll(entries, index -> getEntry(items[index]));
+    return entries;
+  }
+
+  private void sortRange(long[] items, int start, int end, int depth, IntArrayList ranges) {
+    for (int index = start; index < end; index++) {
+      int entry = getEntry(items[index]);
+      items[index] = buffer.readKeyPrefix(entry, depth) << ENTRY_BITS | entry;
+    }
+    Arrays.sort(items, start, end);
+    int runStart = start;
+    for (int index = start + 1; index <= end; index++) {
+      if (index == end || (items[index] ^ items[runStart]) >>> ENTRY_BITS != 0) {
+        pushRange(ranges, runStart, index, depth + Integer.BYTES);
+        runStart = index;
+      }
+    }
+  }
+
+  private static void pushRange(IntArrayList ranges, int start, int end, int depth) {
+    if (end - start > 1) {
+      ranges.addInt(start);
+      ranges.addInt(end);
+      ranges.addInt(depth);
+    }
+  }
+
+  private static int getEntry(long item) {
+    return (int) item & ((1 << ENTRY_BITS) - 1);
+  }
+}

@@ -1,0 +1,293 @@
+package dev.candor.server.store;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.candor.core.wire.WireReader;
+import java.lang.foreign.Arena;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The commits since the last flush: their encoded mutations outside the heap, and a multi-version
+ * hash index over them (journal/write-buffer.md).
+ *
+ * <p>Each mutation is an <em>entry</em>, numbered in commit order, so a snapshot is an entry count.
+ * A key's <em>first entry</em> stands for the key: a hash slot points to it, it points to the key's
+ * newest entry, and each entry to its predecessor.
+ *
+ * <p>One thread appends at a time, and readers take no lock. An entry's bytes and fields are
+ * written before the release store that links it, and only {@code NEWEST} changes afterwards.
+ */
+final class WriteBuffer implements AutoCloseable {
+  static final int NO_ENTRY = -1;
+
+  /**
+   * What an entry counts for in {@link #getByteCount}. Its index takes about 48 B of the heap, so
+   * it counts for more if that is under 1 GiB.
+   */
+  private static final long ENTRY_BYTES =
+      Math.max(48, (48L << 30) / Runtime.getRuntime().maxMemory());
+
+  private static final int CHUNK_BYTES = 1 << 20;
+  private static final int PAGE_BITS = 12;
+  private static final int PAGE_MASK = (1 << PAGE_BITS) - 1;
+  private static final int DELETED = -1;
+
+  // The fields of an entry. The offsets are within the chunk, and a delete has no value length.
+  private static final int CHUNK_INDEX = 0;
+  private static final int KEY_OFFSET = 1;
+  private static final int KEY_LENGTH = 2;
+  private static final int VALUE_OFFSET = 3;
+  private static final int VALUE_LENGTH = 4;
+  private static final int PREVIOUS = 5;
+  private static final int NEWEST = 6;
+  private static final int FIELD_COUNT = 7;
+
+  private static final VarHandle INTS = MethodHandles.arrayElementVarHandle(int[].class);
+  private static final VarHandle LONGS = MethodHandles.arrayElementVarHandle(long[].class);
+
+  private final Hasher64 hasher = Hashing.komihash5_0(ThreadLocalRandom.current().nextLong());
+  private final Arena arena = Arena.ofShared();
+  private final SortedKeys sortedKeys = new SortedKeys(this);
+  private volatile ByteBuffer[] chunks = {};
+  private volatile int[][] pages = {};
+
+  /** Linear probing. A slot is a key's hash and its first entry plus 1, or 0 if it is free. */
+  private volatile long[] slots;
+
+  private volatile int visibleCount;
+  private volatile long byteCount;
+  private int entryCount;
+  private int keyCount;
+  private int chunkOffset;
+
+  /** The index grows beyond {@code expectedKeyCount}, which delays one commit by a rehash. */
+  WriteBuffer(int expectedKeyCount) {
+    slots = new long[4 * Integer.highestOneBit(Math.max(expectedKeyCount, 256))];
+  }
+
+  /** Copies encoded mutations from heap buffers, and then makes all of them visible at once. */
+  void append(ByteBuffer... parts) {
+    long newByteCount = byteCount;
+    for (ByteBuffer part : parts) {
+      if (part.hasRemaining()) {
+        appendPart(part.array(), part.arrayOffset() + part.position(), part.remaining());
+        newByteCount += part.remaining();
+      }
+    }
+    byteCount = newByteCount + (entryCount - visibleCount) * ENTRY_BYTES;
+    visibleCount = entryCount;
+  }
+
+  /** Returns the number of entries in complete commits. */
+  int getVisibleCount() {
+    return visibleCount;
+  }
+
+  long getByteCount() {
+    return byteCount;
+  }
+
+  /** Only for the appending thread. */
+  int getKeyCount() {
+    return keyCount;
+  }
+
+  SortedKeys getSortedKeys() {
+    return sortedKeys;
+  }
+
+  /** Returns the first entry of {@code key}, or {@link #NO_ENTRY}. */
+  int findFirstEntry(byte[] key) {
+    long[] table = slots;
+    int hash = (int) hasher.hashBytesToLong(key);
+    for (int index = hash; ; index++) {
+      long slot = (long) LONGS.getAcquire(table, index & (table.length - 1));
+      if (slot == 0 || isSlotOf(slot, hash, key, 0, key.length)) {
+        return (int) slot - 1;
+      }
+    }
+  }
+
+  /** Returns the last entry below {@code endEntry} with the key of {@code firstEntry}, if any. */
+  int findVersion(int firstEntry, int endEntry) {
+    if (firstEntry == NO_ENTRY || firstEntry >= endEntry) {
+      return NO_ENTRY;
+    }
+    int entry = (int) INTS.getAcquire(getPage(firstEntry), getBase(firstEntry) + NEWEST);
+    while (entry >= endEntry) {
+      entry = getField(entry, PREVIOUS);
+    }
+    return entry;
+  }
+
+  boolean isFirstEntry(int entry) {
+    return getField(entry, PREVIOUS) == NO_ENTRY;
+  }
+
+  boolean isDelete(int entry) {
+    return getField(entry, VALUE_LENGTH) == DELETED;
+  }
+
+  byte[] copyKey(int entry) {
+    return copyBytes(entry, KEY_OFFSET, KEY_LENGTH);
+  }
+
+  /** Returns null for a delete. */
+  byte @Nullable [] copyValue(int entry) {
+    return isDelete(entry) ? null : copyBytes(entry, VALUE_OFFSET, VALUE_LENGTH);
+  }
+
+  /** Returns a direct buffer that is valid until {@link #close}. */
+  ByteBuffer sliceKey(int entry) {
+    return getChunk(entry).slice(getField(entry, KEY_OFFSET), getField(entry, KEY_LENGTH));
+  }
+
+  /** Like {@link #sliceKey}, for the value of a put. */
+  ByteBuffer sliceValue(int entry) {
+    return getChunk(entry).slice(getField(entry, VALUE_OFFSET), getField(entry, VALUE_LENGTH));
+  }
+
+  /**
+   * Returns 35 bits that order keys by their 4 bytes from {@code depth}: those bytes, padded with
+   * zeros, and the number of them that the key has.
+   */
+  long readKeyPrefix(int entry, int depth) {
+    ByteBuffer chunk = getChunk(entry);
+    int offset = getField(entry, KEY_OFFSET) + depth;
+    int length = Math.min(Integer.BYTES, getField(entry, KEY_LENGTH) - depth);
+    long prefix = Integer.toUnsignedLong(chunk.getInt(offset)) & (-1L << (32 - 8 * length));
+    return prefix << 3 | length;
+  }
+
+  /** Frees the memory outside the heap. A later read of it throws. */
+  @Override
+  public synchronized void close() {
+    if (arena.scope().isAlive()) {
+      arena.close();
+    }
+  }
+
+  private void appendPart(byte[] bytes, int start, int length) {
+    int offsetShift = copyToChunk(bytes, start, length) - start;
+    int chunkIndex = chunks.length - 1;
+    WireReader reader = new WireReader(bytes, start, length);
+    while (reader.getRemainingBytes() > 0) {
+      if (entryCount >> PAGE_BITS == pages.length) {
+        pages = appendElement(pages, new int[FIELD_COUNT << PAGE_BITS]);
+      }
+      int[] page = getPage(entryCount);
+      int base = getBase(entryCount);
+      boolean isPut = reader.readBoolean();
+      int keyLength = reader.readVarInt(length);
+      int keyStart = reader.advance(keyLength);
+      int valueLength = isPut ? reader.readVarInt(length) : 0;
+      page[base + CHUNK_INDEX] = chunkIndex;
+      page[base + KEY_OFFSET] = keyStart + offsetShift;
+      page[base + KEY_LENGTH] = keyLength;
+      page[base + VALUE_OFFSET] = reader.advance(valueLength) + offsetShift;
+      page[base + VALUE_LENGTH] = isPut ? valueLength : DELETED;
+      linkEntry(entryCount++, bytes, keyStart, keyLength);
+    }
+  }
+
+  /** Returns the offset in the last chunk at which the copy begins. */
+  private int copyToChunk(byte[] bytes, int start, int length) {
+    // readKeyPrefix reads up to 4 bytes past a key.
+    int requiredBytes = length + Integer.BYTES;
+    if (chunks.length == 0 || chunks[chunks.length - 1].capacity() - chunkOffset < requiredBytes) {
+      // A large commit gets a chunk of its own size, so that little memory stays unused.
+      int chunkBytes = length > CHUNK_BYTES / 8 ? requiredBytes : CHUNK_BYTES;
+      chunks = appendElement(chunks, arena.allocate(chunkBytes).asByteBuffer());
+      chunkOffset = 0;
+    }
+    chunks[chunks.length - 1].put(chunkOffset, bytes, start, length);
+    chunkOffset += length;
+    return chunkOffset - length;
+  }
+
+  private void linkEntry(int entry, byte[] bytes, int keyStart, int keyLength) {
+    long[] table = slots;
+    int mask = table.length - 1;
+    int hash = (int) hasher.hashBytesToLong(bytes, keyStart, keyLength);
+    int index = hash & mask;
+    while (table[index] != 0 && !isSlotOf(table[index], hash, bytes, keyStart, keyLength)) {
+      index = (index + 1) & mask;
+    }
+    int[] page = getPage(entry);
+    if (table[index] != 0) {
+      int firstEntry = (int) table[index] - 1;
+      page[getBase(entry) + PREVIOUS] = getField(firstEntry, NEWEST);
+      INTS.setRelease(getPage(firstEntry), getBase(firstEntry) + NEWEST, entry);
+      return;
+    }
+    page[getBase(entry) + PREVIOUS] = NO_ENTRY;
+    page[getBase(entry) + NEWEST] = entry;
+    LONGS.setRelease(table, index, (long) hash << Integer.SIZE | (entry + 1L));
+    if (++keyCount > table.length / 8 * 5) {
+      slots = doubleTable(table);
+    }
+  }
+
+  private boolean isSlotOf(long slot, int hash, byte[] bytes, int keyStart, int keyLength) {
+    int entry = (int) slot - 1;
+    if ((int) (slot >>> Integer.SIZE) != hash || getField(entry, KEY_LENGTH) != keyLength) {
+      return false;
+    }
+    ByteBuffer chunk = getChunk(entry);
+    int keyOffset = getField(entry, KEY_OFFSET);
+    for (int index = 0; index < keyLength; index++) {
+      if (chunk.get(keyOffset + index) != bytes[keyStart + index]) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private byte[] copyBytes(int entry, int offsetField, int lengthField) {
+    byte[] bytes = new byte[getField(entry, lengthField)];
+    getChunk(entry).get(getField(entry, offsetField), bytes);
+    return bytes;
+  }
+
+  private ByteBuffer getChunk(int entry) {
+    return chunks[getField(entry, CHUNK_INDEX)];
+  }
+
+  private int getField(int entry, int field) {
+    return getPage(entry)[getBase(entry) + field];
+  }
+
+  private int[] getPage(int entry) {
+    return pages[entry >> PAGE_BITS];
+  }
+
+  private static int getBase(int entry) {
+    return (entry & PAGE_MASK) * FIELD_COUNT;
+  }
+
+  private static long[] doubleTable(long[] table) {
+    long[] doubled = new long[2 * table.length];
+    int mask = doubled.length - 1;
+    for (long slot : table) {
+      if (slot != 0) {
+        int index = (int) (slot >>> Integer.SIZE) & mask;
+        while (doubled[index] != 0) {
+          index = (index + 1) & mask;
+        }
+        doubled[index] = slot;
+      }
+    }
+    return doubled;
+  }
+
+  private static <T> T[] appendElement(T[] array, T element) {
+    T[] extended = Arrays.copyOf(array, array.length + 1);
+    extended[array.length] = element;
+    return extended;
+  }
+}
