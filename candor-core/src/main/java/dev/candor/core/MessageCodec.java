@@ -19,7 +19,7 @@ import dev.candor.core.wire.WireWriter;
 
 /** Converts between messages and bytes. The transport adds framing and checks the wire version. */
 public final class MessageCodec {
-  public static final int WIRE_VERSION = 5;
+  public static final int WIRE_VERSION = 6;
 
   private static final Protocol[] PROTOCOLS = Protocol.values();
 

@@ -46,6 +46,10 @@ final class PeerProbes {
     unansweredNanosByPeer.keySet().retainAll(peers);
   }
 
+  boolean isPeer(Address address) {
+    return peers.contains(address);
+  }
+
   void recordAnswer(Address peer) {
     unansweredNanosByPeer.remove(peer);
     if (connectedPeers.contains(peer)) {

@@ -241,6 +241,7 @@ final class Stripe {
         laggingShards.stream().anyMatch(shard -> !context.isFarBehind(shard, nowNanos));
     // The probes that this round sends have had no time for an answer.
     boolean isUnanswered = probes.arePeersSilent(current::isPreceding);
+    boolean hasNoPeer = hasLostSources(nowNanos) && probes.arePeersSilent(_ -> true);
     if (isUrgent
         && turn.isFirstReserve()
         && probes.areConnectedPeersSilent()
@@ -255,8 +256,7 @@ final class Stripe {
     if (isUrgent) {
       probePeers(2 * laggingShards.size() > shards.size(), nowNanos);
     }
-    if (selector.isActingReserve()
-        && isUnanswered
+    if ((hasNoPeer || (selector.isActingReserve() && isUnanswered))
         && !wasLastAnswerLate
         && laggingShards.stream().anyMatch(shard -> selector.hasLease(shard, nowNanos))) {
       // The origins may have admitted four other reserves, which none of this edge's peers follows.
@@ -335,7 +335,10 @@ final class Stripe {
   }
 
   private void probeRandomMember(long nowNanos) {
-    Rendezvous.selectTop(members, nowNanos, 1)
+    Rendezvous.selectTop(
+            members.stream().filter(member -> !probes.isPeer(member.address())).toList(),
+            nowNanos,
+            1)
         .forEach(member -> sendProbe(member.address(), nowNanos));
   }
 

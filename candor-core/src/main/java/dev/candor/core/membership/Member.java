@@ -4,12 +4,14 @@ import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One statement about the edge at an address. Times are readings of the {@link RegionClock}.
  *
  * @param incarnation the time of the edge's latest announcement; only that edge raises it
  * @param isEligible whether the edge takes duties; it changes only with {@code incarnation}
+ * @param key null if the edge has announced none; it too changes only with {@code incarnation}
  * @param updatedMillis the time at which {@code status} was set
  * @param reporterBootId the edge that set {@code status}
  */
@@ -17,6 +19,7 @@ public record Member(
     Peer peer,
     long incarnation,
     boolean isEligible,
+    @Nullable MemberKey key,
     Status status,
     long updatedMillis,
     long reporterBootId) {
@@ -31,8 +34,9 @@ public record Member(
   private static final Status[] STATUSES = Status.values();
 
   /** Returns the announcement that {@code peer} makes about itself. */
-  public static Member createAlive(Peer peer, long incarnation, boolean isEligible) {
-    return new Member(peer, incarnation, isEligible, Status.ALIVE, incarnation, peer.bootId());
+  public static Member createAlive(
+      Peer peer, long incarnation, boolean isEligible, @Nullable MemberKey key) {
+    return new Member(peer, incarnation, isEligible, key, Status.ALIVE, incarnation, peer.bootId());
   }
 
   Address address() {
@@ -45,7 +49,7 @@ public record Member(
   }
 
   Member withStatus(Status newStatus, long nowMillis, Peer reporter) {
-    return new Member(peer, incarnation, isEligible, newStatus, nowMillis, reporter.bootId());
+    return new Member(peer, incarnation, isEligible, key, newStatus, nowMillis, reporter.bootId());
   }
 
   /** Orders the records of one address totally, so that merging them is commutative. */
@@ -63,17 +67,19 @@ public record Member(
     Peer peer = Peer.decode(reader);
     long incarnation = reader.readVarLong();
     boolean isEligible = reader.readBoolean();
+    MemberKey key = reader.readOptional(MemberKey::decode);
     Status status = reader.readEnum(STATUSES);
     return status == Status.ALIVE
-        ? createAlive(peer, incarnation, isEligible)
+        ? createAlive(peer, incarnation, isEligible, key)
         : new Member(
-            peer, incarnation, isEligible, status, reader.readVarLong(), reader.readLong());
+            peer, incarnation, isEligible, key, status, reader.readVarLong(), reader.readLong());
   }
 
   void encode(WireWriter writer) {
     peer.encode(writer);
     writer.writeVarLong(incarnation);
     writer.writeBoolean(isEligible);
+    writer.writeOptional(key, MemberKey::encode);
     writer.writeEnum(status);
     if (status != Status.ALIVE) {
       writer.writeVarLong(updatedMillis);

@@ -10,7 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /** The latest record of each address, and the view, digest and rings that follow from them. */
@@ -23,7 +23,8 @@ final class MemberTable {
 
   final Rings rings;
 
-  private final Map<Address, Member> records = new TreeMap<>(MemberTable::compareAddresses);
+  private final Map<Address, Member> records =
+      new ConcurrentSkipListMap<>(MemberTable::compareAddresses);
   private final Map<Address, Member> tombstones = new LinkedHashMap<>();
 
   // These follow each change, since a mass start brings as many changes as there are members.
@@ -39,6 +40,7 @@ final class MemberTable {
     rings = new Rings(selfAddress);
   }
 
+  /** Thread-safe. */
   @Nullable Member findRecord(Address address) {
     return records.get(address);
   }

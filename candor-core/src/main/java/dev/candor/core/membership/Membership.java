@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One region's membership: SWIM with Lifeguard, over a stable graph instead of random targets.
@@ -38,7 +39,6 @@ public final class Membership implements StateMachine, MemberView {
   private static final long STATE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
   private static final long RETENTION_NANOS =
       TimeUnit.MILLISECONDS.toNanos(RegionClock.RETENTION_MILLIS);
-  private static final int RECORDS_PER_DATAGRAM = 16;
 
   /** How long after it was last alone an edge accepts a state without checking its age. */
   private static final int JOINING_ROUNDS = 10;
@@ -129,6 +129,19 @@ public final class Membership implements StateMachine, MemberView {
     if (!hasLeft) {
       updater.setEligible(isEligible);
     }
+  }
+
+  /** Announces the key from which other members derive their sessions with this edge. */
+  public void setKey(MemberKey key) {
+    if (!hasLeft) {
+      updater.setKey(key);
+    }
+  }
+
+  /** Returns the record of the live member at {@code address}. Thread-safe. */
+  public @Nullable Member findMember(Address address) {
+    Member member = table.findRecord(address);
+    return member != null && member.isLive() ? member : null;
   }
 
   @Override
@@ -404,8 +417,7 @@ public final class Membership implements StateMachine, MemberView {
   }
 
   private boolean isMember(Address address) {
-    Member member = table.findRecord(address);
-    return member != null && member.isLive();
+    return findMember(address) != null;
   }
 
   private Member createDeparture() {
@@ -419,10 +431,7 @@ public final class Membership implements StateMachine, MemberView {
   private void sendGossip(List<Member> members) {
     List<Address> neighbors =
         hasLeft ? table.rings.getNeighbors() : newcomers.addJoiner(listContactedNeighbors());
-    for (int start = 0; start < members.size(); start += RECORDS_PER_DATAGRAM) {
-      Gossip gossip =
-          new Gossip(
-              members.subList(start, Math.min(members.size(), start + RECORDS_PER_DATAGRAM)));
+    for (Gossip gossip : Gossip.splitIntoDatagrams(members)) {
       neighbors.forEach(neighbor -> sendBody(neighbor, gossip));
     }
   }

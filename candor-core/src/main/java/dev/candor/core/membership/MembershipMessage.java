@@ -8,6 +8,7 @@ import dev.candor.core.wire.Protocol;
 import dev.candor.core.wire.TrafficKind;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The messages of the membership protocol. Each carries its sender's {@link RegionClock}. */
@@ -31,7 +32,30 @@ public record MembershipMessage(long regionMillis, Body body) implements Message
   public record Ack(Address prober, Address target, long viewDigest) implements Body {}
 
   /** Floods records that were new to the sender. */
-  public record Gossip(List<Member> members) implements Body {}
+  public record Gossip(List<Member> members) implements Body {
+    /** Allows for the protocol, the region clock, the type and the count. */
+    private static final int MAX_RECORD_BYTES = Lane.MAX_DATAGRAM_BYTES - 16;
+
+    /** A larger message would need a connection. */
+    static List<Gossip> splitIntoDatagrams(List<Member> members) {
+      List<Gossip> parts = new ArrayList<>();
+      WireWriter writer = new WireWriter();
+      int startIndex = 0;
+      for (int index = 0; index < members.size(); index++) {
+        members.get(index).encode(writer);
+        if (writer.size() > MAX_RECORD_BYTES && index > startIndex) {
+          parts.add(new Gossip(members.subList(startIndex, index)));
+          startIndex = index;
+          writer.clear();
+          members.get(index).encode(writer);
+        }
+      }
+      if (startIndex < members.size()) {
+        parts.add(new Gossip(members.subList(startIndex, members.size())));
+      }
+      return parts;
+    }
+  }
 
   /**
    * Transfers the sender's whole table: to join, to merge split halves, or to repair lost gossip.

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rules by which records change the table. Each change is queued for gossip.
@@ -26,13 +27,14 @@ final class ViewUpdater {
   private final Suspicions suspicions = new Suspicions();
   private final List<Member> pendingGossip = new ArrayList<>();
   private Member announcement;
+  private @Nullable MemberKey key;
 
   ViewUpdater(Peer self, MemberTable table, RegionClock clock, FailureDetector detector) {
     this.self = self;
     this.table = table;
     this.clock = clock;
     this.detector = detector;
-    announcement = Member.createAlive(self, 0, true);
+    announcement = Member.createAlive(self, 0, true, null);
     table.putRecord(announcement);
   }
 
@@ -63,6 +65,11 @@ final class ViewUpdater {
     }
   }
 
+  void setKey(MemberKey newKey) {
+    key = newKey;
+    announceAbove(announcement, announcement.isEligible());
+  }
+
   /** Merges one record. With {@code isJoining}, an expired announcement introduces a member too. */
   void mergeRecord(Member update, boolean isJoining) {
     Member current = table.findRecord(update.address());
@@ -91,6 +98,7 @@ final class ViewUpdater {
               update.peer(),
               update.incarnation(),
               update.isEligible(),
+              update.key(),
               Status.SUSPECT,
               update.updatedMillis(),
               update.reporterBootId()),
@@ -159,7 +167,7 @@ final class ViewUpdater {
   private void announceAbove(Member superseded, boolean isEligible) {
     announcement =
         Member.createAlive(
-            self, Math.max(superseded.incarnation() + 1, clock.getMillis()), isEligible);
+            self, Math.max(superseded.incarnation() + 1, clock.getMillis()), isEligible, key);
     storeRecord(announcement);
   }
 

@@ -26,7 +26,12 @@ class MembershipMessageTest {
     Address address = new Address(name, port);
     Address target = new Address("target", 1);
     Peer peer = new Peer(name, Role.EDGE, "region", address, bootId);
-    Member alive = Member.createAlive(peer, timeMillis, timeMillis % 2 == 0);
+    Member alive =
+        Member.createAlive(
+            peer,
+            timeMillis,
+            timeMillis % 2 == 0,
+            timeMillis % 3 == 0 ? null : new MemberKey(1, -2, 3, timeMillis));
     Member member =
         status == Member.Status.ALIVE ? alive : alive.withStatus(status, timeMillis + 1, peer);
     for (Body body :

@@ -81,6 +81,7 @@ public final class EdgeServer implements ManagedNode {
                 Math.min(
                     EdgeSettings.LARGEST_SNAPSHOT_BYTES, Runtime.getRuntime().maxMemory() / 8)),
             context.clock().readNanos());
+    transport.deriveSessions(node.getMembership());
     tickRecorder = new TickRecorder(topology.shardCount(), System::nanoTime);
     node.getCausalState().setTickListener(tickRecorder);
     edgeStream = node.detachStream();

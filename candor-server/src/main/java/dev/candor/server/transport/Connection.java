@@ -348,7 +348,9 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
       session =
           new DatagramSession(
               sentHello.offer(), hello.offer(), hello.peer(), peerLink, mesh.isSecured());
-      peerLink.addSession(session);
+      if (!peerLink.tryAddSession(session)) {
+        throw new IOException("session ID " + session.localId + " is already in use");
+      }
       if (isDialer && hello.lane() == Lane.DATAGRAM) {
         retire();
       } else if (isDialer) {

@@ -7,6 +7,7 @@ import dev.candor.core.wire.TrafficKind;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -40,6 +41,9 @@ final class DatagramEndpoint extends SimpleChannelInboundHandler<DatagramPacket>
 
   /** Beyond this, packets for the other thread are dropped, as by a full socket. */
   private static final int MAX_FORWARDED_COUNT = 4_096;
+
+  /** Set only on the endpoint of the stream's flow, which receives the introductions. */
+  @Nullable DerivedSessions derivedSessions;
 
   private final EventLoop loop;
   private final AtomicInteger forwardedCount = new AtomicInteger();
@@ -154,6 +158,8 @@ final class DatagramEndpoint extends SimpleChannelInboundHandler<DatagramPacket>
     } else if (session != null) {
       content.readBytes(packetBuffer, 0, packetLength);
       receivePacket(session.getFlow(flowIndex), packetLength);
+    } else if (sessionId == SessionTable.INTRODUCTION_ID) {
+      receiveIntroduction(packet);
     } else if (sessionId == SessionTable.RESET_ID) {
       sessions.onReset(content.getIntLE(content.readerIndex() + Integer.BYTES));
     } else {
@@ -187,6 +193,29 @@ final class DatagramEndpoint extends SimpleChannelInboundHandler<DatagramPacket>
         });
   }
 
+  /** If the introduction creates no session, the packet after it is answered with a reset. */
+  private void receiveIntroduction(DatagramPacket packet) {
+    var reader = new WireReader(ByteBufUtil.getBytes(packet.content().skipBytes(Integer.BYTES)));
+    Introduction introduction;
+    try {
+      introduction = Introduction.decode(reader);
+    } catch (MalformedMessageException e) {
+      metrics.countError(MeshError.INVALID_DATAGRAM);
+      return;
+    }
+    DatagramPacket inner =
+        packet.replace(Unpooled.wrappedBuffer(reader.readRawBytes(reader.getRemainingBytes())));
+    if (inner.content().readableBytes() < RESET_BYTES
+        || inner.content().getIntLE(0) == SessionTable.INTRODUCTION_ID) {
+      metrics.countError(MeshError.INVALID_DATAGRAM);
+    } else if (derivedSessions == null) {
+      dispatchPacket(inner);
+    } else {
+      derivedSessions.acceptIntroduction(
+          introduction, packet.sender().getAddress(), () -> dispatchPacket(inner));
+    }
+  }
+
   private void receivePacket(DatagramFlow flow, int packetLength) {
     DatagramSession session = flow.session;
     int payloadLength = flow.openPacket(packetBuffer, packetLength, payloadBuffer);
@@ -194,7 +223,7 @@ final class DatagramEndpoint extends SimpleChannelInboundHandler<DatagramPacket>
       sendProbePacket(flow, PONG);
     } else if (payloadLength == 1 && payloadBuffer[0] == PONG) {
       session.probe.recordAnswer();
-    } else if (payloadLength > 0 && tryDecodeMessages(payloadLength)) {
+    } else if (payloadLength > 0 && tryDecodeMessages(payloadLength, session)) {
       session.probe.recordAnswer();
       metrics.addReceivedBytes(
           decodedMessages.getFirst().trafficKind(),
@@ -209,7 +238,7 @@ final class DatagramEndpoint extends SimpleChannelInboundHandler<DatagramPacket>
   }
 
   /** Decodes the whole payload before any delivery, so that a malformed one changes no state. */
-  private boolean tryDecodeMessages(int payloadLength) {
+  private boolean tryDecodeMessages(int payloadLength, DatagramSession session) {
     try {
       int offset = 0;
       while (offset < payloadLength) {
@@ -220,6 +249,9 @@ final class DatagramEndpoint extends SimpleChannelInboundHandler<DatagramPacket>
         }
         int messageOffset = payloadLength - reader.getRemainingBytes();
         Message message = MessageCodec.decode(new WireReader(payloadBuffer, messageOffset, length));
+        if (!session.mayCarry(message)) {
+          return false;
+        }
         decodedMessages.add(message);
         metrics.addReceivedBytes(message.trafficKind(), messageOffset + length - offset);
         offset = messageOffset + length;
@@ -241,7 +273,18 @@ final class DatagramEndpoint extends SimpleChannelInboundHandler<DatagramPacket>
 
   private void sendPacket(DatagramFlow flow, WireWriter payload) {
     DatagramSession session = flow.session;
+    byte[] prefix = session.introduction;
+    if (prefix != null && prefix.length + payload.size() > PacketCodec.MAX_PAYLOAD_BYTES) {
+      // A ping carries the introduction for which this packet is too large.
+      sendProbePacket(flow, PING);
+      prefix = null;
+    }
     int packetLength = flow.sealPacket(payload, packetBuffer);
+    if (prefix != null) {
+      System.arraycopy(packetBuffer, 0, packetBuffer, prefix.length, packetLength);
+      System.arraycopy(prefix, 0, packetBuffer, 0, prefix.length);
+      packetLength += prefix.length;
+    }
     int wireLength = packetLength + IP_AND_UDP_HEADER_BYTES;
     metrics.addSentBytes(flow.pendingKind, wireLength - payload.size());
     payload.clear();
@@ -254,7 +297,7 @@ final class DatagramEndpoint extends SimpleChannelInboundHandler<DatagramPacket>
       byte[] delayedPacket = Arrays.copyOf(packetBuffer, packetLength);
       Runnable delivery =
           () -> {
-            writePacket(delayedPacket, packetLength, destination);
+            writePacket(delayedPacket, delayedPacket.length, destination);
             driver.requestFlush();
           };
       var _ = loop.schedule(delivery, delayNanos, TimeUnit.NANOSECONDS);

@@ -1,6 +1,8 @@
 package dev.candor.server.transport;
 
+import dev.candor.core.membership.MemberKey;
 import dev.candor.core.node.Peer;
+import dev.candor.core.wire.Message;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.stream.Stream;
@@ -28,6 +30,12 @@ final class DatagramSession {
 
   /** Counts sweeps, from 1, since the first packet that was sent after the last one received. */
   int silentSweeps;
+
+  /** Whether {@link DerivedSessions} created it. It is set before the session is published. */
+  boolean isDerived;
+
+  /** The encoded {@link Introduction}, while the peer may still lack this session. */
+  volatile byte @Nullable [] introduction;
 
   volatile boolean isRenewalDue;
   final PathProbe probe;
@@ -68,6 +76,13 @@ final class DatagramSession {
 
   void recordReceipt() {
     hasReceived = true;
+    if (introduction != null) {
+      introduction = null;
+    }
+  }
+
+  boolean mayCarry(Message message) {
+    return !isDerived || MemberKey.mayCarry(message);
   }
 
   void onSweep() {

@@ -3,7 +3,6 @@ package dev.candor.server.transport;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
 import dev.candor.core.wire.Lane;
-import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -33,6 +32,9 @@ final class Link {
   /** Null unless fault injection is enabled. */
   final @Nullable ShapedPath path;
 
+  /** Keeps this link in its table during a lookup for a derived session. */
+  boolean isResolving;
+
   private final MeshContext mesh;
   private final List<Connection> connections = new ArrayList<>(2);
   private final List<DatagramSession> sessions = new ArrayList<>(2);
@@ -41,6 +43,7 @@ final class Link {
   private int refusalSweepsLeft;
   private @Nullable Hello lastHello;
   private @Nullable Peer replacedPeer;
+  private @Nullable Peer derivedPeer;
 
   Link(Address address, MeshContext mesh) {
     this.address = address;
@@ -72,14 +75,42 @@ final class Link {
     connections.remove(connection);
   }
 
-  /** Starts receiving on {@code session}. */
-  void addSession(DatagramSession session) throws IOException {
+  /** Starts receiving on {@code session}, unless its ID is in use. */
+  boolean tryAddSession(DatagramSession session) {
     if (!mesh.sessions().tryAdd(session)) {
-      throw new IOException("session ID " + session.localId + " is already in use");
+      return false;
     }
     sessions.add(session);
     if (sessions.size() > MAX_SESSION_COUNT) {
       removeSession(0);
+    }
+    return true;
+  }
+
+  void recordDerivation(Peer peer) {
+    derivedPeer = peer;
+  }
+
+  /** Returns whether this link has a session with the run {@code peer}, or tried to derive one. */
+  boolean hasTriedSession(Peer peer) {
+    return peer.equals(derivedPeer)
+        || sessions.stream().anyMatch(session -> session.peer.equals(peer));
+  }
+
+  /** Returns whether this link sends on a session from a handshake, which carries any message. */
+  boolean hasVerifiedSession() {
+    DatagramSession session = mesh.sessions().findSendSession(address);
+    return session != null && !session.isDerived;
+  }
+
+  /**
+   * Starts sending on the derived {@code session}, unless a handshake has made one with its run.
+   */
+  void offerSession(DatagramSession session, InetSocketAddress destination) {
+    session.destination = destination;
+    DatagramSession selected = mesh.sessions().findSendSession(address);
+    if (selected == null || selected.isDerived || !selected.peer.equals(session.peer)) {
+      mesh.sessions().select(session);
     }
   }
 
@@ -152,7 +183,7 @@ final class Link {
     return Math.max(0, nextDialNanos - System.nanoTime());
   }
 
-  void onSweep(boolean hasNewCredentials) {
+  void onSweep(boolean hasNewCredentials, Predicate<Peer> isMember) {
     refusalSweepsLeft = Math.max(0, refusalSweepsLeft - 1);
     DatagramSession sendSession = mesh.sessions().findSendSession(address);
     if (sendSession != null && sendSession.silentSweeps > SILENCE_SWEEPS) {
@@ -160,7 +191,7 @@ final class Link {
     }
     for (int index = sessions.size() - 1; index >= 0; index--) {
       DatagramSession session = sessions.get(index);
-      if (hasNewCredentials) {
+      if (hasNewCredentials || (session.isDerived && !isMember.test(session.peer))) {
         session.lifetime.shorten();
       }
       session.onSweep();
@@ -171,7 +202,11 @@ final class Link {
   }
 
   boolean isUnused() {
-    return connections.isEmpty() && sessions.isEmpty() && getDialDelayNanos() == 0 && !isRefusing();
+    return connections.isEmpty()
+        && sessions.isEmpty()
+        && getDialDelayNanos() == 0
+        && !isRefusing()
+        && !isResolving;
   }
 
   /** Makes the next message dial again if the host has moved. A failed lookup changes nothing. */

@@ -1,6 +1,7 @@
 package dev.candor.server.transport;
 
 import dev.candor.core.node.Address;
+import dev.candor.core.node.Peer;
 import dev.candor.core.node.Role;
 import dev.candor.core.wire.Lane;
 import dev.candor.server.security.Credentials;
@@ -15,6 +16,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** A node's links and connections: it dials, accepts, and runs their periodic maintenance. */
 final class LinkTable {
@@ -35,6 +38,9 @@ final class LinkTable {
           TimeUnit.MINUTES,
           new LinkedBlockingQueue<>(),
           Thread.ofPlatform().daemon().name("handshake").factory());
+
+  /** Null on a node without a membership. It is set before the transport starts. */
+  @Nullable DerivedSessions derivedSessions;
 
   private final MeshContext mesh;
   private final Dialer dialer;
@@ -77,9 +83,7 @@ final class LinkTable {
         link,
         lane,
         lane == Lane.DATAGRAM
-            || (lane == Lane.LIVE
-                && isBetweenEdges(link)
-                && mesh.sessions().findSendSession(link.address) == null));
+            || (lane == Lane.LIVE && isBetweenEdges(link) && !link.hasVerifiedSession()));
     dialer.dialLink(link, connection);
     return connection;
   }
@@ -121,7 +125,12 @@ final class LinkTable {
     boolean hasNewCredentials = generation != credentialsGeneration;
     credentialsGeneration = generation;
     List.copyOf(connections).forEach(connection -> connection.onSweep(hasNewCredentials));
-    links.values().forEach(link -> link.onSweep(hasNewCredentials));
+    DerivedSessions derived = derivedSessions;
+    if (derived != null) {
+      derived.onSweep(hasNewCredentials);
+    }
+    Predicate<Peer> isMember = peer -> derived != null && derived.isMember(peer);
+    links.values().forEach(link -> link.onSweep(hasNewCredentials, isMember));
     links.values().removeIf(Link::isUnused);
     handshakes.removeFinished();
     dialedHandshakes.onSweep();

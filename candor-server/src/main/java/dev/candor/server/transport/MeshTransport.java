@@ -4,6 +4,9 @@ import dev.candor.core.MessageCodec;
 import dev.candor.core.broadcast.BroadcastMessage;
 import dev.candor.core.edge.EdgeStream;
 import dev.candor.core.lease.LeaseClock;
+import dev.candor.core.membership.Member;
+import dev.candor.core.membership.MemberKey;
+import dev.candor.core.membership.Membership;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Network;
 import dev.candor.core.node.Role;
@@ -25,6 +28,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -106,6 +111,24 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
         });
   }
 
+  /**
+   * Exchanges datagrams with the members of {@code membership} without handshakes, and announces
+   * the keys for that in it. Must precede {@link #start}.
+   */
+  public void deriveSessions(Membership membership) {
+    membership.setKey(
+        deriveSessions(membership::findMember, key -> execute(() -> membership.setKey(key))));
+  }
+
+  /** Returns the first public key. {@code announcer} gets the later ones. */
+  MemberKey deriveSessions(
+      Function<Address, @Nullable Member> members, Consumer<MemberKey> announcer) {
+    var derived = new DerivedSessions(mesh, links::getLink, members, announcer);
+    links.derivedSessions = derived;
+    datagrams.derivedSessions = derived;
+    return derived.getPublicKey();
+  }
+
   public ClusterAdmission getAdmission() {
     return mesh.admission();
   }
@@ -139,7 +162,14 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
             ? Lane.LIVE
             : message.lane();
     DatagramSession session =
-        lane == Lane.DATAGRAM ? mesh.sessions().findSendSession(destination) : null;
+        lane == Lane.DATAGRAM ? mesh.sessions().findSendSession(destination, message) : null;
+    if (session == null
+        && lane == Lane.DATAGRAM
+        && links.derivedSessions != null
+        && MemberKey.mayCarry(message)
+        && links.derivedSessions.tryInitiate(link, () -> send(destination, message))) {
+      return;
+    }
     int flowIndex =
         worker != null || EdgeStream.isStreamMessage(message)
             ? DatagramFlow.STREAM

@@ -73,6 +73,10 @@ final class Resolver {
     return ipAddresses.contains(ipAddress);
   }
 
+  boolean isResolved() {
+    return !ipAddresses.isEmpty();
+  }
+
   boolean hasAlternatives() {
     return ipAddresses.size() > 1;
   }

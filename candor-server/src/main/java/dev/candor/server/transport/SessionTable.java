@@ -1,6 +1,7 @@
 package dev.candor.server.transport;
 
 import dev.candor.core.node.Address;
+import dev.candor.core.wire.Message;
 import java.security.SecureRandom;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 final class SessionTable {
   /** Marks a reset packet, so no session has it. */
   static final int RESET_ID = 0;
+
+  /** Marks a packet that starts with an {@link Introduction}. It belongs to the stream's flow. */
+  static final int INTRODUCTION_ID = Integer.MIN_VALUE;
 
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -22,7 +26,7 @@ final class SessionTable {
     int sessionId;
     do {
       sessionId = RANDOM.nextInt() & ~DatagramFlow.INDEX_MASK;
-    } while (sessionId == RESET_ID || sessions.containsKey(sessionId));
+    } while (isReserved(sessionId) || sessions.containsKey(sessionId));
     byte[] key = new byte[SessionOffer.KEY_BYTES];
     RANDOM.nextBytes(key);
     return new SessionOffer(sessionId, key);
@@ -30,7 +34,13 @@ final class SessionTable {
 
   /** Returns false if a concurrent handshake has taken the session's ID. */
   boolean tryAdd(DatagramSession session) {
-    return sessions.putIfAbsent(session.localId, session) == null;
+    return !isReserved(session.localId)
+        && !isReserved(session.remoteId)
+        && sessions.putIfAbsent(session.localId, session) == null;
+  }
+
+  private static boolean isReserved(int sessionId) {
+    return sessionId == RESET_ID || sessionId == INTRODUCTION_ID;
   }
 
   void remove(DatagramSession session) {
@@ -45,6 +55,12 @@ final class SessionTable {
   /** Thread-safe. */
   @Nullable DatagramSession findSendSession(Address address) {
     return sendSessions.get(address);
+  }
+
+  /** Returns the send session, unless it may not carry {@code message}. Thread-safe. */
+  @Nullable DatagramSession findSendSession(Address address, Message message) {
+    DatagramSession session = sendSessions.get(address);
+    return session != null && session.mayCarry(message) ? session : null;
   }
 
   void select(DatagramSession session) {

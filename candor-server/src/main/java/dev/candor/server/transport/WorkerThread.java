@@ -212,7 +212,7 @@ final class WorkerThread {
 
   /** Returns false if the socket thread must dial, renew the session or fall back to TCP. */
   private boolean trySendDatagram(Address destination, Message message) {
-    DatagramSession session = sessions.findSendSession(destination);
+    DatagramSession session = sessions.findSendSession(destination, message);
     if (session == null || session.isRenewalDue || EdgeStream.isStreamMessage(message)) {
       return false;
     }

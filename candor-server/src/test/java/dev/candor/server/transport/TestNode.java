@@ -6,6 +6,8 @@ import dev.candor.core.edge.EdgeNode;
 import dev.candor.core.edge.EdgeSettings;
 import dev.candor.core.edge.EdgeStream;
 import dev.candor.core.lease.LeaseClock;
+import dev.candor.core.membership.Member;
+import dev.candor.core.membership.MemberKey;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Network;
 import dev.candor.core.node.Peer;
@@ -37,6 +39,10 @@ final class TestNode implements StateMachine {
   final Queue<Long> receivedIndexes = new ConcurrentLinkedQueue<>();
   final Set<Peer> senders = ConcurrentHashMap.newKeySet();
 
+  /** The membership from which the transport derives sessions. */
+  final Map<Address, Member> members = new ConcurrentHashMap<>();
+
+  private final MemberKey key;
   private final LinkShaper shaper;
   private final PrometheusRegistry registry = new PrometheusRegistry();
 
@@ -47,6 +53,7 @@ final class TestNode implements StateMachine {
         new MeshTransport(
             settings, loop, new LeaseClock(System::nanoTime, System::currentTimeMillis));
     transport.registerMetrics(registry);
+    key = transport.deriveSessions(members::get, _ -> {});
     if (isSplit) {
       transport.splitThreads(createIdleStream(settings));
     }
@@ -125,6 +132,10 @@ final class TestNode implements StateMachine {
     waitUntil(
         () -> getMetric("candor_mesh_sessions") == 1 && getMetric("candor_mesh_connections") == 0);
     receiver.receivedIndexes.clear();
+  }
+
+  void addMember(TestNode other) {
+    members.put(other.self.address(), Member.createAlive(other.self, 1, true, other.key));
   }
 
   void setRule(TestNode destination, LinkRule rule) {

@@ -1,5 +1,6 @@
 package dev.candor.simulator.engine;
 
+import dev.candor.core.membership.MemberKey;
 import dev.candor.core.membership.MembershipMessage;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Network;
@@ -71,6 +72,7 @@ final class Endpoint implements Network {
   private final Peer sender;
   private final RandomGenerator random;
   private final Map<ConnectionKey, Connection> connections = new HashMap<>();
+  private final Map<Host, Connection> derivedSessions = new HashMap<>();
   private final SendQueue liveEgress = new SendQueue();
   private final SendQueue bulkEgress = new SendQueue();
   private final Map<Host, Integer> pendingPacketBytes = new HashMap<>();
@@ -210,7 +212,10 @@ final class Endpoint implements Network {
       }
       delayNanos += waitNanos;
     }
-    Connection connection = openConnection(destination, lane, nowNanos, delayNanos);
+    Connection connection =
+        lane == Lane.DATAGRAM && mayDeriveSession(destination, envelope.message())
+            ? openDerivedSession(destination, nowNanos)
+            : openConnection(destination, lane, nowNanos, delayNanos);
     SendQueue egress = lane == Lane.DATAGRAM || lane == Lane.LIVE ? liveEgress : bulkEgress;
     if (lane == Lane.DATAGRAM
         && connection.queue.emptyNanos - nowNanos > MAX_DATAGRAM_QUEUE_NANOS) {
@@ -266,17 +271,35 @@ final class Endpoint implements Network {
     return message.protocol() + " " + body.getClass().getSimpleName();
   }
 
+  /** Assumes that the edges of a region have each other's keys, which joining edges may not. */
+  private boolean mayDeriveSession(Host destination, Message message) {
+    return sender.role() == Role.EDGE
+        && destination.getPeer().role() == Role.EDGE
+        && host.getRegionIndex() == destination.getRegionIndex()
+        && MemberKey.mayCarry(message)
+        && !connections.containsKey(new ConnectionKey(destination, Lane.DATAGRAM));
+  }
+
+  private Connection openDerivedSession(Host destination, long nowNanos) {
+    Connection session = derivedSessions.computeIfAbsent(destination, _ -> new Connection());
+    session.readyNanos = Math.max(session.readyNanos, openRoute(destination, nowNanos));
+    return session;
+  }
+
+  private long openRoute(Host destination, long nowNanos) {
+    long maxSetupNanos = network.getMaxRouteSetupNanos();
+    return maxSetupNanos == 0
+        ? nowNanos
+        : host.machine.openRoute(
+            destination.machine, nowNanos, () -> random.nextLong(maxSetupNanos));
+  }
+
   private Connection openConnection(Host destination, Lane lane, long nowNanos, long delayNanos) {
     if (connections.size() > cleanupSize) {
       connections.keySet().removeIf(key -> !key.peer.isRunning());
       cleanupSize = 2 * connections.size();
     }
-    long maxSetupNanos = network.getMaxRouteSetupNanos();
-    long readyNanos =
-        maxSetupNanos == 0
-            ? nowNanos
-            : host.machine.openRoute(
-                destination.machine, nowNanos, () -> random.nextLong(maxSetupNanos));
+    long readyNanos = openRoute(destination, nowNanos);
     ConnectionKey key = new ConnectionKey(destination, lane);
     Connection connection = connections.get(key);
     if (connection == null) {
