@@ -5,13 +5,15 @@ import dev.candor.core.causal.CausalState;
 import dev.candor.core.causal.DeltaReceiver;
 import dev.candor.core.causal.EpochChain;
 import dev.candor.core.delta.Delta;
-import dev.candor.core.delta.DeltaCodec;
+import dev.candor.core.delta.DeltaFrame;
+import dev.candor.core.delta.DeltaRow;
 import dev.candor.core.delta.Dependencies;
+import dev.candor.core.delta.FrameBuilder;
 import dev.candor.core.delta.KeySet;
 import dev.candor.core.delta.Lineage;
 import dev.candor.core.fill.ShardReader;
 import dev.candor.core.fill.Value;
-import dev.candor.core.repair.DeltaLog;
+import dev.candor.core.repair.FrameLog;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
 import dev.candor.server.edge.CaffeineEntryCache;
@@ -47,8 +49,7 @@ final class ApplyStorm {
   private final EntryStore store =
       new EntryStore(state, new CaffeineEntryCache(1L << 32), _ -> {}, _ -> {});
   private final DeltaReceiver receiver = new DeltaReceiver(state, store, 0);
-  private final List<DeltaLog> logs =
-      Stream.generate(() -> new DeltaLog(384 << 10)).limit(SHARD_COUNT).toList();
+  private final FrameLog log = new FrameLog(0, SHARD_COUNT, 24 << 20);
   private long tick = 1_000;
 
   void main(String[] arguments) {
@@ -120,19 +121,21 @@ final class ApplyStorm {
         deltas.add(createDelta(shard, KeySet.of(idLists.get(start + shard))));
       }
       WireWriter writer = new WireWriter();
-      DeltaCodec.encode(deltas, writer);
+      FrameBuilder.packRows(deltas.stream().map(DeltaRow::of).toList()).getFirst().encode(writer);
       pushes.add(writer.toByteArray());
     }
     return pushes;
   }
 
   private void applyPush(byte[] push) {
-    List<Delta> deltas = DeltaCodec.decode(new WireReader(push));
-    for (Delta delta : deltas) {
-      receiver.acceptDelta(delta, delta.toTick() * TICK_NANOS);
-      logs.get(delta.shard()).append(delta, true);
+    DeltaFrame frame = DeltaFrame.decode(new WireReader(push));
+    long nowNanos = frame.getToTick(0) * TICK_NANOS;
+    for (DeltaRow row : frame.listRows()) {
+      receiver.acceptRow(row, nowNanos);
+      log.append(row);
     }
-    DeltaCodec.encode(deltas, new WireWriter(push.length + 64));
+    receiver.finishRows(nowNanos);
+    log.sealRows(true).getFirst().encode(new WireWriter(push.length + 64));
   }
 
   private Delta createDelta(int shard, KeySet keyIds) {

@@ -2,8 +2,8 @@ package dev.candor.core.broadcast;
 
 import dev.candor.core.causal.EpochChain;
 import dev.candor.core.causal.Position;
-import dev.candor.core.delta.Delta;
-import dev.candor.core.delta.DeltaCodec;
+import dev.candor.core.delta.DeltaFrame;
+import dev.candor.core.delta.DeltaRow;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Topology;
 import dev.candor.core.repair.Cursor;
@@ -25,7 +25,7 @@ public sealed interface BroadcastMessage extends Message {
   record ShardChain(int shard, EpochChain chain) {}
 
   /**
-   * Carries deltas, after the chains that the receiver lacks for them. An empty push is a
+   * Carries frames, after the chains that the receiver lacks for them. An empty push is a
    * heartbeat: it tells a child that its parent is alive, so that only the children of a dead relay
    * fail over, and not its whole subtree.
    *
@@ -38,7 +38,7 @@ public sealed interface BroadcastMessage extends Message {
       long sequence,
       List<Integer> sourceRanks,
       List<ShardChain> chains,
-      List<Delta> deltas)
+      List<DeltaFrame> frames)
       implements BroadcastMessage {
     private static final int TYPE = 0;
 
@@ -49,10 +49,14 @@ public sealed interface BroadcastMessage extends Message {
         byteCount +=
             13 + 23 * entry.chain().links().size() + 12 * entry.chain().coldStarts().size();
       }
-      for (Delta delta : deltas) {
-        byteCount += delta.estimateWireBytes();
+      for (DeltaFrame frame : frames) {
+        byteCount += frame.estimateWireBytes();
       }
       return byteCount;
+    }
+
+    public List<DeltaRow> listRows() {
+      return frames.stream().flatMap(frame -> frame.listRows().stream()).toList();
     }
 
     @Override
@@ -68,7 +72,7 @@ public sealed interface BroadcastMessage extends Message {
             out.writeVarLong(entry.shard());
             entry.chain().encode(out);
           });
-      DeltaCodec.encode(deltas, writer);
+      writer.writeList(frames, DeltaFrame::encode);
     }
   }
 
@@ -182,7 +186,7 @@ public sealed interface BroadcastMessage extends Message {
               reader.readList(in -> in.readVarInt(Integer.MAX_VALUE)),
               reader.readList(
                   in -> new ShardChain(Topology.decodeShard(in), EpochChain.decode(in))),
-              DeltaCodec.decode(reader));
+              reader.readList(DeltaFrame::decode));
       case Subscribe.TYPE ->
           new Subscribe(
               reader.readVarLong(),

@@ -7,13 +7,14 @@ import java.util.Map;
  * The tunables of dissemination. No value affects safety. The edges of a region should agree on the
  * first four.
  *
- * @param stripeCount trees per region; shard {@code s} belongs to stripe {@code s % stripeCount}
+ * @param stripeCount trees per region; shard {@code s} belongs to stripe {@code s % stripeCount}. A
+ *     second stripe halves the upload of a relay in a storm, and doubles the wake-ups of every edge
+ *     (journal/frames.md). Use it on slow links.
  * @param fanout the mean number of children of a relay
  * @param gatewayCount edges per region and stripe that subscribe to the origins
  * @param groupsByHost whether one edge of each host receives a stripe for the host's other edges.
  *     With 10 edges a host, the network carries a tenth of the packets (journal/mesh-tuning.md). It
- *     adds up to two hops, so turn it off where separate machines advertise one host name.
- * @param bundleNanos the least time between two pushes by a gateway
+ *     true, 7 * MILLISECOND,
  * @param silenceNanos the silence after which an edge follows a peer that is ahead
  * @param renewNanos the time between an edge's acknowledgements, clock samples and digests on each
  *     link
@@ -48,11 +49,11 @@ public record BroadcastSettings(
 
   public static final BroadcastSettings DEFAULT =
       new BroadcastSettings(
-          2,
+          1,
           5,
           2,
           true,
-          5 * MILLISECOND,
+          7 * MILLISECOND,
           50 * MILLISECOND,
           200 * MILLISECOND,
           WanPath.DATAGRAM,

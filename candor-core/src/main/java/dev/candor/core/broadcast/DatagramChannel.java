@@ -3,7 +3,7 @@ package dev.candor.core.broadcast;
 import dev.candor.core.broadcast.BroadcastMessage.Fragment;
 import dev.candor.core.broadcast.BroadcastMessage.Push;
 import dev.candor.core.broadcast.BroadcastMessage.ShardChain;
-import dev.candor.core.delta.Delta;
+import dev.candor.core.delta.DeltaFrame;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Network;
@@ -144,30 +144,30 @@ final class DatagramChannel implements PushChannel {
     repeatDeadlineNanos = nowNanos + REPEAT_NANOS;
     Push last = repeats.getFirst().push;
     List<ShardChain> chains = new ArrayList<>();
-    List<Delta> deltas = new ArrayList<>();
+    List<DeltaFrame> frames = new ArrayList<>();
     int datagramBytes = 0;
     for (Repeat repeat : repeats) {
       int pushBytes = repeat.push.estimateBytes();
       if (datagramBytes + pushBytes > Lane.MAX_DATAGRAM_BYTES) {
-        sendDatagram(last, chains, deltas);
+        sendDatagram(last, chains, frames);
         chains = new ArrayList<>();
-        deltas = new ArrayList<>();
+        frames = new ArrayList<>();
         datagramBytes = 0;
       }
       chains.removeAll(repeat.push.chains());
       chains.addAll(repeat.push.chains());
-      deltas.addAll(repeat.push.deltas());
+      frames.addAll(repeat.push.frames());
       datagramBytes += pushBytes;
       last = repeat.push;
       repeat.remainingCount--;
     }
-    sendDatagram(last, chains, deltas);
+    sendDatagram(last, chains, frames);
     while (!repeats.isEmpty() && repeats.getFirst().remainingCount == 0) {
       repeats.removeFirst();
     }
   }
 
-  private void sendDatagram(Push last, List<ShardChain> chains, List<Delta> deltas) {
+  private void sendDatagram(Push last, List<ShardChain> chains, List<DeltaFrame> frames) {
     network.send(
         destination,
         new Push(
@@ -176,6 +176,6 @@ final class DatagramChannel implements PushChannel {
             last.sequence(),
             last.sourceRanks(),
             chains,
-            deltas));
+            frames));
   }
 }

@@ -1,7 +1,8 @@
 package dev.candor.core.broadcast;
 
 import dev.candor.core.causal.DeltaSink;
-import dev.candor.core.delta.Delta;
+import dev.candor.core.delta.DeltaFrame;
+import dev.candor.core.delta.DeltaRow;
 import dev.candor.core.lease.PeerClocks;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Address;
@@ -84,6 +85,7 @@ public final class Disseminator implements StateMachine {
 
   @Override
   public void onMessage(Peer sender, Message message, long nowNanos) {
+    detectStall(nowNanos);
     switch (message) {
       case BroadcastMessage.Push push -> acceptPush(sender, push, push.lane(), nowNanos);
       case BroadcastMessage.Fragment fragment -> {
@@ -131,32 +133,39 @@ public final class Disseminator implements StateMachine {
     }
     upstream.isLocal = relay.isLocal(sender);
     long transferNanos = upstream.recordPush(sender, push, context.settings(), nowNanos);
-    if (!push.deltas().isEmpty()) {
-      getStripe(push.deltas().getFirst().shard()).selector.recordTransfer(transferNanos, nowNanos);
+    if (!push.frames().isEmpty()) {
+      getStripe(push.frames().getFirst().getShard(0))
+          .selector
+          .recordTransfer(transferNanos, nowNanos);
     }
     for (BroadcastMessage.ShardChain entry : push.chains()) {
       if (entry.shard() < receivers.size()) {
         receivers.get(entry.shard()).acceptChain(entry.chain(), upstream, nowNanos);
       }
     }
-    for (Delta remote : push.deltas()) {
-      int shard = remote.shard();
-      if (Math.max(shard, remote.dependencies().getHighestShard()) >= receivers.size()) {
-        continue;
-      }
+    for (DeltaFrame remote : push.frames()) {
       // After a freeze of both local clocks, earlier samples translate a stamp into the future.
-      Delta delta =
-          remote.withStamp(
-              Math.min(nowNanos, context.clocks().translate(sender, remote.stampNanos())));
-      Stripe stripe = getStripe(shard);
-      upstream.deliveredTicks[shard] = Math.max(upstream.deliveredTicks[shard], delta.toTick());
-      upstream.stampsNanos[shard] = Math.max(upstream.stampsNanos[shard], delta.stampNanos());
-      stripe.selector.recordDelta(delta, nowNanos);
-      if (sender.role() == Role.ORIGIN) {
-        stripe.getDetour(shard).recordDirectDelta(lane != Lane.DATAGRAM, nowNanos);
+      DeltaFrame frame =
+          remote.withBaseStamp(
+              Math.min(nowNanos, context.clocks().translate(sender, remote.getBaseStampNanos())));
+      int rowCount = frame.findEndRow(receivers.size() - 1);
+      for (int index = 0; index < rowCount; index++) {
+        DeltaRow row = frame.getRow(index);
+        int shard = row.shard();
+        Stripe stripe = getStripe(shard);
+        upstream.deliveredTicks[shard] = Math.max(upstream.deliveredTicks[shard], row.toTick());
+        upstream.stampsNanos[shard] = Math.max(upstream.stampsNanos[shard], row.stampNanos());
+        if (row.isLarge()) {
+          stripe.selector.recordLargeRow(row, nowNanos);
+        }
+        if (sender.role() == Role.ORIGIN) {
+          stripe.getDetour(shard).recordDirectDelta(lane != Lane.DATAGRAM, nowNanos);
+        }
+        receivers.get(shard).acceptRow(row, upstream, stripe, nowNanos);
       }
-      receivers.get(shard).acceptDelta(delta, upstream, stripe, nowNanos);
     }
+    context.sink().finishRows(nowNanos);
+    relay.finishRows(nowNanos);
     upstreams.sendDueAcknowledgements(stripes, nowNanos);
   }
 
@@ -234,12 +243,21 @@ public final class Disseminator implements StateMachine {
    * second stream would then only slow it.
    */
   private boolean hasBacklog(Stripe stripe, long nowNanos) {
-    if (nowNanos - nextMaintenanceNanos > context.getSilenceNanos()) {
-      stallEndNanos = nowNanos;
-    }
+    detectStall(nowNanos);
     // A silent source leaves no backlog, and an edge that keeps stalling must still leave it.
     boolean isSilent = nowNanos > stallEndNanos && stripe.hasLostSources(nowNanos);
     return nowNanos - stallEndNanos < context.settings().renewNanos() && !isSilent;
+  }
+
+  private void detectStall(long nowNanos) {
+    if (nowNanos - nextMaintenanceNanos > context.getSilenceNanos()) {
+      long durationNanos = nowNanos - Math.max(nextMaintenanceNanos, stallEndNanos);
+      receivers.forEach(receiver -> receiver.recordStall(durationNanos));
+      if (durationNanos > EdgeContext.LONG_GAP_NANOS / 4) {
+        relay.recordLongStall();
+      }
+      stallEndNanos = nowNanos;
+    }
   }
 
   private void runMaintenance(long nowNanos) {
@@ -248,6 +266,7 @@ public final class Disseminator implements StateMachine {
     }
     boolean renews = nowNanos + context.getRoundNanos() / 2 >= nextRenewalNanos;
     stripes.forEach(stripe -> stripe.maintain(renews, nowNanos));
+    relay.isRelay = stripes.stream().anyMatch(Stripe::isRelay);
     if (renews) {
       // The origins' window allows a gateway no longer interval.
       nextRenewalNanos =
@@ -325,6 +344,7 @@ public final class Disseminator implements StateMachine {
         receivers.stream().mapToLong(ShardReceiver::getRequestCount).sum(),
         receivers.stream().mapToLong(ShardReceiver::getDuplicateCount).sum(),
         receivers.stream().mapToLong(ShardReceiver::getRetainedBytes).sum()
+            + relay.feed.log.getRetainedBytes()
             + reassembler.getRetainedBytes(),
         TimeUnit.NANOSECONDS.toMillis(context.pushInterval().getNanos()));
   }

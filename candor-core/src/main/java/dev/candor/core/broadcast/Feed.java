@@ -1,72 +1,71 @@
 package dev.candor.core.broadcast;
 
 import dev.candor.core.causal.EpochChain;
-import dev.candor.core.delta.Delta;
-import dev.candor.core.repair.DeltaLog;
-import java.util.ArrayList;
+import dev.candor.core.delta.DeltaRow;
+import dev.candor.core.repair.FrameLog;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** One shard's stream as a node offers it to subscribers. */
+/** The streams that a node offers to its subscribers. Arrays are indexed by shard. */
 final class Feed {
-  final int shard;
-  final DeltaLog log;
-  @Nullable EpochChain chain;
-  int subscriberCount;
+  private static final long LOG_BYTES = 24 << 20;
 
-  /** The head of the log at the last flush: the tick of a subscriber that has kept up. */
-  long flushedTick;
+  private record Request(int shard, long tick) {}
 
-  /** The deltas since the last flush, which such a subscriber gets without a read of the log. */
-  List<Delta> unflushedDeltas = List.of();
+  final FrameLog log;
 
-  private long cachedTick;
-  private List<Delta> cachedDeltas = List.of();
+  /** The heads of the log at the last flush: the ticks of a subscriber that has kept up. */
+  final long[] flushedTicks;
 
-  Feed(int shard, long logBytes) {
-    this.shard = shard;
-    this.log = new DeltaLog(logBytes);
+  private final int firstShard;
+  private final @Nullable EpochChain[] chains;
+  private final long[] epochs;
+  private final Map<Request, List<DeltaRow>> answers = new HashMap<>();
+
+  /** Creates a feed of the shards {@code [firstShard, endShard)}. */
+  Feed(int firstShard, int endShard) {
+    this.firstShard = firstShard;
+    log = new FrameLog(firstShard, endShard, LOG_BYTES);
+    flushedTicks = new long[endShard];
+    chains = new EpochChain[endShard];
+    epochs = new long[endShard];
   }
 
-  /** Returns the last epoch of {@code chain}, or 0. */
-  static long getEpoch(@Nullable EpochChain chain) {
-    return chain == null ? 0 : chain.getCurrentEpoch();
+  boolean hasShard(int shard) {
+    return shard >= firstShard && shard < chains.length;
   }
 
-  void append(Delta delta, boolean isRelay) {
-    log.append(delta, isRelay);
-    if (subscriberCount == 0) {
-      finishFlush();
-    } else if (!DeltaLog.isBulk(delta)) {
-      if (unflushedDeltas.isEmpty()) {
-        unflushedDeltas = new ArrayList<>(2);
-      }
-      unflushedDeltas.add(delta);
-    }
+  @Nullable EpochChain getChain(int shard) {
+    return chains[shard];
+  }
+
+  /** Returns the last epoch of the shard's chain, or 0. */
+  long getEpoch(int shard) {
+    return epochs[shard];
+  }
+
+  void setChain(int shard, @Nullable EpochChain chain) {
+    chains[shard] = chain;
+    epochs[shard] = chain == null ? 0 : chain.getCurrentEpoch();
   }
 
   /** Reads the log. Subscribers at the same tick share one merge until the next flush. */
-  List<Delta> readSince(long tick) {
-    if (cachedTick != tick) {
-      cachedTick = tick;
-      cachedDeltas = log.readSince(tick);
-    }
-    return cachedDeltas;
+  List<DeltaRow> readSince(int shard, long tick) {
+    return answers.computeIfAbsent(new Request(shard, tick), _ -> log.readSince(shard, tick));
   }
 
   void finishFlush() {
-    flushedTick = log.getHeadTick();
-    // Storing a reference, even an unchanged one, makes the collector scan this object.
-    if (cachedTick != 0 || !unflushedDeltas.isEmpty()) {
-      cachedTick = 0;
-      cachedDeltas = List.of();
-      unflushedDeltas = List.of();
+    for (int shard = firstShard; shard < flushedTicks.length; shard++) {
+      flushedTicks[shard] = log.getHeadTick(shard);
     }
+    answers.clear();
   }
 
-  /** Discards every delta, as when the stream starts anew. */
-  void clear() {
-    log.clear();
-    finishFlush();
+  /** Discards every row of {@code shard}, as when its stream starts anew. */
+  void clear(int shard) {
+    log.clear(shard);
+    flushedTicks[shard] = 0;
   }
 }

@@ -2,6 +2,7 @@ package dev.candor.core.broadcast;
 
 import dev.candor.core.causal.EpochChain;
 import dev.candor.core.delta.Delta;
+import dev.candor.core.delta.DeltaRow;
 import dev.candor.core.delta.Dependencies;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Network;
@@ -45,21 +46,21 @@ public final class Publisher implements StateMachine {
     this.source = source;
     this.publishedDependencies = new PublishedDependencies(source::getSeenTick);
     this.relay = new Relay(self, network, settings, shard, shard + 1);
-    this.feed = relay.getFeed(shard);
+    this.feed = relay.feed;
   }
 
   /** Sends a sealed delta of the source's current epoch to every subscriber. */
   public void publish(Delta delta, long nowNanos) {
-    refreshChain();
+    refreshChain(nowNanos);
     Dependencies increases = publishedDependencies.extractNew(delta.dependencies());
-    relay.appendDelta(
-        delta.withDependencies(increases), /* isRelay= */ false, /* isBundled= */ false, nowNanos);
+    relay.appendRow(
+        DeltaRow.of(delta.withDependencies(increases)), /* isBundled= */ false, nowNanos);
     stampNanos = delta.stampNanos();
     relay.poll(nowNanos);
   }
 
   public int getSubscriberCount() {
-    return feed.subscriberCount;
+    return relay.getSubscribers().size();
   }
 
   @Override
@@ -70,13 +71,13 @@ public final class Publisher implements StateMachine {
     } else if (message instanceof BroadcastMessage.PositionAnswer answer) {
       publishedDependencies.recordSealedTick(answer.shard(), answer.position().tick());
     } else if (message instanceof RepairMessage.Probe probe) {
-      if (feed.chain != null && Stamps.isFresh(stampNanos, nowNanos)) {
+      if (feed.getChain(shard) != null && Stamps.isFresh(stampNanos, nowNanos)) {
         network.send(
             sender.address(),
             new RepairMessage.Digest(
                 probe.lane(),
                 shard,
-                List.of(feed.log.getHeadTick()),
+                List.of(feed.log.getHeadTick(shard)),
                 List.of(RepairMessage.Digest.computeAgeMillis(stampNanos, nowNanos)),
                 probe.sentMillis(),
                 0,
@@ -90,8 +91,8 @@ public final class Publisher implements StateMachine {
 
   @Override
   public long poll(long nowNanos) {
-    refreshChain();
-    if (feed.chain != null && nowNanos >= nextReferralNanos) {
+    refreshChain(nowNanos);
+    if (feed.getChain(shard) != null && nowNanos >= nextReferralNanos) {
       nextReferralNanos = nowNanos + REFERRAL_INTERVAL_NANOS;
       sendReferrals(nowNanos);
       queryUnconfirmedShards(nowNanos);
@@ -111,16 +112,17 @@ public final class Publisher implements StateMachine {
 
   private void onLoaded(@Nullable Delta delta) {
     isLoading = false;
-    if (delta != null && feed.chain != null && feed.chain.isCurrent(delta.lineage())) {
-      relay.addBackfill(delta);
+    EpochChain chain = feed.getChain(shard);
+    if (delta != null && chain != null && chain.isCurrent(delta.lineage())) {
+      relay.addBackfill(DeltaRow.of(delta));
     }
   }
 
-  private void refreshChain() {
+  private void refreshChain(long nowNanos) {
     EpochChain chain = source.getChain();
-    if (!Objects.equals(chain, feed.chain)) {
-      feed.chain = chain;
-      feed.clear();
+    if (!Objects.equals(chain, feed.getChain(shard))) {
+      relay.restartStream(shard, nowNanos);
+      feed.setChain(shard, chain);
       publishedDependencies.clear();
     }
   }
@@ -135,7 +137,8 @@ public final class Publisher implements StateMachine {
    * new write.
    */
   private void queryUnconfirmedShards(long nowNanos) {
-    for (int otherShard : publishedDependencies.listUnconfirmedShards(feed.log.getHeadTick())) {
+    for (int otherShard :
+        publishedDependencies.listUnconfirmedShards(feed.log.getHeadTick(shard))) {
       for (Peer gateway : Rendezvous.selectTop(listGateways(), nowNanos, QUERIED_GATEWAY_COUNT)) {
         network.send(gateway.address(), new BroadcastMessage.PositionQuery(otherShard, 0));
       }

@@ -2,29 +2,28 @@ package dev.candor.core.broadcast;
 
 import dev.candor.core.broadcast.BroadcastMessage.Push;
 import dev.candor.core.broadcast.BroadcastMessage.ShardChain;
-import dev.candor.core.delta.Delta;
+import dev.candor.core.delta.DeltaFrame;
+import dev.candor.core.delta.DeltaRow;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Network;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.Role;
 import dev.candor.core.node.StateMachine;
-import dev.candor.core.repair.DeltaLog;
+import dev.candor.core.repair.FrameLog;
 import dev.candor.core.wire.Lane;
 import dev.candor.core.wire.Message;
 import dev.candor.core.wire.TrafficKind;
 import java.util.Collection;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The sending half of a node, on origins and edges alike: its feeds and their subscribers. */
+/** The sending half of a node, on origins and edges alike: its feed and their subscribers. */
 final class Relay implements StateMachine {
   /** Further edges are ignored, and follow others. */
   static final int MAX_SUBSCRIBERS = 512;
@@ -37,20 +36,28 @@ final class Relay implements StateMachine {
   /** A larger bundle leaves at once, so that a storm is pipelined through the levels of a tree. */
   private static final int MAX_BUNDLE_BYTES = 16 << 10;
 
-  private static final long LOG_BYTES = 24 << 20;
+  /** Bounds a push of small rows to about 1 MB. */
+  private static final int MAX_BUNDLE_ROW_COUNT = 1_024;
 
   /** Announced in every push. */
   List<Integer> sourceRanks = List.of();
 
+  /** Whether the log must serve children, and not only a failover. */
+  boolean isRelay;
+
+  final Feed feed;
   private final Peer self;
   private final Network network;
   private final BroadcastSettings settings;
-  private final int firstShard;
-  private final List<Feed> feeds;
+  private final Bundle bundle;
   private final Map<Address, Subscriber> subscribers = new LinkedHashMap<>();
   private final Fragmenter fragmenter = new Fragmenter();
   private @Nullable Push lastPush;
   private long sequence;
+
+  /** The first sequence after the last long stall of this node. */
+  private long resumedSequence;
+
   private int bundleBytes;
 
   /** The least time between pushes that every subscriber has requested. */
@@ -65,11 +72,8 @@ final class Relay implements StateMachine {
     this.self = self;
     this.network = network;
     this.settings = settings;
-    this.firstShard = firstShard;
-    this.feeds =
-        IntStream.range(firstShard, endShard)
-            .mapToObj(shard -> new Feed(shard, LOG_BYTES / (endShard - firstShard)))
-            .toList();
+    feed = new Feed(firstShard, endShard);
+    bundle = new Bundle(endShard, settings);
   }
 
   boolean isOrigin() {
@@ -84,14 +88,6 @@ final class Relay implements StateMachine {
   /** Allows for two lost acknowledgements. */
   long getWindowNanos() {
     return 3 * settings.renewNanos() + settings.silenceNanos();
-  }
-
-  boolean hasFeed(int shard) {
-    return shard >= firstShard && shard < firstShard + feeds.size();
-  }
-
-  Feed getFeed(int shard) {
-    return feeds.get(shard - firstShard);
   }
 
   boolean hasSubscriber(Peer peer) {
@@ -114,21 +110,35 @@ final class Relay implements StateMachine {
   }
 
   /**
-   * Appends {@code delta} to its log, and schedules its push.
+   * Appends {@code row} to the log, and schedules its push.
    *
-   * @param isBundled whether it may wait for other deltas until the bundling interval has passed
+   * @param isBundled whether it may wait for the rows of other shards
    */
-  void appendDelta(Delta delta, boolean isRelay, boolean isBundled, long nowNanos) {
-    Feed feed = getFeed(delta.shard());
-    feed.append(delta, isRelay);
-    if (feed.subscriberCount > 0) {
-      flushDeadlineNanos =
-          Math.min(flushDeadlineNanos, lastFlushNanos + getFlushDelayNanos(isBundled));
-      bundleBytes += delta.estimateWireBytes();
-      if (bundleBytes >= MAX_BUNDLE_BYTES) {
-        flush(nowNanos);
-      }
+  void appendRow(DeltaRow row, boolean isBundled, long nowNanos) {
+    if (!feed.log.continuesHead(row)) {
+      restartStream(row.shard(), nowNanos);
     }
+    feed.log.append(row);
+    // Below a gateway, pushes that already arrive at about the interval must not wait once more.
+    long earliestNanos = lastFlushNanos + (isBundled ? intervalNanos : intervalNanos * 3 / 4);
+    long dueNanos = isBundled ? bundle.addRow(row.shard(), nowNanos) : nowNanos;
+    bundleBytes += row.getLargeKeySet().getEncodedBytes();
+    flushDeadlineNanos = Math.min(flushDeadlineNanos, Math.max(earliestNanos, dueNanos));
+  }
+
+  /** Follows the rows of one push. */
+  void finishRows(long nowNanos) {
+    if (bundleBytes >= MAX_BUNDLE_BYTES || feed.log.getOpenRows().size() >= MAX_BUNDLE_ROW_COUNT) {
+      flush(nowNanos);
+    }
+  }
+
+  /** Discards the log of {@code shard}, whose stream starts anew. */
+  void restartStream(int shard, long nowNanos) {
+    if (feed.log.getOpenRows().stream().anyMatch(row -> row.shard() == shard)) {
+      flush(nowNanos);
+    }
+    feed.clear(shard);
   }
 
   /**
@@ -136,19 +146,19 @@ final class Relay implements StateMachine {
    * of the most recent group of such ticks, so that one answer serves that whole group.
    */
   long findMissingTick(int shard) {
-    DeltaLog log = getFeed(shard).log;
+
     TreeSet<Long> ticks = new TreeSet<>();
     for (Subscriber subscriber : subscribers.values()) {
       long tick = subscriber.getMissingTick(shard);
-      if (tick > 0 && tick < log.getHeadTick() && !log.reaches(tick)) {
+      if (tick > 0 && tick < feed.log.getHeadTick(shard) && !feed.log.reaches(shard, tick)) {
         ticks.add(tick);
       }
     }
-    return ticks.isEmpty() ? 0 : ticks.tailSet(ticks.last() - DeltaLog.SLACK_TICKS).first();
+    return ticks.isEmpty() ? 0 : ticks.tailSet(ticks.last() - FrameLog.SLACK_TICKS).first();
   }
 
-  void addBackfill(Delta delta) {
-    getFeed(delta.shard()).log.setBackfill(delta);
+  void addBackfill(DeltaRow row) {
+    feed.log.setBackfill(row);
     flushDeadlineNanos = lastFlushNanos;
   }
 
@@ -172,7 +182,10 @@ final class Relay implements StateMachine {
     channelDeadlineNanos = nowNanos;
     intervalNanos = findIntervalNanos(_ -> true);
     if (flushDeadlineNanos != Long.MAX_VALUE) {
-      flushDeadlineNanos = Math.min(flushDeadlineNanos, lastFlushNanos + getFlushDelayNanos(true));
+      flushDeadlineNanos =
+          Math.min(
+              flushDeadlineNanos,
+              Math.max(lastFlushNanos + intervalNanos, nowNanos + settings.bundleNanos()));
     }
     if (subscriber.getShardCount() == 0) {
       subscribers.remove(sender.address());
@@ -190,7 +203,20 @@ final class Relay implements StateMachine {
     } else if (nowNanos >= channelDeadlineNanos) {
       pollChannels(nowNanos);
     }
-    return Math.min(flushDeadlineNanos, channelDeadlineNanos);
+    // Without subscribers, rows can wait for the next wake-up.
+    return subscribers.isEmpty()
+        ? Long.MAX_VALUE
+        : Math.min(flushDeadlineNanos, channelDeadlineNanos);
+  }
+
+  /** Records a stall in which a subscriber may have asked another source for its long gap. */
+  void recordLongStall() {
+    resumedSequence = ++sequence;
+  }
+
+  /** Returns whether a request that acknowledges {@code acknowledgedSequence} may be outdated. */
+  boolean precedesLongStall(long acknowledgedSequence) {
+    return acknowledgedSequence < resumedSequence;
   }
 
   /** Returns the sequence of the next repair. */
@@ -199,18 +225,13 @@ final class Relay implements StateMachine {
   }
 
   /** Returns one instance for equal pushes, which the transport then encodes once. */
-  Push createPush(TrafficKind kind, List<ShardChain> chains, List<Delta> deltas) {
+  Push createPush(TrafficKind kind, List<ShardChain> chains, List<DeltaFrame> frames) {
     sequence += kind == TrafficKind.REPAIR ? 1 : 0;
-    Push push = new Push(Lane.LIVE, kind, sequence, sourceRanks, chains, deltas);
+    Push push = new Push(Lane.LIVE, kind, sequence, sourceRanks, chains, frames);
     if (lastPush == null || !push.equals(lastPush)) {
       lastPush = push;
     }
     return lastPush;
-  }
-
-  /** Below a gateway, pushes that already arrive at about the interval must not wait once more. */
-  private long getFlushDelayNanos(boolean isBundled) {
-    return isBundled ? Math.max(intervalNanos, settings.bundleNanos()) : intervalNanos * 3 / 4;
   }
 
   /**
@@ -227,20 +248,21 @@ final class Relay implements StateMachine {
   }
 
   private void removeSubscribers(Predicate<Subscriber> condition) {
-    for (Iterator<Subscriber> iterator = subscribers.values().iterator(); iterator.hasNext(); ) {
-      Subscriber subscriber = iterator.next();
-      if (condition.test(subscriber)) {
-        subscriber.unsubscribeAll();
-        iterator.remove();
-      }
-    }
+    subscribers.values().removeIf(condition);
   }
 
   private void flush(long nowNanos) {
-    subscribers.values().forEach(subscriber -> subscriber.sendRepairs(nowNanos));
+    List<DeltaRow> rows = feed.log.getOpenRows();
+    List<DeltaFrame> frames = feed.log.sealRows(isRelay);
+    for (Subscriber subscriber : subscribers.values()) {
+      subscriber.sendRepairs(nowNanos);
+    }
     sequence++;
-    subscribers.values().forEach(subscriber -> subscriber.sendLiveDeltas(nowNanos));
-    feeds.forEach(Feed::finishFlush);
+    for (Subscriber subscriber : subscribers.values()) {
+      subscriber.sendLiveRows(rows, frames, nowNanos);
+    }
+    feed.finishFlush();
+    bundle.finishFlush(nowNanos);
     bundleBytes = 0;
     lastFlushNanos = nowNanos;
     flushDeadlineNanos = Long.MAX_VALUE;
@@ -248,7 +270,7 @@ final class Relay implements StateMachine {
   }
 
   private void pollChannels(long nowNanos) {
-    removeSubscribers(subscriber -> nowNanos - subscriber.renewedNanos >= EXPIRY_NANOS);
+    removeSubscribers(subscriber -> nowNanos >= subscriber.expiryNanos);
     channelDeadlineNanos = Long.MAX_VALUE;
     long heartbeatNanos = settings.getHeartbeatNanos() + intervalNanos;
     for (Subscriber subscriber : subscribers.values()) {
@@ -260,7 +282,7 @@ final class Relay implements StateMachine {
       long timerNanos =
           subscriber.needsHeartbeats
               ? subscriber.lastPushNanos + heartbeatNanos
-              : subscriber.renewedNanos + EXPIRY_NANOS;
+              : subscriber.expiryNanos;
       channelDeadlineNanos =
           Math.min(
               channelDeadlineNanos,

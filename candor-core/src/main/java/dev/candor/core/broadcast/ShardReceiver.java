@@ -3,11 +3,12 @@ package dev.candor.core.broadcast;
 import dev.candor.core.causal.DeltaSink;
 import dev.candor.core.causal.EpochChain;
 import dev.candor.core.delta.Delta;
+import dev.candor.core.delta.DeltaRow;
 import dev.candor.core.delta.Dependencies;
 import dev.candor.core.delta.KeySet;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.repair.Cursor;
-import dev.candor.core.repair.DeltaLog;
+import dev.candor.core.repair.FrameLog;
 import dev.candor.core.repair.ReorderBuffer;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -25,13 +26,23 @@ final class ShardReceiver {
   private final EdgeContext context;
   private final DeltaSink sink;
   private final Relay relay;
-  private final Feed feed;
+
   private final ReorderBuffer reorderBuffer = new ReorderBuffer();
 
   /** The upstream that is asked, and when it was chosen. */
   private @Nullable Upstream repairSource;
 
   private long requestNanos;
+
+  /** For how long this edge has stalled since then. The answer may be in its own backlog. */
+  private long stalledNanos;
+
+  /** Whether there is a gap or a backfill to fetch. The steady stream tests only this. */
+  private boolean isRepairing;
+
+  /** Whether the feed has yet to get the sink's chain, which it does with the next row. */
+  private boolean hasNewChain;
+
   private long backfillTick;
   private long advancedNanos = Stamps.NONE;
   private long nextSeenPositionNanos = Stamps.NONE;
@@ -44,13 +55,13 @@ final class ShardReceiver {
     this.context = context;
     this.sink = context.sink();
     this.relay = relay;
-    this.feed = relay.getFeed(shard);
   }
 
   void acceptChain(EpochChain chain, Upstream upstream, long nowNanos) {
     EpochChain previous = sink.getChain(shard);
     if (sink.acceptChain(shard, chain, nowNanos)) {
       if (!chain.equals(previous)) {
+        hasNewChain = true;
         upstream.scheduleAcknowledgement();
       }
     } else if (nowNanos >= nextSeenPositionNanos) {
@@ -62,28 +73,32 @@ final class ShardReceiver {
     }
   }
 
-  /** Takes a delta whose stamp is on this node's clock. */
-  void acceptDelta(Delta delta, Upstream upstream, Stripe stripe, long nowNanos) {
+  /** Takes a row whose stamp is on this node's clock. */
+  void acceptRow(DeltaRow row, Upstream upstream, Stripe stripe, long nowNanos) {
     long previousTick = sink.getReceivedTick(shard);
-    if (backfillTick > 0
-        && DeltaLog.continues(delta, backfillTick)
-        && feed.chain != null
-        && delta.lineage().incarnation() == feed.chain.incarnation()) {
-      relay.addBackfill(delta);
+    if (backfillTick > 0 && FrameLog.continues(row, backfillTick) && isOfRelayedHistory(row)) {
+      relay.addBackfill(row);
       updateBackfillTick();
       upstream.scheduleAcknowledgement();
-      if (reorderBuffer.isEmpty() || !DeltaLog.continues(delta, previousTick)) {
+      if (reorderBuffer.isEmpty() || !FrameLog.continues(row, previousTick)) {
         // Applying it would invalidate entries that this edge has cached since.
         return;
       }
     }
-    offerDelta(delta, stripe, nowNanos);
-    Delta buffered;
+    offerRow(row, stripe, nowNanos);
+    if (isRepairing) {
+      continueRepair(previousTick, upstream, stripe, nowNanos);
+    }
+  }
+
+  private void continueRepair(long previousTick, Upstream upstream, Stripe stripe, long nowNanos) {
+    DeltaRow buffered;
     while ((buffered = reorderBuffer.pollContiguous(sink.getReceivedTick(shard))) != null) {
-      offerDelta(buffered, stripe, nowNanos);
+      offerRow(buffered, stripe, nowNanos);
     }
     if (reorderBuffer.isEmpty() && backfillTick == 0) {
       repairSource = null;
+      isRepairing = false;
       return;
     }
     if (!isRequestPending(nowNanos) || (!upstream.isLocal && isLocalRequestOverdue(nowNanos))) {
@@ -102,14 +117,21 @@ final class ShardReceiver {
   /** Makes {@code upstream} the one that is asked for what this edge lacks. */
   void requestRepair(Upstream upstream, long nowNanos) {
     repairSource = upstream;
+    isRepairing = true;
     requestNanos = nowNanos;
+    stalledNanos = 0;
     requestCount++;
     upstream.scheduleAcknowledgement();
+  }
+
+  void recordStall(long durationNanos) {
+    stalledNanos += durationNanos;
   }
 
   /** Finds what subscribers need from before the log. The next upstream that delivers is asked. */
   void updateBackfillTick() {
     backfillTick = relay.findMissingTick(shard);
+    isRepairing |= backfillTick > 0;
   }
 
   Cursor createCursor(Upstream upstream, boolean isStandby) {
@@ -120,7 +142,7 @@ final class ShardReceiver {
     long missingTick = backfillTick > 0 && reorderBuffer.isEmpty() ? backfillTick : tick;
     return new Cursor(
         shard,
-        Feed.getEpoch(sink.getChain(shard)),
+        sink.getEpoch(shard),
         tick,
         upstream.equals(repairSource) ? missingTick : 0,
         isStandby);
@@ -140,7 +162,9 @@ final class ShardReceiver {
       return false;
     }
     long timeoutNanos =
-        isLongGap(nowNanos) ? EdgeContext.LONG_GAP_NANOS / 2 : context.getSilenceNanos();
+        isLongGap(nowNanos)
+            ? EdgeContext.LONG_GAP_NANOS / 2 + stalledNanos
+            : context.getSilenceNanos();
     return nowNanos - Math.max(requestNanos, repairSource.repairNanos) < timeoutNanos;
   }
 
@@ -158,7 +182,7 @@ final class ShardReceiver {
   }
 
   long getRetainedBytes() {
-    return reorderBuffer.getRetainedBytes() + feed.log.getRetainedBytes();
+    return reorderBuffer.getRetainedBytes();
   }
 
   /**
@@ -175,46 +199,56 @@ final class ShardReceiver {
     return reorderBuffer.isEmpty() ? backfillTick > 0 : context.isFarBehind(shard, nowNanos);
   }
 
-  private void offerDelta(Delta delta, Stripe stripe, long nowNanos) {
+  private boolean isOfRelayedHistory(DeltaRow row) {
+    EpochChain chain = relay.feed.getChain(shard);
+    return chain != null && row.incarnation() == chain.incarnation() && row.isSupported();
+  }
+
+  private void offerRow(DeltaRow row, Stripe stripe, long nowNanos) {
     long previousTick = sink.getReceivedTick(shard);
-    switch (sink.acceptDelta(delta, nowNanos)) {
+    switch (sink.acceptRow(row, nowNanos)) {
       case JOINED -> {
-        feed.clear();
-        appendDelta(delta, stripe, nowNanos);
+        relay.restartStream(shard, nowNanos);
+        appendRow(row, stripe, nowNanos);
       }
       case ADVANCED -> {
-        if (delta.toTick() > previousTick || delta.fromTick() == previousTick) {
-          appendDelta(delta, stripe, nowNanos);
-        } else if (delta.stampNanos() - appendedStampNanos > context.settings().renewNanos()) {
+        if (row.toTick() > previousTick || row.fromTick() == previousTick) {
+          appendRow(row, stripe, nowNanos);
+        } else if (row.stampNanos() - appendedStampNanos > context.settings().renewNanos()) {
           // The first copy came from an upstream whose clock this edge has not sampled.
-          appendDelta(
-              new Delta(
-                  shard,
-                  delta.lineage(),
-                  previousTick,
-                  previousTick,
-                  KeySet.EMPTY,
-                  Dependencies.NONE,
-                  delta.stampNanos(),
-                  delta.commitTimes()),
-              stripe,
-              nowNanos);
+          appendRow(createRenewal(row, previousTick), stripe, nowNanos);
         } else {
           duplicateCount++;
         }
       }
-      case GAP -> reorderBuffer.add(delta);
+      case GAP -> {
+        reorderBuffer.add(row);
+        isRepairing = true;
+      }
       case DUPLICATE, UNKNOWN_EPOCH, REJECTED -> duplicateCount++;
     }
   }
 
-  private void appendDelta(Delta delta, Stripe stripe, long nowNanos) {
+  private DeltaRow createRenewal(DeltaRow row, long tick) {
+    return DeltaRow.of(
+        new Delta(
+            shard,
+            row.getLineage(),
+            tick,
+            tick,
+            KeySet.EMPTY,
+            Dependencies.NONE,
+            row.stampNanos(),
+            row.getCommitTimes()));
+  }
+
+  private void appendRow(DeltaRow row, Stripe stripe, long nowNanos) {
     advancedNanos = nowNanos;
-    appendedStampNanos = Math.max(appendedStampNanos, delta.stampNanos());
-    EpochChain chain = sink.getChain(shard);
-    if (!Objects.equals(chain, feed.chain)) {
-      feed.chain = chain;
+    appendedStampNanos = Math.max(appendedStampNanos, row.stampNanos());
+    if (hasNewChain) {
+      hasNewChain = false;
+      relay.feed.setChain(shard, sink.getChain(shard));
     }
-    relay.appendDelta(delta, stripe.isRelay(), stripe.isGateway(), nowNanos);
+    relay.appendRow(row, stripe.isGateway(), nowNanos);
   }
 }

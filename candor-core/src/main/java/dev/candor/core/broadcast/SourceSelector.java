@@ -1,9 +1,9 @@
 package dev.candor.core.broadcast;
 
-import dev.candor.core.delta.Delta;
+import dev.candor.core.delta.DeltaRow;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Address;
-import dev.candor.core.repair.DeltaLog;
+import dev.candor.core.repair.FrameLog;
 import dev.candor.core.repair.RepairMessage;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -174,10 +174,9 @@ final class SourceSelector {
     extendLead(originLead, transferNanos, nowNanos);
   }
 
-  void recordDelta(Delta delta, long nowNanos) {
-    if (!delta.keyIds().isSmall()
-        && (delta.keyIds().size() > STORM_IDS_PER_TICK * (delta.toTick() - delta.fromTick())
-            || DeltaLog.isBulk(delta))) {
+  void recordLargeRow(DeltaRow row, long nowNanos) {
+    if (row.getIdCount() > STORM_IDS_PER_TICK * (row.toTick() - row.fromTick())
+        || FrameLog.isBulk(row)) {
       stormEndNanos = nowNanos + Stamps.LEASE_NANOS;
     }
   }

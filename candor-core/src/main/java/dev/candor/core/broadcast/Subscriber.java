@@ -3,19 +3,21 @@ package dev.candor.core.broadcast;
 import dev.candor.core.broadcast.BroadcastMessage.Push;
 import dev.candor.core.broadcast.BroadcastMessage.ShardChain;
 import dev.candor.core.causal.EpochChain;
-import dev.candor.core.delta.Delta;
+import dev.candor.core.delta.DeltaFrame;
+import dev.candor.core.delta.DeltaRow;
+import dev.candor.core.delta.FrameBuilder;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Peer;
 import dev.candor.core.repair.Cursor;
+import dev.candor.core.repair.FrameLog;
 import dev.candor.core.wire.TrafficKind;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sender's state for one downstream edge. It holds no queue. At most a window of bytes is
@@ -26,6 +28,12 @@ final class Subscriber {
   static final int WINDOW_BYTES = 4 << 20;
 
   private static final int MAX_LOST_ANSWER_COUNT = 3;
+
+  /**
+   * The ticks of all shards that one push resends. Even with a full row for each tick, that is
+   * within the limit of a message.
+   */
+  private static final int MAX_RESENT_TICK_COUNT = 12_000;
 
   private record SentPush(long sequence, int byteCount, long sentNanos) {}
 
@@ -40,15 +48,20 @@ final class Subscriber {
 
   boolean isReserve;
   long renewedNanos = Stamps.NONE;
+
+  /** When the subscription ends unless it is renewed. */
+  long expiryNanos;
+
   long lastPushNanos = Stamps.NONE;
   private final ArrayDeque<SentPush> unacknowledgedPushes = new ArrayDeque<>();
-  private final Map<Integer, Subscription> subscriptionsByShard = new LinkedHashMap<>();
+  private @Nullable Subscription[] subscriptionsByShard;
   private List<Subscription> subscriptions = List.of();
   private final Relay relay;
   private int availableBytes = WINDOW_BYTES;
   private boolean isAcceptingLiveDeltas;
   private int nextRepairIndex;
   private long lastNumber = -1;
+  private long acknowledgedSequence;
 
   /** The lowest time from a push to its acknowledgement. It rises slowly, as paths change. */
   private long roundTripNanos;
@@ -57,6 +70,7 @@ final class Subscriber {
     this.relay = relay;
     this.peer = peer;
     this.channel = channel;
+    subscriptionsByShard = new Subscription[relay.feed.flushedTicks.length];
   }
 
   /** Applies {@code message} unless a later one has overtaken it. */
@@ -65,8 +79,10 @@ final class Subscriber {
       return;
     }
     lastNumber = message.number();
+    acknowledgedSequence = message.sequence();
     roundTripNanos += (nowNanos - renewedNanos) / StreamMonitor.AGE_GROWTH_DIVISOR;
     renewedNanos = nowNanos;
+    expiryNanos = Math.max(expiryNanos, nowNanos + Relay.EXPIRY_NANOS);
     isReserve = message.isReserve();
     while (!unacknowledgedPushes.isEmpty()
         && unacknowledgedPushes.getFirst().sequence <= message.sequence()) {
@@ -75,30 +91,27 @@ final class Subscriber {
       roundTripNanos = Math.min(roundTripNanos, nowNanos - acknowledged.sentNanos);
     }
     channel.onQueueingDelay(getQueueingNanos(nowNanos));
-    Map<Integer, Subscription> previous = new HashMap<>(subscriptionsByShard);
-    unsubscribeAll();
+    @Nullable Subscription[] previous = subscriptionsByShard;
+    subscriptionsByShard = new Subscription[previous.length];
+    subscriptions = new ArrayList<>(message.cursors().size());
+    boolean isStandby = true;
     for (Cursor cursor : message.cursors()) {
-      if (relay.hasFeed(cursor.shard())) {
-        Subscription subscription =
-            previous.computeIfAbsent(
-                cursor.shard(), shard -> new Subscription(relay.getFeed(shard)));
+      int shard = cursor.shard();
+      isStandby &= cursor.isStandby();
+      if (relay.feed.hasShard(shard) && subscriptionsByShard[shard] == null) {
+        Subscription subscription = previous[shard];
+        if (subscription == null) {
+          subscription = new Subscription(relay.feed, shard);
+        }
         subscription.acknowledge(cursor, message.sequence(), relay.isOrigin());
-        subscriptionsByShard.put(cursor.shard(), subscription);
+        subscriptionsByShard[shard] = subscription;
+        subscriptions.add(subscription);
       }
     }
-    subscriptions = List.copyOf(subscriptionsByShard.values());
-    subscriptions.forEach(subscription -> subscription.feed.subscriberCount++);
-    boolean isStandby = message.cursors().stream().allMatch(Cursor::isStandby);
     needsHeartbeats = relay.isLocal(peer) && !isStandby;
     long requestedNanos =
         relay.isLocal(peer) ? TimeUnit.MILLISECONDS.toNanos(message.intervalMillis()) : 0;
     intervalNanos = isStandby ? Long.MAX_VALUE : requestedNanos;
-  }
-
-  void unsubscribeAll() {
-    subscriptions.forEach(subscription -> subscription.feed.subscriberCount--);
-    subscriptions = List.of();
-    subscriptionsByShard.clear();
   }
 
   int getShardCount() {
@@ -106,11 +119,11 @@ final class Subscriber {
   }
 
   boolean hasAnyShard(BitSet shards) {
-    return subscriptions.stream().anyMatch(subscription -> shards.get(subscription.feed.shard));
+    return subscriptions.stream().anyMatch(subscription -> shards.get(subscription.shard));
   }
 
   long getMissingTick(int shard) {
-    Subscription subscription = subscriptionsByShard.get(shard);
+    Subscription subscription = subscriptionsByShard[shard];
     return subscription == null ? 0 : subscription.missingTick;
   }
 
@@ -127,51 +140,92 @@ final class Subscriber {
   }
 
   boolean needsRepair() {
-    return subscriptions.stream()
-        .anyMatch(subscription -> subscription.missingTick > 0 || subscription.isBehind());
+    return subscriptions.stream().anyMatch(Subscription::needsRepair);
   }
 
   /** Sends repairs while the window and the channel have room. */
   void sendRepairs(long nowNanos) {
     isAcceptingLiveDeltas = isWritable(nowNanos);
-    if (!isAcceptingLiveDeltas) {
+    if (!isAcceptingLiveDeltas || !needsRepair()) {
       return;
     }
+    boolean hasShortGaps = relay.isLocal(peer);
+    while (hasShortGaps && isWritable(nowNanos)) {
+      hasShortGaps = resendFrames(nowNanos);
+    }
     // The shards take turns, so that none waits for the window indefinitely.
-    for (int count = 0; count < subscriptions.size(); count++) {
+    for (int count = 0; count < subscriptions.size() && isWritable(nowNanos); count++) {
       nextRepairIndex = (nextRepairIndex + 1) % subscriptions.size();
       Subscription subscription = subscriptions.get(nextRepairIndex);
-      List<Delta> repair = subscription.takeRepair(relay.getNextSequence());
+      List<DeltaRow> repair =
+          subscription.takeRepair(
+              relay.getNextSequence(), relay.precedesLongStall(acknowledgedSequence));
       if (!repair.isEmpty()) {
         if (subscription.lostAnswerCount >= MAX_LOST_ANSWER_COUNT) {
           subscription.lostAnswerCount = 0;
           channel.onRepairsLost(nowNanos);
         }
+        if (repair.stream().anyMatch(FrameLog::isBulk)) {
+          // A subscriber that stalls on this answer would otherwise be new, and get it again.
+          expiryNanos = nowNanos + 2 * EdgeContext.LONG_GAP_NANOS;
+        }
         List<ShardChain> chains = new ArrayList<>();
         addMissingChain(subscription, chains);
-        sendPush(relay.createPush(TrafficKind.REPAIR, chains, repair), nowNanos);
-        if (!isWritable(nowNanos)) {
-          break;
-        }
+        sendPush(
+            relay.createPush(TrafficKind.REPAIR, chains, FrameBuilder.packRows(repair)), nowNanos);
       }
     }
   }
 
-  /** Sends the unflushed deltas. The repairs of the same flush do not hold them back. */
-  void sendLiveDeltas(long nowNanos) {
+  /**
+   * Sends the unflushed {@code rows}, all of which are {@code frames}. The repairs of the same
+   * flush do not hold them back.
+   */
+  void sendLiveRows(List<DeltaRow> rows, List<DeltaFrame> frames, long nowNanos) {
     if (!isAcceptingLiveDeltas) {
       return;
     }
+    List<DeltaRow> selected = new ArrayList<>(rows.size());
+    for (DeltaRow row : rows) {
+      Subscription subscription = subscriptionsByShard[row.shard()];
+      if (subscription != null && subscription.takesLiveRows() && !FrameLog.isBulk(row)) {
+        selected.add(row);
+      }
+    }
     List<ShardChain> chains = new ArrayList<>();
-    List<Delta> deltas = new ArrayList<>();
+    for (DeltaRow row : selected) {
+      Subscription subscription = Objects.requireNonNull(subscriptionsByShard[row.shard()]);
+      subscription.recordSent(row.toTick());
+      addMissingChain(subscription, chains);
+    }
+    if (!selected.isEmpty()) {
+      List<DeltaFrame> selectedFrames =
+          selected.size() == rows.size() ? frames : FrameBuilder.packRows(selected);
+      sendPush(relay.createPush(TrafficKind.DELTA, chains, selectedFrames), nowNanos);
+    }
+  }
+
+  /** Repairs short gaps with one push, and returns whether more may be left. */
+  private boolean resendFrames(long nowNanos) {
+    long[] ticksByShard = new long[subscriptionsByShard.length];
+    List<ShardChain> chains = new ArrayList<>();
+    long tickCount = 0;
     for (Subscription subscription : subscriptions) {
-      if (deltas.addAll(subscription.takeLiveDeltas())) {
+      long tick =
+          subscription.needsRepair() && tickCount < MAX_RESENT_TICK_COUNT
+              ? subscription.takeShortGap(relay.getNextSequence())
+              : 0;
+      if (tick > 0) {
+        ticksByShard[subscription.shard] = tick;
+        tickCount += relay.feed.log.getHeadTick(subscription.shard) - tick;
         addMissingChain(subscription, chains);
       }
     }
-    if (!deltas.isEmpty()) {
-      sendPush(relay.createPush(TrafficKind.DELTA, chains, deltas), nowNanos);
+    if (tickCount > 0) {
+      List<DeltaFrame> frames = relay.feed.log.readFrames(ticksByShard);
+      sendPush(relay.createPush(TrafficKind.REPAIR, chains, frames), nowNanos);
     }
+    return tickCount >= MAX_RESENT_TICK_COUNT;
   }
 
   /** Shows that this node is alive, and lets the subscriber acknowledge past any lost push. */
@@ -194,10 +248,12 @@ final class Subscriber {
     channel.send(push, nowNanos);
   }
 
-  private static void addMissingChain(Subscription subscription, List<ShardChain> chains) {
-    EpochChain chain = subscription.feed.chain;
-    if (chain != null && subscription.epoch != chain.getCurrentEpoch()) {
-      chains.add(new ShardChain(subscription.feed.shard, chain));
+  private void addMissingChain(Subscription subscription, List<ShardChain> chains) {
+    int shard = subscription.shard;
+    EpochChain chain =
+        subscription.epoch == relay.feed.getEpoch(shard) ? null : relay.feed.getChain(shard);
+    if (chain != null && chains.stream().noneMatch(entry -> entry.shard() == shard)) {
+      chains.add(new ShardChain(shard, chain));
     }
   }
 }

@@ -1,13 +1,13 @@
 package dev.candor.core.broadcast;
 
-import dev.candor.core.delta.Delta;
+import dev.candor.core.delta.DeltaRow;
 import dev.candor.core.repair.Cursor;
-import dev.candor.core.repair.DeltaLog;
+import dev.candor.core.repair.FrameLog;
 import java.util.List;
 
 /** One shard of a {@link Subscriber}: what it was sent, and what it has requested. */
 final class Subscription {
-  final Feed feed;
+  final int shard;
 
   /**
    * The epoch that the subscriber has acknowledged. Until it is current, pushes carry the chain.
@@ -22,14 +22,16 @@ final class Subscription {
 
   boolean isStandby;
 
+  private final Feed feed;
   private long sentTick;
   private long answeredTick;
   private long answerSequence;
 
   /** Starts at the head. The subscriber requests anything older, from one of its upstreams. */
-  Subscription(Feed feed) {
+  Subscription(Feed feed, int shard) {
     this.feed = feed;
-    this.sentTick = feed.flushedTick;
+    this.shard = shard;
+    this.sentTick = feed.flushedTicks[shard];
   }
 
   /**
@@ -39,12 +41,10 @@ final class Subscription {
    */
   void acknowledge(Cursor cursor, long sequence, boolean isOnOrigin) {
     epoch = cursor.epoch();
-    sentTick =
-        isStandby
-            ? feed.flushedTick
-            : Math.min(Math.max(sentTick, cursor.tick()), feed.flushedTick);
+    long flushedTick = feed.flushedTicks[shard];
+    sentTick = isStandby ? flushedTick : Math.min(Math.max(sentTick, cursor.tick()), flushedTick);
     isStandby = cursor.isStandby();
-    if (feed.chain == null && isOnOrigin) {
+    if (isOnOrigin && feed.getChain(shard) == null) {
       // A replica that does not serve tracks the cursor, to continue from it once it leads.
       missingTick = cursor.tick();
     } else if (cursor.missingTick() == 0 || sequence >= answerSequence) {
@@ -52,39 +52,70 @@ final class Subscription {
     }
   }
 
-  boolean isBehind() {
-    return !isStandby && sentTick < feed.flushedTick;
+  boolean needsRepair() {
+    return missingTick > 0 || isBehind();
   }
 
-  /** Returns the answer to the open request, or else what a full window has held back. */
-  List<Delta> takeRepair(long sequence) {
-    List<Delta> deltas = missingTick == 0 ? List.of() : feed.readSince(missingTick);
-    if (!deltas.isEmpty()) {
-      lostAnswerCount = missingTick == answeredTick ? lostAnswerCount + 1 : 0;
-      answeredTick = missingTick;
-      answerSequence = sequence;
+  /**
+   * Returns the tick after which a repair starts if that gap is short, and otherwise 0. The caller
+   * then sends the log's frames since that tick, from the push {@code sequence} on.
+   */
+  long takeShortGap(long sequence) {
+    long tick = missingTick > 0 ? missingTick : sentTick;
+    if (!feed.log.isShortGap(shard, tick)) {
+      return 0;
+    }
+    if (missingTick > 0) {
+      recordAnswer(sequence);
+    }
+    // The request may start after what a full window has held back, which the subscriber then has.
+    sentTick = feed.log.getHeadTick(shard);
+    return tick;
+  }
+
+  /**
+   * Returns the answer to the open request, or else what a full window has held back.
+   *
+   * @param mayBeOutdated whether a long gap must wait until the subscriber has repeated its request
+   */
+  List<DeltaRow> takeRepair(long sequence, boolean mayBeOutdated) {
+    List<DeltaRow> rows = missingTick == 0 ? List.of() : feed.readSince(shard, missingTick);
+    if (mayBeOutdated && rows.stream().anyMatch(FrameLog::isBulk)) {
       missingTick = 0;
+      rows = List.of();
+    }
+    if (!rows.isEmpty()) {
+      recordAnswer(sequence);
     } else if (isBehind()) {
-      deltas = feed.readSince(sentTick);
-      if (deltas.isEmpty() || deltas.stream().anyMatch(DeltaLog::isBulk)) {
-        sentTick = feed.flushedTick;
+      rows = feed.readSince(shard, sentTick);
+      if (rows.isEmpty() || rows.stream().anyMatch(FrameLog::isBulk)) {
+        sentTick = feed.flushedTicks[shard];
         return List.of();
       }
     }
-    return recordSent(deltas);
-  }
-
-  /** Returns the unflushed deltas that continue what was sent. */
-  List<Delta> takeLiveDeltas() {
-    return !isStandby && (sentTick == feed.flushedTick || feed.flushedTick == 0)
-        ? recordSent(feed.unflushedDeltas)
-        : List.of();
-  }
-
-  private List<Delta> recordSent(List<Delta> deltas) {
-    if (!deltas.isEmpty()) {
-      sentTick = Math.min(Math.max(sentTick, deltas.getLast().toTick()), feed.log.getHeadTick());
+    if (!rows.isEmpty()) {
+      recordSent(rows.getLast().toTick());
     }
-    return deltas;
+    return rows;
+  }
+
+  /** Returns whether the unflushed rows continue what was sent. */
+  boolean takesLiveRows() {
+    return !isStandby && (sentTick == feed.flushedTicks[shard] || feed.flushedTicks[shard] == 0);
+  }
+
+  void recordSent(long tick) {
+    sentTick = Math.min(Math.max(sentTick, tick), feed.log.getHeadTick(shard));
+  }
+
+  private boolean isBehind() {
+    return !isStandby && sentTick < feed.flushedTicks[shard];
+  }
+
+  private void recordAnswer(long sequence) {
+    lostAnswerCount = missingTick == answeredTick ? lostAnswerCount + 1 : 0;
+    answeredTick = missingTick;
+    answerSequence = sequence;
+    missingTick = 0;
   }
 }

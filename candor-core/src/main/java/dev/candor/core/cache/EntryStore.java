@@ -220,6 +220,12 @@ public final class EntryStore implements Invalidator, HeldValues {
   }
 
   @Override
+  public void invalidateIds(
+      int shard, long fromTick, long toTick, int[] keyIds, int offset, int count) {
+    indexes[shard].invalidateBatch(keyIds, offset, offset + count, toTick);
+  }
+
+  @Override
   public void dropShard(int shard) {
     pinned.removeShard(shard).forEach(indexes[shard]::remove);
     droppingShards.set(shard);

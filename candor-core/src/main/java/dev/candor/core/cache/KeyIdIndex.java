@@ -77,7 +77,7 @@ final class KeyIdIndex {
     if (!keyIds.isSmall() && probeList.prepareProbe(keyIds.size(), entryCount)) {
       probeList.probeSet(keyIds, keyId -> invalidateId(getSegment(keyId), keyId, toTick));
     } else {
-      keyIds.forEachBatch((batch, idCount) -> invalidateBatch(batch, idCount, toTick));
+      keyIds.forEachBatch((batch, idCount) -> invalidateBatch(batch, 0, idCount, toTick));
     }
   }
 
@@ -95,12 +95,13 @@ final class KeyIdIndex {
         _ -> new Segment(new Int2ObjectHashMap<>(0, LOAD_FACTOR), new ResidencyFilter()));
   }
 
-  private void invalidateBatch(int[] sortedIds, int idCount, long toTick) {
-    int end = 0;
-    while (end < idCount) {
+  /** Invalidates the entries under {@code sortedIds[offset, limit)}. */
+  void invalidateBatch(int[] sortedIds, int offset, int limit, long toTick) {
+    int end = offset;
+    while (end < limit && entryCount > 0) {
       int start = end;
       int segmentIndex = sortedIds[start] >>> SEGMENT_ID_BITS;
-      while (end < idCount && sortedIds[end] >>> SEGMENT_ID_BITS == segmentIndex) {
+      while (end < limit && sortedIds[end] >>> SEGMENT_ID_BITS == segmentIndex) {
         end++;
       }
       Segment segment = segments.get(segmentIndex);

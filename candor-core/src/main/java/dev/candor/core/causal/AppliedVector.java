@@ -1,7 +1,5 @@
 package dev.candor.core.causal;
 
-import dev.candor.core.delta.Delta;
-import dev.candor.core.delta.Dependencies;
 import java.util.Arrays;
 
 /**
@@ -42,36 +40,39 @@ final class AppliedVector {
   }
 
   /**
-   * Queues the part of {@code delta} above {@code fromTick}. Its stream must have published it.
+   * Queues the ticks {@code (fromTick, toTick]} of {@code shard}, which its stream must have
+   * published, with {@code dependencies[0, count)}.
    *
-   * @return the number of queued deltas of its shard
+   * @return the number of queued rows of the shard
    */
-  int add(Delta delta, long fromTick, long floor) {
-    Dependencies dependencies = delta.dependencies();
+  int add(int shard, long fromTick, long toTick, long[] dependencies, int count) {
     int end = usedLength + HEADER_LENGTH;
-    if (end + dependencies.size() > constraints.length) {
-      constraints = Arrays.copyOf(constraints, 2 * (end + dependencies.size()));
+    if (end + count > constraints.length) {
+      constraints = Arrays.copyOf(constraints, 2 * (end + count));
     }
-    for (int index = 0; index < dependencies.size(); index++) {
-      int shard = dependencies.getShard(index);
-      long tick = dependencies.getTick(index);
-      if (shard < appliedTicks.length && tick > appliedTicks[shard]) {
-        constraints[end++] = Math.min(delta.toTick() - tick, Integer.MAX_VALUE) << 32 | shard;
+    for (int index = 0; index < count; index++) {
+      long dependency = dependencies[index];
+      if ((int) dependency < appliedTicks.length) {
+        // Whether a dependency is applied is unpredictable, so it is skipped without a branch.
+        constraints[end] = dependency;
+        end += (int) ((appliedTicks[(int) dependency] - (toTick - (dependency >> 32))) >>> 63);
       }
     }
-    receivedTicks[delta.shard()] = delta.toTick();
+    receivedTicks[shard] = toTick;
     if (end > usedLength + HEADER_LENGTH) {
       constraints[usedLength + LENGTH] = (long) end - usedLength;
-      constraints[usedLength + SHARD] = delta.shard();
+      constraints[usedLength + SHARD] = shard;
       constraints[usedLength + FROM_TICK] = fromTick;
-      constraints[usedLength + TO_TICK] = delta.toTick();
-      constraintCounts[delta.shard()]++;
+      constraints[usedLength + TO_TICK] = toTick;
+      constraintCounts[shard]++;
       usedLength = end;
-      if (usedLength >= updateLength) {
-        update(floor);
-      }
     }
-    return constraintCounts[delta.shard()];
+    return constraintCounts[shard];
+  }
+
+  /** Returns whether the queue has grown enough to pay for an {@link #update}. */
+  boolean isUpdateDue() {
+    return usedLength >= updateLength;
   }
 
   /**
@@ -144,8 +145,8 @@ final class AppliedVector {
     }
     usedLength = keptLength;
     updateLength = MIN_UPDATE_LENGTH + usedLength + usedLength / 4;
-    if (constraints.length > 16 * updateLength) {
-      constraints = Arrays.copyOf(constraints, 2 * updateLength);
+    if (constraints.length > 64 * updateLength) {
+      constraints = Arrays.copyOf(constraints, 16 * updateLength);
     }
   }
 }

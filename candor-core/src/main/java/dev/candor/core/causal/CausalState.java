@@ -1,7 +1,8 @@
 package dev.candor.core.causal;
 
 import dev.candor.client.Version;
-import dev.candor.core.delta.Delta;
+import dev.candor.core.delta.CommitTimes;
+import dev.candor.core.delta.DeltaRow;
 import dev.candor.core.delta.KeySet;
 import dev.candor.core.lease.Stamps;
 import java.util.Arrays;
@@ -27,6 +28,7 @@ public final class CausalState {
   private final AppliedVector applied;
   private final DependencyHistory dependencies;
   private volatile long floor;
+  private long[] rowDependencies = new long[0];
   private long revision;
   private long appliedRevision;
   private long nextScanNanos = Stamps.NONE;
@@ -169,31 +171,48 @@ public final class CausalState {
     }
   }
 
-  /** Publishes a delta that leaves no gap. Its keys must be invalidated already. */
-  void advance(Delta delta, long stampNanos, long nowNanos) {
-    ShardStream stream = streams[delta.shard()];
+  /**
+   * Publishes a row that leaves no gap. Its keys must be invalidated already. If it has new ticks
+   * and is not large, they are {@code keyIds[0, idCount)}.
+   */
+  void advance(DeltaRow row, int[] keyIds, int idCount, long stampNanos, long nowNanos) {
+    ShardStream stream = streams[row.shard()];
     long previousTick = stream.receivedTick;
-    boolean hasNewTicks = delta.toTick() > previousTick;
+    boolean hasNewTicks = row.toTick() > previousTick;
     // The stamp of an earlier tick also holds for every later one.
-    long tick = Math.max(previousTick, delta.toTick());
-    stream.recentDeltas.addInOrder(
-        tick, hasNewTicks ? delta.keyIds() : KeySet.EMPTY, stampNanos, nowNanos);
-    if (delta.commitTimes() != null) {
-      stream.addCommitTimes(delta, delta.commitTimes(), stampNanos, nowNanos);
+    long tick = Math.max(previousTick, row.toTick());
+    KeySet largeKeySet = hasNewTicks ? row.getLargeKeySet() : KeySet.EMPTY;
+    stream.recentDeltas.addInOrder(tick, largeKeySet, keyIds, idCount, stampNanos, nowNanos);
+    CommitTimes times = row.getCommitTimes();
+    if (times != null) {
+      stream.addCommitTimes(row.toDelta(KeySet.EMPTY), times, stampNanos, nowNanos);
     }
+    if (row.getDependencyCount() > rowDependencies.length) {
+      rowDependencies = new long[row.getDependencyCount()];
+    }
+    int dependencyCount = row.readDependencies(rowDependencies);
     if (hasNewTicks) {
-      dependencies.addDelta(delta, previousTick == 0, nowNanos);
-      if (!stream.isLeaseLive(nowNanos) && (previousTick == 0 || delta.keyIds().size() > 0)) {
+      dependencies.addRow(tick, rowDependencies, dependencyCount, previousTick == 0, nowNanos);
+      if (!stream.isLeaseLive(nowNanos) && (previousTick == 0 || row.getIdCount() > 0)) {
         stream.lapsedChangeNanos = nowNanos;
       }
     }
     stream.advancedNanos = nowNanos;
     stream.publishReceived(tick, stampNanos);
-    tickListener.onTick(delta.shard(), tick);
-    if (hasNewTicks && applied.add(delta, previousTick, floor) > MAX_UNAPPLIED_COUNT) {
+    tickListener.onTick(row.shard(), tick);
+    if (hasNewTicks
+        && applied.add(row.shard(), previousTick, tick, rowDependencies, dependencyCount)
+            > MAX_UNAPPLIED_COUNT) {
       raiseFloor(previousTick);
       applied.update(floor);
     }
     revision++;
+  }
+
+  /** Follows the rows of one update. */
+  void finishRows() {
+    if (applied.isUpdateDue()) {
+      publishApplied();
+    }
   }
 }

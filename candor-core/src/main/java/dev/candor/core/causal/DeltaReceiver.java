@@ -1,126 +1,185 @@
 package dev.candor.core.causal;
 
+import dev.candor.core.causal.DeltaApplier.Decision;
 import dev.candor.core.delta.Delta;
+import dev.candor.core.delta.DeltaRow;
+import dev.candor.core.delta.Lineage;
 import dev.candor.core.lease.Stamps;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Decides what each delta and epoch chain proves, and applies it to the cache and the streams. */
+/**
+ * Decides what each row and epoch chain proves. It runs on the stream's thread and keeps its own
+ * positions, so an edge relays without waiting for its cache. A {@link DeltaApplier} then carries
+ * the decisions out, and takes none of its own.
+ */
 public final class DeltaReceiver implements DeltaSink {
-  private final CausalState state;
-  private final Invalidator invalidator;
+  private final ShardHistory[] histories;
+  private final DeltaApplier applier;
+  private final UpdateQueue updates;
   private final long startNanos;
-  private final AtomicLong invalidationCount = new AtomicLong();
 
+  // By shard. A frame reads each array in order, where an object per shard would miss the cache.
+  private final @Nullable EpochChain[] chains;
+  private final long[] incarnations;
+  private final long[] epochs;
+  private final long[] receivedTicks;
+  private final long[] stampsNanos;
+  private final long[] seenTicks;
+  private final long[] seenEpochs;
+  private final long[] seenWriteCounts;
+
+  private List<Decision> decisions = new ArrayList<>();
+
+  /** Creates a receiver for the thread that owns {@code state}. */
   public DeltaReceiver(CausalState state, Invalidator invalidator, long startNanos) {
-    this.state = state;
-    this.invalidator = invalidator;
+    this(state, invalidator, UpdateQueue.IMMEDIATE, startNanos);
+  }
+
+  public DeltaReceiver(
+      CausalState state, Invalidator invalidator, UpdateQueue updates, long startNanos) {
+    int shardCount = state.getShardCount();
+    this.updates = updates;
     this.startNanos = startNanos;
+    applier = new DeltaApplier(state, invalidator);
+    histories = new ShardHistory[shardCount];
+    Arrays.setAll(histories, shard -> state.getStream(shard).history);
+    chains = new EpochChain[shardCount];
+    incarnations = new long[shardCount];
+    Arrays.fill(incarnations, -1);
+    epochs = new long[shardCount];
+    receivedTicks = new long[shardCount];
+    stampsNanos = new long[shardCount];
+    Arrays.fill(stampsNanos, Stamps.NONE);
+    seenTicks = new long[shardCount];
+    seenEpochs = new long[shardCount];
+    seenWriteCounts = new long[shardCount];
   }
 
-  /** Returns the key IDs in all deltas that advanced a stream. Thread-safe. */
+  /** Returns the key IDs in all rows that advanced a stream. Thread-safe. */
   public long getInvalidationCount() {
-    return invalidationCount.get();
+    return applier.getInvalidationCount();
   }
 
-  @Override
+  /** Takes {@code delta} as a push of one row. */
   public Outcome acceptDelta(Delta delta, long nowNanos) {
-    ShardStream stream = state.getStream(delta.shard());
-    Position position = new Position(delta.lineage(), delta.toTick());
-    if (!stream.isInHistory(position)) {
-      EpochChain chain = stream.getChain();
-      return chain != null && delta.lineage().incarnation() < chain.incarnation()
-          ? Outcome.REJECTED
-          : Outcome.UNKNOWN_EPOCH;
-    }
-    // An earlier run of this edge may have served any write that was sealed before this one began.
-    long stampNanos =
-        Math.max(
-            stream.stampNanos, delta.stampNanos() >= startNanos ? delta.stampNanos() : Stamps.NONE);
-    long receivedTick = stream.receivedTick;
-    Outcome outcome = Outcome.ADVANCED;
-    if (receivedTick == 0) {
-      if (!Stamps.isFresh(stampNanos, nowNanos) || invalidator.isDropping(delta.shard())) {
-        return Outcome.REJECTED;
-      }
-      // The dependencies of earlier ticks are unknown, but none is above toTick.
-      state.raiseFloor(delta.toTick());
-      stream.recentDeltas.reset(delta.toTick());
-      outcome = Outcome.JOINED;
-    } else if (delta.toTick() > receivedTick) {
-      invalidator.invalidate(delta);
-      if (delta.fromTick() > receivedTick) {
-        stream.recentDeltas.addOutOfOrder(delta);
-        outcome = Outcome.GAP;
-      }
-    } else if (stampNanos == stream.stampNanos || !stream.isCurrentEpoch(delta.lineage())) {
-      // A deposed leader's commit times do not describe the ticks that came from its successor.
-      return Outcome.DUPLICATE;
-    }
-    if (outcome != Outcome.GAP) {
-      state.advance(delta, stampNanos, nowNanos);
-      int idCount = delta.toTick() > receivedTick ? delta.keyIds().size() : 0;
-      invalidationCount.setOpaque(invalidationCount.getPlain() + idCount);
-    }
-    stream.highestTick = Math.max(stream.highestTick, delta.toTick());
-    stream.acceptPosition(position);
+    Outcome outcome = acceptRow(DeltaRow.of(delta), nowNanos);
+    finishRows(nowNanos);
     return outcome;
   }
 
   @Override
-  public boolean acceptChain(int shard, EpochChain chain, long nowNanos) {
-    ShardStream stream = state.getStream(shard);
-    EpochChain current = stream.getChain();
-    if (chain.contradicts(stream.getSeenPosition())
-        || (current != null && isSuperseded(chain, current))) {
-      return false;
+  public Outcome acceptRow(DeltaRow row, long nowNanos) {
+    int shard = row.shard();
+    if (row.incarnation() < incarnations[shard] || !row.isSupported() || updates.isFull()) {
+      return Outcome.REJECTED;
     }
-    if (current != null
-        && (chain.incarnation() > current.incarnation()
-            || chain.hasDropped(stream.getSeenPosition()))) {
-      resetStream(shard);
+    if (!isInHistory(row)) {
+      return Outcome.UNKNOWN_EPOCH;
     }
-    stream.setChain(chain);
-    return true;
+    // An earlier run of this edge may have served any write that was sealed before this one began.
+    long stampNanos =
+        Math.max(
+            stampsNanos[shard], row.stampNanos() >= startNanos ? row.stampNanos() : Stamps.NONE);
+    long receivedTick = receivedTicks[shard];
+    Outcome outcome = Outcome.ADVANCED;
+    if (receivedTick == 0) {
+      if (!Stamps.isFresh(stampNanos, nowNanos)) {
+        return Outcome.REJECTED;
+      }
+      outcome = Outcome.JOINED;
+    } else if (row.toTick() > receivedTick) {
+      outcome = row.fromTick() > receivedTick ? Outcome.GAP : Outcome.ADVANCED;
+    } else if (stampNanos == stampsNanos[shard] || row.epoch() != epochs[shard]) {
+      // A deposed leader's commit times do not describe the ticks that came from its successor.
+      return Outcome.DUPLICATE;
+    }
+    if (outcome != Outcome.GAP) {
+      receivedTicks[shard] = Math.max(receivedTick, row.toTick());
+      stampsNanos[shard] = stampNanos;
+    }
+    if (row.toTick() >= seenTicks[shard]) {
+      seenTicks[shard] = row.toTick();
+      seenEpochs[shard] = row.epoch();
+      seenWriteCounts[shard] = row.getWriteCount();
+    }
+    decisions.add(new Decision(row, outcome == Outcome.GAP, receivedTick, stampNanos));
+    return outcome;
   }
 
-  /** Drops what is held of {@code shard}, whose stream is then joined anew. */
-  public void resetStream(int shard) {
-    ShardStream stream = state.getStream(shard);
-    stream.stampNanos = Stamps.NONE;
-    invalidator.dropShard(shard);
-    state.raiseFloor(stream.receivedTick);
-    stream.recentDeltas.reset(Long.MAX_VALUE);
-    stream.receivedTick = 0;
-    stream.highestTick = 0;
-    stream.setSeenPosition(Position.NONE);
+  @Override
+  public void finishRows(long nowNanos) {
+    List<Decision> batch = decisions;
+    if (!batch.isEmpty()) {
+      decisions = new ArrayList<>(batch.size());
+      updates.addUpdate(
+          applyNanos -> applier.applyDecisions(batch, applyNanos), batch.size(), nowNanos);
+    }
+  }
+
+  @Override
+  public boolean acceptChain(int shard, EpochChain chain, long nowNanos) {
+    if (chain.equals(chains[shard])) {
+      return true;
+    }
+    ShardHistory.Verdict verdict = histories[shard].acceptChain(chain, getStreamPosition(shard));
+    if (verdict == ShardHistory.Verdict.REFUSED) {
+      return false;
+    }
+    boolean replacesHistory = verdict == ShardHistory.Verdict.REPLACED;
+    if (replacesHistory) {
+      receivedTicks[shard] = 0;
+      stampsNanos[shard] = Stamps.NONE;
+      seenTicks[shard] = 0;
+    }
+    chains[shard] = chain;
+    incarnations[shard] = chain.incarnation();
+    epochs[shard] = chain.getCurrentEpoch();
+    finishRows(nowNanos);
+    updates.addUpdate(_ -> applier.applyChain(shard, chain, replacesHistory), 1, nowNanos);
+    return true;
   }
 
   @Override
   public @Nullable EpochChain getChain(int shard) {
-    return state.getStream(shard).getChain();
+    return chains[shard];
+  }
+
+  @Override
+  public long getEpoch(int shard) {
+    return epochs[shard];
   }
 
   @Override
   public long getReceivedTick(int shard) {
-    return state.getStream(shard).receivedTick;
+    return receivedTicks[shard];
   }
 
   @Override
   public long getStampNanos(int shard) {
-    return state.getStream(shard).stampNanos;
+    return stampsNanos[shard];
   }
 
   @Override
   public Position getSeenPosition(int shard) {
-    return state.getStream(shard).getSeenPosition();
+    return histories[shard].getSeenPosition(getStreamPosition(shard));
   }
 
-  private static boolean isSuperseded(EpochChain offered, EpochChain current) {
-    if (offered.incarnation() != current.incarnation()) {
-      return offered.incarnation() < current.incarnation();
-    }
-    int index = current.links().lastIndexOf(offered.links().getLast());
-    return index >= 0 && index < current.links().size() - 1;
+  private boolean isInHistory(DeltaRow row) {
+    int shard = row.shard();
+    return row.toTick() > 0
+        && row.incarnation() == incarnations[shard]
+        && (row.epoch() == epochs[shard]
+            || ShardHistory.contains(chains[shard], new Position(row.getLineage(), row.toTick())));
+  }
+
+  private Position getStreamPosition(int shard) {
+    return seenTicks[shard] == 0
+        ? Position.NONE
+        : new Position(
+            new Lineage(incarnations[shard], seenEpochs[shard], seenWriteCounts[shard]),
+            seenTicks[shard]);
   }
 }

@@ -1,6 +1,6 @@
 package dev.candor.core.causal;
 
-import dev.candor.core.delta.Delta;
+import dev.candor.core.delta.DeltaRow;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,12 +20,15 @@ public interface DeltaSink {
     GAP,
     /** Its epoch is not the current one. Offer it again after {@link #acceptChain}. */
     UNKNOWN_EPOCH,
-    /** A lower incarnation, or a first delta whose stamp is not fresh. */
+    /** A lower incarnation, a first row without a fresh stamp, an unknown field, or no room. */
     REJECTED
   }
 
-  /** Takes a delta whose stamp is already translated into this node's clock. */
-  Outcome acceptDelta(Delta delta, long nowNanos);
+  /** Takes a row whose stamp is already translated into this node's clock. */
+  Outcome acceptRow(DeltaRow row, long nowNanos);
+
+  /** Passes the rows since the last call on to the cache, as one update. */
+  void finishRows(long nowNanos);
 
   /**
    * Takes the chain that must precede the first delta of a stream or of an epoch.
@@ -36,6 +39,9 @@ public interface DeltaSink {
   boolean acceptChain(int shard, EpochChain chain, long nowNanos);
 
   @Nullable EpochChain getChain(int shard);
+
+  /** Returns the last epoch of {@link #getChain}, or 0. */
+  long getEpoch(int shard);
 
   /** Returns the highest tick with no gap below it; 0 before the stream is joined. */
   long getReceivedTick(int shard);

@@ -1,7 +1,5 @@
 package dev.candor.core.causal;
 
-import dev.candor.core.delta.Delta;
-import dev.candor.core.delta.Dependencies;
 import dev.candor.core.lease.Stamps;
 import java.util.Arrays;
 
@@ -49,18 +47,18 @@ public final class DependencyHistory {
   }
 
   /**
-   * Records a delta with new ticks.
+   * Records a row with new ticks through {@code toTick}, and its {@code dependencies[0, count)}.
    *
    * @param isJoin whether the stream begins with it, so that earlier dependencies are unknown
    */
-  void addDelta(Delta delta, boolean isJoin, long nowNanos) {
+  void addRow(long toTick, long[] dependencies, int count, boolean isJoin, long nowNanos) {
     for (int shard = 0; isJoin && shard < streams.length; shard++) {
-      addDependency(shard, delta.toTick(), nowNanos);
+      addDependency(shard, toTick, nowNanos);
     }
-    Dependencies dependencies = delta.dependencies();
-    for (int index = 0; index < dependencies.size(); index++) {
-      if (dependencies.getShard(index) < streams.length) {
-        addDependency(dependencies.getShard(index), dependencies.getTick(index), nowNanos);
+    for (int index = 0; index < count; index++) {
+      int shard = (int) dependencies[index];
+      if (shard < streams.length) {
+        addDependency(shard, toTick - (dependencies[index] >> Integer.SIZE), nowNanos);
       }
     }
   }

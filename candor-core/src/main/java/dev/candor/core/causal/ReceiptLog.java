@@ -86,9 +86,16 @@ final class ReceiptLog {
     this.retentionNanos = retentionNanos;
   }
 
-  /** Adds a receipt, and returns its address. */
-  long add(long previousAddress, long previousTick, KeySet keyIds, long stampNanos, long nowNanos) {
-    int length = HEADER_LENGTH + (keyIds.isSmall() ? keyIds.size() : 0);
+  /** Adds a receipt of {@code largeKeySet} or else {@code keyIds}, and returns its address. */
+  long add(
+      long previousAddress,
+      long previousTick,
+      KeySet largeKeySet,
+      int[] keyIds,
+      int idCount,
+      long stampNanos,
+      long nowNanos) {
+    int length = HEADER_LENGTH + idCount;
     if (lastChunkLength + length > CHUNK_LENGTH
         || nowNanos - lastChunkStartNanos > retentionNanos / 2) {
       startChunk(nowNanos);
@@ -100,12 +107,12 @@ final class ReceiptLog {
     chunk.setLong(offset + PREVIOUS_ADDRESS, previousAddress);
     chunk.setLong(offset + PREVIOUS_TICK, previousTick);
     chunk.setLong(offset + STAMP, stampNanos);
-    if (keyIds.isSmall()) {
-      chunk.words[offset + ID_COUNT] = keyIds.size();
-      keyIds.copyIds(chunk.words, offset + HEADER_LENGTH);
+    if (largeKeySet.size() == 0) {
+      chunk.words[offset + ID_COUNT] = idCount;
+      System.arraycopy(keyIds, 0, chunk.words, offset + HEADER_LENGTH, idCount);
     } else {
       chunk.words[offset + ID_COUNT] = ~chunk.largeKeySets.size();
-      chunk.largeKeySets.add(keyIds);
+      chunk.largeKeySets.add(largeKeySet);
     }
     return firstAddress + (chunks.size() - 1L) * CHUNK_LENGTH + offset;
   }

@@ -1,6 +1,6 @@
 package dev.candor.core.causal;
 
-import dev.candor.core.delta.Delta;
+import dev.candor.core.delta.DeltaRow;
 import dev.candor.core.delta.KeySet;
 import dev.candor.core.lease.Stamps;
 import java.util.ArrayDeque;
@@ -28,7 +28,11 @@ final class RecentDeltas {
   }
 
   private final Logs logs;
-  private final ArrayDeque<Delta> outOfOrder = new ArrayDeque<>(0);
+  private final ArrayDeque<DeltaRow> outOfOrder = new ArrayDeque<>(0);
+
+  /** Saves the steady stream a load of {@link #outOfOrder}. */
+  private boolean hasOutOfOrder;
+
   private boolean isRetentionExtended;
 
   /** The address and the tick of the last receipt. */
@@ -48,6 +52,7 @@ final class RecentDeltas {
     lastAddress = ReceiptLog.NO_ADDRESS;
     lastTick = 0;
     outOfOrder.clear();
+    hasOutOfOrder = false;
     forgottenThrough = tick;
   }
 
@@ -55,21 +60,25 @@ final class RecentDeltas {
     isRetentionExtended = true;
   }
 
-  void addInOrder(long toTick, KeySet keyIds, long stampNanos, long nowNanos) {
+  /** Records the ticks through {@code toTick}, with {@code largeKeySet} or else {@code keyIds}. */
+  void addInOrder(
+      long toTick, KeySet largeKeySet, int[] keyIds, int idCount, long stampNanos, long nowNanos) {
     ReceiptLog log = isRetentionExtended ? logs.extended : logs.standard;
-    lastAddress = log.add(lastAddress, lastTick, keyIds, stampNanos, nowNanos);
+    lastAddress =
+        log.add(lastAddress, lastTick, largeKeySet, keyIds, idCount, stampNanos, nowNanos);
     lastTick = toTick;
-    while (!outOfOrder.isEmpty() && outOfOrder.getFirst().toTick() <= toTick) {
+    while (hasOutOfOrder && outOfOrder.getFirst().toTick() <= toTick) {
       outOfOrder.removeFirst();
+      hasOutOfOrder = !outOfOrder.isEmpty();
     }
   }
 
-  void addOutOfOrder(Delta delta) {
-    if (delta.keyIds().size() == 0) {
+  void addOutOfOrder(DeltaRow delta) {
+    if (delta.getIdCount() == 0) {
       return;
     }
     // Deltas arrive nearly in order, and a duplicate that is kept does no harm.
-    for (Delta known : outOfOrder.reversed()) {
+    for (DeltaRow known : outOfOrder.reversed()) {
       if (known.toTick() < delta.toTick()) {
         break;
       }
@@ -81,6 +90,7 @@ final class RecentDeltas {
       forgottenThrough = Math.max(forgottenThrough, outOfOrder.removeFirst().toTick());
     }
     outOfOrder.add(delta);
+    hasOutOfOrder = true;
   }
 
   /** Returns false only if no delta after {@code tick}, in or out of order, names {@code keyId}. */
@@ -88,8 +98,8 @@ final class RecentDeltas {
     if (tick < forgottenThrough || mayHaveChangedInOrder(keyId, tick)) {
       return true;
     }
-    for (Delta delta : outOfOrder) {
-      if (delta.toTick() > tick && delta.keyIds().contains(keyId)) {
+    for (DeltaRow delta : outOfOrder) {
+      if (delta.toTick() > tick && delta.contains(keyId)) {
         return true;
       }
     }

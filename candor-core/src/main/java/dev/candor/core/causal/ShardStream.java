@@ -2,6 +2,7 @@ package dev.candor.core.causal;
 
 import dev.candor.core.delta.CommitTimes;
 import dev.candor.core.delta.Delta;
+import dev.candor.core.delta.DeltaRow;
 import dev.candor.core.delta.Lineage;
 import dev.candor.core.lease.Stamps;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +26,7 @@ public final class ShardStream {
       AtomicLongFieldUpdater.newUpdater(ShardStream.class, "stampNanos");
 
   final RecentDeltas recentDeltas;
+  final ShardHistory history = new ShardHistory();
 
   /** Null until a delta names commit times. */
   volatile @Nullable CommitTimeline timeline;
@@ -41,11 +43,8 @@ public final class ShardStream {
 
   private volatile @Nullable EpochChain chain;
 
-  // The chain's current epoch and the seen position are primitives: following a reference misses
-  // the
-  // CPU's cache, and storing one makes the collector scan this object.
-  private long currentIncarnation;
-  private long currentEpoch;
+  // The seen position is primitives: following a reference misses the CPU's cache, and storing one
+  // makes the collector scan this object.
   private long seenPositionIncarnation;
   private long seenPositionEpoch;
   private long seenPositionWriteCount;
@@ -161,25 +160,28 @@ public final class ShardStream {
    * and if so adds it to the seen position.
    */
   public boolean acceptPosition(Position position) {
-    if (receivedTick == 0 || !isInHistory(position)) {
+    if (receivedTick == 0 || !ShardHistory.contains(chain, position)) {
       return false;
     }
     if (position.tick() >= seenPositionTick) {
+      // The stream may have accepted a later chain, which this thread has yet to apply.
+      if (!history.acceptFill(position)) {
+        return false;
+      }
       setSeenPosition(position);
     }
     return true;
   }
 
-  boolean isInHistory(Position position) {
-    EpochChain chain = this.chain;
-    return chain != null
-        && position.isKnown()
-        && position.lineage().incarnation() == currentIncarnation
-        && (position.lineage().epoch() == currentEpoch || chain.covers(position));
-  }
-
-  boolean isCurrentEpoch(Lineage lineage) {
-    return lineage.epoch() == currentEpoch;
+  /** Records a row of this stream's history, in or out of order. */
+  void recordSeenRow(DeltaRow row) {
+    highestTick = Math.max(highestTick, row.toTick());
+    if (row.toTick() >= seenPositionTick) {
+      seenPositionIncarnation = row.incarnation();
+      seenPositionEpoch = row.epoch();
+      seenPositionWriteCount = row.getWriteCount();
+      seenPositionTick = row.toTick();
+    }
   }
 
   void setSeenPosition(Position position) {
@@ -194,12 +196,7 @@ public final class ShardStream {
   }
 
   void setChain(EpochChain chain) {
-    // Keeping the instance lets callers' comparisons end at the reference.
-    if (!chain.equals(this.chain)) {
-      this.chain = chain;
-    }
-    currentIncarnation = chain.incarnation();
-    currentEpoch = chain.getCurrentEpoch();
+    this.chain = chain;
   }
 
   void addCommitTimes(Delta delta, CommitTimes times, long newStampNanos, long nowNanos) {

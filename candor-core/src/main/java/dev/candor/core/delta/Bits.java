@@ -14,6 +14,11 @@ final class Bits {
 
   private Bits() {}
 
+  /** Returns the bits that a non-negative {@code value} needs. */
+  static int countBits(long value) {
+    return Long.SIZE - Long.numberOfLeadingZeros(value);
+  }
+
   static long readWindow(byte[] bytes, int bitOffset) {
     return readWord(bytes, bitOffset >>> 3) >>> (bitOffset & 7);
   }

@@ -75,20 +75,4 @@ public record Delta(
   public Delta withCommitTimes(@Nullable CommitTimes newTimes) {
     return new Delta(shard, lineage, fromTick, toTick, keyIds, dependencies, stampNanos, newTimes);
   }
-
-  /** Returns an upper estimate of the encoded size. */
-  public int estimateWireBytes() {
-    return 32
-        + keyIds.getEncodedBytes()
-        + 3 * dependencies.size()
-        + (commitTimes == null ? 0 : 36 + 8 * commitTimes.spans().size());
-  }
-
-  /** Returns an estimate of the retained heap, with compressed references. */
-  public int estimateHeapBytes() {
-    return 176
-        + keyIds.estimateHeapBytes()
-        + Long.BYTES * dependencies.size()
-        + (commitTimes == null ? 0 : 88 + 52 * commitTimes.spans().size());
-  }
 }

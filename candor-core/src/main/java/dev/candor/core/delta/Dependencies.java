@@ -1,9 +1,5 @@
 package dev.candor.core.delta;
 
-import dev.candor.core.node.Topology;
-import dev.candor.core.wire.MalformedMessageException;
-import dev.candor.core.wire.WireReader;
-import dev.candor.core.wire.WireWriter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -20,12 +16,6 @@ public final class Dependencies {
 
   private static final int LAG_BITS = 52;
   private static final long MAX_LAG = (1L << LAG_BITS) - 1;
-  private static final int MAX_ENCODED_LAG = (1 << 21) - 1;
-
-  /** On the wire, an entry's distance from the previous shard shares a varint with its lag. */
-  private static final int SKIP_BITS = 4;
-
-  private static final int MAX_INLINE_SKIP = (1 << SKIP_BITS) - 1;
 
   private final long baseTick;
 
@@ -89,35 +79,6 @@ public final class Dependencies {
 
   private static long packEntry(int shard, long lag) {
     return (long) shard << LAG_BITS | Math.clamp(lag, 0, MAX_LAG);
-  }
-
-  static Dependencies decode(WireReader reader, long toTick) {
-    long[] entries = new long[reader.readVarInt(Topology.MAX_SHARD_COUNT)];
-    int shard = -1;
-    for (int index = 0; index < entries.length; index++) {
-      int code = reader.readVarInt(Integer.MAX_VALUE);
-      int skip = code & MAX_INLINE_SKIP;
-      shard += 1 + (skip < MAX_INLINE_SKIP ? skip : reader.readVarInt(Topology.MAX_SHARD_COUNT));
-      int lag = code >>> SKIP_BITS;
-      if (shard >= Topology.MAX_SHARD_COUNT || lag >= toTick) {
-        throw new MalformedMessageException(
-            "invalid dependency on shard " + shard + " at tick " + (toTick - lag));
-      }
-      entries[index] = packEntry(shard, Math.min(lag, MAX_ENCODED_LAG));
-    }
-    return entries.length == 0 ? NONE : new Dependencies(toTick, entries);
-  }
-
-  void encode(WireWriter writer, long toTick) {
-    writer.writeVarLong(entries.length);
-    for (int index = 0; index < entries.length; index++) {
-      int skip = getShard(index) - (index == 0 ? 0 : getShard(index - 1) + 1);
-      long lag = Math.clamp(toTick - getTick(index), 0, MAX_ENCODED_LAG);
-      writer.writeVarLong(lag << SKIP_BITS | Math.min(skip, MAX_INLINE_SKIP));
-      if (skip >= MAX_INLINE_SKIP) {
-        writer.writeVarLong(skip);
-      }
-    }
   }
 
   public int size() {

@@ -133,14 +133,16 @@ public final class KeySet {
     return bytes.length;
   }
 
-  /** Returns whether {@link #copyIds} is available, as it is for the deltas of a steady stream. */
+  /** Returns whether the set is held decoded, so that visiting it is as cheap as probing it. */
   public boolean isSmall() {
     return decodedIds != null;
   }
 
-  /** Copies the IDs of a small set to {@code destination}, from {@code offset} on. */
-  public void copyIds(int[] destination, int offset) {
-    System.arraycopy(Objects.requireNonNull(decodedIds), 0, destination, offset, size);
+  /** Returns the IDs in ascending order. */
+  public int[] toArray() {
+    IntBuffer keyIds = IntBuffer.allocate(size);
+    forEachBatch((batch, idCount) -> keyIds.put(batch, 0, idCount));
+    return keyIds.array();
   }
 
   /** Returns an estimate of the heap in the set's arrays. */

@@ -87,10 +87,11 @@ public final class EdgeNode implements StateMachine {
                 Gateways.selectGateways(members, topology.shardCount(), settings.broadcast()));
     fills = new EdgeFills(environment, state, cache);
 
-    receiver = new DeltaReceiver(state, fills.getStore(), startNanos);
+    deltas = new DeltaQueue();
+    receiver = new DeltaReceiver(state, fills.getStore(), deltas, startNanos);
     treeView = membership.createTreeView();
-    deltas = new DeltaQueue(receiver, topology, network, startNanos);
-    stream = new EdgeStream(self, topology, forwarding, deltas, settings.broadcast());
+
+    stream = new EdgeStream(self, topology, forwarding, receiver, deltas, settings.broadcast());
     hitPath = new HitPath(state, cache);
     reads =
         new ReadScheduler(

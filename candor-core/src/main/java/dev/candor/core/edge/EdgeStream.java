@@ -3,6 +3,7 @@ package dev.candor.core.edge;
 import dev.candor.core.broadcast.BroadcastSettings;
 import dev.candor.core.broadcast.BroadcastStatus;
 import dev.candor.core.broadcast.Disseminator;
+import dev.candor.core.causal.DeltaSink;
 import dev.candor.core.lease.PeerClocks;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Address;
@@ -38,6 +39,7 @@ public final class EdgeStream implements StateMachine {
       Peer self,
       Topology topology,
       ForwardingNetwork network,
+      DeltaSink sink,
       DeltaQueue deltas,
       BroadcastSettings settings) {
     this.deltas = deltas;
@@ -67,7 +69,7 @@ public final class EdgeStream implements StateMachine {
             return members.isJoined;
           }
         };
-    disseminator = new Disseminator(self, topology, network, clocks, view, deltas, settings);
+    disseminator = new Disseminator(self, topology, network, clocks, view, sink, settings);
     status = disseminator.getStatus();
     detoursByShard = Collections.nCopies(shardCount, List.of());
   }

@@ -1,6 +1,6 @@
 package dev.candor.core.repair;
 
-import dev.candor.core.delta.Delta;
+import dev.candor.core.delta.DeltaRow;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -9,23 +9,23 @@ public final class ReorderBuffer {
   private static final int MAX_BYTES = 192 << 10;
   private static final int MAX_DELTA_COUNT = 64;
 
-  private final TreeMap<Long, Delta> deltasByFromTick = new TreeMap<>();
+  private final TreeMap<Long, DeltaRow> deltasByFromTick = new TreeMap<>();
   private long retainedBytes;
 
-  public void add(Delta delta) {
-    Delta known = deltasByFromTick.get(delta.fromTick());
+  public void add(DeltaRow delta) {
+    DeltaRow known = deltasByFromTick.get(delta.fromTick());
     if (known != null && known.toTick() >= delta.toTick()) {
       return;
     }
     deltasByFromTick.put(delta.fromTick(), delta);
-    retainedBytes += delta.estimateHeapBytes() - (known == null ? 0 : known.estimateHeapBytes());
+    retainedBytes += estimateHeapBytes(delta) - (known == null ? 0 : estimateHeapBytes(known));
     while (deltasByFromTick.size() > (retainedBytes > MAX_BYTES ? 1 : MAX_DELTA_COUNT)) {
       removeOldest();
     }
   }
 
   /** Removes and returns a delta that starts at or before {@code receivedTick}, if there is one. */
-  public @Nullable Delta pollContiguous(long receivedTick) {
+  public @Nullable DeltaRow pollContiguous(long receivedTick) {
     return isEmpty() || deltasByFromTick.firstKey() > receivedTick ? null : removeOldest();
   }
 
@@ -37,9 +37,14 @@ public final class ReorderBuffer {
     return retainedBytes;
   }
 
-  private Delta removeOldest() {
-    Delta delta = deltasByFromTick.pollFirstEntry().getValue();
-    retainedBytes -= delta.estimateHeapBytes();
+  private DeltaRow removeOldest() {
+    DeltaRow delta = deltasByFromTick.pollFirstEntry().getValue();
+    retainedBytes -= estimateHeapBytes(delta);
     return delta;
+  }
+
+  /** The other rows of a frame are in the log, or in the buffers of their shards. */
+  private static int estimateHeapBytes(DeltaRow row) {
+    return row.frame().estimateHeapBytes() / row.frame().getRowCount();
   }
 }

@@ -10,6 +10,7 @@ import dev.candor.core.wire.Protocol;
 import dev.candor.core.wire.TrafficKind;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -87,12 +88,49 @@ public sealed interface RepairMessage extends Message {
       writer.writeByte(TYPE);
       writer.writeEnum(lane);
       writer.writeVarLong(stripe);
-      writer.writeList(ticks, (tick, out) -> out.writeVarLong(tick));
-      writer.writeList(leaseAgesMillis, (age, out) -> out.writeVarLong(age));
+      writer.writeVarLong(ticks.size());
+      long previousTick = 0;
+      for (int index = 0; index < ticks.size(); index++) {
+        // A shard takes one byte without a tick, and otherwise about three.
+        long tick = ticks.get(index);
+        writer.writeVarLong(tick == 0 ? 0 : 1L + leaseAgesMillis.get(index));
+        if (tick != 0) {
+          writer.writeSignedVarLong(tick - previousTick);
+          previousTick = tick;
+        }
+      }
       writer.writeSignedVarLong(echoMillis);
       writer.writeVarLong(sourceRank);
       writer.writeList(referrals, Address::encode);
       writer.writeList(impairedShards, (shard, out) -> out.writeVarLong(shard));
+    }
+
+    private static Digest decode(WireReader reader) {
+      Lane lane = reader.readEnum(Lane.values());
+      int stripe = reader.readVarInt(Topology.MAX_SHARD_COUNT);
+      int shardCount = reader.readVarInt(Topology.MAX_SHARD_COUNT);
+      List<Long> ticks = new ArrayList<>(shardCount);
+      List<Integer> agesMillis = new ArrayList<>(shardCount);
+      for (long tick = 0; ticks.size() < shardCount; ) {
+        int ageMillis = reader.readVarInt(Integer.MAX_VALUE) - 1;
+        if (ageMillis >= 0) {
+          tick += reader.readSignedVarLong();
+          if (tick >>> 62 != 0) {
+            throw new MalformedMessageException("a digest's tick " + tick + " is out of range");
+          }
+        }
+        ticks.add(ageMillis < 0 ? 0 : tick);
+        agesMillis.add(ageMillis < 0 ? computeAgeMillis(Stamps.NONE, 0) : ageMillis);
+      }
+      return new Digest(
+          lane,
+          stripe,
+          ticks,
+          agesMillis,
+          reader.readSignedVarLong(),
+          reader.readVarInt(Integer.MAX_VALUE),
+          reader.readList(Address::decode),
+          reader.readList(Topology::decodeShard));
     }
   }
 
@@ -105,16 +143,7 @@ public sealed interface RepairMessage extends Message {
               reader.readVarInt(Topology.MAX_SHARD_COUNT),
               reader.readVarInt(Topology.MAX_SHARD_COUNT),
               reader.readSignedVarLong());
-      case Digest.TYPE ->
-          new Digest(
-              reader.readEnum(Lane.values()),
-              reader.readVarInt(Topology.MAX_SHARD_COUNT),
-              reader.readList(WireReader::readVarLong),
-              reader.readList(in -> in.readVarInt(Integer.MAX_VALUE)),
-              reader.readSignedVarLong(),
-              reader.readVarInt(Integer.MAX_VALUE),
-              reader.readList(Address::decode),
-              reader.readList(Topology::decodeShard));
+      case Digest.TYPE -> Digest.decode(reader);
       default -> throw new MalformedMessageException("unknown repair message type " + type);
     };
   }

@@ -84,6 +84,10 @@ public final class WireReader {
     return Arrays.copyOfRange(buffer, offset, offset + length);
   }
 
+  public void skipBytes(int length) {
+    advance(length);
+  }
+
   /** Returns a reader of the next {@code length} bytes, and skips them. */
   public WireReader readSlice(int length) {
     return new WireReader(buffer, advance(length), length);

@@ -7,6 +7,7 @@ import dev.candor.core.causal.EpochChain;
 import dev.candor.core.causal.Position;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.delta.Dependencies;
+import dev.candor.core.delta.FrameBuilder;
 import dev.candor.core.delta.KeySet;
 import dev.candor.core.delta.Lineage;
 import dev.candor.core.node.Address;
@@ -46,7 +47,7 @@ class BroadcastMessageTest {
                 tick,
                 List.of(shard),
                 List.of(new BroadcastMessage.ShardChain(shard, chain)),
-                List.of(delta)),
+                List.of(FrameBuilder.createFrame(delta))),
             new BroadcastMessage.Subscribe(tick, tick + 1, true, true, 40, List.of(cursor)),
             new BroadcastMessage.SeenPosition(shard, new Position(lineage, tick), tick + 3),
             new BroadcastMessage.PositionQuery(shard, shard + 1),

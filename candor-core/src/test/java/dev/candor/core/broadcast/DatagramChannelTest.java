@@ -3,7 +3,9 @@ package dev.candor.core.broadcast;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.core.delta.Delta;
+import dev.candor.core.delta.DeltaRow;
 import dev.candor.core.delta.Dependencies;
+import dev.candor.core.delta.FrameBuilder;
 import dev.candor.core.delta.KeySet;
 import dev.candor.core.delta.Lineage;
 import dev.candor.core.node.Address;
@@ -37,7 +39,7 @@ class DatagramChannelTest {
     channel.poll(1, 100 * MILLISECOND);
 
     assertThat(takeMessages(BroadcastMessage.Push.class))
-        .map(push -> push.deltas().stream().map(Delta::toTick).toList())
+        .map(push -> push.listRows().stream().map(DeltaRow::toTick).toList())
         .containsExactly(List.of(10L), List.of(10L, 20L), List.of(20L));
   }
 
@@ -89,7 +91,12 @@ class DatagramChannelTest {
         new Delta(0, new Lineage(1, 1, toTick), toTick - 10, toTick, keyIds, Dependencies.NONE, 0);
     channel.send(
         new BroadcastMessage.Push(
-            Lane.LIVE, TrafficKind.DELTA, toTick, List.of(), List.of(), List.of(delta)),
+            Lane.LIVE,
+            TrafficKind.DELTA,
+            toTick,
+            List.of(),
+            List.of(),
+            List.of(FrameBuilder.createFrame(delta))),
         0);
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.core.broadcast.BroadcastMessage.Push;
 import dev.candor.core.delta.Delta;
+import dev.candor.core.delta.DeltaRow;
 import dev.candor.core.delta.Dependencies;
 import dev.candor.core.delta.KeySet;
 import dev.candor.core.delta.Lineage;
@@ -48,9 +49,9 @@ class RelayTest {
 
     sendSubscribe(CHILD, pushes.getLast().sequence(), 0);
     assertThat(takePushes())
-        .flatMap(Push::deltas)
+        .flatMap(Push::listRows)
         .map(delta -> List.of(delta.fromTick(), delta.toTick()))
-        .containsExactly(List.of(pushes.getLast().deltas().getLast().toTick(), lastTick));
+        .containsExactly(List.of(pushes.getLast().listRows().getLast().toTick(), lastTick));
   }
 
   @Test
@@ -126,7 +127,8 @@ class RelayTest {
     while (lastTick < stopTick + 1_500) {
       publishDelta(1);
     }
-    assertThat(takePushes().getLast().deltas().getLast().toTick() - stopTick).isBetween(600L, 800L);
+    assertThat(takePushes().getLast().listRows().getLast().toTick() - stopTick)
+        .isBetween(600L, 800L);
   }
 
   @Test
@@ -179,9 +181,10 @@ class RelayTest {
   private void publishDelta(int keyCount) {
     KeySet keyIds = KeySet.of(random.ints(keyCount, 0, 1_250_000).toArray());
     lastTick += 10;
-    relay.appendDelta(
-        new Delta(0, new Lineage(1, 1, 0), lastTick - 10, lastTick, keyIds, Dependencies.NONE, 0),
-        true,
+    relay.appendRow(
+        DeltaRow.of(
+            new Delta(
+                0, new Lineage(1, 1, 0), lastTick - 10, lastTick, keyIds, Dependencies.NONE, 0)),
         false,
         lastTick * MILLISECOND);
     relay.poll(lastTick * MILLISECOND);
@@ -199,7 +202,7 @@ class RelayTest {
   private List<Push> takePushes() {
     return network.takeMessages(_ -> true).stream()
         .map(envelope -> (Push) envelope.message())
-        .filter(push -> !push.deltas().isEmpty())
+        .filter(push -> !push.listRows().isEmpty())
         .toList();
   }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.candor.client.Version;
 import dev.candor.core.causal.CausalState;
 import dev.candor.core.causal.DeltaReceiver;
-import dev.candor.core.causal.DeltaSink;
 import dev.candor.core.causal.EpochChain;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.delta.Dependencies;
@@ -40,13 +39,15 @@ class EntryStoreTest {
             .toList();
     Entry otherEntry = installEntry(1, 0);
 
-    assertThat(joinStream(0, 1)).isEqualTo(DeltaSink.Outcome.REJECTED);
+    joinStream(0, 1, TICK);
+    assertThat(state.getStream(0).getReceivedTick()).isZero();
     assertThat(state.getStream(0).isLeaseLive(1)).isFalse();
     assertThat(store.runDropStep()).isTrue();
     assertThat(store.runDropStep()).isTrue();
     assertThat(store.runDropStep()).isFalse();
 
-    assertThat(joinStream(0, 1)).isEqualTo(DeltaSink.Outcome.JOINED);
+    joinStream(0, 1, TICK + 10);
+    assertThat(state.getStream(0).getReceivedTick()).isEqualTo(TICK + 10);
     assertThat(entries)
         .allMatch(entry -> entry.isInvalidated() && store.getNewest(entry.getKey()) == null);
     assertThat(store.find(otherEntry.getKey(), TICK, true)).isSameAs(otherEntry);
@@ -92,16 +93,20 @@ class EntryStoreTest {
     }
   }
 
-  private DeltaSink.Outcome joinStream(int shard, long incarnation) {
+  private void joinStream(int shard, long incarnation) {
+    joinStream(shard, incarnation, TICK);
+  }
+
+  private void joinStream(int shard, long incarnation, long tick) {
     long epoch = 8 + 8 * incarnation;
     receiver.acceptChain(
         shard, new EpochChain(incarnation, List.of(new EpochChain.Link(epoch, 0, 0))), 1);
-    return receiver.acceptDelta(
+    receiver.acceptDelta(
         new Delta(
             shard,
             new Lineage(incarnation, epoch, 0),
-            TICK - 10,
-            TICK,
+            tick - 10,
+            tick,
             KeySet.EMPTY,
             Dependencies.NONE,
             1),

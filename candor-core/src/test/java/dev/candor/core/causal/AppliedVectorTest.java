@@ -3,6 +3,7 @@ package dev.candor.core.causal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.core.delta.Delta;
+import dev.candor.core.delta.DeltaRow;
 import dev.candor.core.delta.Dependencies;
 import dev.candor.core.delta.KeySet;
 import dev.candor.core.delta.Lineage;
@@ -40,7 +41,8 @@ class AppliedVectorTest {
               KeySet.EMPTY,
               Dependencies.of(dependencyTicks),
               0));
-      state.advance(deltas.getLast(), 0, 0);
+      state.advance(DeltaRow.of(deltas.getLast()), new int[0], 0, 0, 0);
+      state.finishRows();
       if (random.nextInt(100) == 0) {
         state.raiseFloor(toTick - random.nextInt(30));
       }

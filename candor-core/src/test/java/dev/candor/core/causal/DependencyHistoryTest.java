@@ -3,6 +3,7 @@ package dev.candor.core.causal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.core.delta.Delta;
+import dev.candor.core.delta.DeltaRow;
 import dev.candor.core.delta.Dependencies;
 import dev.candor.core.delta.KeySet;
 import dev.candor.core.delta.Lineage;
@@ -52,14 +53,17 @@ class DependencyHistoryTest {
   private void addDelta(int shard, long toTick, long... dependencyTicks) {
     ShardStream stream = state.getStream(shard);
     state.advance(
-        new Delta(
-            shard,
-            new Lineage(1, 1, 0),
-            stream.receivedTick,
-            toTick,
-            KeySet.EMPTY,
-            Dependencies.of(dependencyTicks),
-            0),
+        DeltaRow.of(
+            new Delta(
+                shard,
+                new Lineage(1, 1, 0),
+                stream.receivedTick,
+                toTick,
+                KeySet.EMPTY,
+                Dependencies.of(dependencyTicks),
+                0)),
+        new int[0],
+        0,
         0,
         ++nowNanos);
     stream.highestTick = toTick;

@@ -3,6 +3,7 @@ package dev.candor.core.causal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.core.delta.Delta;
+import dev.candor.core.delta.DeltaRow;
 import dev.candor.core.delta.Dependencies;
 import dev.candor.core.delta.KeySet;
 import dev.candor.core.delta.Lineage;
@@ -37,7 +38,11 @@ class RecentDeltasTest {
       int shard = random.nextInt(2);
       int keyCount = random.nextInt(50) == 0 ? 600 : random.nextInt(80);
       KeySet keyIds = KeySet.of(random.ints(keyCount, 0, ID_COUNT).toArray());
-      shards.get(shard).addInOrder(tick, keyIds, nowNanos, nowNanos);
+      int[] packedIds = keyIds.isSmall() ? keyIds.toArray() : new int[0];
+      KeySet largeKeySet = keyIds.isSmall() ? KeySet.EMPTY : keyIds;
+      shards
+          .get(shard)
+          .addInOrder(tick, largeKeySet, packedIds, packedIds.length, nowNanos, nowNanos);
       receipts.get(shard).add(new Receipt(tick, keyIds, nowNanos));
     }
 
@@ -62,8 +67,15 @@ class RecentDeltasTest {
     RecentDeltas deltas = new RecentDeltas(new RecentDeltas.Logs());
     for (int tick = 10; tick < 10_000; tick++) {
       deltas.addOutOfOrder(
-          new Delta(
-              0, new Lineage(1, 1, tick), tick - 1, tick, KeySet.of(tick), Dependencies.NONE, 0));
+          DeltaRow.of(
+              new Delta(
+                  0,
+                  new Lineage(1, 1, tick),
+                  tick - 1,
+                  tick,
+                  KeySet.of(tick),
+                  Dependencies.NONE,
+                  0)));
     }
 
     assertThat(deltas.mayHaveChanged(10, 9)).isTrue();

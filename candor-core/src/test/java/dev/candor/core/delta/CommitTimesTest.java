@@ -16,7 +16,7 @@ class CommitTimesTest {
   void codecKeepsTimesOfAnyClockInFewBytes() {
     for (long instant : new long[] {0, 1, INSTANT, 2 * INSTANT}) {
       Delta delta = createDelta(0, instant);
-      assertThat(DeltaCodec.decode(new WireReader(encodeDelta(delta))).getFirst().commitTimes())
+      assertThat(DeltaFrame.decode(new WireReader(encodeDelta(delta))).getRow(0).getCommitTimes())
           .isEqualTo(delta.commitTimes());
     }
     Delta delta = createDelta(0, INSTANT);
@@ -57,7 +57,7 @@ class CommitTimesTest {
 
   private static byte[] encodeDelta(Delta delta) {
     WireWriter writer = new WireWriter();
-    DeltaCodec.encode(List.of(delta), writer);
+    FrameBuilder.createFrame(delta).encode(writer);
     return writer.toByteArray();
   }
 }

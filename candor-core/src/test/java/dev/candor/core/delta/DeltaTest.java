@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.candor.core.lease.Stamps;
-import dev.candor.core.wire.WireReader;
-import dev.candor.core.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -19,7 +17,7 @@ class DeltaTest {
   private static final int SHARD_COUNT = 70;
 
   /** Returns consecutive deltas of one shard, with stamps that the codec does not round. */
-  private static List<Delta> createStream(RandomGenerator random) {
+  static List<Delta> createStream(RandomGenerator random) {
     List<Delta> deltas = new ArrayList<>();
     long tick = 1_800_000_000_000L;
     for (int index = random.nextInt(2, 6); index > 0; index--) {
@@ -29,7 +27,7 @@ class DeltaTest {
           .ints(random.nextInt(8), 0, SHARD_COUNT)
           .forEach(shard -> dependencies[shard] = toTick - random.nextInt(5_000));
       long stampNanos =
-          random.nextInt(5) == 0 ? Stamps.NONE : (long) random.nextInt() << DeltaCodec.STAMP_SHIFT;
+          random.nextInt(5) == 0 ? Stamps.NONE : (long) random.nextInt() << DeltaFrame.STAMP_SHIFT;
       Lineage lineage = new Lineage(1, random.nextInt(1, 3), random.nextInt(100));
       deltas.add(
           new Delta(
@@ -46,9 +44,9 @@ class DeltaTest {
   }
 
   private static List<Delta> transcode(List<Delta> deltas) {
-    WireWriter writer = new WireWriter();
-    DeltaCodec.encode(deltas, writer);
-    return DeltaCodec.decode(new WireReader(writer.toByteArray()));
+    return deltas.stream()
+        .map(delta -> DeltaFrameTest.transcode(FrameBuilder.createFrame(delta)).getRow(0).toDelta())
+        .toList();
   }
 
   private static Delta createEmpty(long fromTick, long toTick) {

@@ -3,7 +3,6 @@ package dev.candor.core.edge;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.client.Version;
-import dev.candor.core.broadcast.BroadcastMessage;
 import dev.candor.core.cache.Entry;
 import dev.candor.core.cache.EntryStore;
 import dev.candor.core.cache.MapEntryCache;
@@ -18,11 +17,6 @@ import dev.candor.core.delta.Lineage;
 import dev.candor.core.fill.ShardReader;
 import dev.candor.core.fill.Value;
 import dev.candor.core.lease.Stamps;
-import dev.candor.core.node.Address;
-import dev.candor.core.node.Peer;
-import dev.candor.core.node.QueuedNetwork;
-import dev.candor.core.node.Role;
-import dev.candor.core.node.Topology;
 import dev.candor.core.read.HitPath;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -32,25 +26,22 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class DeltaQueueTest {
-  private static final Peer EDGE = new Peer("edge", Role.EDGE, "east", new Address("edge", 1), 1);
+
   private static final EpochChain.Link EPOCH = new EpochChain.Link(8, 0, 0);
+  private static final EpochChain ROLLED_BACK_CHAIN =
+      new EpochChain(1, List.of(EPOCH, new EpochChain.Link(16, 1, 1)));
   private static final int KEY_ID = 7;
   private static final int LAST_TICK = 50_000;
 
-  private final QueuedNetwork network = new QueuedNetwork();
   private final CausalState state = new CausalState(1, 0);
   private final MapEntryCache cache = new MapEntryCache();
   private final EntryStore store = new EntryStore(state, cache, _ -> {}, _ -> {});
-  private final DeltaQueue queue =
-      new DeltaQueue(
-          new DeltaReceiver(state, store, 0),
-          new Topology(List.of(List.of(new Address("origin", 1))), List.of(), _ -> 0),
-          network.connect(EDGE),
-          0);
+  private final DeltaQueue queue = new DeltaQueue();
+  private final DeltaReceiver receiver = new DeltaReceiver(state, store, queue, 0);
 
   @BeforeEach
   void joinStream() {
-    queue.acceptChain(0, new EpochChain(1, List.of(EPOCH)), 0);
+    receiver.acceptChain(0, new EpochChain(1, List.of(EPOCH)), 0);
     offerDelta(8, 1);
     queue.applyUpdates(0);
   }
@@ -58,7 +49,7 @@ class DeltaQueueTest {
   @Test
   void streamAdvancesWhileTheCacheThreadIsBlockedUntilTheQueueIsFull() {
     LongStream.rangeClosed(2, 100_000).forEach(tick -> offerDelta(8, tick));
-    assertThat(queue.getReceivedTick(0)).isEqualTo(65_537);
+    assertThat(receiver.getReceivedTick(0)).isEqualTo(65_537);
     assertThat(state.getStream(0).getReceivedTick()).isEqualTo(1);
     queue.applyUpdates(0);
     assertThat(state.getStream(0).getReceivedTick()).isEqualTo(65_537);
@@ -67,7 +58,7 @@ class DeltaQueueTest {
   @Test
   void lateCacheThreadJoinsAtTheSameTickAsTheStream() {
     long lateNanos = 2 * Stamps.LEASE_NANOS;
-    queue.acceptChain(0, new EpochChain(2, List.of(EPOCH)), 0);
+    receiver.acceptChain(0, new EpochChain(2, List.of(EPOCH)), 0);
     LongStream.rangeClosed(1, 5).forEach(tick -> offerDelta(new Lineage(2, 8, tick), tick, 0));
     queue.applyUpdates(lateNanos);
     assertThat(state.getStream(0).isLeaseLive(lateNanos)).isFalse();
@@ -86,7 +77,7 @@ class DeltaQueueTest {
       store.install(
           "/" + keyId, new ShardReader.StoredVersion(keyId, value, 1), EntryStore.Source.QUERY, 0);
     }
-    queue.acceptChain(0, new EpochChain(2, List.of(EPOCH)), 0);
+    receiver.acceptChain(0, new EpochChain(2, List.of(EPOCH)), 0);
     LongStream.rangeClosed(1, 5).forEach(tick -> offerDelta(new Lineage(2, 8, tick), tick, 0));
     queue.applyUpdates(0);
     assertThat(store.isDropping(0)).isTrue();
@@ -117,7 +108,7 @@ class DeltaQueueTest {
             task -> Thread.ofPlatform().start(task));
     SplittableRandom random = new SplittableRandom(1);
     while (!stream.isDone()) {
-      installFill(Math.max(1, queue.getReceivedTick(0) - random.nextInt(3)));
+      installFill(Math.max(1, receiver.getReceivedTick(0) - random.nextInt(3)));
       queue.applyUpdates(0);
     }
     stream.join();
@@ -131,13 +122,21 @@ class DeltaQueueTest {
   void rollbackThatOnlyAFillProvesRenewsNoLeaseAndIsReported() {
     Position filled = new Position(new Lineage(1, 8, 5), 5);
     assertThat(state.getStream(0).acceptPosition(filled)).isTrue();
-    queue.acceptChain(0, new EpochChain(1, List.of(EPOCH, new EpochChain.Link(16, 1, 1))), 0);
+
+    assertThat(receiver.acceptChain(0, ROLLED_BACK_CHAIN, 0)).isFalse();
     offerDelta(16, 2);
     queue.applyUpdates(Stamps.LEASE_NANOS / 2);
+
     assertThat(state.getStream(0).getReceivedTick()).isEqualTo(1);
-    assertThat(network.takeMessages(_ -> true))
-        .map(envelope -> envelope.message())
-        .containsExactly(new BroadcastMessage.SeenPosition(0, filled, 5));
+    assertThat(receiver.getSeenPosition(0)).isEqualTo(filled);
+  }
+
+  @Test
+  void fillThatAQueuedChainLacksIsRefused() {
+    assertThat(receiver.acceptChain(0, ROLLED_BACK_CHAIN, 0)).isTrue();
+
+    assertThat(state.getStream(0).acceptPosition(new Position(new Lineage(1, 8, 5), 5))).isFalse();
+    assertThat(state.getStream(0).acceptPosition(new Position(new Lineage(1, 8, 1), 1))).isTrue();
   }
 
   @Test
@@ -147,16 +146,16 @@ class DeltaQueueTest {
             .mapToObj(
                 index -> new EpochChain.Link(16 + 8 * index, 10 + 10 * index, 10 + 10 * index))
             .toList();
-    queue.acceptChain(0, new EpochChain(1, List.of(EPOCH, links.getFirst())), 0);
+    receiver.acceptChain(0, new EpochChain(1, List.of(EPOCH, links.getFirst())), 0);
     queue.applyUpdates(0);
     assertThat(state.getStream(0).acceptPosition(new Position(new Lineage(1, 16, 15), 15)))
         .isTrue();
 
-    queue.acceptChain(0, new EpochChain(1, links), 0);
+    receiver.acceptChain(0, new EpochChain(1, links), 0);
     offerDelta(links.getLast().epoch(), 1_000);
     queue.applyUpdates(0);
     assertThat(state.getStream(0).getReceivedTick())
-        .isEqualTo(queue.getReceivedTick(0))
+        .isEqualTo(receiver.getReceivedTick(0))
         .isEqualTo(1_000);
   }
 
@@ -166,7 +165,7 @@ class DeltaQueueTest {
   }
 
   private void offerDelta(Lineage lineage, long tick, long nowNanos) {
-    queue.acceptDelta(
+    receiver.acceptDelta(
         new Delta(0, lineage, tick - 1, tick, KeySet.of(KEY_ID), Dependencies.NONE, nowNanos),
         nowNanos);
   }

@@ -3,7 +3,7 @@ package dev.candor.core.edge;
 import static dev.candor.core.edge.EdgeFixture.BALANCE;
 import static dev.candor.core.edge.EdgeFixture.PRICE;
 
-import dev.candor.core.delta.Delta;
+import dev.candor.core.delta.DeltaRow;
 import dev.candor.core.delta.KeySet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -30,8 +30,8 @@ class HitPathConcurrencyTest {
     checkRace(
         edge -> edge.advanceMillis(1_000),
         edge -> {
-          Delta delta = edge.createDelta(0, 100, 110, new long[0], PRICE_IDS);
-          return () -> edge.receiver.acceptDelta(delta, edge.nowNanos);
+          decidePriceChange(edge);
+          return () -> edge.receiver.finishRows(edge.nowNanos);
         },
         edge -> edge.findHitTick(PRICE) == 50);
   }
@@ -41,11 +41,11 @@ class HitPathConcurrencyTest {
     checkRace(
         edge -> edge.advanceMillis(1_000),
         edge -> {
-          Delta delta = edge.createDelta(0, 100, 110, new long[0], PRICE_IDS);
+          decidePriceChange(edge);
           return () -> {
             edge.cache.evictKey(PRICE);
             edge.store.removeExpired(edge.nowNanos);
-            edge.receiver.acceptDelta(delta, edge.nowNanos);
+            edge.receiver.finishRows(edge.nowNanos);
           };
         },
         edge -> edge.findHitTick(PRICE) == 50);
@@ -56,9 +56,9 @@ class HitPathConcurrencyTest {
     checkRace(
         HitPathConcurrencyTest::cacheUnappliedBalance,
         edge -> {
-          Delta delta = edge.createDelta(0, 100, 110, new long[0], PRICE_IDS);
+          decidePriceChange(edge);
           return () -> {
-            edge.receiver.acceptDelta(delta, edge.nowNanos);
+            edge.receiver.finishRows(edge.nowNanos);
             edge.state.getAppliedTick(1);
           };
         },
@@ -75,6 +75,12 @@ class HitPathConcurrencyTest {
               edge.state.getAppliedTick(1);
             },
         HitPathConcurrencyTest::isNewBalanceBesideOldPrice);
+  }
+
+  /** Takes the decision outside the race, since it touches nothing that a reader loads. */
+  private static void decidePriceChange(EdgeFixture edge) {
+    edge.receiver.acceptRow(
+        DeltaRow.of(edge.createDelta(0, 100, 110, new long[0], PRICE_IDS)), edge.nowNanos);
   }
 
   private static void cacheUnappliedBalance(EdgeFixture edge) {

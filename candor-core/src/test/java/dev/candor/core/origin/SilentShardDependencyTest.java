@@ -6,6 +6,7 @@ import dev.candor.client.Version;
 import dev.candor.core.broadcast.BroadcastMessage;
 import dev.candor.core.causal.Position;
 import dev.candor.core.delta.Delta;
+import dev.candor.core.delta.DeltaRow;
 import dev.candor.core.delta.Lineage;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
@@ -97,7 +98,7 @@ class SilentShardDependencyTest {
   private void answerAsGateway() {
     for (var sent : network.takeMessages(sent -> sent.destination().equals(GATEWAY.address()))) {
       if (sent.message() instanceof BroadcastMessage.Push push) {
-        deltas.addAll(push.deltas());
+        deltas.addAll(push.listRows().stream().map(DeltaRow::toDelta).toList());
         pushSequence = push.sequence();
       } else if (sent.message() instanceof BroadcastMessage.PositionQuery(int shard, int id)) {
         Position position = new Position(new Lineage(1, 1, 0), gatewaySeenTick);

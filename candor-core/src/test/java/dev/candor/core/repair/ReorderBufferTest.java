@@ -1,6 +1,6 @@
 package dev.candor.core.repair;
 
-import static dev.candor.core.repair.DeltaLogTest.createDelta;
+import static dev.candor.core.repair.FrameLogTest.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -10,18 +10,18 @@ class ReorderBufferTest {
 
   @Test
   void releasesDeltasOnlyOnceTheyAreContiguous() {
-    buffer.add(createDelta(50, 60));
-    buffer.add(createDelta(20, 40));
-    buffer.add(createDelta(20, 30));
+    buffer.add(createRow(50, 60));
+    buffer.add(createRow(20, 40));
+    buffer.add(createRow(20, 30));
     assertThat(buffer.pollContiguous(10)).isNull();
-    assertThat(buffer.pollContiguous(25)).isEqualTo(createDelta(20, 40));
+    assertThat(buffer.pollContiguous(25)).isEqualTo(createRow(20, 40));
     assertThat(buffer.pollContiguous(40)).isNull();
   }
 
   @Test
   void overflowDropsTheOldest() {
     for (long tick = 10; tick < 100_000; tick += 2) {
-      buffer.add(createDelta(tick, tick + 1));
+      buffer.add(createRow(tick, tick + 1));
     }
     assertThat(buffer.pollContiguous(99_000)).isNull();
     assertThat(buffer.pollContiguous(99_900)).isNotNull();

@@ -1,11 +1,13 @@
 package dev.candor.simulator.engine;
 
 import dev.candor.core.broadcast.BroadcastMessage;
-import dev.candor.core.delta.Delta;
+import dev.candor.core.delta.DeltaRow;
 import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
+import dev.candor.core.node.Role;
 import dev.candor.core.node.StateMachine;
+import dev.candor.core.repair.FrameLog;
 import dev.candor.core.wire.Lane;
 import dev.candor.core.wire.Message;
 import dev.candor.core.wire.TrafficKind;
@@ -258,9 +260,12 @@ public final class Host {
   private long recordMergedRanges(Message message) {
     long byteCount = 0;
     if (message instanceof BroadcastMessage.Push push && push.trafficKind() == TrafficKind.REPAIR) {
-      for (Delta delta : push.deltas()) {
-        if (mergedRanges.add(new TickRange(delta.shard(), delta.fromTick(), delta.toTick()))) {
-          byteCount += delta.keyIds().getEncodedBytes();
+      for (DeltaRow delta : push.listRows()) {
+        // No edge merges a bulk row, though a gateway receives it as fragments and not as a push.
+        boolean isForwarded = peer.role() == Role.EDGE && FrameLog.isBulk(delta);
+        if (mergedRanges.add(new TickRange(delta.shard(), delta.fromTick(), delta.toTick()))
+            && !isForwarded) {
+          byteCount += delta.getLargeKeySet().getEncodedBytes();
         }
         if (mergedRanges.size() > MAX_MERGED_RANGE_COUNT) {
           mergedRanges.removeFirst();

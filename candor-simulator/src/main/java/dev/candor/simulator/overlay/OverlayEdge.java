@@ -1,5 +1,6 @@
 package dev.candor.simulator.overlay;
 
+import dev.candor.core.broadcast.BroadcastMessage;
 import dev.candor.core.broadcast.Disseminator;
 import dev.candor.core.causal.CausalState;
 import dev.candor.core.causal.DeltaReceiver;
@@ -14,10 +15,15 @@ import dev.candor.core.node.Peer;
 import dev.candor.core.node.StateMachine;
 import dev.candor.core.node.Topology;
 import dev.candor.core.wire.Message;
+import dev.candor.core.wire.Protocol;
+import dev.candor.core.wire.TrafficKind;
+import dev.candor.core.wire.WireWriter;
 import dev.candor.simulator.engine.Host;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
@@ -35,6 +41,10 @@ final class OverlayEdge implements StateMachine, Invalidator {
 
   /** For each shard, the indexes of the seals whose keys were invalidated. */
   private final List<BitSet> invalidatedSeals;
+
+  private final Set<List<Object>> fragmentedGaps = new HashSet<>();
+  private long pushedGapCount;
+  private long repairPushBytes;
 
   OverlayEdge(OverlayFleet fleet, Host host, Network network, Topology topology) {
     this.fleet = fleet;
@@ -73,6 +83,34 @@ final class OverlayEdge implements StateMachine, Invalidator {
     return getLeaseAgeNanos() < Stamps.LEASE_NANOS;
   }
 
+  /** Returns how many repairs of over half a bit per key have arrived, duplicates included. */
+  long getLongGapCount() {
+    return pushedGapCount + fragmentedGaps.size();
+  }
+
+  /** Returns the bytes of all repairs that have arrived, without the probes and digests. */
+  long getRepairPushBytes() {
+    return repairPushBytes;
+  }
+
+  private void countRepair(Peer sender, Message message) {
+    if (message.protocol() == Protocol.BROADCAST && message.trafficKind() == TrafficKind.REPAIR) {
+      WireWriter writer = new WireWriter();
+      message.encode(writer);
+      repairPushBytes += writer.size();
+    }
+    int minBytes = fleet.spec.keysPerShard() / Byte.SIZE / 2;
+    if (message instanceof BroadcastMessage.Push push && push.trafficKind() == TrafficKind.REPAIR) {
+      pushedGapCount +=
+          push.listRows().stream()
+              .filter(row -> row.getLargeKeySet().getEncodedBytes() >= minBytes)
+              .count();
+    } else if (message instanceof BroadcastMessage.Fragment fragment
+        && fragment.symbol().messageBytes() >= minBytes) {
+      fragmentedGaps.add(List.of(sender, fragment.pushId()));
+    }
+  }
+
   void verifyStamps() {
     long offsetNanos = fleet.scheduler.getNowNanos() - host.getLeaseClock().readNanos();
     for (SyntheticShard shard : fleet.shards) {
@@ -88,6 +126,7 @@ final class OverlayEdge implements StateMachine, Invalidator {
 
   @Override
   public void onMessage(Peer sender, Message message, long nowNanos) {
+    countRepair(sender, message);
     switch (message.protocol()) {
       case CLOCK -> clocks.onMessage(sender, message, nowNanos);
       case MEMBERSHIP -> membership.onMessage(sender, message, nowNanos);

@@ -230,7 +230,7 @@ class DisseminationTest {
   void healedRegionFetchesItsGapOnce() {
     // Half of the keys changed: one bit per key, and the parity of one shard at each gateway.
     assertThat(measureHealBytes(BroadcastSettings.DEFAULT.with("stripes", "4")))
-        .isBetween(100_000L, 140_000L);
+        .isBetween(100_000L, 125_000L);
   }
 
   @Test
@@ -238,11 +238,12 @@ class DisseminationTest {
     int furtherShardCount = 4 / BroadcastSettings.DEFAULT.stripeCount() - 1;
     // A gap of 21 fragments has 8 parity datagrams.
     assertThat(measureHealBytes(BroadcastSettings.DEFAULT))
-        .isBetween(100_000L, 140_000L + furtherShardCount * 8L * 1_400);
+        .isBetween(100_000L, 125_000L + furtherShardCount * 8L * 1_400);
   }
 
-  @Test
-  void slowEdgesReceiveALongGapOnce() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void slowEdgesReceiveALongGapOnce(int stripeCount) {
     // An edge needs 3 s of CPU for the gap of 4 shards, each a bitmap of 156 KB.
     OverlayFleet fleet =
         new OverlayFleet(
@@ -254,7 +255,7 @@ class DisseminationTest {
                 8_000,
                 10,
                 new Geography(1, 250_000_000, 0),
-                BroadcastSettings.DEFAULT.with("fanout", "2"),
+                BroadcastSettings.DEFAULT.with("fanout", "2").with("stripes", "" + stripeCount),
                 4_000),
             1);
     runPartition(fleet, 860_000);
@@ -262,7 +263,7 @@ class DisseminationTest {
     OverlayReport report = OverlayReport.measure(fleet, 11 * SECOND);
 
     assertThat(report.recoveryMillis()).isLessThan(10_000);
-    assertThat(report.maxRepairBytes()).isLessThan(4 * 156_000 * 3 / 2);
+    assertThat(fleet.listEdges(REMOTE)).map(OverlayEdge::getLongGapCount).containsOnly(4L);
   }
 
   @Test
@@ -362,9 +363,13 @@ class DisseminationTest {
     runPartition(fleet, 130_000);
     OverlayReport report = OverlayReport.measure(fleet, 2 * SECOND);
     assertThat(report.recoveryMillis()).isLessThan(1_000);
+    assertThat(fleet.listEdges(REMOTE)).map(OverlayEdge::getLongGapCount).containsOnly(4L);
     assertThat(fleet.shards).allMatch(shard -> shard.getLoadCount() == 1);
     assertThat(report.excessMaxMillis()).isLessThan(25);
-    return report.maxRepairBytes();
+    return fleet.listEdges(REMOTE).stream()
+        .mapToLong(OverlayEdge::getRepairPushBytes)
+        .max()
+        .orElseThrow();
   }
 
   @Test

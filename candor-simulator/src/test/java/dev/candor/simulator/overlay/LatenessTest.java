@@ -113,13 +113,13 @@ class LatenessTest {
     fleet.cutLinks((_, _) -> true, 2 * SECOND);
     fleet.scheduler.runFor(1_900 * MILLISECOND);
 
-    // Each of the two stripes has two gateways and four first reserves.
+    // There are two gateways and four first reserves.
     assertThat(fleet.edges)
         .filteredOn(
             edge ->
                 edge.disseminator.getStatus().stripes().stream()
                     .anyMatch(stripe -> stripe.isGateway()))
-        .hasSizeLessThanOrEqualTo(12);
+        .hasSizeLessThanOrEqualTo(6);
     assertThat(fleet.scheduler.runUntil(fleet::holdsEveryLease, 5 * SECOND)).isTrue();
   }
 

@@ -1,0 +1,88 @@
+package dev.candor.core.causal;
+
+import dev.candor.core.delta.DeltaRow;
+import dev.candor.core.lease.Stamps;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Carries out the decisions of a {@link DeltaReceiver} on the cache and the {@link CausalState}, in
+ * their order. It runs under the edge's control lock.
+ */
+final class DeltaApplier {
+  /**
+   * A row that changed something.
+   *
+   * @param previousTick the shard's received tick before this row
+   * @param stampNanos the stamp of the shard's received tick after this row
+   */
+  record Decision(DeltaRow row, boolean isGap, long previousTick, long stampNanos) {}
+
+  private final CausalState state;
+  private final Invalidator invalidator;
+  private final int[] keyIds = new int[DeltaRow.MAX_PACKED_ID_COUNT];
+  private final AtomicLong invalidationCount = new AtomicLong();
+
+  DeltaApplier(CausalState state, Invalidator invalidator) {
+    this.state = state;
+    this.invalidator = invalidator;
+  }
+
+  /** Thread-safe. */
+  long getInvalidationCount() {
+    return invalidationCount.get();
+  }
+
+  void applyDecisions(List<Decision> decisions, long nowNanos) {
+    long idCount = 0;
+    for (Decision decision : decisions) {
+      idCount += applyDecision(decision, nowNanos);
+    }
+    state.finishRows();
+    invalidationCount.setOpaque(invalidationCount.getPlain() + idCount);
+  }
+
+  /** Follows {@code chain}. If it replaces the history, the stream is then joined anew. */
+  void applyChain(int shard, EpochChain chain, boolean replacesHistory) {
+    ShardStream stream = state.getStream(shard);
+    if (replacesHistory) {
+      stream.stampNanos = Stamps.NONE;
+      invalidator.dropShard(shard);
+      state.raiseFloor(stream.receivedTick);
+      stream.recentDeltas.reset(Long.MAX_VALUE);
+      stream.receivedTick = 0;
+      stream.highestTick = 0;
+      stream.setSeenPosition(Position.NONE);
+    }
+    stream.setChain(chain);
+  }
+
+  /** Returns the number of IDs that advanced a stream. */
+  private int applyDecision(Decision decision, long nowNanos) {
+    DeltaRow row = decision.row;
+    ShardStream stream = state.getStream(row.shard());
+    boolean isGap = decision.isGap;
+    boolean hasNewTicks = row.toTick() > decision.previousTick;
+    int packedCount = hasNewTicks ? row.readIds(keyIds) : 0;
+    if (stream.receivedTick == 0) {
+      // While the cache drops the shard, the join waits for a later row at the receiver's tick.
+      if (isGap || row.toTick() < decision.previousTick || invalidator.isDropping(row.shard())) {
+        return 0;
+      }
+      // The dependencies of earlier ticks are unknown, but none is above toTick.
+      state.raiseFloor(row.toTick());
+      stream.recentDeltas.reset(row.toTick());
+    } else if (hasNewTicks && row.isLarge()) {
+      invalidator.invalidate(row.toDelta());
+    } else if (hasNewTicks) {
+      invalidator.invalidateIds(row.shard(), row.fromTick(), row.toTick(), keyIds, 0, packedCount);
+    }
+    if (isGap) {
+      stream.recentDeltas.addOutOfOrder(row);
+    } else {
+      state.advance(row, keyIds, packedCount, decision.stampNanos, nowNanos);
+    }
+    stream.recordSeenRow(row);
+    return isGap || !hasNewTicks ? 0 : packedCount + row.getLargeKeySet().size();
+  }
+}

@@ -1,0 +1,256 @@
+package dev.candor.core.delta;
+
+import dev.candor.core.lease.Stamps;
+import dev.candor.core.node.Topology;
+import dev.candor.core.wire.MalformedMessageException;
+import dev.candor.core.wire.WireReader;
+import dev.candor.core.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deltas as the rows of one immutable table: the form in which they are sent, logged and applied. A
+ * relay forwards a frame's bytes unchanged, and an edge reads them in place (journal/frames.md).
+ *
+ * <pre>
+ * frame = base stamp, row count, length of body, body, count of fields, {@link RowFields} each
+ * body  = {@link Columns}, then the {@link RowPayload} of each row
+ * </pre>
+ *
+ * <p>Rows are ordered by shard, and those of one shard by tick. A row's stamp is an age below the
+ * base stamp, which alone is on the holder's clock, so a hop translates one number. The node that
+ * built the frame measured the ages, and has added the allowance for the drift of its clock against
+ * any other.
+ */
+public final class DeltaFrame {
+  /** Stamps are rounded down to 2^20 ns, about 1 ms. */
+  public static final int STAMP_SHIFT = 20;
+
+  static final int MAX_ROW_COUNT = 4_096;
+
+  // The columns.
+  static final int SHARD = 0;
+  static final int TO_TICK = 1;
+  static final int TICK_COUNT = 2;
+  static final int AGE = 3;
+  static final int INCARNATION = 4;
+  static final int EPOCH = 5;
+  static final int WRITE_COUNT = 6;
+  static final int ID_COUNT = 7;
+  static final int DEPENDENCY_COUNT = 8;
+  static final int WIDTHS = 9;
+  static final int PAYLOAD_END = 10;
+  static final int FIRST_ID = 11;
+  static final int COLUMN_COUNT = 12;
+
+  /** The age of a row without a stamp. It exceeds every age that a clock sample could translate. */
+  static final long NO_STAMP_AGE = 4_095;
+
+  private static final long MAX_TICK = 1L << 60;
+  private static final long MAX_STAMP = -(Stamps.NONE >> STAMP_SHIFT);
+
+  final byte[] body;
+  final Columns columns;
+  private final int rowCount;
+  private final long baseStampNanos;
+
+  /** By row; null where a row has none, and empty if no row has any. */
+  private final @Nullable RowFields[] fields;
+
+  DeltaFrame(byte[] body, int rowCount, @Nullable RowFields[] fields, long baseStampNanos) {
+    this(body, new Columns(body, 0, COLUMN_COUNT, rowCount), rowCount, fields, baseStampNanos);
+  }
+
+  private DeltaFrame(
+      byte[] body,
+      Columns columns,
+      int rowCount,
+      @Nullable RowFields[] fields,
+      long baseStampNanos) {
+    this.body = body;
+    this.columns = columns;
+    this.rowCount = rowCount;
+    this.fields = fields;
+    this.baseStampNanos = Math.max(baseStampNanos, Stamps.NONE);
+  }
+
+  public static DeltaFrame decode(WireReader reader) {
+    long stamp = reader.readSignedVarLong();
+    int rowCount = reader.readVarInt(MAX_ROW_COUNT);
+    if (rowCount == 0 || stamp < -MAX_STAMP || stamp > MAX_STAMP) {
+      throw new MalformedMessageException(
+          "a frame's row count " + rowCount + " or stamp " + stamp + " is out of range");
+    }
+    byte[] body = reader.readBytes();
+    int fieldsCount = reader.readVarInt(rowCount);
+    @Nullable RowFields[] fields = new RowFields[fieldsCount == 0 ? 0 : rowCount];
+    DeltaFrame frame = new DeltaFrame(body, rowCount, fields, stamp << STAMP_SHIFT);
+    frame.validateRows();
+    for (int count = 0; count < fieldsCount; count++) {
+      int header = reader.readVarInt((rowCount << RowFields.FLAG_BITS) - 1);
+      int row = header >>> RowFields.FLAG_BITS;
+      RowFields decoded = RowFields.decode(reader, header, frame.getToTick(row));
+      if (decoded.largeKeySet().size() > 0 && frame.columns.getValue(ID_COUNT, row) > 0) {
+        throw new MalformedMessageException("row " + row + " of a frame has two key sets");
+      }
+      fields[row] = decoded;
+    }
+    return frame;
+  }
+
+  public void encode(WireWriter writer) {
+    writer.writeSignedVarLong(baseStampNanos >> STAMP_SHIFT);
+    writer.writeVarLong(rowCount);
+    writer.writeBytes(body);
+    writer.writeVarLong(
+        fields.length == 0 ? 0 : Arrays.stream(fields).filter(Objects::nonNull).count());
+    for (int row = 0; row < fields.length; row++) {
+      RowFields rowFields = fields[row];
+      if (rowFields != null) {
+        rowFields.encode(writer, row, getToTick(row));
+      }
+    }
+  }
+
+  /** Returns the latest stamp of any row, on the holder's clock. */
+  public long getBaseStampNanos() {
+    return baseStampNanos;
+  }
+
+  /** Returns a frame that shares this one's bytes. */
+  public DeltaFrame withBaseStamp(long stampNanos) {
+    return new DeltaFrame(body, columns, rowCount, fields, stampNanos);
+  }
+
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  public int getShard(int row) {
+    return (int) columns.getValue(SHARD, row);
+  }
+
+  public long getToTick(int row) {
+    return columns.getValue(TO_TICK, row);
+  }
+
+  public DeltaRow getRow(int row) {
+    long toTick = getToTick(row);
+    long age = columns.getValue(AGE, row);
+    return new DeltaRow(
+        this,
+        row,
+        getShard(row),
+        columns.getValue(INCARNATION, row),
+        columns.getValue(EPOCH, row),
+        toTick - columns.getValue(TICK_COUNT, row),
+        toTick,
+        age == NO_STAMP_AGE
+            ? Stamps.NONE
+            : Math.max(baseStampNanos - (age << STAMP_SHIFT), Stamps.NONE));
+  }
+
+  public List<DeltaRow> listRows() {
+    List<DeltaRow> rows = new ArrayList<>(rowCount);
+    for (int row = 0; row < rowCount; row++) {
+      rows.add(getRow(row));
+    }
+    return rows;
+  }
+
+  /** Returns the first row whose shard is above {@code shard}, or the row count. */
+  public int findEndRow(int shard) {
+    int low = 0;
+    for (int high = rowCount; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (getShard(middle) > shard) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
+  }
+
+  /** Returns an upper estimate of the encoded size. */
+  public int estimateWireBytes() {
+    int byteCount = 12 + body.length;
+    for (RowFields rowFields : fields) {
+      byteCount += rowFields == null ? 0 : rowFields.estimateWireBytes();
+    }
+    return byteCount;
+  }
+
+  /** Returns an estimate of the retained heap, with compressed references. */
+  public int estimateHeapBytes() {
+    int byteCount = 288 + body.length;
+    for (RowFields rowFields : fields) {
+      byteCount += rowFields == null ? 0 : rowFields.estimateHeapBytes();
+    }
+    return byteCount;
+  }
+
+  @Nullable RowFields findFields(int row) {
+    return fields.length == 0 ? null : fields[row];
+  }
+
+  /** Returns the offset of a row's payload in {@link #body}, or for the row count its end. */
+  int getPayloadOffset(int row) {
+    return columns.getEndOffset() + (row == 0 ? 0 : (int) columns.getValue(PAYLOAD_END, row - 1));
+  }
+
+  private void validateRows() {
+    long previousShard = 0;
+    long previousEnd = 0;
+    for (int row = 0; row < rowCount; row++) {
+      long shard = columns.getValue(SHARD, row);
+      long end = columns.getValue(PAYLOAD_END, row);
+      long lineageBits =
+          columns.getValue(INCARNATION, row)
+              | columns.getValue(EPOCH, row)
+              | columns.getValue(WRITE_COUNT, row);
+      if (shard < previousShard
+          || shard >= Topology.MAX_SHARD_COUNT
+          || lineageBits >>> 62 != 0
+          || columns.getValue(FIRST_ID, row) >>> 31 != 0
+          || Long.compareUnsigned(getToTick(row), MAX_TICK) > 0
+          || Long.compareUnsigned(columns.getValue(TICK_COUNT, row), getToTick(row)) > 0
+          || Long.compareUnsigned(columns.getValue(AGE, row), NO_STAMP_AGE) > 0
+          || !RowPayload.isValid(
+              columns.getValue(ID_COUNT, row),
+              columns.getValue(DEPENDENCY_COUNT, row),
+              columns.getValue(WIDTHS, row),
+              end - previousEnd)) {
+        throw new MalformedMessageException("row " + row + " of a frame is out of range");
+      }
+      previousShard = shard;
+      previousEnd = end;
+    }
+    if (columns.getEndOffset() + previousEnd != body.length) {
+      throw new MalformedMessageException(
+          "the payloads of a frame do not end at its " + body.length + " bytes");
+    }
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof DeltaFrame frame
+        && baseStampNanos == frame.baseStampNanos
+        && rowCount == frame.rowCount
+        && Arrays.equals(body, frame.body)
+        && Arrays.equals(fields, frame.fields);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(body);
+  }
+
+  @Override
+  public String toString() {
+    return listRows().stream().map(DeltaRow::toDelta).toList().toString();
+  }
+}

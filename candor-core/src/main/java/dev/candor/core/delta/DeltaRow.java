@@ -1,0 +1,151 @@
+package dev.candor.core.delta;
+
+import dev.candor.core.node.Topology;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A view of the {@link Delta} in row {@code index} of {@code frame}. Its IDs and dependencies stay
+ * in the frame's bytes.
+ */
+public record DeltaRow(
+    DeltaFrame frame,
+    int index,
+    int shard,
+    long incarnation,
+    long epoch,
+    long fromTick,
+    long toTick,
+    long stampNanos) {
+  /** The most IDs of a row that is not {@linkplain #isLarge large}. */
+  public static final int MAX_PACKED_ID_COUNT = RowPayload.MAX_ID_COUNT;
+
+  /** Returns the only row of a new frame. */
+  public static DeltaRow of(Delta delta) {
+    return FrameBuilder.createFrame(delta).getRow(0);
+  }
+
+  public long getWriteCount() {
+    return frame.columns.getValue(DeltaFrame.WRITE_COUNT, index);
+  }
+
+  public Lineage getLineage() {
+    return new Lineage(incarnation, epoch, getWriteCount());
+  }
+
+  /** Returns whether the IDs are a {@link KeySet}, as in storms and heals. */
+  public boolean isLarge() {
+    return getLargeKeySet().size() > 0;
+  }
+
+  /** Returns the IDs of a large row, and the empty set for any other. */
+  public KeySet getLargeKeySet() {
+    return getFields().largeKeySet();
+  }
+
+  public int getIdCount() {
+    return getCount(DeltaFrame.ID_COUNT) + getLargeKeySet().size();
+  }
+
+  public int getDependencyCount() {
+    return getCount(DeltaFrame.DEPENDENCY_COUNT);
+  }
+
+  public @Nullable CommitTimes getCommitTimes() {
+    return getFields().commitTimes();
+  }
+
+  /** Returns false if the row has a field that this release neither knows nor may ignore. */
+  public boolean isSupported() {
+    return getFields().isSupported();
+  }
+
+  /** Stores the IDs of a row that is not large in {@code keyIds}, and returns their count. */
+  public int readIds(int[] keyIds) {
+    int idCount = getCount(DeltaFrame.ID_COUNT);
+    if (idCount > 0) {
+      keyIds[0] = getCount(DeltaFrame.FIRST_ID);
+      RowPayload.readIds(
+          frame.body, frame.getPayloadOffset(index), idCount, getCount(DeltaFrame.WIDTHS), keyIds);
+    }
+    return idCount;
+  }
+
+  /**
+   * Stores each dependency in {@code dependencies} as {@code (toTick - tick) << 32 | shard}, and
+   * returns their count.
+   */
+  public int readDependencies(long[] dependencies) {
+    int count = getDependencyCount();
+    RowPayload.readDependencies(
+        frame.body,
+        frame.getPayloadOffset(index),
+        getCount(DeltaFrame.ID_COUNT),
+        count,
+        getCount(DeltaFrame.WIDTHS),
+        dependencies);
+    return count;
+  }
+
+  public boolean contains(int keyId) {
+    return isLarge()
+        ? getLargeKeySet().contains(keyId)
+        : Arrays.stream(listIds()).anyMatch(other -> other == keyId);
+  }
+
+  /** Returns an upper estimate of what this row adds to a frame. */
+  public int estimateWireBytes() {
+    RowFields fields = frame.findFields(index);
+    return 32
+        + (frame.getPayloadOffset(index + 1) - frame.getPayloadOffset(index))
+        + (fields == null ? 0 : fields.estimateWireBytes());
+  }
+
+  /** Converts this row for a merge. Fields of a later release are dropped. */
+  public Delta toDelta() {
+    // No key has the highest ID, which a set cannot hold.
+    return toDelta(
+        isLarge()
+            ? getLargeKeySet()
+            : KeySet.of(Arrays.stream(listIds()).filter(id -> id < Integer.MAX_VALUE).toArray()));
+  }
+
+  /** Converts this row with {@code keyIds} instead of its own. */
+  public Delta toDelta(KeySet keyIds) {
+    long[] dependencies = new long[getDependencyCount()];
+    readDependencies(dependencies);
+    int shardCount = 0;
+    for (long dependency : dependencies) {
+      shardCount = Math.clamp((int) dependency + 1L, shardCount, Topology.MAX_SHARD_COUNT);
+    }
+    long[] ticksByShard = new long[shardCount];
+    for (long dependency : dependencies) {
+      ticksByShard[(int) dependency] =
+          Math.max(ticksByShard[(int) dependency], toTick - (dependency >> Integer.SIZE));
+    }
+    return new Delta(
+        shard,
+        getLineage(),
+        fromTick,
+        toTick,
+        keyIds,
+        Dependencies.of(ticksByShard),
+        stampNanos,
+        getCommitTimes());
+  }
+
+  private int[] listIds() {
+    int[] keyIds = new int[getCount(DeltaFrame.ID_COUNT)];
+    readIds(keyIds);
+    return keyIds;
+  }
+
+  private int getCount(int column) {
+    return (int) frame.columns.getValue(column, index);
+  }
+
+  private RowFields getFields() {
+    return Objects.requireNonNullElse(frame.findFields(index), RowFields.NONE);
+  }
+}
