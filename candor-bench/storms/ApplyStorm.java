@@ -47,7 +47,7 @@ final class ApplyStorm {
   private final SplittableRandom random = new SplittableRandom();
   private final CausalState state = new CausalState(SHARD_COUNT, 0);
   private final EntryStore store =
-      new EntryStore(state, new CaffeineEntryCache(1L << 32), _ -> {}, _ -> {});
+      new EntryStore(state, new CaffeineEntryCache(1L << 32));
   private final DeltaReceiver receiver = new DeltaReceiver(state, store, 0);
   private final FrameLog log = new FrameLog(0, SHARD_COUNT, 24 << 20);
   private long tick = 1_000;
@@ -106,7 +106,7 @@ final class ApplyStorm {
       if (entries[index] == null || entries[index].isInvalidated()) {
         Value value = new Value(new Version(index % SHARD_COUNT, tick, 0), "", new byte[0]);
         var stored = new ShardReader.StoredVersion(random.nextInt(KEYS_PER_SHARD), value, tick);
-        entries[index] = store.install("/" + index, stored, EntryStore.Source.QUERY, 0);
+        entries[index] = store.install("/" + index, stored);
       }
     }
   }

@@ -117,7 +117,8 @@ class FillCodecTest {
       case QUERY -> new RegionMessage.Query(shard, 1, 2, query);
       case ANSWER -> new RegionMessage.Answer(shard, position, fill);
       case REFUSAL -> new RegionMessage.Refusal(shard, "/key");
-      case INTEREST -> new RegionMessage.Interest(shard, "/key");
+      case KEY_REQUEST -> new RegionMessage.KeyRequest(shard, "/key");
+      case FOLLOWERS -> new RegionMessage.Followers(shard, ownership, List.of(peer));
       case NOTICE -> new RegionMessage.Notice(shard, ownership, random.nextBoolean());
       case PING ->
           new RegionMessage.Ping(random.nextLong(), random.nextBoolean(), random.nextBoolean());
@@ -135,7 +136,9 @@ class FillCodecTest {
                   new Fill("/k\uD83D\uDE01", fill.stored(), false)),
               List.of(fill.key()),
               bits);
-      case COPY_ACK -> new Copy.Ack(shard, random.nextLong(), 1, random.nextBoolean());
+      case COPY_ACK ->
+          new Copy.Ack(
+              shard, random.nextLong(), 1, random.nextBoolean(), 3, List.of(random.nextInt()));
     };
   }
 

@@ -51,7 +51,8 @@ public final class EdgeCommand implements Callable<Integer> {
       loader.set("edge.cache_size", Long.toString(heapBytesPerEdge / 3), "the default");
     }
     NodeConfig first = options.loadConfig(loader);
-    if (first.edge().cacheSize().bytes() > heapBytesPerEdge / 2) {
+    // An edge limits its entries to a third of the heap, but does not know of the others.
+    if (count > 1 && first.edge().cacheSize().bytes() > heapBytesPerEdge / 2) {
       LoggerFactory.getLogger(EdgeCommand.class)
           .warn(
               "edge.cache_size {} exceeds half of the heap of {} MiB per edge, so a full cache can end the process; raise -Xmx in CANDOR_JAVA_OPTS",

@@ -13,10 +13,6 @@ public final class Entry {
   /** The approximate heap cost of an entry and its indexes, without its key and body. */
   private static final int OVERHEAD_BYTES = 256;
 
-  private static final byte CACHED = 0;
-  private static final byte OWNED = 1;
-  private static final byte OWNED_UNREAD = 2;
-
   private final String key;
 
   // The fields of the value and its version. Objects for them would add 32 bytes to each entry.
@@ -35,14 +31,6 @@ public final class Entry {
   volatile boolean isInvalidated = true;
 
   @Nullable Entry nextWithSameId;
-  boolean isCached;
-  byte pinCount;
-
-  /** The next older version that is pinned. */
-  volatile @Nullable Entry older;
-
-  /** A byte, because a further field would make each entry 8 bytes larger. */
-  private byte role = CACHED;
 
   Entry(String key, int keyId, Value value) {
     this.key = key;
@@ -82,22 +70,5 @@ public final class Entry {
 
   public boolean isInvalidated() {
     return isInvalidated;
-  }
-
-  /** Returns whether this edge holds the entry for its region. */
-  public boolean isOwned() {
-    return role != CACHED;
-  }
-
-  /**
-   * Returns whether the key was pushed or copied here, and no read has used it yet. The first read
-   * is no hit, so that the leader learns of the interest. Any thread may call this.
-   */
-  public boolean isUnread() {
-    return role == OWNED_UNREAD;
-  }
-
-  void markOwned(boolean isUnread) {
-    role = isUnread ? OWNED_UNREAD : OWNED;
   }
 }

@@ -1,9 +1,13 @@
 package dev.candor.core.cache;
 
+import java.lang.foreign.MemorySegment;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
-/** A map from key to newest entry, bounded by {@link Entry#getWeight}. It may evict any entry. */
+/**
+ * An edge's memory for values: a map from key to newest entry, bounded by {@link Entry#getWeight},
+ * and the pages of its {@link SlotLogs}. The map may evict any entry.
+ */
 public interface EntryCache {
   /** Returns the entry and records the access. This is the only method that any thread may call. */
   @Nullable Entry get(String key);
@@ -24,4 +28,17 @@ public interface EntryCache {
   default HeapSize getHeapSize() {
     return HeapSize.DEFAULT;
   }
+
+  /** Returns the limit on the records and indexes of all slot logs. */
+  default long getLogCapacityBytes() {
+    return Long.MAX_VALUE;
+  }
+
+  /** Returns memory for the slot logs, aligned for longs. */
+  default MemorySegment allocateLogPage(int byteCount) {
+    return MemorySegment.ofArray(new long[byteCount / Long.BYTES]);
+  }
+
+  /** Frees every page. A later access may throw {@link IllegalStateException}. */
+  default void freeLogPages() {}
 }

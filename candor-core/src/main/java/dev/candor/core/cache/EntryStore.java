@@ -4,59 +4,43 @@ import dev.candor.client.Version;
 import dev.candor.core.causal.CausalState;
 import dev.candor.core.causal.Invalidator;
 import dev.candor.core.delta.Delta;
-import dev.candor.core.fill.ShardReader;
+import dev.candor.core.fill.ShardReader.StoredVersion;
 import dev.candor.core.read.HeldValues;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Every version that an edge holds, and the ticks at which each is known to be current. */
+/**
+ * Every version that an edge holds, and the ticks at which each is known to be current. The cache
+ * has an entry for the newest version of each key that this edge's clients have read. What it holds
+ * for its region is in the {@link SlotLogs}.
+ */
 public final class EntryStore implements Invalidator, HeldValues {
-  /** Where a fill came from. */
-  public enum Source {
-    /**
-     * An answer of another edge. Every other source makes this edge hold the key for its region.
-     */
-    QUERY,
-    REQUEST,
-    PUSH,
-    /** It is not pinned while it is the newest, or the copy of a slot would displace every pin. */
-    COPY
-  }
-
   /** The cached entries that one step of a drop visits, in about a millisecond. */
   static final int DROP_STEP_SIZE = 4_096;
 
   private final CausalState state;
   private final EntryCache cache;
-  private final Consumer<Entry> evictionListener;
-  private final Consumer<Entry> firstReadListener;
+  private final SlotLogs logs;
   private final KeyIdIndex[] indexes;
-  private final PinnedVersions pinned;
   private final BitSet droppingShards = new BitSet();
   private Iterator<Entry> dropCursor = Collections.emptyIterator();
 
-  /**
-   * Creates a store that reports each entry that capacity evicts, and the first lookup of each
-   * {@linkplain Entry#isUnread unread} key.
-   */
-  public EntryStore(
-      CausalState state,
-      EntryCache cache,
-      Consumer<Entry> evictionListener,
-      Consumer<Entry> firstReadListener) {
-    this.firstReadListener = firstReadListener;
+  public EntryStore(CausalState state, EntryCache cache) {
     this.state = state;
     this.cache = cache;
-    this.evictionListener = evictionListener;
+    logs = new SlotLogs(state, cache);
     indexes = new KeyIdIndex[state.getShardCount()];
     Arrays.setAll(indexes, shard -> new KeyIdIndex(state.getStream(shard)));
-    pinned = new PinnedVersions(this::getNewest, this::releaseIfUnused, cache.getHeapSize());
+  }
+
+  public SlotLogs getLogs() {
+    return logs;
   }
 
   public HeapSize getHeapSize() {
@@ -70,134 +54,130 @@ public final class EntryStore implements Invalidator, HeldValues {
     return entry.isInvalidated ? entry.validThrough : Math.max(entry.validThrough, receivedTick);
   }
 
+  /** Returns {@code entry} with the tick through which it is known to be current. Thread-safe. */
+  public StoredVersion toStoredVersion(Entry entry) {
+    return new StoredVersion(entry.keyId, entry.getValue(), getCurrentThrough(entry));
+  }
+
   @Override
-  public ShardReader.@Nullable StoredVersion findVersion(int shard, String key, long tick) {
+  public @Nullable StoredVersion findVersion(int shard, String key, long tick) {
     Entry entry = cache.get(key);
-    if (entry == null || entry.isUnread() || entry.getShard() != shard) {
-      return null;
+    StoredVersion found =
+        entry != null && entry.getShard() == shard && entry.getVersion().tick() <= tick
+            ? toStoredVersion(entry)
+            : null;
+    if (found == null || found.currentThrough() < tick) {
+      StoredVersion logged = logs.findVersion(shard, key, tick);
+      if (logged != null && (found == null || logged.currentThrough() > found.currentThrough())) {
+        found = logged;
+      }
     }
-    while (entry != null && entry.getVersion().tick() > tick) {
-      entry = entry.older;
+    if (found != null) {
+      logs.recordRead(shard, key);
     }
-    return entry == null
-        ? null
-        : new ShardReader.StoredVersion(entry.keyId, entry.getValue(), getCurrentThrough(entry));
+    return found;
   }
 
   /** Returns whether {@code entry} was current at {@code tick} or, unless exact, after it. */
   public boolean covers(Entry entry, long tick, boolean isExact) {
-    return getCurrentThrough(entry) >= tick && (!isExact || entry.getVersion().tick() <= tick);
+    return toHeldVersion(entry).covers(tick, isExact);
+  }
+
+  /** Returns the cache's entry of {@code key}, valid or not. */
+  public @Nullable Entry getNewest(String key) {
+    return cache.get(key);
+  }
+
+  /** As {@link #findCovering}, for a read of this edge. A version from a log enters the cache. */
+  public @Nullable Entry find(int shard, String key, long tick, boolean isExact) {
+    Entry cached = cache.get(key);
+    if (cached != null && covers(cached, tick, true)) {
+      return cached;
+    }
+    StoredVersion logged = findLogged(shard, key, tick, isExact);
+    if (logged != null) {
+      logs.recordRead(shard, key);
+      return install(key, logged);
+    }
+    return cached != null && covers(cached, tick, isExact) ? cached : null;
+  }
+
+  /**
+   * Returns a version of {@code key} that {@link #covers} the tick, or null. It prefers the version
+   * at {@code tick} to a later one, which a reader may show only when its stream has reached it.
+   */
+  public @Nullable StoredVersion findCovering(int shard, String key, long tick, boolean isExact) {
+    Entry cached = cache.get(key);
+    StoredVersion logged =
+        cached != null && covers(cached, tick, true) ? null : findLogged(shard, key, tick, isExact);
+    return logged == null && cached != null && covers(cached, tick, isExact)
+        ? toStoredVersion(cached)
+        : logged;
+  }
+
+  /**
+   * Lists the versions of {@code key} that may have been current at {@code fromTick} or later,
+   * newest first. One that both the cache and a log have is listed twice.
+   */
+  public List<HeldVersion> listVersions(int shard, String key, long fromTick) {
+    SlotLog log = logs.findLog(shard);
+    List<HeldVersion> versions = log == null ? new ArrayList<>(1) : log.listVersions(key, fromTick);
+    Entry cached = cache.get(key);
+    if (cached != null) {
+      versions.add(toHeldVersion(cached));
+      versions.sort(Comparator.comparing(HeldVersion::version).reversed());
+    }
+    return versions;
   }
 
   /** Returns the newest version held of {@code key}, valid or not. */
-  public @Nullable Entry getNewest(String key) {
+  public @Nullable HeldVersion findNewest(int shard, String key) {
+    return listVersions(shard, key, Long.MAX_VALUE).stream()
+        .max(Comparator.comparing(HeldVersion::version).thenComparing(HeldVersion::isOpen))
+        .orElse(null);
+  }
+
+  /** Returns {@code version} of {@code key}, or null if it is not held. */
+  public @Nullable StoredVersion loadVersion(String key, Version version) {
+    SlotLog log = logs.findLog(version.shard());
+    StoredVersion logged = log == null ? null : log.loadVersion(key, version);
+    Entry cached = logged == null ? cache.get(key) : null;
+    return cached != null && cached.getVersion().equals(version) ? toStoredVersion(cached) : logged;
+  }
+
+  public HeldVersion toHeldVersion(Entry entry) {
+    return new HeldVersion(entry.getVersion(), getCurrentThrough(entry), !entry.isInvalidated);
+  }
+
+  /**
+   * Caches a fill. It serves later reads only if no delta has overtaken it; either way the returned
+   * entry answers the reads that it {@link #covers}.
+   */
+  public Entry install(String key, StoredVersion fill) {
     Entry cached = cache.get(key);
-    if (cached != null) {
-      return cached;
-    }
-    releaseEvicted();
-    return pinned.getUncachedHead(key);
-  }
-
-  /**
-   * Returns an entry of {@code key} that {@link #covers} the tick, or null. It prefers the version
-   * at {@code tick} to a later one, which a reader may show only when its stream has reached it.
-   */
-  public @Nullable Entry find(String key, long tick, boolean isExact) {
-    Entry newest = getNewest(key);
-    if (newest == null) {
-      return null;
-    }
-    if (newest.isUnread()) {
-      newest.markOwned(false);
-      firstReadListener.accept(newest);
-    }
-
-    Entry floor = newest;
-    while (floor != null && floor.getVersion().tick() > tick) {
-      floor = floor.older;
-    }
-    if (floor != null && covers(floor, tick, true)) {
-      return floor;
-    }
-    return covers(newest, tick, isExact) ? newest : null;
-  }
-
-  /** Lists the entries of {@code key} that may have been current at {@code fromTick} or later. */
-  public List<Entry> listVersions(String key, long fromTick) {
-    List<Entry> entries = new ArrayList<>(1);
-    for (Entry entry = getNewest(key);
-        entry != null;
-        entry = entry.getVersion().tick() > fromTick ? entry.older : null) {
-      entries.add(entry);
-    }
-    return entries;
-  }
-
-  /**
-   * Records a fill. It serves later reads only if no delta has overtaken it; either way the
-   * returned entry answers the reads that it {@link #covers}.
-   */
-  public Entry install(String key, ShardReader.StoredVersion fill, Source source, long nowNanos) {
-    boolean isOwner = source != Source.QUERY;
-    Version version = fill.value().version();
-    Entry newest = getNewest(key);
-    Entry successor = null;
-    Entry held = newest;
-    for (; held != null && held.getVersion().compareTo(version) > 0; held = held.older) {
-      successor = held;
-    }
-    boolean isHeld = held != null && held.getVersion().equals(version);
-    Entry entry = held != null && isHeld ? held : new Entry(key, fill.keyId(), fill.value());
+    int order = cached == null ? 1 : fill.value().version().compareTo(cached.getVersion());
+    Entry entry =
+        cached != null && order == 0 ? cached : new Entry(key, fill.keyId(), fill.value());
     if (fill.currentThrough() > entry.validThrough) {
       entry.validThrough = fill.currentThrough();
     }
-    if (isOwner) {
-      entry.markOwned(source != Source.REQUEST && (newest == null || newest.isUnread()));
+    if (order >= 0) {
+      addToIndex(entry);
     }
-    if (successor == null) {
-      if (newest != null && !newest.isCached) {
-        pinned.onCached(key);
+    if (order > 0) {
+      if (cached != null) {
+        removeFromIndex(cached);
       }
-      if (newest != null && !isHeld) {
-        replaceNewest(newest, entry, nowNanos);
-      }
-      publish(entry);
-    } else if (isOwner && !isHeld) {
-      entry.older = held;
-      successor.older = entry;
-    }
-    if (isOwner && (source != Source.COPY || successor != null)) {
-      pinned.pin(entry, null, nowNanos);
+      cache.put(entry);
     }
     return entry;
-  }
-
-  private void replaceNewest(Entry replaced, Entry entry, long nowNanos) {
-    replaced.isCached = false;
-    if (entry.isOwned() || replaced.isOwned()) {
-      // A push can precede the deltas that show how long the replaced version was current.
-      pinned.pin(replaced, entry, nowNanos);
-    }
-    entry.older = replaced.pinCount > 0 ? replaced : replaced.older;
-    releaseIfUnused(replaced);
-  }
-
-  /** Iterates over the cache. Entries may be installed and evicted between its steps. */
-  public Iterator<Entry> iterateCached() {
-    return cache.iterateEntries();
-  }
-
-  /** Iterates over the entries that are pinned now, most recent first. */
-  public Iterator<Entry> iteratePinned() {
-    return pinned.iterateEntries();
   }
 
   /**
    * Returns an entry that deltas extend and invalidate until {@link #removePlaceholder}, but that
    * no lookup finds.
    */
-  public Entry addPlaceholder(String key, ShardReader.StoredVersion stored) {
+  public Entry addPlaceholder(String key, StoredVersion stored) {
     Entry entry = new Entry(key, stored.keyId(), stored.value());
     entry.validThrough = stored.currentThrough();
     addToIndex(entry);
@@ -205,29 +185,32 @@ public final class EntryStore implements Invalidator, HeldValues {
   }
 
   public void removePlaceholder(Entry placeholder) {
-    releaseIfUnused(placeholder);
+    removeFromIndex(placeholder);
   }
 
-  /** Releases evicted entries and expired pins. */
-  public void removeExpired(long nowNanos) {
-    releaseEvicted();
-    pinned.removeExpired(evictionListener, nowNanos);
+  /** Takes the entries that the cache has evicted out of the index. */
+  public void releaseEvicted() {
+    for (Entry entry = cache.pollEvicted(); entry != null; entry = cache.pollEvicted()) {
+      removeFromIndex(entry);
+    }
   }
 
   @Override
   public void invalidate(Delta delta) {
+    logs.closeRecords(delta);
     indexes[delta.shard()].invalidate(delta.keyIds(), delta.toTick());
   }
 
   @Override
   public void invalidateIds(
       int shard, long fromTick, long toTick, int[] keyIds, int offset, int count) {
+    logs.closeRecords(shard, toTick, keyIds, offset, count);
     indexes[shard].invalidateBatch(keyIds, offset, offset + count, toTick);
   }
 
   @Override
   public void dropShard(int shard) {
-    pinned.removeShard(shard).forEach(indexes[shard]::remove);
+    logs.dropLog(shard);
     droppingShards.set(shard);
     dropCursor = cache.iterateEntries();
     runDropStep();
@@ -244,8 +227,7 @@ public final class EntryStore implements Invalidator, HeldValues {
       Entry entry = dropCursor.next();
       if (isDropping(entry.getShard())) {
         cache.remove(entry);
-        entry.isCached = false;
-        indexes[entry.getShard()].remove(entry);
+        removeFromIndex(entry);
       }
     }
     if (!droppingShards.isEmpty() && !dropCursor.hasNext()) {
@@ -255,16 +237,12 @@ public final class EntryStore implements Invalidator, HeldValues {
     return !droppingShards.isEmpty();
   }
 
-  private void releaseEvicted() {
-    for (Entry entry = cache.pollEvicted(); entry != null; entry = cache.pollEvicted()) {
-      // Another thread may have evicted an entry just before this one replaced it.
-      if (entry.isCached && !isDropping(entry.getShard())) {
-        pinned.onUncached(entry);
-      }
-      entry.isCached = false;
-      releaseIfUnused(entry);
-      evictionListener.accept(entry);
-    }
+  private @Nullable StoredVersion findLogged(int shard, String key, long tick, boolean isExact) {
+    SlotLog log = logs.findLog(shard);
+    StoredVersion floor = log == null ? null : log.findCurrent(key, tick, tick);
+    return floor != null || isExact || log == null
+        ? floor
+        : log.findCurrent(key, Long.MAX_VALUE, tick);
   }
 
   private void addToIndex(Entry entry) {
@@ -274,17 +252,7 @@ public final class EntryStore implements Invalidator, HeldValues {
     }
   }
 
-  private void publish(Entry entry) {
-    addToIndex(entry);
-    if (!entry.isCached) {
-      entry.isCached = true;
-      cache.put(entry);
-    }
-  }
-
-  private void releaseIfUnused(Entry entry) {
-    if (!entry.isCached && entry.pinCount == 0) {
-      indexes[entry.getShard()].remove(entry);
-    }
+  private void removeFromIndex(Entry entry) {
+    indexes[entry.getShard()].remove(entry);
   }
 }

@@ -3,6 +3,7 @@ package dev.candor.core.edge;
 import dev.candor.core.broadcast.Disseminator;
 import dev.candor.core.broadcast.Gateways;
 import dev.candor.core.cache.EntryCache;
+import dev.candor.core.cache.SlotLogs;
 import dev.candor.core.causal.CausalState;
 import dev.candor.core.causal.DeltaReceiver;
 import dev.candor.core.lease.Stamps;
@@ -121,6 +122,10 @@ public final class EdgeNode implements StateMachine {
     return state;
   }
 
+  public SlotLogs getSlotLogs() {
+    return fills.getStore().getLogs();
+  }
+
   public Membership getMembership() {
     return membership;
   }
@@ -186,7 +191,7 @@ public final class EdgeNode implements StateMachine {
 
   /** Returns a number that rises while a handover progresses. */
   public long getHandoverProgress() {
-    return fills.getScannedCount();
+    return fills.getCopiedCount();
   }
 
   @Override

@@ -1,6 +1,6 @@
 package dev.candor.core.edge;
 
-import dev.candor.core.cache.Entry;
+import dev.candor.core.cache.HeldVersion;
 import dev.candor.core.causal.CausalState;
 import dev.candor.core.causal.ShardStream;
 import dev.candor.core.region.EdgeFills;
@@ -45,14 +45,14 @@ public record Explanation(
   static Explanation create(
       String key, int shard, CausalState state, EdgeFills fills, long nowNanos) {
     ShardStream stream = state.getStream(shard);
-    Entry held = fills.getStore().getNewest(key);
+    HeldVersion held = fills.getStore().findNewest(shard, key);
     Situation situation = classify(state, stream, held, nowNanos);
     return new Explanation(
         key,
         shard,
         situation.verdict,
         situation.reason,
-        held == null ? null : held.getVersion().toString(),
+        held == null ? null : held.version().toString(),
         stream.getReceivedTick(),
         state.getAppliedTick(shard),
         state.getFloor(),
@@ -61,7 +61,7 @@ public record Explanation(
   }
 
   private static Situation classify(
-      CausalState state, ShardStream stream, @Nullable Entry held, long nowNanos) {
+      CausalState state, ShardStream stream, @Nullable HeldVersion held, long nowNanos) {
     if (!stream.isLeaseLive(nowNanos)) {
       return stream.isUnreachable(nowNanos) ? Situation.UNREACHABLE : Situation.LAPSED;
     }
@@ -71,9 +71,9 @@ public record Explanation(
     if (held == null) {
       return Situation.NOT_CACHED;
     }
-    if (held.isInvalidated()) {
+    if (!held.isOpen()) {
       return Situation.INVALIDATED;
     }
-    return state.isApplied(held.getVersion()) ? Situation.HIT : Situation.NOT_APPLIED;
+    return state.isApplied(held.version()) ? Situation.HIT : Situation.NOT_APPLIED;
   }
 }

@@ -233,7 +233,7 @@ final class PendingRead {
       input.requiredTick = state.getRequiredTick(input.shard);
       if (input.stream.getHighestTick() > input.requiredTick) {
         // A delta beyond a gap stops the old version at once.
-        Entry held = context.store.find(input.key, input.requiredTick, false);
+        Entry held = context.store.find(input.shard, input.key, input.requiredTick, false);
         if (held != null && held.isInvalidated()) {
           input.requiredTick = input.stream.getHighestTick();
         }
@@ -298,7 +298,7 @@ final class PendingRead {
     fetchCount++;
     for (Input input : inputs) {
       if (input.entry == null) {
-        input.entry = context.store.find(input.key, input.requiredTick, isSnapshot());
+        input.entry = context.store.find(input.shard, input.key, input.requiredTick, isSnapshot());
         if (input.entry == null) {
           fetchEntry(input, nowNanos);
         }

@@ -8,7 +8,7 @@ import java.util.BitSet;
 import java.util.List;
 
 /**
- * Values from an owner to its standby, or from a former owner to the owner. The receiver takes the
+ * Values from an owner to a follower, or from a former owner to the owner. The receiver takes the
  * copies of a session only in order.
  *
  * @param session the sender's time when it began to copy
@@ -32,6 +32,9 @@ public record Copy(
   /** The time for which an owner delays the copy of a frequently written key. */
   public static final long MAX_DELAY_NANOS = 3 * Report.IDLE_INTERVAL_NANOS;
 
+  /** No read accepts a version that was replaced more than this many ticks ago. */
+  public static final long MAX_HISTORY_TICKS = 1_000;
+
   /**
    * What the session contains up to this copy.
    *
@@ -46,12 +49,27 @@ public record Copy(
   }
 
   /**
-   * Acknowledges the copies below {@code nextSequence}. A leaving edge declines to be a standby.
+   * Acknowledges the copies below {@code nextSequence}. A leaving edge declines to be a follower.
+   *
+   * @param readCount the reads that the follower has had since its last acknowledgement
+   * @param interest the hash codes of keys among them
    */
-  public record Ack(int shard, long session, long nextSequence, boolean isLeaving)
+  public record Ack(
+      int shard,
+      long session,
+      long nextSequence,
+      boolean isLeaving,
+      long readCount,
+      List<Integer> interest)
       implements RegionMessage {
     static Ack decode(int shard, WireReader reader) {
-      return new Ack(shard, reader.readSignedVarLong(), reader.readVarLong(), reader.readBoolean());
+      return new Ack(
+          shard,
+          reader.readSignedVarLong(),
+          reader.readVarLong(),
+          reader.readBoolean(),
+          reader.readVarLong(),
+          reader.readList(WireReader::readInt));
     }
 
     @Override
@@ -69,6 +87,8 @@ public record Copy(
       writer.writeSignedVarLong(session);
       writer.writeVarLong(nextSequence);
       writer.writeBoolean(isLeaving);
+      writer.writeVarLong(readCount);
+      writer.writeList(interest, (hashCode, out) -> out.writeInt(hashCode));
     }
   }
 

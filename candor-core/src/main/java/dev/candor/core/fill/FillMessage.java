@@ -27,7 +27,8 @@ public sealed interface FillMessage extends Message permits LogMessage, RegionMe
     PING,
     COPY,
     COPY_ACK,
-    INTEREST;
+    KEY_REQUEST,
+    FOLLOWERS;
 
     private static final Type[] VALUES = values();
   }
@@ -66,7 +67,10 @@ public sealed interface FillMessage extends Message permits LogMessage, RegionMe
       case QUERY -> RegionMessage.Query.decode(shard, reader);
       case ANSWER -> RegionMessage.Answer.decode(shard, reader);
       case REFUSAL -> new RegionMessage.Refusal(shard, reader.readString());
-      case INTEREST -> new RegionMessage.Interest(shard, reader.readString());
+      case KEY_REQUEST -> new RegionMessage.KeyRequest(shard, reader.readString());
+      case FOLLOWERS ->
+          new RegionMessage.Followers(
+              shard, Ownership.decode(reader), reader.readList(Peer::decode));
       case NOTICE ->
           new RegionMessage.Notice(shard, Ownership.decode(reader), reader.readBoolean());
       case PING ->

@@ -1,17 +1,20 @@
 package dev.candor.core.fill;
 
 import dev.candor.core.causal.Position;
+import dev.candor.core.node.Peer;
 import dev.candor.core.wire.Lane;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
+import java.util.List;
 
 /** The messages between the edges of a region. */
 public sealed interface RegionMessage extends FillMessage
     permits RegionMessage.Query,
         RegionMessage.Answer,
         RegionMessage.Refusal,
-        RegionMessage.Interest,
+        RegionMessage.KeyRequest,
         RegionMessage.Notice,
+        RegionMessage.Followers,
         RegionMessage.Ping,
         Copy,
         Copy.Ack {
@@ -90,14 +93,11 @@ public sealed interface RegionMessage extends FillMessage
     }
   }
 
-  /**
-   * The sender has answered a read of {@code key} from a copy, so the owner renews the interest.
-   * From an owner to a former one, it asks for that key ahead of the rest of the handover.
-   */
-  record Interest(int shard, String key) implements RegionMessage {
+  /** A new owner asks a former one for {@code key} ahead of the rest of the handover. */
+  record KeyRequest(int shard, String key) implements RegionMessage {
     @Override
     public Type type() {
-      return Type.INTEREST;
+      return Type.KEY_REQUEST;
     }
 
     @Override
@@ -120,6 +120,20 @@ public sealed interface RegionMessage extends FillMessage
     public void encodeFields(WireWriter writer) {
       ownership.encode(writer);
       writer.writeBoolean(isHandoverRequest);
+    }
+  }
+
+  /** The owner names the followers that share the slot's queries with it. */
+  record Followers(int shard, Ownership ownership, List<Peer> followers) implements RegionMessage {
+    @Override
+    public Type type() {
+      return Type.FOLLOWERS;
+    }
+
+    @Override
+    public void encodeFields(WireWriter writer) {
+      ownership.encode(writer);
+      writer.writeList(followers, Peer::encode);
     }
   }
 

@@ -35,7 +35,7 @@ final class PathEntries {
    * Returns an entry that is unchanged from the {@code throughTick} of {@code path} to the shard's
    * received tick, or null if only the origin can tell.
    */
-  @Nullable Entry findUnchanged(Dependency path, int shard, long nowNanos) {
+  @Nullable Entry findUnchanged(Dependency path, int shard) {
     int keyId = keyIdFunction.applyAsInt(path.key());
     String key = KEY_PREFIX + shard + "/" + keyId;
     long tick = path.throughTick();
@@ -43,9 +43,7 @@ final class PathEntries {
     if ((entry == null || entry.isInvalidated())
         && !state.getStream(shard).mayHaveChanged(keyId, tick)) {
       Value absent = new Value(new Version(shard, tick, 0), "", null);
-      entry =
-          store.install(
-              key, new StoredVersion(keyId, absent, tick), EntryStore.Source.QUERY, nowNanos);
+      entry = store.install(key, new StoredVersion(keyId, absent, tick));
     }
     return entry != null && !entry.isInvalidated() && entry.getVersion().tick() <= tick
         ? entry

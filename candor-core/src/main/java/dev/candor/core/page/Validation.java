@@ -127,7 +127,7 @@ final class Validation {
     } else if (isBlocked(isUnreachable)) {
       return Verdict.PATH_UNREACHABLE;
     } else if (!isBlocked(lookup -> !state.getStream(lookup.shard).isLeaseLive(nowNanos))) {
-      lookups.forEach(lookup -> findEntry(lookup, nowNanos));
+      lookups.forEach(this::findEntry);
       if (findWithheld() != null) {
         return Verdict.REFUSED;
       }
@@ -374,14 +374,16 @@ final class Validation {
         || (lookup.isChanged() && getRequiredTick(lookup) > lookup.dependency.throughTick());
   }
 
-  private void findEntry(Lookup lookup, long nowNanos) {
+  private void findEntry(Lookup lookup) {
     if (canResolve(lookup)) {
       EntryStore store = context.fills().getStore();
-      Entry exact = store.find(lookup.dependency.key(), getLookupTick(lookup), true);
+      Entry exact = store.find(lookup.shard, lookup.dependency.key(), getLookupTick(lookup), true);
       lookup.entry =
-          exact != null ? exact : store.find(lookup.dependency.key(), getLookupTick(lookup), false);
+          exact != null
+              ? exact
+              : store.find(lookup.shard, lookup.dependency.key(), getLookupTick(lookup), false);
       if (lookup.entry == null && !showsVersion(lookup)) {
-        lookup.entry = context.paths().findUnchanged(lookup.dependency, lookup.shard, nowNanos);
+        lookup.entry = context.paths().findUnchanged(lookup.dependency, lookup.shard);
       }
     }
   }

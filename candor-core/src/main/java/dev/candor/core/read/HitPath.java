@@ -43,7 +43,6 @@ public final class HitPath {
   public boolean isHit(Entry entry, List<Version> after, long nowNanos) {
     return isApplied(entry.getVersion())
         && isStillHit(entry, entry.getShard(), after, nowNanos)
-        && !entry.isUnread()
         && !entry.getValue().isWithheld();
   }
 

@@ -8,26 +8,37 @@ import dev.candor.core.node.Peer;
 import dev.candor.core.node.Rendezvous;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 
 /**
- * The three candidates of each shard's slot: the preferred owner, its standby and a spare. They are
- * chosen by rendezvous hashing with bounded loads, because plain hashing gives the busiest of 24
- * edges twice the mean. Edges may disagree, which costs time: only the leader's grant makes an
- * owner.
+ * The three candidates of each shard's slot: the preferred owner and two followers. They are chosen
+ * from a pool of at most 24 edges by rendezvous hashing with bounded loads, because plain hashing
+ * gives the busiest of 24 edges twice the mean. Edges may disagree, which costs time: only the
+ * leader's grant makes an owner.
  */
 final class Assignment {
   private static final int CANDIDATE_COUNT = 3;
+
+  /**
+   * Bounds the edges that a reader asks, and so its sessions and pings, in a region of any size. A
+   * takeover or a fallback then leads it to an edge that it has asked before
+   * (journal/followers.md).
+   */
+  static final int MAX_POOL_SIZE = 24;
 
   /** Gateways take no slots if the region has this many edges for each of them. */
   private static final int MIN_EDGES_PER_GATEWAY = 4;
 
   /** Separates these rendezvous subjects from those of other duties. */
   private static final long SUBJECT_BASE = 1L << 40;
+
+  private static final long POOL_SUBJECT = SUBJECT_BASE - 1;
 
   private final Peer self;
   private final MemberView members;
@@ -37,7 +48,8 @@ final class Assignment {
   private long nextUpdateNanos = Stamps.NONE;
   private final Backoff backoff = new Backoff();
   private int maxSlotCount;
-  private Relays relays;
+  private boolean isInPool = true;
+  private List<Peer> outsiders = List.of();
 
   Assignment(
       Peer self,
@@ -46,7 +58,6 @@ final class Assignment {
       Function<List<Peer>, Set<Address>> gatewaySelector) {
     this.gatewaySelector = gatewaySelector;
     this.self = self;
-    relays = new Relays(self, List.of(), Set.of());
     this.members = members;
     candidatesByShard = new ArrayList<>(Collections.nCopies(shardCount, List.of()));
     maxSlotCount = shardCount;
@@ -57,8 +68,21 @@ final class Assignment {
     return candidatesByShard.get(shard);
   }
 
-  List<Peer> getRelays(int shard) {
-    return relays.getRelays(shard);
+  /** Returns whether this edge is in the pool, or its region is no larger than one. */
+  boolean isInPool() {
+    return isInPool;
+  }
+
+  /**
+   * Returns up to {@code maxCount} edges outside the pool that may follow this edge's slots. Each
+   * owner of the pool gets an equal share of them.
+   */
+  List<Peer> selectOutsiders(int maxCount) {
+    int share = outsiders.size() / Math.min(MAX_POOL_SIZE, candidatesByShard.size());
+    return Rendezvous.selectTop(
+        outsiders,
+        Rendezvous.computeWeight(self.address(), POOL_SUBJECT),
+        Math.min(maxCount, share));
   }
 
   /** Returns the highest number of slots that prefer one owner. */
@@ -78,7 +102,10 @@ final class Assignment {
       return false;
     }
     revision = members.getRevision();
-    List<Peer> peers = listEligiblePeers();
+    List<Peer> ranked = rankPeers(listEligiblePeers());
+    List<Peer> peers = ranked.subList(0, Math.min(MAX_POOL_SIZE, ranked.size()));
+    outsiders = ranked.subList(peers.size(), ranked.size());
+    isInPool = outsiders.isEmpty() || peers.contains(self);
     int shardCount = candidatesByShard.size();
     maxSlotCount = Math.ceilDiv(shardCount, peers.size());
     candidatesByShard.replaceAll(_ -> new ArrayList<>(CANDIDATE_COUNT));
@@ -92,9 +119,29 @@ final class Assignment {
         dutyCounts[index]++;
       }
     }
-    Set<Peer> owners = candidatesByShard.stream().map(List::getFirst).collect(Collectors.toSet());
-    relays = new Relays(self, peers, owners);
     return true;
+  }
+
+  /**
+   * Orders {@code peers} by weight, with the hosts in turns, so that they share the pool evenly.
+   */
+  private static List<Peer> rankPeers(List<Peer> peers) {
+    if (peers.size() <= MAX_POOL_SIZE) {
+      return peers;
+    }
+    List<Peer> byWeight = new ArrayList<>(peers);
+    byWeight.sort(
+        Comparator.comparingLong(peer -> Rendezvous.computeWeight(peer.address(), POOL_SUBJECT)));
+    Map<String, Integer> countsByHost = new HashMap<>();
+    List<List<Peer>> turns = new ArrayList<>();
+    for (Peer peer : byWeight) {
+      int turn = countsByHost.merge(peer.address().host(), 1, Integer::sum) - 1;
+      if (turn == turns.size()) {
+        turns.add(new ArrayList<>());
+      }
+      turns.get(turn).add(peer);
+    }
+    return turns.stream().flatMap(List::stream).toList();
   }
 
   private boolean hasAllCandidates() {

@@ -1,6 +1,10 @@
 package dev.candor.core.region;
 
-import dev.candor.core.cache.Entry;
+import dev.candor.client.Version;
+import dev.candor.core.cache.HeldVersion;
+import dev.candor.core.cache.LogCursor;
+import dev.candor.core.cache.SlotLog;
+import dev.candor.core.cache.SlotLogs;
 import dev.candor.core.causal.Position;
 import dev.candor.core.fill.Copy;
 import dev.candor.core.fill.Fill;
@@ -14,71 +18,92 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One session that copies a slot's values to another edge: first what this edge holds, then each
- * entry that it receives. Nothing waits for it.
+ * One session that sends this edge's log of a slot to a follower, from a {@link LogCursor}. Nothing
+ * waits for it, and it holds only the copies that are unacknowledged.
  */
 final class CopySender {
-  /** Why the receiver gets copies. */
-  enum Purpose {
-    /** It has the slot or is about to, so nothing is delayed. */
-    HANDOVER,
-    STANDBY,
-    /** It takes over only if the owner and the standby both fail, so every copy is delayed. */
-    SPARE
+  /** How soon the follower needs the versions. */
+  enum Pace {
+    /** It has the slot or is about to. */
+    HANDOVER(2 * Report.INTERVAL_NANOS, false),
+    /** It answers queries. */
+    SERVING(0, false),
+    /** It is the first to take over. */
+    STANDBY(2 * Report.INTERVAL_NANOS, true),
+    BACKGROUND(Report.IDLE_INTERVAL_NANOS, true);
+
+    final long intervalNanos;
+    final boolean delaysHotKeys;
+
+    Pace(long intervalNanos, boolean delaysHotKeys) {
+      this.intervalNanos = intervalNanos;
+      this.delaysHotKeys = delaysHotKeys;
+    }
   }
 
-  private static final long INTERVAL_NANOS = 2 * Report.INTERVAL_NANOS;
   private static final int MAX_COPY_BYTES = 64 << 10;
   private static final int MAX_UNACKNOWLEDGED_COUNT = 8;
+  private static final int MAX_UNACKNOWLEDGED_BYTES = 1 << 20;
   private static final int MAX_REQUESTED_KEY_COUNT = 1_024;
 
-  /** A session that falls this far behind is closed, and a new one starts from the cache. */
-  private static final long MAX_QUEUED_BYTES = 16 << 20;
+  /** A scan sends this many copies in a step. A leaving edge may be killed soon, and sends more. */
+  private static final int SCAN_STEP_SIZE = 2;
+
+  private static final long STEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
   /** After each acknowledgement, a scan pauses for this many times its delay. */
   private static final int SCAN_PAUSE_FACTOR = 2;
 
   private final RegionContext context;
   private final SlotState slot;
-  private final int shard;
   private final Peer receiver;
   private final long session;
   private final long incarnation;
-  private final ArrayDeque<Entry> queue = new ArrayDeque<>();
   private final ArrayDeque<Copy> unacknowledged = new ArrayDeque<>();
-  private final DelayedCopies delayed;
+  private final CopyProgress progress = new CopyProgress();
 
-  /** For each key that the receiver awaits, the {@link #sentCount} that covers its entries. */
-  private final LinkedHashMap<String, Long> requestedKeys = new LinkedHashMap<>();
+  /** For each key that the receiver awaits, the versions that are yet to be sent. */
+  private final LinkedHashMap<String, List<Version>> requestedKeys = new LinkedHashMap<>();
 
-  private long sentCount;
-  private long queuedBytes;
+  /** Null while this edge has no log of the slot. */
+  private @Nullable LogCursor cursor;
+
   private long nextSequence;
+  private long copiedCount;
   private long progressNanos;
   private long sentNanos = Stamps.NONE;
   private Copy.Progress sentProgress = Copy.Progress.createPartial(Ownership.UNKNOWN);
   private Copy.Progress acknowledgedProgress = sentProgress;
-  private boolean isScanning = true;
-  private boolean areEvictedKeysDue;
+  private boolean areEvictedKeysDue = true;
+  private boolean hasBacklog;
   private boolean isClosed;
   private boolean isCopyRejected;
+  private long nextStepNanos = Stamps.NONE;
   private long scanResumeNanos = Stamps.NONE;
-  private Purpose purpose = Purpose.STANDBY;
 
-  CopySender(RegionContext context, SlotState slot, Peer receiver, long nowNanos) {
+  /** With {@code skipsScan}, the receiver has what this edge holds now. */
+  CopySender(
+      RegionContext context, SlotState slot, Peer receiver, boolean skipsScan, long nowNanos) {
     this.context = context;
     this.slot = slot;
-    delayed = new DelayedCopies(context.delayedCopyBudget(), this::add);
-    shard = slot.shard;
     this.receiver = receiver;
     session = nowNanos;
     incarnation = slot.stream.getSeenPosition().lineage().incarnation();
+    SlotLog log = context.logs().findLog(slot.shard);
+    if (log != null) {
+      cursor = new LogCursor(log, getSource(receiver), LogCursor.getHead(log), skipsScan);
+    }
   }
 
-  int getShard() {
-    return shard;
+  /** Returns the number that marks the records which {@code peer} has sent. */
+  static int getSource(Peer peer) {
+    int source = Long.hashCode(peer.bootId()) ^ peer.address().hashCode();
+    return source == SlotLogs.LEADER_SOURCE ? ~source : source;
   }
 
   Peer getReceiver() {
@@ -89,94 +114,51 @@ final class CopySender {
     return acknowledgedProgress;
   }
 
+  /** Returns whether the receiver has acknowledged a cursor of the leader's log. */
+  boolean isReady() {
+    return acknowledgedProgress.cursor() != Report.NO_CURSOR;
+  }
+
+  /** Returns the versions sent since the last call. */
+  long takeCopiedCount() {
+    long count = copiedCount;
+    copiedCount = 0;
+    return count;
+  }
+
   boolean isClosed() {
     return isClosed;
   }
 
-  /**
-   * Returns whether a scan may add entries. Unless a handover waits for it, it yields to reads: the
-   * busier either edge is, the later the acknowledgements are, and the longer its pauses.
-   */
-  boolean isReadyForScan(long nowNanos) {
-    return isClosed
-        || (!isBacklogged()
-            && (purpose == Purpose.HANDOVER
-                || (unacknowledged.isEmpty() && nowNanos >= scanResumeNanos)));
-  }
-
-  /** Returns whether the receiver has acknowledged every entry of this session. */
+  /** Returns whether the receiver has acknowledged every version of this edge's log. */
   boolean isDrained() {
     return !isClosed
-        && !isScanning
-        && queue.isEmpty()
-        && !delayed.hasEntries()
+        && hasPassed(followLog())
         && unacknowledged.stream().allMatch(copy -> copy.fills().isEmpty());
   }
 
-  private boolean isBacklogged() {
-    // A leaving edge may be killed soon, so a handover fills its window.
-    return queuedBytes
-        > (purpose == Purpose.HANDOVER && slot.isLeaving ? MAX_UNACKNOWLEDGED_COUNT : 2L)
-            * MAX_COPY_BYTES;
-  }
-
   /**
-   * Queues {@code entry}, and returns whether the session takes more without falling behind. The
-   * limit of all sessions closes only one that is behind already, to which no scan adds.
+   * Sends the versions of {@code key} next, and then tells the receiver that there are no others.
    */
-  boolean add(Entry entry) {
-    if (isClosed) {
-      return true;
-    }
-    boolean wasBacklogged = isBacklogged();
-    queue.add(entry);
-    queuedBytes += entry.getWeight();
-    context.queuedCopyBudget().retainEntry(entry);
-    if (queuedBytes > MAX_QUEUED_BYTES
-        || (wasBacklogged && context.queuedCopyBudget().isExceeded())) {
-      close();
-    }
-    return !isBacklogged();
-  }
-
-  /** Queues the versions of {@code key}, and then tells the receiver that there are no others. */
   void addRequestedKey(String key) {
-    if (!requestedKeys.containsKey(key)
-        && requestedKeys.size() < MAX_REQUESTED_KEY_COUNT
-        && queuedBytes < MAX_QUEUED_BYTES / 4) {
-      context.store().listVersions(key, 0).forEach(this::add);
-      requestedKeys.put(key, sentCount + queue.size());
+    if (!requestedKeys.containsKey(key) && requestedKeys.size() < MAX_REQUESTED_KEY_COUNT) {
+      long fromTick = slot.stream.getReceivedTick() - Copy.MAX_HISTORY_TICKS;
+      requestedKeys.put(
+          key,
+          new ArrayList<>(
+              context.store().listVersions(slot.shard, key, fromTick).stream()
+                  .map(HeldVersion::version)
+                  .distinct()
+                  .toList()));
     }
-  }
-
-  /** Queues an entry of the log, now or after a delay. */
-  void addLogEntry(Entry entry, long nowNanos) {
-    if (!isClosed) {
-      delayed.addEntry(entry, purpose == Purpose.SPARE, nowNanos);
-    }
-  }
-
-  void onScanEnd() {
-    isScanning = false;
-    areEvictedKeysDue = true;
-  }
-
-  void close() {
-    isClosed = true;
-    delayed.discardEntries();
-    queue.forEach(context.queuedCopyBudget()::releaseEntry);
-    queue.clear();
-    queuedBytes = 0;
   }
 
   void onAck(Copy.Ack ack, long nowNanos) {
     if (ack.session() != session) {
       return;
     }
-    if (ack.nextSequence() == 0 && nextSequence > unacknowledged.size()) {
-      // The receiver has forgotten this session.
-      close();
-    }
+    // The receiver has forgotten this session.
+    isClosed |= ack.nextSequence() == 0 && nextSequence > unacknowledged.size();
     isCopyRejected =
         !unacknowledged.isEmpty() && unacknowledged.getFirst().sequence() == ack.nextSequence();
     scanResumeNanos =
@@ -188,17 +170,51 @@ final class CopySender {
   }
 
   /**
-   * Sends the copies that are due. Except in a handover, their cursor trails the {@code current}
-   * one.
+   * Sends the copies that are due, given this edge's {@code current} progress. Returns the time of
+   * the next step, if a backlog needs one.
    */
-  void sendCopies(Copy.Progress current, Purpose currentPurpose, long nowNanos) {
-    purpose = currentPurpose;
-    Copy.Progress progress = delayed.releaseEntries(current, purpose == Purpose.HANDOVER, nowNanos);
-    Position position = slot.stream.getSeenPosition();
-    if (position.lineage().incarnation() != incarnation) {
-      // The new position must not vouch for values of a history that was given up.
-      close();
+  long sendCopies(Copy.Progress current, Pace pace, long nowNanos) {
+    progress.addMark(current, followLog());
+    // The new position must not vouch for values of a history that was given up.
+    isClosed |= slot.stream.getSeenPosition().lineage().incarnation() != incarnation;
+    checkSilence(nowNanos);
+    // Unless a handover waits for it, a scan yields to reads: the busier either edge is, the later
+    // the acknowledgements are, and the longer its pauses.
+    long resumeNanos =
+        Math.max(nextStepNanos, pace == Pace.HANDOVER ? Stamps.NONE : scanResumeNanos);
+    boolean mayScan =
+        nowNanos >= resumeNanos && (pace == Pace.HANDOVER || unacknowledged.isEmpty());
+    int scanCredit = !mayScan ? 0 : slot.isLeaving ? MAX_UNACKNOWLEDGED_COUNT : SCAN_STEP_SIZE;
+    while (isWindowOpen()) {
+      boolean isScanning = cursor != null && cursor.isScanning();
+      boolean readsLog = isScanning ? scanCredit-- > 0 : isCopyDue(current, pace, nowNanos);
+      nextStepNanos = isScanning && readsLog ? nowNanos + STEP_INTERVAL_NANOS : nextStepNanos;
+      if (!(readsLog || !requestedKeys.isEmpty())
+          || !trySendCopy(current, pace, readsLog, nowNanos)) {
+        return (isScanning || hasBacklog) && (pace == Pace.HANDOVER || unacknowledged.isEmpty())
+            ? Math.max(resumeNanos, nowNanos + STEP_INTERVAL_NANOS)
+            : Long.MAX_VALUE;
+      }
     }
+    return Long.MAX_VALUE;
+  }
+
+  /** Returns the head of the log, which the cursor follows from its creation. */
+  private long followLog() {
+    SlotLog log = context.logs().findLog(slot.shard);
+    if (log != null && cursor == null) {
+      cursor = new LogCursor(log, getSource(receiver), 0, false);
+    }
+    // A dropped log has released its pages.
+    isClosed |= cursor != null && !cursor.isInLog(log);
+    return log == null ? 0 : LogCursor.getHead(log);
+  }
+
+  private boolean hasPassed(long head) {
+    return cursor == null || cursor.hasPassed(head);
+  }
+
+  private void checkSilence(long nowNanos) {
     if (!unacknowledged.isEmpty() && nowNanos - progressNanos > Report.SILENCE_NANOS) {
       progressNanos = nowNanos;
       context.peers().probePeer(receiver);
@@ -208,60 +224,94 @@ final class CopySender {
         unacknowledged.forEach(copy -> context.send(receiver.address(), copy));
       } else if (isWritable()) {
         // A slow receiver needs no repeats. One that has lost a copy rejects this empty one.
-        sendCopy(position, progress, 0, nowNanos);
+        sendCopy(sentProgress, List.of(), List.of(), nowNanos);
       }
     }
-    while (unacknowledged.size() < MAX_UNACKNOWLEDGED_COUNT
-        && isCopyDue(progress, nowNanos)
-        && isWritable()) {
-      sendCopy(position, progress, MAX_COPY_BYTES, nowNanos);
-    }
   }
 
-  private boolean isCopyDue(Copy.Progress progress, long nowNanos) {
-    boolean hasNews = !queue.isEmpty() || !progress.equals(sentProgress);
-    return queuedBytes >= MAX_COPY_BYTES
-        || !requestedKeys.isEmpty()
-        || (!isScanning && progress.isHandoverEnd() && hasNews)
-        || nowNanos
-            >= RegionContext.alignNanos(
-                sentNanos,
-                hasNews && purpose != Purpose.SPARE ? INTERVAL_NANOS : Report.IDLE_INTERVAL_NANOS);
+  private boolean isCopyDue(Copy.Progress current, Pace pace, long nowNanos) {
+    return hasBacklog
+        || pace.intervalNanos == 0
+        || current.isHandoverEnd()
+        || (cursor != null && cursor.getBacklogBytes() >= MAX_COPY_BYTES)
+        || nowNanos >= RegionContext.alignNanos(sentNanos, pace.intervalNanos);
   }
 
-  private void sendCopy(Position position, Copy.Progress progress, int maxBytes, long nowNanos) {
+  /** Returns false if there is no news, and the receiver has had a copy lately. */
+  private boolean trySendCopy(Copy.Progress current, Pace pace, boolean readsLog, long nowNanos) {
     List<Fill> fills = new ArrayList<>();
-    for (long endBytes = queuedBytes - maxBytes; !queue.isEmpty() && queuedBytes > endBytes; ) {
-      queuedBytes -= queue.getFirst().getWeight();
-      context.queuedCopyBudget().releaseEntry(queue.getFirst());
-      fills.add(context.createFill(queue.removeFirst()));
-    }
-    sentCount += fills.size();
     List<String> completedKeys = new ArrayList<>();
-    while (!requestedKeys.isEmpty() && requestedKeys.sequencedValues().getFirst() <= sentCount) {
-      completedKeys.add(requestedKeys.sequencedKeySet().removeFirst());
+    int spareBytes = MAX_COPY_BYTES - addRequestedFills(fills, completedKeys);
+    if (cursor != null && readsLog) {
+      // A follower without a cursor of this generation must not wait for one.
+      boolean hasCursor =
+          sentProgress.ownership().equals(current.ownership())
+              && sentProgress.cursor() != Report.NO_CURSOR;
+      hasBacklog = cursor.readFills(pace.delaysHotKeys && hasCursor, spareBytes, fills, nowNanos);
     }
-    sentProgress =
-        isScanning || !queue.isEmpty()
-            ? Copy.Progress.createPartial(progress.ownership())
-            : progress;
+    Copy.Progress reached = progress.computeProgress(this::hasPassed);
+    boolean isSent =
+        !fills.isEmpty()
+            || !completedKeys.isEmpty()
+            || !reached.equals(sentProgress)
+            || nowNanos >= RegionContext.alignNanos(sentNanos, Report.IDLE_INTERVAL_NANOS);
+    if (isSent) {
+      sendCopy(reached, fills, completedKeys, nowNanos);
+    }
+    return isSent;
+  }
+
+  /** Returns the bytes added to {@code fills}. */
+  private int addRequestedFills(List<Fill> fills, List<String> completedKeys) {
+    int byteCount = 0;
+    while (!requestedKeys.isEmpty() && byteCount < MAX_COPY_BYTES) {
+      String key = requestedKeys.sequencedKeySet().getFirst();
+      List<Version> versions = Objects.requireNonNull(requestedKeys.get(key));
+      if (versions.isEmpty()) {
+        completedKeys.add(requestedKeys.sequencedKeySet().removeFirst());
+        continue;
+      }
+      var stored = context.store().loadVersion(key, versions.removeFirst());
+      if (stored != null) {
+        fills.add(new Fill(key, stored, false));
+        byteCount += fills.getLast().estimateBytes();
+      }
+    }
+    return byteCount;
+  }
+
+  private void sendCopy(
+      Copy.Progress reached, List<Fill> fills, List<String> completedKeys, long nowNanos) {
+    boolean isScanning = cursor != null && cursor.isScanning();
     BitSet evictedKeys =
-        areEvictedKeysDue ? (BitSet) context.evictedKeys().getBits(shard).clone() : new BitSet(0);
-    areEvictedKeysDue = false;
+        areEvictedKeysDue && !isScanning
+            ? (BitSet) context.logs().getEvictedKeys().getBits(slot.shard).clone()
+            : new BitSet(0);
+    areEvictedKeysDue &= isScanning;
+    copiedCount += fills.size();
+    sentProgress = reached;
     sentNanos = nowNanos;
     progressNanos = unacknowledged.isEmpty() ? nowNanos : progressNanos;
+    Position position = slot.stream.getSeenPosition();
     unacknowledged.add(
         new Copy(
-            shard,
+            slot.shard,
             session,
             nextSequence++,
-            sentProgress,
+            reached,
             position,
-            Math.max(slot.getMinRequestTick(), delayed.getMinRequestTick()),
+            Math.max(slot.getMinRequestTick(), cursor == null ? 0 : cursor.getMinRequestTick()),
             fills,
             completedKeys,
             evictedKeys));
     context.send(receiver.address(), unacknowledged.getLast());
+  }
+
+  private boolean isWindowOpen() {
+    return unacknowledged.size() < MAX_UNACKNOWLEDGED_COUNT
+        && unacknowledged.stream().mapToInt(Copy::estimatePayloadBytes).sum()
+            < MAX_UNACKNOWLEDGED_BYTES
+        && isWritable();
   }
 
   private boolean isWritable() {

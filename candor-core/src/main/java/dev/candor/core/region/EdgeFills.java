@@ -1,9 +1,7 @@
 package dev.candor.core.region;
 
-import dev.candor.core.cache.EntryBudget;
 import dev.candor.core.cache.EntryCache;
 import dev.candor.core.cache.EntryStore;
-import dev.candor.core.cache.HeapSize;
 import dev.candor.core.causal.CausalState;
 import dev.candor.core.fill.FillMessage;
 import dev.candor.core.fill.LogMessage;
@@ -31,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An edge's side of fills: a {@link Slot} for each shard that it reads or is a candidate for. */
 public final class EdgeFills implements StateMachine {
-  private static final long SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+  private static final long STEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
   private final RegionContext context;
   private final PageOwners pageOwners;
@@ -40,9 +38,10 @@ public final class EdgeFills implements StateMachine {
   private boolean hasPeer;
   private boolean hasSlot;
   private boolean isLeaving;
+  private boolean isCompacting;
   private long pollNanos;
   private long nextCheckNanos = Stamps.NONE;
-  private long nextScanNanos = Stamps.NONE;
+  private long nextCompactionNanos = Stamps.NONE;
 
   /**
    * What an edge knows of the nodes around it.
@@ -61,16 +60,9 @@ public final class EdgeFills implements StateMachine {
 
   public EdgeFills(Environment environment, CausalState state, EntryCache cache) {
     int shardCount = environment.topology.shardCount();
-    EvictedKeys evictedKeys = new EvictedKeys(shardCount);
-    EntryStore store =
-        new EntryStore(
-            state,
-            cache,
-            evictedKeys::onEvicted,
-            entry -> getSlot(entry.getShard()).onFirstRead(entry));
+    EntryStore store = new EntryStore(state, cache);
     FailureDetector peers =
         new FailureDetector(environment.self, environment.network, environment.members);
-    HeapSize heap = cache.getHeapSize();
     context =
         new RegionContext(
             environment,
@@ -79,11 +71,7 @@ public final class EdgeFills implements StateMachine {
             new Assignment(
                 environment.self, environment.members, shardCount, environment.gatewaySelector),
             peers,
-            evictedKeys,
-            new AnswerOutbox(environment.network, heap),
-            new CacheScans(store),
-            new EntryBudget(heap, heap.bytes() / 16),
-            new EntryBudget(heap, heap.bytes() / 32));
+            new AnswerOutbox(environment.network, cache.getHeapSize()));
     pageOwners = new PageOwners(environment, peers);
     slots = new Slot[shardCount];
     routes = new HolderRoutes(shardCount);
@@ -163,9 +151,9 @@ public final class EdgeFills implements StateMachine {
     Stream.of(slots).filter(Objects::nonNull).forEach(Slot::leave);
   }
 
-  /** Returns the entries that copies have visited, which rises while a handover progresses. */
-  public long getScannedCount() {
-    return context.scans().getScannedCount();
+  /** Returns the versions that were copied to others, which rises while a handover progresses. */
+  public long getCopiedCount() {
+    return Stream.of(slots).filter(Objects::nonNull).mapToLong(Slot::getCopiedCount).sum();
   }
 
   public boolean isHandoverComplete() {
@@ -197,39 +185,34 @@ public final class EdgeFills implements StateMachine {
       checkPeers(nowNanos);
     }
     boolean isDropping = context.store().runDropStep();
-    boolean isScanDue = !context.scans().isIdle() && nowNanos >= nextScanNanos;
-    if (isScanDue) {
-      nextScanNanos = nowNanos + SCAN_INTERVAL_NANOS;
-      context.scans().runSteps(nowNanos);
+    if (nowNanos >= nextCompactionNanos) {
+      isCompacting = context.logs().runCompactionStep(nowNanos);
+      nextCompactionNanos = nowNanos + STEP_INTERVAL_NANOS;
     }
-    context.store().removeExpired(nowNanos);
+    context.store().releaseEvicted();
     // An edge that has neither read nor had a duty waits for no peer, and needs no timer.
     long checkNanos = hasSlot || !context.peers().isIdle() ? nextCheckNanos : Long.MAX_VALUE;
-    long deadlineNanos = isDropping ? nowNanos + SCAN_INTERVAL_NANOS : checkNanos;
+    long deadlineNanos = isDropping || isCompacting ? nowNanos + STEP_INTERVAL_NANOS : checkNanos;
     for (Slot slot : slots) {
       if (slot != null) {
-        deadlineNanos = Math.min(deadlineNanos, slot.poll(hasPeer, isScanDue, nowNanos));
+        deadlineNanos = Math.min(deadlineNanos, slot.poll(hasPeer, nowNanos));
       }
     }
     context.answers().flush(nowNanos);
-    return context.scans().isIdle()
-        ? deadlineNanos
-        : Math.min(deadlineNanos, Math.max(nowNanos, nextScanNanos));
+    return deadlineNanos;
   }
 
   private void checkPeers(long nowNanos) {
     boolean isReassigned = context.assignment().update(nowNanos);
     boolean isReporting = false;
-    boolean isSplitLikely = context.peers().isSplitLikely();
     for (int shard = 0; shard < slots.length; shard++) {
-      if (isSplitLikely && !context.assignment().getRelays(shard).isEmpty()) {
-        getSlot(shard).checkRoutes(nowNanos);
-      }
-
       if (isReassigned && context.assignment().getCandidates(shard).contains(context.self())) {
         getSlot(shard).scheduleDuties();
       }
-      isReporting |= slots[shard] != null && getSlot(shard).hasDuties();
+      if (slots[shard] != null) {
+        getSlot(shard).checkLog(nowNanos);
+        isReporting |= getSlot(shard).hasDuties();
+      }
     }
     context.peers().sendPings();
     publishRoutes(nowNanos);

@@ -23,7 +23,6 @@ final class FailureDetector {
   /** An edge counts as cut off once all its peers have answered slowly for this long. */
   private static final long SLOW_PEER_NANOS = 2 * Stamps.LEASE_NANOS;
 
-  private static final int MIN_SPLIT_PEER_COUNT = 3;
   private static final int MAX_PROBED_PEER_COUNT = 8;
 
   private final Peer self;
@@ -128,22 +127,6 @@ final class FailureDetector {
   boolean hasEchoed(Peer peer, long ageNanos) {
     PeerRecord record = records.get(peer);
     return record != null && runningNanos - record.getEchoNanos() <= ageNanos;
-  }
-
-  /**
-   * Returns whether several edges neither answer nor acknowledge, as when the region is split. The
-   * membership must suspect them too, since their silence may only be this edge's own lateness.
-   */
-  boolean isSplitLikely() {
-    return records.entrySet().stream()
-            .filter(
-                entry ->
-                    entry.getValue().getUnacknowledgedNanos(runningNanos)
-                            >= PeerRecord.RECEIPT_TIMEOUT_NANOS
-                        && isSuspected(entry.getKey())
-                        && !network.isRefusing(entry.getKey().address()))
-            .count()
-        >= MIN_SPLIT_PEER_COUNT;
   }
 
   /**

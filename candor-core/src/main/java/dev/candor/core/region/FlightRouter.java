@@ -1,14 +1,15 @@
 package dev.candor.core.region;
 
 import dev.candor.core.cache.Entry;
+import dev.candor.core.cache.HeldVersion;
 import dev.candor.core.fill.FillQuery;
 import dev.candor.core.fill.FillReason;
 import dev.candor.core.fill.RegionMessage;
 import dev.candor.core.fill.Report;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,7 +79,7 @@ final class FlightRouter {
     for (Peer former : slot.mayRequest() ? List.<Peer>of() : slot.getAwaitedOwners()) {
       if (!flight.copiedOwners.contains(former)) {
         context.send(
-            former.address(), new RegionMessage.Interest(slot.shard, flight.fetchRequest.key()));
+            former.address(), new RegionMessage.KeyRequest(slot.shard, flight.fetchRequest.key()));
         flight.target = null;
         flight.retryNanos = nowNanos + 2 * Report.INTERVAL_NANOS;
         isKnown = false;
@@ -93,19 +94,17 @@ final class FlightRouter {
     if (owner == null || owner.equals(context.self())) {
       return null;
     }
-    List<Peer> relays = context.assignment().getRelays(slot.shard);
-    Peer holder =
-        relays.isEmpty() || relays.getFirst().equals(context.self()) ? owner : relays.getFirst();
+    Peer holder = Objects.requireNonNullElse(slot.getAssignedFollower(nowNanos), owner);
     return isHealthy(holder, nowNanos) ? holder.address() : null;
   }
 
-  /** Only a large answer may have been lost. Every edge that could be asked next is checked too. */
+  /** Only a large answer may have been lost. In the pool, the other candidates are checked too. */
   void onTimeout(Flight flight) {
     if (flight.target != null) {
-      FailureDetector peers = context.peers();
-      peers.probePath(flight.target);
-      slot.getCandidates().forEach(peers::probePath);
-      context.assignment().getRelays(slot.shard).forEach(peers::probePath);
+      context.peers().probePath(flight.target);
+      if (context.assignment().isInPool()) {
+        slot.getCandidates().forEach(context.peers()::probePath);
+      }
     }
   }
 
@@ -120,10 +119,13 @@ final class FlightRouter {
     if (context.environment().members().isSuspected(peer.address())) {
       context.peers().probePeer(peer);
     }
-    boolean isOwner = peer.equals(slot.getOwnership().owner());
+    // Outside the pool, no report tells why an owner is late. A candidate finds that out instead.
+    boolean hasReports =
+        peer.equals(slot.getOwnership().owner()) && context.assignment().isInPool();
     return context
         .peers()
-        .getVerdict(peer, isOwner ? link.getOwnerExpectation(nowNanos) : Expectation.TIMELY_ANSWER);
+        .getVerdict(
+            peer, hasReports ? link.getOwnerExpectation(nowNanos) : Expectation.TIMELY_ANSWER);
   }
 
   private boolean isHealthy(Peer peer, long nowNanos) {
@@ -140,11 +142,12 @@ final class FlightRouter {
     if (context.self().equals(owner)) {
       return null;
     }
-    Peer relay = flight.hopCount == 0 ? selectRelay(flight, nowNanos) : null;
-    if (relay != null) {
-      return relay;
+    Peer follower = flight.hopCount == 0 ? slot.getAssignedFollower(nowNanos) : null;
+    if (follower != null && isUsable(follower, flight, nowNanos)) {
+      return follower;
     }
-    if (owner != null && context.peers().isLate(owner)) {
+    boolean isInPool = context.assignment().isInPool();
+    if (owner != null && isInPool && context.peers().isLate(owner)) {
       // The answers to reports tell whether the owner itself is busy, so that no other path helps.
       link.markActive(nowNanos);
     }
@@ -153,7 +156,11 @@ final class FlightRouter {
     }
     List<Peer> candidates = slot.getCandidates();
     if (owner != null || !candidates.stream().allMatch(peer -> isHealthy(peer, nowNanos))) {
-      candidates.forEach(context.peers()::probePeer);
+      // Most of a large region is outside the pool, and checks one alternative at a time.
+      candidates.stream()
+          .filter(peer -> isInPool || (!peer.equals(owner) && isHealthy(peer, nowNanos)))
+          .limit(isInPool ? candidates.size() : 1)
+          .forEach(context.peers()::probePeer);
     }
     if (owner != null && getVerdict(owner, nowNanos) == Verdict.FAILED) {
       // Unlike an owner, a suspect candidate has no values that justify a wait until it has failed.
@@ -168,24 +175,7 @@ final class FlightRouter {
             .filter(peer -> !peer.equals(context.self()) && isUsable(peer, flight, nowNanos))
             .findFirst()
             .orElse(owner);
-    return flight.hopCount == 0
-            || context.assignment().getRelays(slot.shard).contains(context.self())
-        ? candidate
-        : owner;
-  }
-
-  /** Returns null if this edge asks the owner itself. */
-  private @Nullable Peer selectRelay(Flight flight, long nowNanos) {
-    for (Peer relay : context.assignment().getRelays(slot.shard)) {
-      if (relay.equals(context.self())) {
-        return null;
-      }
-      if (isUsable(relay, flight, nowNanos)) {
-        return relay;
-      }
-      context.assignment().getRelays(slot.shard).forEach(context.peers()::probePeer);
-    }
-    return null;
+    return flight.hopCount == 0 || slot.isServing(context.self()) ? candidate : owner;
   }
 
   private void sendQuery(Flight flight, Peer target, long nowNanos) {
@@ -211,17 +201,18 @@ final class FlightRouter {
 
   private Step requestVersion(Flight flight, long nowNanos) {
     FetchRequest fetchRequest = flight.fetchRequest;
-    List<Entry> held =
-        new ArrayList<>(context.store().listVersions(fetchRequest.key(), fetchRequest.tick()));
-    held.addAll(slot.getPlaceholders(fetchRequest.key()));
-    for (Entry entry : held) {
-      if (context.store().covers(entry, fetchRequest.tick(), fetchRequest.isExact())) {
+    List<HeldVersion> held =
+        context.store().listVersions(slot.shard, fetchRequest.key(), fetchRequest.tick());
+    slot.getPlaceholders(fetchRequest.key())
+        .forEach(placeholder -> held.add(context.store().toHeldVersion(placeholder)));
+    for (HeldVersion version : held) {
+      if (version.covers(fetchRequest.tick(), fetchRequest.isExact())) {
         // Only a former owner has the body of this placeholder.
         return Step.WAIT;
       }
       // The stream may yet show that the version is current, or a push may replace it.
-      if (entry.getVersion().tick() <= fetchRequest.tick()
-          && (!entry.isInvalidated() || isPushExpected(entry))) {
+      if (version.version().tick() <= fetchRequest.tick()
+          && (version.isOpen() || isPushExpected(version))) {
         return Step.AWAIT_STREAM;
       }
     }
@@ -239,7 +230,7 @@ final class FlightRouter {
               fetchRequest.key(),
               tick,
               fetchRequest.isExact(),
-              held.stream().map(Entry::getVersion).toList(),
+              held.stream().map(HeldVersion::version).distinct().toList(),
               getReason(flight, held)));
       flight.requestLogId = link.getLogId();
       flight.target = null;
@@ -248,13 +239,13 @@ final class FlightRouter {
     return Step.WAIT;
   }
 
-  private boolean isPushExpected(Entry invalidated) {
+  private boolean isPushExpected(HeldVersion invalidated) {
     long oldestTick = slot.stream.getReceivedTick() - PUSH_DELAY_TICKS;
-    return pushedTick > oldestTick && context.store().getCurrentThrough(invalidated) > oldestTick;
+    return pushedTick > oldestTick && invalidated.currentThrough() > oldestTick;
   }
 
-  private FillReason getReason(Flight flight, List<Entry> held) {
-    if (context.evictedKeys().contains(slot.shard, flight.fetchRequest.key())) {
+  private FillReason getReason(Flight flight, List<HeldVersion> held) {
+    if (context.logs().getEvictedKeys().contains(slot.shard, flight.fetchRequest.key())) {
       return FillReason.EVICTED;
     }
     if (flight.isRequested() && flight.requestLogId != link.getLogId()) {

@@ -1,10 +1,12 @@
 package dev.candor.core.region;
 
 import dev.candor.core.cache.Entry;
+import dev.candor.core.cache.HeldVersion;
 import dev.candor.core.fill.Fill;
 import dev.candor.core.fill.FillQuery;
 import dev.candor.core.fill.RegionMessage;
 import dev.candor.core.fill.Report;
+import dev.candor.core.fill.ShardReader.StoredVersion;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
@@ -72,12 +74,13 @@ final class Flights {
       return;
     }
     var asker = new Flight.Asker(sender, query.heldVersions());
-    Entry entry = context.store().find(query.key(), query.tick(), query.isExact());
-    if (entry == null && slot.isOwner()) {
-      entry = findProbableVersion(query);
+    StoredVersion stored =
+        context.store().findCovering(slot.shard, query.key(), query.tick(), query.isExact());
+    if (stored == null && slot.isServing(context.self())) {
+      stored = findProbableVersion(query);
     }
-    if (entry != null) {
-      sendAnswer(asker, entry, nowNanos);
+    if (stored != null) {
+      sendAnswer(asker, query.key(), stored, nowNanos);
     } else if (!joinFlight(
         new FetchRequest(query.key(), slot.shard, query.tick(), query.isExact(), Long.MAX_VALUE),
         message.hopCount(),
@@ -87,17 +90,16 @@ final class Flights {
     }
   }
 
-  /** Ends the flights that {@code entry} covers, and routes those that it has unblocked. */
-  void onEntry(Entry entry, long nowNanos) {
-    List<Flight> flights = flightsByKey.get(entry.getKey());
+  /** Ends the flights that {@code stored} covers, and routes those that it has unblocked. */
+  void onVersion(String key, StoredVersion stored, long nowNanos) {
+    List<Flight> flights = flightsByKey.get(key);
     if (flights == null) {
       return;
     }
+    var held = new HeldVersion(stored.value().version(), stored.currentThrough(), false);
     for (Flight flight : List.copyOf(flights)) {
-      if (context
-          .store()
-          .covers(entry, flight.fetchRequest.tick(), flight.fetchRequest.isExact())) {
-        endFlight(flight, FillStatus.OK, entry, nowNanos);
+      if (held.covers(flight.fetchRequest.tick(), flight.fetchRequest.isExact())) {
+        endFlight(flight, FillStatus.OK, stored, nowNanos);
       }
     }
     for (Flight flight : List.copyOf(flights)) {
@@ -105,7 +107,7 @@ final class Flights {
       boolean isRefuted =
           flight.target != null
               && flight.queryCount == 1
-              && entry.getVersion().tick() <= flight.fetchRequest.tick();
+              && held.version().tick() <= flight.fetchRequest.tick();
       if (isRefuted || checkRetryDue(flight, nowNanos)) {
         routeFlight(flight, nowNanos);
       }
@@ -189,14 +191,13 @@ final class Flights {
    * lacks. Its own stream is ahead and usually confirms the version, which saves the wait for this
    * one.
    */
-  private @Nullable Entry findProbableVersion(FillQuery query) {
-    Entry newest = context.store().getNewest(query.key());
+  private @Nullable StoredVersion findProbableVersion(FillQuery query) {
+    HeldVersion newest = context.store().findNewest(slot.shard, query.key());
     return newest != null
-            && !newest.isInvalidated()
-            && newest.getVersion().tick() <= query.tick()
-            && query.heldVersions().stream()
-                .allMatch(held -> held.compareTo(newest.getVersion()) < 0)
-        ? newest
+            && newest.isOpen()
+            && newest.version().tick() <= query.tick()
+            && query.heldVersions().stream().allMatch(held -> held.compareTo(newest.version()) < 0)
+        ? context.store().loadVersion(query.key(), newest.version())
         : null;
   }
 
@@ -237,10 +238,13 @@ final class Flights {
       return;
     }
     FetchRequest fetchRequest = flight.fetchRequest;
-    Entry entry =
-        context.store().find(fetchRequest.key(), fetchRequest.tick(), fetchRequest.isExact());
-    if (entry != null) {
-      endFlight(flight, FillStatus.OK, entry, nowNanos);
+    StoredVersion stored =
+        context
+            .store()
+            .findCovering(
+                slot.shard, fetchRequest.key(), fetchRequest.tick(), fetchRequest.isExact());
+    if (stored != null) {
+      endFlight(flight, FillStatus.OK, stored, nowNanos);
       return;
     }
     boolean hasOtherRequest = false;
@@ -257,7 +261,8 @@ final class Flights {
     }
   }
 
-  private void endFlight(Flight flight, FillStatus status, @Nullable Entry entry, long nowNanos) {
+  private void endFlight(
+      Flight flight, FillStatus status, @Nullable StoredVersion stored, long nowNanos) {
     if (flight.isEnded) {
       return;
     }
@@ -269,13 +274,17 @@ final class Flights {
       flightsByKey.remove(flight.fetchRequest.key());
     }
     for (Flight.Asker asker : flight.askers) {
-      if (entry != null) {
-        sendAnswer(asker, entry, nowNanos);
+      if (stored != null) {
+        sendAnswer(asker, flight.fetchRequest.key(), stored, nowNanos);
       } else if (status == FillStatus.OVERLOADED) {
         context.send(
             asker.address(), new RegionMessage.Refusal(slot.shard, flight.fetchRequest.key()));
       }
     }
+    Entry entry =
+        stored == null || flight.callbacks.isEmpty()
+            ? null
+            : context.store().install(flight.fetchRequest.key(), stored);
     flight.callbacks.forEach(callback -> callback.onFetched(status, entry, nowNanos));
   }
 
@@ -283,9 +292,9 @@ final class Flights {
     return Objects.requireNonNull(flightsByKey.get(flight.fetchRequest.key()));
   }
 
-  private void sendAnswer(Flight.Asker asker, Entry entry, long nowNanos) {
-    Fill fill = context.createFill(entry);
-    boolean isHeld = asker.heldVersions().contains(entry.getVersion());
+  private void sendAnswer(Flight.Asker asker, String key, StoredVersion stored, long nowNanos) {
+    Fill fill = new Fill(key, stored, false);
+    boolean isHeld = asker.heldVersions().contains(fill.getVersion());
     context
         .answers()
         .send(

@@ -8,6 +8,7 @@ import org.agrona.collections.IntHashSet;
 
 /**
  * What an owner tells the leader about its region's reads: which keys to push, and how many bytes.
+ * A follower tells its owner of its own reads.
  */
 final class ReadInterest {
   /** Well below the time for which the leader keeps an interest. */
@@ -30,11 +31,23 @@ final class ReadInterest {
   private long decayNanos = Stamps.NONE;
 
   /** A renewal that does not fit the next report is left to a later read of the key. */
-  void recordRead(String key) {
-    readsPerSecond++;
-    if (renewals.size() < MAX_RENEWALS_PER_REPORT && renewed.add(key.hashCode())) {
-      renewals.add(key.hashCode());
+  void addRenewal(int keyHashCode) {
+    if (renewals.size() < MAX_RENEWALS_PER_REPORT && renewed.add(keyHashCode)) {
+      renewals.add(keyHashCode);
     }
+  }
+
+  /** Adds this edge's reads, or a follower's. */
+  void recordReads(long count, long nowNanos) {
+    if (count > 0) {
+      readsPerSecond = getReadsPerSecond(nowNanos) + (double) count;
+      decayNanos = nowNanos;
+    }
+  }
+
+  /** Returns a moving average with a time constant of 1 s. */
+  double getReadsPerSecond(long nowNanos) {
+    return readsPerSecond * StrictMath.exp((double) Math.min(0, decayNanos - nowNanos) / 1e9);
   }
 
   /** Returns the hash codes of the keys whose interest is to be renewed. */
@@ -55,11 +68,9 @@ final class ReadInterest {
    * Returns the push budget of one of this edge's {@code slotCount} slots. It grows with the reads.
    */
   int computePushBytesPerSecond(int slotCount, long nowNanos) {
-    readsPerSecond *= StrictMath.exp((double) (decayNanos - nowNanos) / 1e9);
-    decayNanos = nowNanos;
     return (int)
         Math.min(
-            MIN_PUSH_BYTES_PER_SECOND + PUSH_BYTES_PER_READ * readsPerSecond,
+            MIN_PUSH_BYTES_PER_SECOND + PUSH_BYTES_PER_READ * getReadsPerSecond(nowNanos),
             (double) MAX_EDGE_PUSH_BYTES_PER_SECOND / slotCount);
   }
 }

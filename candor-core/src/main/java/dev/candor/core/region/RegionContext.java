@@ -1,8 +1,7 @@
 package dev.candor.core.region;
 
-import dev.candor.core.cache.Entry;
-import dev.candor.core.cache.EntryBudget;
 import dev.candor.core.cache.EntryStore;
+import dev.candor.core.cache.SlotLogs;
 import dev.candor.core.causal.CausalState;
 import dev.candor.core.fill.Fill;
 import dev.candor.core.fill.FillMessage;
@@ -19,13 +18,13 @@ record RegionContext(
     EntryStore store,
     Assignment assignment,
     FailureDetector peers,
-    EvictedKeys evictedKeys,
-    AnswerOutbox answers,
-    CacheScans scans,
-    EntryBudget queuedCopyBudget,
-    EntryBudget delayedCopyBudget) {
+    AnswerOutbox answers) {
   Peer self() {
     return environment.self();
+  }
+
+  SlotLogs logs() {
+    return store.getLogs();
   }
 
   void send(Address address, FillMessage message) {
@@ -66,20 +65,8 @@ record RegionContext(
     if (!fill.isBodyOmitted()) {
       return fill.stored();
     }
-    for (Entry held : store.listVersions(fill.key(), fill.getVersion().tick())) {
-      if (held.getVersion().equals(fill.getVersion())) {
-        return fill.replaceValue(held.getValue());
-      }
-    }
-    return null;
-  }
-
-  Fill createFill(Entry entry) {
-    return new Fill(
-        entry.getKey(),
-        new ShardReader.StoredVersion(
-            entry.getKeyId(), entry.getValue(), store.getCurrentThrough(entry)),
-        false);
+    ShardReader.StoredVersion held = store.loadVersion(fill.key(), fill.getVersion());
+    return held == null ? null : fill.replaceValue(held.value());
   }
 
   /**

@@ -1,6 +1,6 @@
 package dev.candor.core.region;
 
-import dev.candor.core.cache.Entry;
+import dev.candor.core.cache.SlotLog;
 import dev.candor.core.fill.Copy;
 import dev.candor.core.fill.Fill;
 import dev.candor.core.fill.Report;
@@ -9,16 +9,15 @@ import dev.candor.core.node.Peer;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The copies of one slot between edges. As the owner, this edge copies to a standby and a spare,
- * and yields to the standby if that is the preferred owner. Once deposed, it copies to the new
- * owner. In any role it receives copies.
+ * The copies of one slot between edges. As the owner, this edge sends its log to its followers, and
+ * yields to the first of them, the standby, if that is the preferred owner. Once deposed, it sends
+ * its log to the new owner. In any role it receives copies.
  */
 final class Replication {
   /**
@@ -36,16 +35,25 @@ final class Replication {
   private final RegionContext context;
   private final SlotState slot;
   private final LeaderLink link;
+  private final ReadInterest interest;
+  private final ServingFollowers serving;
 
   /** Least recently active sender first. */
   private final LinkedHashMap<Peer, Session> sessions = new LinkedHashMap<>();
 
   private final ArrayDeque<Peer> leavers = new ArrayDeque<>(0);
 
-  /** The session to the standby or, once this edge is deposed, to the owner. */
+  private final Map<Peer, CopySender> senders = new LinkedHashMap<>();
+
+  /** The one of {@link #senders} to the standby or, once this edge is deposed, to the owner. */
   private @Nullable CopySender sender;
 
-  private @Nullable CopySender spareSender;
+  /** The log that the incoming sessions have filled. */
+  private @Nullable SlotLog filledLog;
+
+  private boolean hasServingFollower;
+  private long copiedCount;
+  private long unreportedReadCount;
   private long readySinceNanos;
   private long requestedGeneration;
   private long sendDutyNanos = Stamps.NONE;
@@ -55,7 +63,9 @@ final class Replication {
   /** Whether an entry of this edge's log has missed a session since the last scan. */
   private boolean hasUncopiedEntries;
 
-  Replication(RegionContext context, SlotState slot, LeaderLink link) {
+  Replication(RegionContext context, SlotState slot, LeaderLink link, ReadInterest interest) {
+    this.interest = interest;
+    serving = new ServingFollowers(context, slot);
     this.context = context;
     this.slot = slot;
     this.link = link;
@@ -65,13 +75,21 @@ final class Replication {
     return sender != null;
   }
 
-  boolean isStandby() {
+  boolean hasServingFollower() {
+    return hasServingFollower;
+  }
+
+  long getCopiedCount() {
+    return copiedCount;
+  }
+
+  boolean isFollowing() {
     return getRunningNanos() - receiveDutyNanos < DUTY_TIMEOUT_NANOS;
   }
 
   /** Returns whether this edge has received copies, but none lately. */
   boolean haveCopiesStopped() {
-    return receiveDutyNanos != Stamps.NONE && !isStandby();
+    return receiveDutyNanos != Stamps.NONE && !isFollowing();
   }
 
   /** Returns whether another edge is yet to take values from this one. */
@@ -81,9 +99,7 @@ final class Replication {
 
   /** Returns the ready standby to which this owner yields, or null. */
   @Nullable Peer getSuccessor() {
-    if (sender == null
-        || !slot.isOwner()
-        || sender.getAcknowledgedProgress().cursor() == Report.NO_CURSOR) {
+    if (sender == null || !slot.isOwner() || !sender.isReady()) {
       return null;
     }
     Peer standby = sender.getReceiver();
@@ -95,25 +111,15 @@ final class Replication {
     return slot.isLeaving || (isPreferred && !isOnProbation) ? standby : null;
   }
 
-  /** Copies an entry that this edge has received in its log. */
-  void addEntry(Entry entry, long nowNanos) {
-    if (spareSender != null) {
-      spareSender.addLogEntry(entry, nowNanos);
-    }
-    if (sender != null) {
-      sender.addLogEntry(entry, nowNanos);
-    } else {
-      hasUncopiedEntries = true;
-    }
+  /** Counts reads at this edge, which a follower reports to its owner. */
+  void recordReads(long count, long nowNanos) {
+    interest.recordReads(count, nowNanos);
+    unreportedReadCount = isFollowing() ? unreportedReadCount + count : 0;
   }
 
-  /** Passes a former owner's entry on to the standby. */
-  void addCopiedEntry(Peer source, Entry entry) {
-    for (CopySender session : listSenders()) {
-      if (slot.isOwner() && !session.getReceiver().equals(source)) {
-        session.add(entry);
-      }
-    }
+  /** Records that the leader has sent this edge a version. */
+  void onLogEntry() {
+    hasUncopiedEntries |= sender == null;
   }
 
   /**
@@ -125,8 +131,8 @@ final class Replication {
     Peer predecessor = slot.takePredecessor();
     if (predecessor != null && sender == null && !hasUncopiedEntries) {
       probationStartNanos = getRunningNanos();
-      sender = new CopySender(context, slot, predecessor, nowNanos);
-      sender.onScanEnd();
+      sender = new CopySender(context, slot, predecessor, true, nowNanos);
+      senders.put(predecessor, sender);
     }
   }
 
@@ -149,7 +155,8 @@ final class Replication {
    * Passes the values of {@code copy} to {@code installer} if it is the next of its session, and
    * returns whether it was.
    */
-  boolean onCopy(Peer peer, Copy copy, Consumer<Fill> installer) {
+  boolean onCopy(Peer peer, Copy copy, Consumer<Fill> installer, long nowNanos) {
+    checkLogDropped();
     Session session = sessions.get(peer);
     if (session == null || session.id < copy.session()) {
       session = new Session(copy.session(), 0);
@@ -161,7 +168,7 @@ final class Replication {
     if (isAccepted) {
       session = new Session(session.id, session.nextSequence + 1);
       copy.fills().forEach(installer);
-      context.evictedKeys().getBits(slot.shard).or(copy.evictedKeys());
+      context.logs().getEvictedKeys().getBits(slot.shard).or(copy.evictedKeys());
       slot.onCopied(peer, copy);
       receiveDutyNanos = getRunningNanos();
     }
@@ -169,99 +176,121 @@ final class Replication {
     if (sessions.size() > MAX_SESSION_COUNT) {
       sessions.pollFirstEntry();
     }
+    boolean isFromOwner = !slot.isOwner() && peer.equals(slot.getOwnership().owner());
     context.send(
-        peer.address(), new Copy.Ack(slot.shard, session.id, session.nextSequence, slot.isLeaving));
+        peer.address(),
+        new Copy.Ack(
+            slot.shard,
+            session.id,
+            session.nextSequence,
+            slot.isLeaving,
+            isFromOwner ? unreportedReadCount : 0,
+            isFromOwner ? interest.takeRenewals(slot.getGeneration(), nowNanos) : List.of()));
+    unreportedReadCount = 0;
+    checkLogDropped();
     return isAccepted;
   }
 
   void onAck(Peer peer, Copy.Ack ack, long nowNanos) {
     if (ack.isLeaving() && !leavers.contains(peer)) {
-      leavers.retainAll(slot.getCandidates());
+      leavers.removeIf(leaver -> !slot.getCandidates().contains(leaver) && !slot.isServing(leaver));
       leavers.add(peer);
     }
     CopySender session = findSender(peer);
     if (session != null) {
       session.onAck(ack, nowNanos);
+      interest.recordReads(ack.readCount(), nowNanos);
+      ack.interest().forEach(interest::addRenewal);
+      if (ack.readCount() > 0 && slot.isOwner()) {
+        link.markActive(nowNanos);
+      }
     }
   }
 
-  void poll(long nowNanos) {
-    Peer receiver = slot.isOwner() ? selectStandby() : selectHandoverReceiver();
-    CopySender kept = findSender(receiver);
-    Peer spare = selectSpare(kept, receiver);
-    CopySender keptSpare = findSender(spare);
+  /** Returns the time by which a backlog needs another call. */
+  long poll(long nowNanos) {
+    checkLogDropped();
+    Peer first = slot.isOwner() ? selectStandby() : selectHandoverReceiver();
+    CopySender kept = findSender(first);
     hasUncopiedEntries |= sender != null && kept == null && !sender.isDrained();
-    for (CopySender session : listSenders()) {
-      if (!session.equals(kept) && !session.equals(keptSpare)) {
-        session.close();
-      }
-    }
     sender = kept;
-    spareSender = keptSpare != null || spare == null ? keptSpare : startSession(spare, nowNanos);
-    if (receiver == null) {
-      return;
-    }
-    if (sender == null
-        || !slot.isOwner()
-        || !context.peers().isHealthy(receiver, Expectation.ANSWER)) {
+    if (first != null
+        && (kept == null
+            || !slot.isOwner()
+            || !context.peers().isHealthy(first, Expectation.ANSWER))) {
       probationStartNanos = getRunningNanos();
     }
-    if (sender == null) {
-      sender = startSession(receiver, nowNanos);
-      hasUncopiedEntries = false;
-    }
+    Map<Peer, CopySender.Pace> paces = selectFollowers(first, nowNanos);
+    senders.values().removeIf(old -> old.isClosed() || !paces.containsKey(old.getReceiver()));
     var progress =
         new Copy.Progress(
             slot.getOwnership(),
             slot.isOwner() && !slot.isAwaiting() ? link.getCursor() : Report.NO_CURSOR,
             isHandoverRequested() && link.isLogClosed());
-    boolean isHandover = slot.isLeaving || !slot.isOwner() || getSuccessor() != null;
-    sender.sendCopies(
-        progress, isHandover ? CopySender.Purpose.HANDOVER : CopySender.Purpose.STANDBY, nowNanos);
-    if (spareSender != null) {
-      spareSender.sendCopies(progress, CopySender.Purpose.SPARE, nowNanos);
+    long deadlineNanos = Long.MAX_VALUE;
+    for (Map.Entry<Peer, CopySender.Pace> follower : paces.entrySet()) {
+      CopySender session =
+          senders.computeIfAbsent(
+              follower.getKey(), peer -> new CopySender(context, slot, peer, false, nowNanos));
+      deadlineNanos =
+          Math.min(deadlineNanos, session.sendCopies(progress, follower.getValue(), nowNanos));
+      copiedCount += session.takeCopiedCount();
     }
+    if (first != null && kept == null) {
+      sender = senders.get(first);
+      hasUncopiedEntries = false;
+    }
+    serving.announceFollowers(this::isReady, nowNanos);
+    return deadlineNanos;
   }
 
-  private CopySender startSession(Peer receiver, long nowNanos) {
-    CopySender session = new CopySender(context, slot, receiver, nowNanos);
-    context.scans().add(session);
-    return session;
+  /** Returns the edges to send the log to. The {@code first} is the standby or the new owner. */
+  private Map<Peer, CopySender.Pace> selectFollowers(@Nullable Peer first, long nowNanos) {
+    Map<Peer, CopySender.Pace> paces = new LinkedHashMap<>();
+    boolean isHandover = slot.isLeaving || !slot.isOwner() || getSuccessor() != null;
+    if (isHandover || sender == null || !sender.isReady()) {
+      readySinceNanos = getRunningNanos();
+    }
+    if (first != null) {
+      paces.put(first, CopySender.Pace.STANDBY);
+    }
+    // A further candidate needs a copy of the whole slot. That waits until the standby has been
+    // ready for longer than a probation, after which a takeover's overload is over.
+    for (Peer candidate : slot.isOwner() ? slot.getCandidates() : List.<Peer>of()) {
+      if (isUsable(candidate)
+          && (findSender(candidate) != null
+              || getRunningNanos() - readySinceNanos > PROBATION_NANOS)) {
+        paces.putIfAbsent(candidate, CopySender.Pace.BACKGROUND);
+      }
+    }
+    List<Peer> servingFollowers =
+        serving.selectFollowers(interest.getReadsPerSecond(nowNanos), this::isUsable, nowNanos);
+    servingFollowers.forEach(follower -> paces.put(follower, CopySender.Pace.SERVING));
+    hasServingFollower = !servingFollowers.isEmpty();
+    if (first != null && isHandover) {
+      paces.put(first, CopySender.Pace.HANDOVER);
+    }
+    return paces;
   }
 
-  private List<CopySender> listSenders() {
-    return Stream.of(sender, spareSender).filter(Objects::nonNull).toList();
+  /** What was copied to a dropped log is lost, so its senders must start again. */
+  private void checkLogDropped() {
+    SlotLog log = context.logs().findLog(slot.shard);
+    if (filledLog != null && !filledLog.equals(log)) {
+      sessions.clear();
+      slot.resetStandbyCursor();
+    }
+    filledLog = log;
+  }
+
+  private boolean isReady(Peer follower) {
+    CopySender session = findSender(follower);
+    return session != null && session.isReady();
   }
 
   private @Nullable CopySender findSender(@Nullable Peer receiver) {
-    CopySender session =
-        sender != null && sender.getReceiver().equals(receiver) ? sender : spareSender;
-    return session != null && !session.isClosed() && session.getReceiver().equals(receiver)
-        ? session
-        : null;
-  }
-
-  /**
-   * A new spare needs a copy of the whole slot. That waits until the standby has been ready for
-   * longer than a probation, after which a takeover's overload is over and the owner stays.
-   */
-  private @Nullable Peer selectSpare(@Nullable CopySender standbySender, @Nullable Peer standby) {
-    if (!slot.isOwner()
-        || standbySender == null
-        || standbySender.getAcknowledgedProgress().cursor() == Report.NO_CURSOR
-        || getSuccessor() != null) {
-      readySinceNanos = getRunningNanos();
-    }
-    for (Peer candidate : slot.getCandidates()) {
-      if (slot.isOwner()
-          && !candidate.equals(standby)
-          && isUsable(candidate)
-          && (findSender(candidate) != null
-              || getRunningNanos() - readySinceNanos > PROBATION_NANOS)) {
-        return candidate;
-      }
-    }
-    return null;
+    CopySender session = senders.get(receiver);
+    return session != null && !session.isClosed() ? session : null;
   }
 
   private @Nullable Peer selectStandby() {
@@ -278,13 +307,13 @@ final class Replication {
   }
 
   /**
-   * A standby is kept through a pause, because its successor would need a copy of the whole slot.
+   * A follower is kept through a pause, because its successor would need a copy of the whole slot.
    */
-  private boolean isUsable(Peer standby) {
-    boolean isKept = !slot.isLeaving && findSender(standby) != null;
-    Verdict verdict = context.peers().getVerdict(standby, Expectation.DUTY);
-    return !standby.equals(context.self())
-        && !leavers.contains(standby)
+  private boolean isUsable(Peer follower) {
+    boolean isKept = !slot.isLeaving && findSender(follower) != null;
+    Verdict verdict = context.peers().getVerdict(follower, Expectation.DUTY);
+    return !follower.equals(context.self())
+        && !leavers.contains(follower)
         && (verdict == Verdict.HEALTHY || (isKept && verdict == Verdict.SUSPECT));
   }
 

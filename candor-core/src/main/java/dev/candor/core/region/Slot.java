@@ -1,7 +1,8 @@
 package dev.candor.core.region;
 
 import dev.candor.core.cache.Entry;
-import dev.candor.core.cache.EntryStore;
+import dev.candor.core.cache.SlotLog;
+import dev.candor.core.cache.SlotLogs;
 import dev.candor.core.fill.Copy;
 import dev.candor.core.fill.Fill;
 import dev.candor.core.fill.FillMessage;
@@ -16,11 +17,14 @@ import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** One edge's part in one shard's fills, as a reader, a candidate, the standby or the owner. */
+/** One edge's part in one shard's fills, as a reader, a candidate, a follower or the owner. */
 final class Slot {
+  /** An edge drops the slot's values after this long without a duty. A former owner has one. */
+  private static final long RETENTION_NANOS = TimeUnit.MINUTES.toNanos(1);
+
   private final RegionContext context;
   private final SlotState state;
   private final ReadInterest interest = new ReadInterest();
@@ -34,6 +38,9 @@ final class Slot {
   private long dutyRevision;
   private boolean wasActive;
 
+  /** The running time at which this edge last had a duty, or no live lease. */
+  private long neededNanos;
+
   Slot(RegionContext context, int shard) {
     this.context = context;
     state = new SlotState(context, shard);
@@ -42,7 +49,7 @@ final class Slot {
     requests = new RequestSender(state, link, route);
     router = new FlightRouter(context, state, link, requests);
     flights = new Flights(context, state, router);
-    replication = new Replication(context, state, link);
+    replication = new Replication(context, state, link, interest);
   }
 
   @Nullable Peer getOwner() {
@@ -73,24 +80,25 @@ final class Slot {
     return dutyDueNanos != Long.MAX_VALUE;
   }
 
-  /**
-   * Pings the suspected edges that a read may ask, and learns the owner from the leader if no
-   * candidate is left to tell it. A read that had to find them failed in turn would time out.
-   */
-  void checkRoutes(long nowNanos) {
-    FailureDetector peers = context.peers();
-    Peer owner = getOwner();
-    Stream.of(
-            Stream.ofNullable(owner),
-            state.getCandidates().stream(),
-            context.assignment().getRelays(state.shard).stream())
-        .flatMap(route -> route)
-        .filter(peers::isSuspected)
-        .forEach(peers::probePeer);
-    if ((owner == null || peers.isFailed(owner))
-        && state.getCandidates().stream().allMatch(peers::isSuspected)) {
+  long getCopiedCount() {
+    return replication.getCopiedCount();
+  }
+
+  /** Collects the reads that any thread has recorded, and drops a log that nobody needs. */
+  void checkLog(long nowNanos) {
+    SlotLog log = context.logs().findLog(state.shard);
+    long runningNanos = context.peers().getRunningNanos();
+    if (log == null || hasDuties() || !state.stream.isLeaseLive(nowNanos)) {
+      neededNanos = runningNanos;
+    } else if (runningNanos - neededNanos > RETENTION_NANOS) {
+      context.logs().dropLog(state.shard);
+      return;
+    }
+    long readCount = log == null ? 0 : log.takeReads(key -> interest.addRenewal(key.hashCode()));
+    replication.recordReads(readCount, nowNanos);
+    if (readCount > 0 && state.isOwner()) {
       link.markActive(nowNanos);
-      scheduleDuties();
+      dueNanos = Stamps.NONE;
     }
   }
 
@@ -102,18 +110,6 @@ final class Slot {
   void fetch(FetchRequest fetchRequest, Fetcher.Callback callback, long nowNanos) {
     recordRead(fetchRequest.key(), nowNanos);
     flights.fetch(fetchRequest, callback, nowNanos);
-  }
-
-  /**
-   * Tells the leader, through the owner, that the region reads a key that it had only been sent.
-   */
-  void onFirstRead(Entry entry) {
-    Peer owner = getOwner();
-    if (state.isOwner()) {
-      interest.recordRead(entry.getKey());
-    } else if (owner != null && !owner.equals(context.self())) {
-      context.send(owner.address(), new RegionMessage.Interest(state.shard, entry.getKey()));
-    }
   }
 
   void onMessage(Peer sender, FillMessage message, long nowNanos) {
@@ -129,13 +125,13 @@ final class Slot {
       }
       case RegionMessage.Answer answer when state.stream.acceptPosition(answer.position()) -> {
         context.peers().recordAnswer(sender);
-        installFill(sender, answer.fill(), false, nowNanos);
+        installAnswer(answer.fill(), nowNanos);
       }
-      case RegionMessage.Interest request when sender.equals(getOwner()) -> {
+      case RegionMessage.KeyRequest request when sender.equals(getOwner()) -> {
         replication.onKeyRequest(sender, request.key());
         scheduleDuties();
       }
-      case RegionMessage.Interest read -> recordRead(read.key(), nowNanos);
+      case RegionMessage.Followers announcement -> state.learnFollowers(announcement, nowNanos);
       case RegionMessage.Refusal refusal -> flights.onRefusal(sender, refusal.key(), nowNanos);
       case LogMessage.Segment segment ->
           link.onSegment(segment, records -> installRecords(records, nowNanos), nowNanos);
@@ -144,15 +140,14 @@ final class Slot {
   }
 
   /** Returns the time by which it must be called again. */
-  long poll(boolean hasPeer, boolean hasScanned, long nowNanos) {
+  long poll(boolean hasPeer, long nowNanos) {
     if (link.tryApplyEarlyGrant(nowNanos)) {
       scheduleDuties();
     }
-    if (nowNanos < dueNanos && !hasScanned && !flights.hasStreamAdvanced()) {
+    if (nowNanos < dueNanos && !flights.hasStreamAdvanced()) {
       return dueNanos;
     }
     if (nowNanos >= dutyDueNanos
-        || hasScanned
         || dutyRevision != state.getRevision()
         || link.isActive(nowNanos) != wasActive) {
       dutyDueNanos = runDuties(hasPeer, nowNanos);
@@ -179,7 +174,7 @@ final class Slot {
       }
       case Copy copy -> {
         state.learnOwnership(copy.progress().ownership());
-        if (replication.onCopy(sender, copy, fill -> installFill(sender, fill, true, nowNanos))
+        if (replication.onCopy(sender, copy, fill -> installCopy(sender, fill, nowNanos), nowNanos)
             && copy.progress().ownership().generation() == state.getGeneration()) {
           copy.completedKeys().forEach(key -> flights.onKeyCopied(sender, key, nowNanos));
         }
@@ -191,9 +186,9 @@ final class Slot {
 
   private long runDuties(boolean hasPeer, long nowNanos) {
     state.requestHandovers(nowNanos);
-    replication.poll(nowNanos);
+    long copyNanos = replication.poll(nowNanos);
     int rank = state.getCandidates().indexOf(context.self());
-    boolean isCandidate = rank >= 0 || replication.isStandby();
+    boolean isCandidate = rank >= 0 || replication.isFollowing();
     Peer owner = getOwner();
     if (!isCandidate
         && !context.self().equals(owner)
@@ -218,67 +213,66 @@ final class Slot {
         context.peers().probeFillLane(owner);
       }
     }
-    return RegionContext.alignNanos(nowNanos, Report.INTERVAL_NANOS);
+    return Math.min(copyNanos, RegionContext.alignNanos(nowNanos, Report.INTERVAL_NANOS));
   }
 
   private void recordRead(String key, long nowNanos) {
     dueNanos = Stamps.NONE;
+    context.logs().recordRead(state.shard, key);
     if (state.isOwner()) {
-      interest.recordRead(key);
       link.markActive(nowNanos);
     }
   }
 
   private void installRecords(List<LogRecord> records, long nowNanos) {
-    List<Entry> entries = new ArrayList<>();
-    records.forEach(record -> installRecord(record, entries, nowNanos));
+    List<Fill> installed = new ArrayList<>();
+    records.forEach(record -> installRecord(record, installed, nowNanos));
+    if (replication.hasServingFollower()) {
+      scheduleDuties();
+    }
     // The cursor includes the whole segment, so no request may list only a part of it as held.
-
-    entries.forEach(entry -> flights.onEntry(entry, nowNanos));
+    installed.forEach(fill -> flights.onVersion(fill.key(), fill.stored(), nowNanos));
   }
 
-  private void installRecord(LogRecord record, List<Entry> entries, long nowNanos) {
-    boolean isPush = record.kind() == LogRecord.Kind.PUSH;
-    if (isPush) {
+  private void installRecord(LogRecord record, List<Fill> installed, long nowNanos) {
+    if (record.kind() == LogRecord.Kind.PUSH) {
       router.onPush(record.position().tick());
     }
-
+    boolean isNews = record.kind() != LogRecord.Kind.SUFFIX;
     for (Fill fill : record.fills()) {
       ShardReader.StoredVersion stored = context.restoreVersion(fill);
       if (stored != null) {
-        entries.add(
-            context
-                .store()
-                .install(
-                    fill.key(),
-                    stored,
-                    isPush ? EntryStore.Source.PUSH : EntryStore.Source.REQUEST,
-                    nowNanos));
-        if (record.kind() != LogRecord.Kind.SUFFIX) {
-          replication.addEntry(entries.getLast(), nowNanos);
+        stored = appendVersion(fill.key(), stored, SlotLogs.LEADER_SOURCE, isNews, nowNanos);
+        installed.add(new Fill(fill.key(), stored, false));
+        if (isNews) {
+          replication.onLogEntry();
         }
-      } else if (record.kind() == LogRecord.Kind.SUFFIX
-          || !state.getPlaceholders(fill.key()).isEmpty()) {
+      } else if (!isNews || !state.getPlaceholders(fill.key()).isEmpty()) {
         state.addPlaceholder(fill);
       }
     }
   }
 
-  private void installFill(Peer sender, Fill fill, boolean isCopy, long nowNanos) {
+  private void installCopy(Peer sender, Fill fill, long nowNanos) {
     ShardReader.StoredVersion stored = context.restoreVersion(fill);
     if (stored != null) {
-      Entry entry =
-          context
-              .store()
-              .install(
-                  fill.key(),
-                  stored,
-                  isCopy ? EntryStore.Source.COPY : EntryStore.Source.QUERY,
-                  nowNanos);
-      if (isCopy) {
-        replication.addCopiedEntry(sender, entry);
-      }
-      flights.onEntry(entry, nowNanos);
+      stored = appendVersion(fill.key(), stored, CopySender.getSource(sender), false, nowNanos);
+      flights.onVersion(fill.key(), stored, nowNanos);
     }
+  }
+
+  private void installAnswer(Fill fill, long nowNanos) {
+    ShardReader.StoredVersion stored = context.restoreVersion(fill);
+    if (stored != null) {
+      Entry entry = context.store().install(fill.key(), stored);
+      flights.onVersion(fill.key(), context.store().toStoredVersion(entry), nowNanos);
+    }
+  }
+
+  /** Returns {@code stored} with the tick through which this edge knows it to be current. */
+  private ShardReader.StoredVersion appendVersion(
+      String key, ShardReader.StoredVersion stored, int source, boolean isNews, long nowNanos) {
+    long currentThrough = context.logs().appendVersion(key, stored, source, isNews, nowNanos);
+    return new ShardReader.StoredVersion(stored.keyId(), stored.value(), currentThrough);
   }
 }

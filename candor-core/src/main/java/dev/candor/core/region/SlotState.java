@@ -10,10 +10,12 @@ import dev.candor.core.fill.RegionMessage;
 import dev.candor.core.fill.Report;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Peer;
+import dev.candor.core.node.Rendezvous;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +45,15 @@ final class SlotState {
   private @Nullable Peer predecessor;
   private long nextRequestNanos;
   private long revision;
+
+  /**
+   * The followers that share the owner's queries. They outlast a takeover, so that the new owner
+   * does not get all queries at once.
+   */
+  private List<Peer> followers = List.of();
+
+  private @Nullable Peer assignedHolder;
+  private long followersExpiryNanos;
 
   SlotState(RegionContext context, int shard) {
     this.context = context;
@@ -78,6 +89,46 @@ final class SlotState {
 
   boolean isOwner() {
     return grantedGeneration != 0 && grantedGeneration == getGeneration();
+  }
+
+  List<Peer> getFollowers() {
+    return followers;
+  }
+
+  /** Returns whether {@code peer} is the owner, or shares the owner's queries. */
+  boolean isServing(Peer peer) {
+    return peer.equals(ownership.owner()) || followers.contains(peer);
+  }
+
+  /** Returns the follower that this edge asks in place of the owner, or null. */
+  @Nullable Peer getAssignedFollower(long nowNanos) {
+    if (nowNanos > followersExpiryNanos) {
+      followers = List.of();
+    }
+    return followers.isEmpty()
+            || isServing(context.self())
+            || !followers.contains(assignedHolder)
+            || Objects.equals(assignedHolder, ownership.owner())
+        ? null
+        : assignedHolder;
+  }
+
+  void learnFollowers(RegionMessage.Followers announcement, long nowNanos) {
+    learnOwnership(announcement.ownership());
+    Peer owner = ownership.owner();
+    if (announcement.ownership().generation() == getGeneration() && owner != null) {
+      followers = announcement.followers();
+      followersExpiryNanos = nowNanos + ServingFollowers.EXPIRY_NANOS;
+      List<Peer> holders = new ArrayList<>(followers);
+      holders.add(owner);
+      long subject = Rendezvous.computeWeight(context.self().address(), 0);
+      assignedHolder = Rendezvous.selectTop(holders, subject, 1).getFirst();
+    }
+  }
+
+  /** Records that this edge has dropped its values, so that its cursor vouches for nothing. */
+  void resetStandbyCursor() {
+    standbyCursor = Report.NO_CURSOR;
   }
 
   boolean isFormerOwner(Peer peer) {

@@ -10,23 +10,18 @@ import dev.candor.core.delta.Delta;
 import dev.candor.core.delta.Dependencies;
 import dev.candor.core.delta.KeySet;
 import dev.candor.core.delta.Lineage;
-import dev.candor.core.fill.Fill;
 import dev.candor.core.fill.ShardReader;
 import dev.candor.core.fill.Value;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class EntryStoreTest {
-  private static final long MILLISECOND = 1_000_000;
   private static final long TICK = 1_000;
 
   private final CausalState state = new CausalState(2, 0);
   private final MapEntryCache cache = new MapEntryCache();
-  private final EntryStore store = new EntryStore(state, cache, _ -> {}, _ -> {});
+  private final EntryStore store = new EntryStore(state, cache);
   private final DeltaReceiver receiver = new DeltaReceiver(state, store, 0);
 
   @Test
@@ -49,48 +44,9 @@ class EntryStoreTest {
     joinStream(0, 1, TICK + 10);
     assertThat(state.getStream(0).getReceivedTick()).isEqualTo(TICK + 10);
     assertThat(entries)
-        .allMatch(entry -> entry.isInvalidated() && store.getNewest(entry.getKey()) == null);
-    assertThat(store.find(otherEntry.getKey(), TICK, true)).isSameAs(otherEntry);
+        .allMatch(entry -> entry.isInvalidated() && store.findNewest(0, entry.getKey()) == null);
+    assertThat(store.find(1, otherEntry.getKey(), TICK, true)).isSameAs(otherEntry);
     assertThat(otherEntry.isInvalidated()).isFalse();
-  }
-
-  /** Compares the store with the rule: an owner's version is held for 2 s after its last fill. */
-  @Test
-  void pinnedVersionsSurviveEvictionsAndReorderingAndThenExpire() {
-    joinStream(0, 0);
-    SplittableRandom random = new SplittableRandom(1);
-    Map<Fill, Long> installMillis = new LinkedHashMap<>();
-    long nowMillis = 0;
-    for (; nowMillis < 60_000; nowMillis += 10) {
-      String key = "/" + random.nextInt(random.nextBoolean() ? 2 : 100);
-      long tick = 1 + Math.max(0, nowMillis - 10L * random.nextInt(random.nextBoolean() ? 1 : 50));
-      var stored =
-          new ShardReader.StoredVersion(1, new Value(new Version(0, tick, 0), "", null), tick);
-      store.install(key, stored, EntryStore.Source.PUSH, nowMillis * MILLISECOND);
-      installMillis.put(new Fill(key, stored, false), nowMillis);
-      if (random.nextInt(3) == 0 && cache.get(key) != null) {
-        cache.evictKey(key);
-      }
-      if (random.nextBoolean()) {
-        store.removeExpired(nowMillis * MILLISECOND);
-      }
-
-      long expiredMillis = nowMillis - 2_000;
-      installMillis.values().removeIf(millis -> millis <= expiredMillis);
-      installMillis
-          .keySet()
-          .forEach(
-              fill ->
-                  assertThat(store.find(fill.key(), fill.getVersion().tick(), true))
-                      .extracting(Entry::getVersion)
-                      .isEqualTo(fill.getVersion()));
-    }
-
-    store.removeExpired((nowMillis + 2_000) * MILLISECOND);
-    for (int index = 0; index < 100; index++) {
-      assertThat(store.listVersions("/" + index, 0))
-          .hasSize(cache.get("/" + index) == null ? 0 : 1);
-    }
   }
 
   private void joinStream(int shard, long incarnation) {
@@ -113,13 +69,12 @@ class EntryStoreTest {
         1);
   }
 
-  /** Every second entry is also pinned. */
+  /** The version is also in the slot's log. */
   private Entry installEntry(int shard, int keyId) {
     Value value = new Value(new Version(shard, 1, 0), "", new byte[1]);
-    return store.install(
-        "/" + shard + "/" + keyId,
-        new ShardReader.StoredVersion(keyId, value, TICK),
-        keyId % 2 == 0 ? EntryStore.Source.PUSH : EntryStore.Source.QUERY,
-        1);
+    String key = "/" + shard + "/" + keyId;
+    var stored = new ShardReader.StoredVersion(keyId, value, TICK);
+    store.getLogs().appendVersion(key, stored, SlotLogs.LEADER_SOURCE, true, 1);
+    return store.install(key, stored);
   }
 }

@@ -1,5 +1,6 @@
 package dev.candor.core.cache;
 
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
@@ -10,19 +11,36 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class MapEntryCache implements EntryCache {
   private final Map<String, Entry> entries = new ConcurrentHashMap<>();
   private final ArrayDeque<Entry> evicted = new ArrayDeque<>();
-  private final HeapSize heap;
+  private final long logCapacityBytes;
+  private long pageBytes;
 
   public MapEntryCache() {
-    this(HeapSize.DEFAULT);
+    this(Long.MAX_VALUE);
   }
 
-  public MapEntryCache(HeapSize heap) {
-    this.heap = heap;
+  public MapEntryCache(long logCapacityBytes) {
+    this.logCapacityBytes = logCapacityBytes;
+  }
+
+  /** Returns the memory that the slot logs have allocated and not freed. */
+  public long getPageBytes() {
+    return pageBytes;
   }
 
   @Override
-  public HeapSize getHeapSize() {
-    return heap;
+  public long getLogCapacityBytes() {
+    return logCapacityBytes;
+  }
+
+  @Override
+  public MemorySegment allocateLogPage(int byteCount) {
+    pageBytes += byteCount;
+    return EntryCache.super.allocateLogPage(byteCount);
+  }
+
+  @Override
+  public void freeLogPages() {
+    pageBytes = 0;
   }
 
   public void evictKey(String key) {

@@ -35,7 +35,7 @@ class DeltaQueueTest {
 
   private final CausalState state = new CausalState(1, 0);
   private final MapEntryCache cache = new MapEntryCache();
-  private final EntryStore store = new EntryStore(state, cache, _ -> {}, _ -> {});
+  private final EntryStore store = new EntryStore(state, cache);
   private final DeltaQueue queue = new DeltaQueue();
   private final DeltaReceiver receiver = new DeltaReceiver(state, store, queue, 0);
 
@@ -74,8 +74,7 @@ class DeltaQueueTest {
   void cacheThatIsDroppingTheShardJoinsAtNoEarlierTickThanTheStream() {
     for (int keyId = 0; keyId < 20_000; keyId++) {
       var value = new Value(new Version(0, 1, 0), "text/plain", new byte[0]);
-      store.install(
-          "/" + keyId, new ShardReader.StoredVersion(keyId, value, 1), EntryStore.Source.QUERY, 0);
+      store.install("/" + keyId, new ShardReader.StoredVersion(keyId, value, 1));
     }
     receiver.acceptChain(0, new EpochChain(2, List.of(EPOCH)), 0);
     LongStream.rangeClosed(1, 5).forEach(tick -> offerDelta(new Lineage(2, 8, tick), tick, 0));
@@ -174,9 +173,7 @@ class DeltaQueueTest {
     store.install(
         "/key",
         new ShardReader.StoredVersion(
-            KEY_ID, new Value(new Version(0, tick, 0), "text/plain", new byte[0]), tick),
-        EntryStore.Source.QUERY,
-        0);
+            KEY_ID, new Value(new Version(0, tick, 0), "text/plain", new byte[0]), tick));
     state.raiseFloor(state.getStream(0).getReceivedTick());
   }
 }

@@ -38,7 +38,7 @@ final class EdgeFixture {
 
   final CausalState state = new CausalState(3, 0);
   final MapEntryCache cache = new MapEntryCache();
-  final EntryStore store = new EntryStore(state, cache, entry -> {}, _ -> {});
+  final EntryStore store = new EntryStore(state, cache);
   final DeltaReceiver receiver = new DeltaReceiver(state, store, 0);
   final HitPath hitPath = new HitPath(state, cache);
   long nowNanos;
@@ -89,12 +89,7 @@ final class EdgeFixture {
   /** Installs a fill, and completes the fetches that it covers. */
   void receiveFill(String key, int keyId, long versionTick, long currentThrough) {
     Value value = new Value(new Version(getShard(key), versionTick, 0), "", body);
-    Entry entry =
-        store.install(
-            key,
-            new ShardReader.StoredVersion(keyId, value, currentThrough),
-            EntryStore.Source.QUERY,
-            nowNanos);
+    Entry entry = store.install(key, new ShardReader.StoredVersion(keyId, value, currentThrough));
     for (Fetch fetch : List.copyOf(fetches)) {
       if (fetch.fetchRequest.key().equals(key)
           && store.covers(entry, fetch.fetchRequest.tick(), fetch.fetchRequest.isExact())) {

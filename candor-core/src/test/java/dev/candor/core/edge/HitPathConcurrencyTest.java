@@ -44,7 +44,7 @@ class HitPathConcurrencyTest {
           decidePriceChange(edge);
           return () -> {
             edge.cache.evictKey(PRICE);
-            edge.store.removeExpired(edge.nowNanos);
+            edge.store.releaseEvicted();
             edge.receiver.finishRows(edge.nowNanos);
           };
         },

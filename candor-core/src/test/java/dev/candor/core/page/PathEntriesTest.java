@@ -21,7 +21,7 @@ class PathEntriesTest {
   private static final int KEY_ID = 7;
 
   private final CausalState state = new CausalState(1, 0);
-  private final EntryStore store = new EntryStore(state, new MapEntryCache(), _ -> {}, _ -> {});
+  private final EntryStore store = new EntryStore(state, new MapEntryCache());
   private final DeltaReceiver receiver = new DeltaReceiver(state, store, 0);
   private final PathEntries paths = new PathEntries(state, store, _ -> KEY_ID);
 
@@ -61,7 +61,7 @@ class PathEntriesTest {
   private Entry findUnchanged(String path, long throughTick) {
     var dependency =
         new Dependency(PurgeKeys.forPath(path), new Version(0, throughTick, 0), throughTick);
-    return paths.findUnchanged(dependency, 0, 1);
+    return paths.findUnchanged(dependency, 0);
   }
 
   private void receiveDelta(long tick, KeySet keyIds) {

@@ -22,16 +22,31 @@ class AssignmentTest {
   private record Members(List<Peer> getMembers, long getRevision) implements MemberView {}
 
   @Test
-  void gatewaysOfALargeRegionTakeNoSlotsAndTheOthersShareThem() {
+  void gatewaysOfALargeRegionTakeNoSlotsAndThePoolSharesThem() {
     List<Peer> members = createMembers(48);
     Set<Address> gateways = selectGateways(members);
-    int eligibleCount = members.size() - gateways.size();
 
     assertThat(countDuties(members, 3).keySet()).isNotEmpty().doesNotContainAnyElementsOf(gateways);
     assertThat(countDuties(members, 1).values())
-        .allMatch(count -> count <= Math.ceilDiv(SHARD_COUNT, eligibleCount));
+        .allMatch(count -> count <= Math.ceilDiv(SHARD_COUNT, Assignment.MAX_POOL_SIZE));
     assertThat(countDuties(members, 2).values())
-        .allMatch(count -> count <= Math.ceilDiv(2 * SHARD_COUNT, eligibleCount));
+        .allMatch(count -> count <= Math.ceilDiv(2 * SHARD_COUNT, Assignment.MAX_POOL_SIZE));
+  }
+
+  @Test
+  void hostsOfAFullRegionShareThePoolEvenly() {
+    List<Peer> members =
+        IntStream.range(0, 1_337)
+            .mapToObj(
+                index ->
+                    new Peer("edge", Role.EDGE, "region", new Address("h" + index % 7, index), 1))
+            .toList();
+    Set<Address> pool = countDuties(members, 3).keySet();
+
+    assertThat(pool).hasSize(Assignment.MAX_POOL_SIZE);
+    assertThat(pool.stream().collect(groupingBy(Address::host, counting())).values())
+        .hasSize(7)
+        .containsOnly(3L, 4L);
   }
 
   @Test

@@ -39,8 +39,7 @@ class LongHandoverTest {
     assertThat(region.getOwner()).isEqualTo(standby);
 
     region.assertReads(standby, KEY, 200);
-    String uncopiedKey =
-        KEYS.stream().filter(key -> standby.cache().get(key) == null).toList().getLast();
+    String uncopiedKey = KEYS.stream().filter(key -> !standby.holdsKey(key)).toList().getLast();
     region.assertReads(standby, uncopiedKey, 200);
 
     assertThat(region.fillLog).containsExactly("VALUE FIRST_READ");
@@ -52,12 +51,11 @@ class LongHandoverTest {
   void leavingOwnerShowsProgressUntilItHasCopiedEverything() {
     region.startLeave(owner);
     while (!owner.fills().isHandoverComplete()) {
-      long scannedCount = owner.fills().getScannedCount();
+      long copiedCount = owner.fills().getCopiedCount();
       region.runMillis(1_000);
-      assertThat(
-              owner.fills().isHandoverComplete() || owner.fills().getScannedCount() > scannedCount)
+      assertThat(owner.fills().isHandoverComplete() || owner.fills().getCopiedCount() > copiedCount)
           .isTrue();
     }
-    assertThat(KEYS).allMatch(key -> standby.cache().get(key) != null);
+    assertThat(KEYS).allMatch(standby::holdsKey);
   }
 }

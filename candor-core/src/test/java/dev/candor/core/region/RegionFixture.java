@@ -3,7 +3,6 @@ package dev.candor.core.region;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.client.Version;
-import dev.candor.core.cache.HeapSize;
 import dev.candor.core.cache.MapEntryCache;
 import dev.candor.core.causal.CausalState;
 import dev.candor.core.causal.DeltaReceiver;
@@ -53,7 +52,11 @@ final class RegionFixture implements ShardReader, MemberView {
       EdgeFills fills,
       DeltaReceiver receiver,
       MapEntryCache cache,
-      List<Delta> backlog) {}
+      List<Delta> backlog) {
+    boolean holdsKey(String key) {
+      return fills.getStore().findNewest(0, key) != null;
+    }
+  }
 
   final QueuedNetwork network = new QueuedNetwork();
   final List<Edge> edges = new ArrayList<>();
@@ -82,16 +85,16 @@ final class RegionFixture implements ShardReader, MemberView {
   private final Map<String, List<Long>> writeTicks = new HashMap<>();
   private final List<EpochChain.Link> epochs =
       new ArrayList<>(List.of(new EpochChain.Link(8, 0, 0)));
-  private final HeapSize heap;
+  private final long logCapacityBytes;
   private long tick = 1_000;
   private boolean isBusy;
 
   RegionFixture(int edgeCount) {
-    this(edgeCount, HeapSize.DEFAULT);
+    this(edgeCount, Long.MAX_VALUE);
   }
 
-  RegionFixture(int edgeCount, HeapSize heap) {
-    this.heap = heap;
+  RegionFixture(int edgeCount, long logCapacityBytes) {
+    this.logCapacityBytes = logCapacityBytes;
     FillObserver observer =
         new FillObserver() {
           @Override
@@ -127,7 +130,7 @@ final class RegionFixture implements ShardReader, MemberView {
     int port = edges.size() + 1;
     Peer peer = new Peer("edge-" + port, Role.EDGE, region, new Address("host", port), port);
     CausalState state = new CausalState(1, 0);
-    MapEntryCache cache = new MapEntryCache(heap);
+    MapEntryCache cache = new MapEntryCache(logCapacityBytes);
     Topology topology = new Topology(List.of(List.of(ORIGIN.address())), List.of(), _ -> 0);
     EdgeFills fills =
         new EdgeFills(

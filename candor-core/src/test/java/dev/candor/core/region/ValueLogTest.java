@@ -11,14 +11,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.candor.client.Version;
 import dev.candor.core.cache.Entry;
 import dev.candor.core.cache.EntryStore;
+import dev.candor.core.cache.HeldVersion;
 import dev.candor.core.fill.FillMessage;
 import dev.candor.core.fill.FillObserver;
 import dev.candor.core.fill.LogMessage;
 import dev.candor.core.fill.PushPolicy;
-import dev.candor.core.fill.RegionMessage;
 import dev.candor.core.fill.Report;
-import dev.candor.core.node.Peer;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -236,14 +234,25 @@ class ValueLogTest {
   }
 
   @Test
-  void evictionCostsAFillOnlyAfterThePinExpires() {
-    region.assertReads(owner, KEY, 10);
-    owner.cache().evictKey(KEY);
-    region.runMillis(10);
-    region.assertReads(owner, KEY, 2_500);
-    region.assertReads(owner, KEY, 10);
+  void evictionCostsAFill() {
+    var small = new RegionFixture(1, 1 << 20);
+    RegionFixture.Edge edge = small.getOwner();
+    small.assertReads(edge, KEY, 10);
+    edge.cache().evictKey(KEY);
+    small.assertReads(edge, LARGE_KEY, 500);
+    small.assertReads(edge, KEY, 20);
 
-    assertThat(region.fillLog).containsExactly("VALUE FIRST_READ", "VALUE EVICTED");
+    assertThat(small.fillLog)
+        .containsExactly("VALUE FIRST_READ", "VALUE FIRST_READ", "VALUE EVICTED");
+  }
+
+  @Test
+  void evictionFromTheCacheCostsAnOwnerNoFill() {
+    region.assertReads(owner, KEY, 3_000);
+    owner.cache().evictKey(KEY);
+    region.assertReads(owner, KEY, 0);
+
+    assertThat(region.fillLog).containsExactly("VALUE FIRST_READ");
   }
 
   @Test
@@ -333,13 +342,12 @@ class ValueLogTest {
     region.writeKeys(KEY);
     region.writeKeys(KEY);
     region.runMillis(100);
-    assertThat(store.getNewest(KEY)).matches(Entry::isUnread);
+    assertThat(store.getNewest(KEY)).isNull();
     region.assertReads(region.getCandidate(rank), KEY, 5_000);
     region.writeKeys(KEY);
     region.runMillis(100);
 
     assertThat(region.fillLog).containsExactly("PUSHED INVALIDATED", "PUSHED INVALIDATED");
-    assertThat(store.getNewest(KEY)).matches(entry -> !entry.isUnread());
   }
 
   @Test
@@ -367,11 +375,11 @@ class ValueLogTest {
     region.laggingEdges.add(owner);
     region.writeKeys(KEY);
 
-    assertThat(owner.fills().getStore().find(KEY, readTick, false))
+    assertThat(owner.fills().getStore().find(0, KEY, readTick, false))
         .extracting(Entry::getVersion)
         .isEqualTo(replaced);
-    assertThat(owner.fills().getStore().getNewest(KEY))
-        .extracting(Entry::getVersion)
+    assertThat(owner.fills().getStore().findNewest(0, KEY))
+        .extracting(HeldVersion::version)
         .isEqualTo(region.getVersion(KEY));
   }
 
@@ -404,36 +412,6 @@ class ValueLogTest {
 
     assertThat(read).containsExactly(region.getVersion(KEY));
     assertThat(region.fillLog).containsExactly("VALUE FIRST_READ");
-  }
-
-  @Test
-  void largeRegionAsksThroughOneRelayPerBlock() {
-    RegionFixture large = new RegionFixture(128);
-    Peer largeOwner = large.getOwner().peer();
-    Set<Peer> askers = new HashSet<>();
-    large.isLost =
-        envelope -> {
-          if (envelope.message() instanceof RegionMessage.Query
-              && envelope.destination().equals(largeOwner.address())) {
-            askers.add(envelope.sender());
-          }
-          return false;
-        };
-    List<List<Object>> reads =
-        large.edges.stream().map(edge -> large.startRead(edge, KEY)).toList();
-    large.runMillis(20);
-    assertThat(reads).containsOnly(List.of(large.getVersion(KEY)));
-    assertThat(askers).hasSizeBetween(1, 4);
-
-    large.edges.stream()
-        .filter(edge -> askers.contains(edge.peer()))
-        .toList()
-        .forEach(large::pauseEdge);
-    reads =
-        large.listRunningEdges().stream().map(edge -> large.startRead(edge, OTHER_KEY)).toList();
-    large.runMillis(500);
-    assertThat(reads).containsOnly(List.of(large.getVersion(OTHER_KEY)));
-    assertThat(large.fillLog).containsExactly("VALUE FIRST_READ", "VALUE FIRST_READ");
   }
 
   private List<LogMessage.Request> listRequests() {

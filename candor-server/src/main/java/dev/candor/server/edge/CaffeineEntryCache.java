@@ -6,6 +6,8 @@ import com.github.benmanes.caffeine.cache.Policy;
 import dev.candor.core.cache.Entry;
 import dev.candor.core.cache.EntryCache;
 import dev.candor.core.cache.HeapSize;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
@@ -20,10 +22,17 @@ import org.jspecify.annotations.Nullable;
  * <p>W-TinyLFU prefers a deleted key that was read often to a new key, and an edge cannot tell a
  * delete from an update. So a segment that is nearly full sweeps for invalidated entries, and
  * evicts those first. Segments have a bounded size, because a hash table resizes in one step.
+ *
+ * <p>The pages of the slot logs are outside the heap. They may take three quarters of the capacity,
+ * and the entries get what the pages leave.
  */
 public final class CaffeineEntryCache implements EntryCache {
   private static final long MAX_SEGMENT_BYTES = 32 << 20;
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+  /** Holds a few values of the largest size, which a smaller log would evict before their use. */
+  private static final long MIN_LOG_BYTES = 4 << 20;
+
   private static final double SWEEP_OCCUPANCY = 0.95;
   private static final int MAX_SWEPT_ENTRIES_PER_PUT = 8;
 
@@ -32,10 +41,54 @@ public final class CaffeineEntryCache implements EntryCache {
   private final Queue<Entry> evicted = new ConcurrentLinkedQueue<>();
   private final Segment[] segments;
 
+  private final long capacityBytes;
+  private final long maxHeapBytes;
+  private long entryLimitBytes;
+  private long pageBytes;
+
+  /** Shared, so that closing it is safe while another thread loads from a page. */
+  private @Nullable Arena arena;
+
+  /** Creates a cache whose entries may take the whole capacity. */
   public CaffeineEntryCache(long capacityBytes) {
-    int segmentCount = (int) Math.max(1, Math.ceilDiv(capacityBytes, MAX_SEGMENT_BYTES));
+    this(capacityBytes, capacityBytes);
+  }
+
+  /** Creates a cache whose entries take at most {@code maxHeapBytes} of {@code capacityBytes}. */
+  public CaffeineEntryCache(long capacityBytes, long maxHeapBytes) {
+    this.capacityBytes = capacityBytes;
+    this.maxHeapBytes = Math.min(capacityBytes, maxHeapBytes);
+    entryLimitBytes = this.maxHeapBytes;
+    int segmentCount = (int) Math.max(1, Math.ceilDiv(entryLimitBytes, MAX_SEGMENT_BYTES));
     segments = new Segment[segmentCount];
-    Arrays.setAll(segments, _ -> new Segment(capacityBytes / segmentCount));
+    Arrays.setAll(segments, _ -> new Segment(entryLimitBytes / segmentCount));
+  }
+
+  @Override
+  public long getLogCapacityBytes() {
+    return Math.max(MIN_LOG_BYTES, capacityBytes - capacityBytes / 4);
+  }
+
+  @Override
+  @SuppressWarnings("MustBeClosedChecker") // freeLogPages closes the arena.
+  public MemorySegment allocateLogPage(int byteCount) {
+    arena = arena == null ? Arena.ofShared() : arena;
+    pageBytes += byteCount;
+    if (entryLimitBytes > Math.max(capacityBytes / 4, capacityBytes - pageBytes)) {
+      // Each change visits every segment, so it makes room for more than this page.
+      setEntryLimit(Math.max(capacityBytes / 4, capacityBytes - pageBytes - capacityBytes / 64));
+    }
+    return arena.allocate(byteCount, Long.BYTES);
+  }
+
+  @Override
+  public void freeLogPages() {
+    if (arena != null) {
+      arena.close();
+      arena = null;
+    }
+    pageBytes = 0;
+    setEntryLimit(maxHeapBytes);
   }
 
   @Override
@@ -96,6 +149,13 @@ public final class CaffeineEntryCache implements EntryCache {
     return Arrays.stream(segments).mapToLong(Segment::getByteCount).sum();
   }
 
+  private void setEntryLimit(long limitBytes) {
+    entryLimitBytes = limitBytes;
+    for (Segment segment : segments) {
+      segment.eviction.setMaximum(limitBytes / segments.length);
+    }
+  }
+
   private Segment getSegment(String key) {
     long hash = key.hashCode() * HASH_MULTIPLIER;
     return segments[(int) Math.unsignedMultiplyHigh(hash, segments.length)];
@@ -104,7 +164,6 @@ public final class CaffeineEntryCache implements EntryCache {
   private final class Segment {
     private final Cache<String, Entry> cache;
     private final Policy.Eviction<String, Entry> eviction;
-    private final long sweepThresholdBytes;
     private Iterator<Entry> sweepCursor = Collections.emptyIterator();
 
     Segment(long capacityBytes) {
@@ -116,7 +175,6 @@ public final class CaffeineEntryCache implements EntryCache {
               .evictionListener((key, entry, cause) -> evicted.add(Objects.requireNonNull(entry)))
               .build();
       eviction = cache.policy().eviction().orElseThrow();
-      sweepThresholdBytes = (long) (capacityBytes * SWEEP_OCCUPANCY);
     }
 
     long getByteCount() {
@@ -128,7 +186,8 @@ public final class CaffeineEntryCache implements EntryCache {
     }
 
     void evictInvalidated() {
-      long excessBytes = getByteCount() - sweepThresholdBytes;
+      long excessBytes =
+          getByteCount() - (long) (SWEEP_OCCUPANCY * (double) entryLimitBytes) / segments.length;
       for (int step = 0; step < MAX_SWEPT_ENTRIES_PER_PUT && excessBytes > 0; step++) {
         if (!sweepCursor.hasNext()) {
           sweepCursor = iterateEntries();

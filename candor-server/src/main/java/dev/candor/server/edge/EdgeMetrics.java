@@ -37,8 +37,13 @@ final class EdgeMetrics {
         registry,
         "candor_edge_cache_bytes",
         "Bytes counted against the cache size",
-        cache::getByteCount);
+        () -> cache.getByteCount() + node.getSlotLogs().getUsedBytes());
     registerGauge(
         registry, "candor_edge_cache_entries", "Entries in the cache", cache::getEntryCount);
+    registerGauge(
+        registry,
+        "candor_edge_slot_keys",
+        "Keys that this edge holds for its region",
+        node.getSlotLogs()::getKeyCount);
   }
 }

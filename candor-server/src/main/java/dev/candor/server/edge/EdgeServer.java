@@ -68,7 +68,9 @@ public final class EdgeServer implements ManagedNode {
     NodeConfig config = context.config();
     Topology topology = config.toTopology();
     transport = context.transport();
-    cache = new CaffeineEntryCache(config.edge().cacheSize().bytes());
+    cache =
+        new CaffeineEntryCache(
+            config.edge().cacheSize().bytes(), Runtime.getRuntime().maxMemory() / 3);
     node =
         new EdgeNode(
             context.self(),
@@ -177,8 +179,9 @@ public final class EdgeServer implements ManagedNode {
               stream.isLeaseLive(nowNanos)));
     }
     Map<String, Object> details = new LinkedHashMap<>();
-    details.put("cache_bytes", cache.getByteCount());
+    details.put("cache_bytes", cache.getByteCount() + node.getSlotLogs().getUsedBytes());
     details.put("cache_entries", cache.getEntryCount());
+    details.put("slot_keys", node.getSlotLogs().getKeyCount());
     details.put("connection_moves", sharedLoop.getMoveCount());
     details.put("eligible", node.getMembership().isEligible());
     details.put("floor", state.getFloor());
@@ -225,6 +228,7 @@ public final class EdgeServer implements ManagedNode {
   @Override
   public void close() {
     seedResolver.close();
+    cache.freeLogPages();
   }
 
   /** An edge without upstreams or CORS has no handlers for them in the way of its hits. */

@@ -48,7 +48,7 @@ final class MissBatcher {
     if (message instanceof RegionMessage.Query
         || message instanceof RegionMessage.Answer
         || message instanceof RegionMessage.Refusal
-        || message instanceof RegionMessage.Interest) {
+        || message instanceof RegionMessage.KeyRequest) {
       messagesByPeer.computeIfAbsent(destination, _ -> new ArrayList<>()).add(message);
       messageCount++;
     } else {

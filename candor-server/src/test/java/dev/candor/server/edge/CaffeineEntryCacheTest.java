@@ -23,7 +23,7 @@ class CaffeineEntryCacheTest {
     int capacityBytes = 4 << 20;
     int liveCount = 2_000;
     var cache = new CaffeineEntryCache(capacityBytes);
-    var store = new EntryStore(new CausalState(1, 0), cache, _ -> {}, _ -> {});
+    var store = new EntryStore(new CausalState(1, 0), cache);
     int missCount = 0;
     for (int keyId = 0; keyId < 100_000; keyId++) {
       installKey(store, keyId);
@@ -44,7 +44,7 @@ class CaffeineEntryCacheTest {
   @Test
   void iteratesOverEverySegment() {
     var cache = new CaffeineEntryCache(1 << 30);
-    var store = new EntryStore(new CausalState(1, 0), cache, _ -> {}, _ -> {});
+    var store = new EntryStore(new CausalState(1, 0), cache);
     for (int keyId = 0; keyId < 40; keyId++) {
       installKey(store, keyId);
     }
@@ -58,7 +58,7 @@ class CaffeineEntryCacheTest {
   @Test
   void deltaInvalidatesExactlyItsKeysInEveryIdRange() {
     var cache = new CaffeineEntryCache(1 << 30);
-    var store = new EntryStore(new CausalState(1, 0), cache, _ -> {}, _ -> {});
+    var store = new EntryStore(new CausalState(1, 0), cache);
     int[] changedIds = new int[1_000];
     for (int index = 0; index < changedIds.length; index++) {
       changedIds[index] = index * index * 2_048;
@@ -78,11 +78,7 @@ class CaffeineEntryCacheTest {
   }
 
   private static void installKey(EntryStore store, int keyId) {
-    store.install(
-        "/orders/" + keyId,
-        new ShardReader.StoredVersion(keyId, VALUE, 1),
-        EntryStore.Source.QUERY,
-        0);
-    store.removeExpired(0);
+    store.install("/orders/" + keyId, new ShardReader.StoredVersion(keyId, VALUE, 1));
+    store.releaseEvicted();
   }
 }

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A deterministic cache, bounded in entries. */
 final class LruCache implements EntryCache {
+  /** The share of the slot logs for each entry. They also hold the versions that it replaced. */
+  private static final int LOG_BYTES_PER_ENTRY = 4 << 10;
+
   private final int maxEntryCount;
   private final LinkedHashMap<String, Entry> entries =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
@@ -45,6 +48,11 @@ final class LruCache implements EntryCache {
   @Override
   public @Nullable Entry pollEvicted() {
     return evicted.poll();
+  }
+
+  @Override
+  public long getLogCapacityBytes() {
+    return (long) maxEntryCount * LOG_BYTES_PER_ENTRY;
   }
 
   long sumWeights() {

@@ -49,7 +49,7 @@ public final class SimulatedEdge {
   }
 
   public long getCacheBytes() {
-    return cache.sumWeights();
+    return cache.sumWeights() + getNode().getSlotLogs().getUsedBytes();
   }
 
   public boolean isReady() {

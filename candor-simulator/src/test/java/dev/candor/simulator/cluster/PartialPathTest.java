@@ -224,37 +224,39 @@ class PartialPathTest {
             new LinkFault.TcpBlackHole(),
             new LinkFault.Delay(445 * MILLISECOND, 0),
             new LinkFault.Delay(1_200 * MILLISECOND, 0))
-        .flatMap(effect -> Stream.of(2, 3, 8).map(edgeCount -> Arguments.of(effect, edgeCount)));
+        .flatMap(
+            effect -> Stream.of(2, 3, 8, 66).map(edgeCount -> Arguments.of(effect, edgeCount)));
   }
 
   @ParameterizedTest
-  @MethodSource("listRelayFaults")
-  void firstReadsLongAfterARelayFailedAreServed(LinkFault.Effect effect, boolean isTowardOwner) {
-    Host relay = startClusterWithFaultyRelay(effect, isTowardOwner);
+  @MethodSource("listFollowerFaults")
+  void firstReadsLongAfterAFollowerFailedAreServed(LinkFault.Effect effect, boolean isTowardOwner) {
+    Host follower = startClusterWithFaultyFollower(effect, isTowardOwner);
     cluster.getScheduler().runFor(20 * SECOND);
-    assertThat(readNewKeys(host -> isTowardOwner || !host.equals(relay), 10)).isEmpty();
+    assertThat(readNewKeys(host -> isTowardOwner || !host.equals(follower), 10)).isEmpty();
   }
 
   @ParameterizedTest
-  @MethodSource("listRelayFaults")
-  void faultyRelayIsBypassed(LinkFault.Effect effect, boolean isTowardOwner) {
-    Host relay = startClusterWithFaultyRelay(effect, isTowardOwner);
-    assertServed(host -> isTowardOwner || !host.equals(relay));
+  @MethodSource("listFollowerFaults")
+  void faultyFollowerIsBypassed(LinkFault.Effect effect, boolean isTowardOwner) {
+    Host follower = startClusterWithFaultyFollower(effect, isTowardOwner);
+    assertServed(host -> isTowardOwner || !host.equals(follower));
   }
 
-  /** Returns the relay. In a region of this size, each edge asks through a relay of its block. */
-  private Host startClusterWithFaultyRelay(LinkFault.Effect effect, boolean isTowardOwner) {
+  /** Returns a follower that shares the queries of the owner, after a period of many reads. */
+  private Host startClusterWithFaultyFollower(LinkFault.Effect effect, boolean isTowardOwner) {
     startCluster(0.5, 1, 66);
     Host owner = findOwner();
-    Host relay = findRelay(owner);
+    readHotKeys();
+    Host follower = findFollower(owner);
     injectBothWays(
         effect,
         (from, to) ->
-            from.equals(relay) && to.getRegionIndex() == 1 && to.equals(owner) == isTowardOwner);
-    return relay;
+            from.equals(follower) && to.getRegionIndex() == 1 && to.equals(owner) == isTowardOwner);
+    return follower;
   }
 
-  static Stream<Arguments> listRelayFaults() {
+  static Stream<Arguments> listFollowerFaults() {
     return Stream.of(CUT, new LinkFault.TcpBlackHole(), new LinkFault.Delay(1_200 * MILLISECOND, 0))
         .flatMap(effect -> Stream.of(Arguments.of(effect, true), Arguments.of(effect, false)));
   }
@@ -358,19 +360,33 @@ class PartialPathTest {
     return listRemoteHosts(edge -> !edge.getNode().listOwnedShards().isEmpty()).getLast();
   }
 
-  /** Returns an edge that passes on the queries of others. */
-  private Host findRelay(Host owner) {
-    List<Host> relays = new ArrayList<>();
+  /** Causes 26,000 queries a second, which need a follower for a minute afterwards. */
+  private void readHotKeys() {
+    List<String> keys = List.of("/hot/1", "/hot/2", "/hot/3", "/hot/4");
+    var write =
+        new WriteRequest(
+            keys.stream().map(key -> new Change(key, "", new byte[1])).toList(), List.of());
+    for (int tick = 0; tick < 300; tick++) {
+      cluster.getShards().getFirst().writeKeys(write, _ -> {});
+      cluster.getEdges().forEach(edge -> edge.readKeys(new ReadRequest(keys, List.of()), _ -> {}));
+      cluster.getScheduler().runFor(10 * MILLISECOND);
+    }
+    cluster.getScheduler().runFor(SECOND);
+  }
+
+  /** Returns an edge that answers the queries of others. */
+  private Host findFollower(Host owner) {
+    List<Host> followers = new ArrayList<>();
     for (Host host : listRemoteHosts(edge -> !edge.getHost().equals(owner))) {
       host.setSendListener(
           (message, _) -> {
             if (message instanceof RegionMessage.Answer) {
-              relays.add(host);
+              followers.add(host);
             }
           });
     }
     assertThat(readNewKeys(_ -> true, 1)).isEmpty();
-    return relays.getLast();
+    return followers.getLast();
   }
 
   private List<Host> listGateways() {

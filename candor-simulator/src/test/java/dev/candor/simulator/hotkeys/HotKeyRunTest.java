@@ -88,7 +88,7 @@ class HotKeyRunTest {
   }
 
   @Test
-  void regionWithRelaysKeepsEveryPromiseUnderChurn() {
+  void largeRegionKeepsEveryPromiseUnderChurn() {
     HotKeyOptions options = new HotKeyOptions();
     options.edgeCount = 70;
     options.shardCount = 2;

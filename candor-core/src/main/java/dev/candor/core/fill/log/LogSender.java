@@ -61,6 +61,7 @@ public final class LogSender {
   /** Whether the last segment has only the remainder of a tick's pushes, after full segments. */
   private boolean hasPushRemainder;
 
+  private long appendedTick;
   private long end;
   private long cursor;
   private long sentCount;
@@ -105,7 +106,13 @@ public final class LogSender {
       entryCount = record.encodePrefix(MAX_FRAGMENT_BYTES, encoded);
     }
     int fragmentCount = Math.ceilDiv(encoded.size(), MAX_FRAGMENT_BYTES);
-    hasPushRemainder = isOverflow && fragmentCount == 1 && record.kind() == LogRecord.Kind.PUSH;
+    // A tick's first pushes are its most urgent, and are no remainder.
+    hasPushRemainder =
+        isOverflow
+            && fragmentCount == 1
+            && record.kind() == LogRecord.Kind.PUSH
+            && record.position().tick() == appendedTick;
+    appendedTick = record.position().tick();
     for (int index = 0; index < fragmentCount; index++) {
       if (unsent.isEmpty() || encoded.size() > spareBytes) {
         unsent.add(new WireWriter(LogMessage.Segment.MAX_PAYLOAD_BYTES));

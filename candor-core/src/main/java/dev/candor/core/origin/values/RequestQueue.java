@@ -1,6 +1,7 @@
 package dev.candor.core.origin.values;
 
 import dev.candor.core.causal.Position;
+import dev.candor.core.fill.Copy;
 import dev.candor.core.fill.Fill;
 import dev.candor.core.fill.FillObserver;
 import dev.candor.core.fill.FillQuery;
@@ -25,12 +26,6 @@ import org.jspecify.annotations.Nullable;
 final class RequestQueue {
   private static final int MAX_QUEUED_COUNT = 16_384;
   private static final int MAX_READ_SIZE = 128;
-
-  /**
-   * A version that was replaced longer ago is fresh for no read. An owner that asks for one after a
-   * pause may have had it, because it pins replaced versions only briefly.
-   */
-  private static final long MAX_HISTORY_TICKS = 1_000;
 
   private record Subject(Reporter reporter, String key) {}
 
@@ -90,7 +85,8 @@ final class RequestQueue {
     if (isReading || queue.isEmpty()) {
       return;
     }
-    long oldestTick = context.getPosition().tick() - MAX_HISTORY_TICKS;
+    // An owner that asks for an older version after a pause may have had it, and dropped it.
+    long oldestTick = context.getPosition().tick() - Copy.MAX_HISTORY_TICKS;
     List<Queued> batch = new ArrayList<>();
     List<ShardReader.Lookup> lookups = new ArrayList<>();
     int maxSize = isolatedCount > 0 ? 1 : MAX_READ_SIZE;

@@ -25,15 +25,9 @@ final class ScriptedReader implements EdgeReader {
 
   void putValue(String key, String version, String contentType, byte[] body) {
     Value value = new Value(Version.parse(version), contentType, body);
-    EntryStore store =
-        new EntryStore(new CausalState(4, 0), new CaffeineEntryCache(1 << 30), _ -> {}, _ -> {});
+    EntryStore store = new EntryStore(new CausalState(4, 0), new CaffeineEntryCache(1 << 30));
     entries.put(
-        key,
-        store.install(
-            key,
-            new ShardReader.StoredVersion(0, value, value.version().tick()),
-            EntryStore.Source.QUERY,
-            0));
+        key, store.install(key, new ShardReader.StoredVersion(0, value, value.version().tick())));
   }
 
   @Override

@@ -1,6 +1,5 @@
-package dev.candor.core.region;
+package dev.candor.core.cache;
 
-import dev.candor.core.cache.Entry;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -9,7 +8,7 @@ import java.util.BitSet;
  * for one again is counted under that reason. The leader drops the reason unless the fill is a
  * repeat.
  */
-final class EvictedKeys {
+public final class EvictedKeys {
   private static final int TOTAL_BIT_COUNT = 1 << 22;
 
   private final BitSet[] bitsByShard;
@@ -19,18 +18,16 @@ final class EvictedKeys {
     Arrays.setAll(bitsByShard, _ -> new BitSet(0));
   }
 
-  void onEvicted(Entry entry) {
-    if (entry.isOwned()) {
-      bitsByShard[entry.getShard()].set(getBitIndex(entry.getKey()));
-    }
+  void addKey(int shard, String key) {
+    bitsByShard[shard].set(getBitIndex(key));
   }
 
-  boolean contains(int shard, String key) {
+  public boolean contains(int shard, String key) {
     return bitsByShard[shard].get(getBitIndex(key));
   }
 
   /** Returns the modifiable set of {@code shard}, which moves with the slot's values. */
-  BitSet getBits(int shard) {
+  public BitSet getBits(int shard) {
     return bitsByShard[shard];
   }
 
