@@ -84,7 +84,15 @@ public final class Keys {
     if (isDotSegment(text, 0, text.length())) {
       throw createSyntaxError(text, "is a dot segment");
     }
-    if (hasUnpairedSurrogate(text)) {
+    int literalCount = 0;
+    while (literalCount < text.length()
+        && text.charAt(literalCount) != '/'
+        && isPathCharacter(text.charAt(literalCount))) {
+      literalCount++;
+    }
+    if (literalCount == text.length()) {
+      return text;
+    } else if (hasUnpairedSurrogate(text)) {
       throw createSyntaxError(text, "has an unpaired surrogate");
     }
     StringBuilder output = new StringBuilder();

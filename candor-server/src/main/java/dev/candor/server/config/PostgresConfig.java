@@ -102,14 +102,14 @@ public record PostgresConfig(
   }
 
   /**
-   * Returns {@code transactionBuffer}, or by default 1/16 of the heap, up to 64 MiB. The result is
+   * Returns {@code transactionBuffer}, or by default 1/16 of the heap, up to 16 MiB. The result is
    * at most 1/8 of the heap, which holds several copies of a write while it is replicated.
    */
   public long getTransactionBufferBytes() {
     long heapBytes = Runtime.getRuntime().maxMemory();
     return transactionBuffer != null
         ? Math.min(transactionBuffer.bytes(), heapBytes / 8)
-        : Math.min(64 << 20, heapBytes / 16);
+        : Math.min(16 << 20, heapBytes / 16);
   }
 
   public boolean isIgnored(String standbyName) {

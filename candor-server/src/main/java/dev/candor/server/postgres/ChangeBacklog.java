@@ -1,6 +1,5 @@
 package dev.candor.server.postgres;
 
-import dev.candor.server.postgres.catalog.TableSchema;
 import dev.candor.server.postgres.rows.ChangeMapper;
 import dev.candor.server.postgres.rows.ChangeSink;
 import dev.candor.server.postgres.sql.RowEncoding;
@@ -16,13 +15,12 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The changes of one table that the stream has delivered during its {@link TableCopy}, in temporary
- * files. The stream's thread appends while another one replays.
+ * The changes of one table that the stream has delivered during its {@link TableCopy} or {@link
+ * RowDeferral}, in temporary files. The stream's thread appends while another one replays.
  */
 final class ChangeBacklog {
   private final Path directory;
@@ -33,15 +31,21 @@ final class ChangeBacklog {
   private volatile @Nullable XidSnapshot snapshot;
   private @Nullable TransactionSpool spool;
   private @Nullable String abortReason;
+  private long appendedBytes;
 
-  ChangeBacklog(SourceContext context, TableSchema table, RowEncoding encoding) {
+  ChangeBacklog(SourceContext context, ChangeMapper mapper, RowEncoding encoding) {
     this.encoding = encoding;
     directory = context.node().origin().dataDir();
-    mapper = new ChangeMapper(context.createMapperContext(), table, context.createSignature(table));
+    this.mapper = mapper;
   }
 
   ChangeMapper getMapper() {
     return mapper;
+  }
+
+  /** Returns the size of all changes that were ever appended. */
+  synchronized long getAppendedBytes() {
+    return appendedBytes;
   }
 
   /** Makes replays skip the transactions that {@code copied} shows. */
@@ -65,6 +69,7 @@ final class ChangeBacklog {
       relations.add(relation);
     }
     ByteBuffer entry = ByteBuffer.allocate(2 * Integer.BYTES + change.encoded().remaining());
+    appendedBytes += entry.capacity();
     try {
       spool = spool != null ? spool : new TransactionSpool(directory);
       spool.appendMessage(
@@ -76,12 +81,11 @@ final class ChangeBacklog {
 
   /** Replays the changes that were appended before this call, and returns their size in bytes. */
   long replayChanges(ChangeSink sink) throws InterruptedException {
-    XidSnapshot copied = Objects.requireNonNull(snapshot);
     long byteCount = 0;
     try (TransactionSpool taken = takeSpool()) {
       for (ByteBuffer entry; taken != null && (entry = taken.readMessage()) != null; ) {
         byteCount += entry.remaining();
-        if (!copied.isVisible(entry.getInt())) {
+        if (!isInSnapshot(entry.getInt())) {
           mapper.applyRowChange(
               relations.get(entry.getInt()),
               (WalMessage.RowChange) WalDecoder.decodeMessage(entry, encoding),

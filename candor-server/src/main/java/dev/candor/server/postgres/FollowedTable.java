@@ -19,15 +19,21 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One mapped table during a session. It is either served, and then the stream's changes are stored,
- * or withheld until a {@link TableCopy} has completed. The stream's thread calls it.
+ * or withheld until a {@link TableCopy} has completed. Behind a large transaction, a served table
+ * is withheld too, and its changes go to a {@link RowDeferral}. The stream's thread calls it.
  */
 final class FollowedTable {
-  /** Called when {@link #isServed}, {@link #isPending} or {@link #getMapper} has changed. */
+  /**
+   * Called when {@link #isServed}, {@link #isDeferred}, {@link #isPending} or {@link #getMapper}
+   * has changed.
+   */
   interface StateListener {
     void onChange(boolean hasNewSchema);
   }
@@ -37,10 +43,17 @@ final class FollowedTable {
   private final PostgresConfig.Table mapping;
   private final Semaphore copyPermits;
   private final MisplacedRows misplacedRows;
+  private final DeferredRowWriter rowWriter;
   private final StateListener listener;
 
   /** Not null while the table is served. */
   private @Nullable ChangeMapper mapper;
+
+  /** Null unless the table is served. */
+  private @Nullable RowDeferral deferral;
+
+  /** Whether a message of {@link MisplacedRows} was skipped during the {@link #deferral}. */
+  private boolean hasSkippedMarker;
 
   private @Nullable TableCopy copy;
   private String publishedReason = "";
@@ -56,7 +69,9 @@ final class FollowedTable {
       PostgresConfig.Table mapping,
       Semaphore copyPermits,
       MisplacedRows misplacedRows,
+      DeferredRowWriter rowWriter,
       StateListener listener) {
+    this.rowWriter = rowWriter;
     this.listener = listener;
     this.misplacedRows = misplacedRows;
     this.context = context;
@@ -69,17 +84,24 @@ final class FollowedTable {
     return mapping.key().toString();
   }
 
-  boolean hasKey(String key) {
-    return mapping.key().matches(key);
+  /** Returns whether another thread may store {@code key}. Its marker is then requested later. */
+  boolean skipMarker(String key) {
+    boolean isSkipped = (mapper == null || deferral != null) && mapping.key().matches(key);
+    hasSkippedMarker |= isSkipped && deferral != null;
+    return isSkipped;
   }
 
   boolean isServed() {
     return mapper != null;
   }
 
+  boolean isDeferred() {
+    return deferral != null;
+  }
+
   /** Returns whether {@link #applyFence} has anything to do. */
   boolean isPending() {
-    return mapper == null || unconfirmed != null;
+    return mapper == null || unconfirmed != null || deferral != null;
   }
 
   /** The table must be served. */
@@ -95,7 +117,9 @@ final class FollowedTable {
         throw new SourceException.CopyRequired("the store has no complete copy of it");
       }
       inspectCatalog(stored);
-      context.status().setTableProblem(mapping, null);
+      if (deferral == null) {
+        context.status().setTableProblem(mapping, null);
+      }
     } catch (SourceException.CopyRequired e) {
       withholdTable(e, transaction);
     }
@@ -129,14 +153,47 @@ final class FollowedTable {
         if (unconfirmed != null) {
           unconfirmed.applyRowChange(relation.oid());
         }
-        transaction.addTable(mapping);
-        mapper.applyRowChange(relation, change, transaction);
+        if (deferral == null && !transaction.isLarge()) {
+          mapper.applyRowChange(relation, change, transaction);
+        } else {
+          transaction.countRow(change.encoded().remaining());
+          startDeferral(transaction).appendChange(mapper, transaction.getXid(), relation, change);
+        }
       } catch (SourceException.CopyRequired e) {
         withholdTable(e, transaction);
       }
     } else if (backlog != null && backlog.getMapper().hasLeaf(relation.oid())) {
       backlog.appendChange(transaction.getXid(), relation, change);
     }
+  }
+
+  /** Returns whether a copy needs the changes of {@code xid} in one of {@code relationOids}. */
+  boolean needsChanges(int xid, Set<Long> relationOids) {
+    ChangeBacklog backlog = copy == null ? null : copy.getBacklog();
+    return backlog != null
+        && !backlog.isInSnapshot(xid)
+        && relationOids.stream().anyMatch(backlog.getMapper()::hasLeaf);
+  }
+
+  /** Like {@link #applyRowChange}, for rows that stay in their spool. */
+  void deferRows(long relationOid, TransactionBuffer transaction) {
+    if (mapper != null && mapper.hasLeaf(relationOid)) {
+      try {
+        if (unconfirmed != null) {
+          unconfirmed.applyRowChange(relationOid);
+        }
+        var _ = startDeferral(transaction);
+      } catch (SourceException.CopyRequired e) {
+        withholdTable(e, transaction);
+      }
+    }
+  }
+
+  /** Returns where the deferred rows of {@code relationOid} go, or null if they are not needed. */
+  DeferredRowWriter.@Nullable Target findTarget(long relationOid) {
+    return deferral != null && getMapper().hasLeaf(relationOid)
+        ? new DeferredRowWriter.Target(getMapper(), deferral)
+        : null;
   }
 
   /** Withholds the table, or restarts its copy, if the DDL of {@code message} can change rows. */
@@ -205,8 +262,9 @@ final class FollowedTable {
     if (leafCount > 0 && leafCount < getMapper().getTable().listLeaves().size()) {
       withholdTable(new SourceException.CopyRequired("a partition was truncated"), transaction);
     } else if (leafCount > 0) {
-      transaction.addTable(mapping);
-      if (transaction.deleteKeys(new KeyTemplate(mapping.key()))) {
+      if (deferral == null
+          && !transaction.isLarge()
+          && transaction.deleteKeys(new KeyTemplate(mapping.key()))) {
         misplacedRows.exchangeKeys(mapping);
       } else {
         withholdTable(new SourceException.CopyRequired("it was truncated"), transaction);
@@ -221,6 +279,9 @@ final class FollowedTable {
       if (unconfirmed != null && inspectionNanos < startNanos) {
         confirmDefinition(unconfirmed, transaction);
       }
+      if (deferral != null) {
+        finishDeferral(deferral, transaction);
+      }
     } else if (copy != null && copy.isCompleteBefore(startNanos)) {
       finishCopy(Objects.requireNonNull(copy.getBacklog()), transaction);
     } else if (copy != null && !copy.getReason().equals(publishedReason)) {
@@ -229,7 +290,52 @@ final class FollowedTable {
     }
   }
 
-  void cancelCopy() {
+  void close() {
+    cancelCopy();
+    var _ = cancelDeferral(new SourceException.CopyRequired("its session ended"));
+  }
+
+  private RowDeferral startDeferral(TransactionBuffer transaction) {
+    if (deferral == null) {
+      deferral = new RowDeferral(rowWriter, transaction);
+      listener.onChange(false);
+      transaction.setWithheld(
+          mapping, "a large transaction of table " + mapping.table() + " is being stored");
+      context
+          .status()
+          .setTableProblem(mapping, "has a transaction above postgres.transaction_buffer");
+    }
+    return deferral;
+  }
+
+  private void finishDeferral(RowDeferral rows, TransactionBuffer transaction)
+      throws InterruptedException {
+    try {
+      if (rows.finishChanges(transaction)) {
+        deferral = null;
+        listener.onChange(false);
+        transaction.setWithheld(mapping, null);
+        context.status().setTableProblem(mapping, null);
+        if (hasSkippedMarker) {
+          hasSkippedMarker = false;
+          misplacedRows.exchangeKeys(mapping);
+        }
+      }
+    } catch (SourceException.CopyRequired e) {
+      withholdTable(e, transaction);
+    }
+  }
+
+  /** The result completes once no deferred change can be stored. */
+  private CompletableFuture<Void> cancelDeferral(SourceException.CopyRequired cause) {
+    RowDeferral cancelled = deferral;
+    deferral = null;
+    return cancelled == null
+        ? CompletableFuture.completedFuture(null)
+        : cancelled.cancelDeferral(cause);
+  }
+
+  private void cancelCopy() {
     if (copy != null) {
       copy.cancelCopy();
       copy = null;
@@ -255,7 +361,7 @@ final class FollowedTable {
       if (!getMapper().getSignature().equals(copied)) {
         throw new SourceException.CopyRequired("it was altered during its last copy");
       }
-      backlog.replayChanges(transaction);
+      backlog.replayChanges(transaction.createWithheldSink());
       cancelCopy();
       transaction.setWithheld(mapping, null);
       misplacedRows.exchangeKeys(mapping);
@@ -267,6 +373,7 @@ final class FollowedTable {
 
   private void withholdTable(SourceException.CopyRequired cause, TransactionBuffer transaction) {
     cancelCopy();
+    CompletableFuture<Void> deferredRows = cancelDeferral(cause);
     mapper = null;
     unconfirmed = null;
     listener.onChange(false);
@@ -274,7 +381,11 @@ final class FollowedTable {
     context.status().recordTableCopy(mapping, SourceException.describeFailure(cause));
     publishedReason = copy.getReason();
     transaction.setWithheld(mapping, publishedReason);
-    transaction.runWhenSealed(copy::startThread);
+    Runnable start = copy::startThread;
+    transaction.runWhenSealed(
+        () -> {
+          var _ = deferredRows.thenRun(start);
+        });
   }
 
   /** Serves the table under its current definition, unless that has other rows than {@code old}. */

@@ -8,13 +8,17 @@ import dev.candor.server.postgres.catalog.PartitionAncestry;
 import dev.candor.server.postgres.catalog.Publication;
 import dev.candor.server.postgres.catalog.TableSchema;
 import dev.candor.server.postgres.catalog.TableSignature;
+import dev.candor.server.postgres.rows.ChangeMapper;
 import dev.candor.server.postgres.sql.XidSnapshot;
 import dev.candor.server.postgres.wal.WalMessage;
+import dev.candor.server.postgres.wal.WalReader;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +35,7 @@ final class FollowedTables {
   /**
    * The tables as of their last change of state.
    *
-   * @param pending those that are withheld, or whose definition no fence has confirmed
+   * @param pending those that are withheld or deferred, or whose definition no fence has confirmed
    */
   private record Index(
       List<FollowedTable> served,
@@ -42,6 +46,7 @@ final class FollowedTables {
 
   private final Publication publication;
   private final CatalogWatch watch;
+  private final DeferredRowWriter rowWriter;
   private final List<FollowedTable> tables;
   private final PartitionAncestry ancestry;
 
@@ -56,6 +61,8 @@ final class FollowedTables {
     this.publication = publication;
     watch = new CatalogWatch(publication);
     ancestry = new PartitionAncestry(publication.connection(), context.clock());
+    rowWriter =
+        new DeferredRowWriter(context, misplacedRows, publication.connection().getRowEncoding());
     var copyPermits = new Semaphore(MAX_RUNNING_COPY_COUNT, true);
     tables =
         context.listTables().stream()
@@ -67,6 +74,7 @@ final class FollowedTables {
                         mapping,
                         copyPermits,
                         misplacedRows,
+                        rowWriter,
                         this::recordChange))
             .toList();
   }
@@ -123,6 +131,54 @@ final class FollowedTables {
     }
   }
 
+  /** Returns null unless one table is served from {@code relationOid}, and is not deferred. */
+  @Nullable ChangeMapper findDirectMapper(long relationOid) {
+    List<FollowedTable> served =
+        getIndex().servedByRelationOid.getOrDefault(relationOid, List.of());
+    return served.size() == 1
+            && !served.getFirst().isDeferred()
+            && served.getFirst().getMapper().hasLeaf(relationOid)
+        ? served.getFirst().getMapper()
+        : null;
+  }
+
+  /** Returns whether a copy needs the changes of {@code xid} in one of {@code relationOids}. */
+  boolean isCopying(int xid, Set<Long> relationOids) {
+    return getIndex().withheld.stream().anyMatch(table -> table.needsChanges(xid, relationOids));
+  }
+
+  /** Withholds the tables of {@code rows}, at a cost that does not depend on their number. */
+  void deferRows(WalReader.DetachedRows rows, TransactionBuffer transaction) throws SQLException {
+    Map<Long, List<DeferredRowWriter.Target>> targetsByOid = new HashMap<>();
+    var task = new DeferredRowWriter.TransactionTask(rows.spooled(), targetsByOid);
+    rowWriter.addTask(task);
+    Map<Long, List<FollowedTable>> tablesByOid = getIndex().servedByRelationOid;
+    for (WalMessage.Relation relation : rows.relations()) {
+      tablesByOid
+          .getOrDefault(relation.oid(), List.of())
+          .forEach(table -> table.deferRows(relation.oid(), transaction));
+    }
+    for (WalMessage.Relation relation : rows.relations()) {
+      if (ancestry.recordChange(relation)) {
+        checkAncestry(relation, transaction);
+      }
+      targetsByOid.put(
+          relation.oid(),
+          tablesByOid.getOrDefault(relation.oid(), List.of()).stream()
+              .map(table -> table.findTarget(relation.oid()))
+              .filter(Objects::nonNull)
+              .toList());
+    }
+    RowDeferral.submitTask(
+        rowWriter,
+        targetsByOid.values().stream()
+            .flatMap(List::stream)
+            .map(DeferredRowWriter.Target::deferral)
+            .distinct()
+            .toList(),
+        task);
+  }
+
   void applyTruncate(WalMessage.Truncate truncate, TransactionBuffer transaction)
       throws SQLException, InterruptedException {
     applyOwnDdl(transaction);
@@ -152,17 +208,19 @@ final class FollowedTables {
     }
   }
 
-  List<FollowedTable> listWithheld() {
-    return getIndex().withheld;
+  /** See {@link FollowedTable#skipMarker}. */
+  boolean skipMarker(String key) {
+    return getIndex().pending.stream().anyMatch(table -> table.skipMarker(key));
   }
 
-  /** Returns the signatures of the served tables, by key pattern. */
+  /** Returns the signatures of the tables whose rows are all stored, by key pattern. */
   Map<String, TableSignature> getSignatures() {
     return getIndex().signaturesByKeyPattern;
   }
 
-  void cancelCopies() {
-    tables.forEach(FollowedTable::cancelCopy);
+  void close() {
+    rowWriter.close();
+    tables.forEach(FollowedTable::close);
   }
 
   private void recordChange(boolean hasNewSchema) {
@@ -224,7 +282,9 @@ final class FollowedTables {
               new HashMap<>(),
               new HashMap<>());
       for (FollowedTable table : index.served) {
-        index.signaturesByKeyPattern.put(table.getKeyPattern(), table.getMapper().getSignature());
+        if (!table.isDeferred()) {
+          index.signaturesByKeyPattern.put(table.getKeyPattern(), table.getMapper().getSignature());
+        }
         for (long oid : table.getMapper().getTable().listRelationOids()) {
           index.servedByRelationOid.computeIfAbsent(oid, _ -> new ArrayList<>()).add(table);
         }

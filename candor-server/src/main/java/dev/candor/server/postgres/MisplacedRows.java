@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -155,9 +156,11 @@ public final class MisplacedRows implements AutoCloseable {
     return formatPrefix(context.config());
   }
 
-  /** Records that the row or the marker of this shard's {@code key} was deleted. */
-  void recordDelete(String key) {
-    verifier.recordDelete(key);
+  /** Records a change of the row or the marker of one of this shard's keys. Thread-safe. */
+  void recordChange(Change change) {
+    if (change.body() == null) {
+      verifier.recordDelete(change.key());
+    }
   }
 
   /** Compares {@code table} with the other shards again. A copy has deleted its markers. */
@@ -177,8 +180,8 @@ public final class MisplacedRows implements AutoCloseable {
     }
   }
 
-  /** Stores another shard's message. A table that is being copied requests its keys afterward. */
-  void applyMessage(String content, List<FollowedTable> withheld, TransactionBuffer transaction)
+  /** Stores another shard's message. A withheld table requests its keys afterward. */
+  void applyMessage(String content, Predicate<String> isSkipped, TransactionBuffer transaction)
       throws InterruptedException {
     List<String> lines = content.lines().filter(line -> !line.isEmpty()).toList();
     int sender =
@@ -199,9 +202,7 @@ public final class MisplacedRows implements AutoCloseable {
         tablesWithForeignRows.stream()
             .filter(table -> table.key().toString().equals(key))
             .forEach(tablesToScan::add);
-      } else if (mapping != null
-          && placement.applyAsInt(key) == ownShard
-          && withheld.stream().noneMatch(table -> table.hasKey(key))) {
+      } else if (mapping != null && placement.applyAsInt(key) == ownShard && !isSkipped.test(key)) {
         Change marker = RowMapper.createMarker(key, REASON_PREFIX + sender);
         verifier.recordHolder(mapping, sender);
         Change stored = transaction.findContent(key);

@@ -6,7 +6,6 @@ import dev.candor.core.origin.StoreView;
 import dev.candor.core.origin.StoredRecord;
 import dev.candor.server.config.KeyTemplate;
 import dev.candor.server.postgres.catalog.TableSchema;
-import dev.candor.server.postgres.rows.ChangeSink;
 import dev.candor.server.postgres.rows.RowMapper;
 import dev.candor.server.postgres.rows.SharedKey;
 import dev.candor.server.postgres.sql.CopyLocks;
@@ -21,9 +20,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -35,7 +32,7 @@ import org.postgresql.copy.CopyOut;
  * Makes stored keys equal to a table, in parts that no reader may see yet. It writes only the rows
  * that differ. Its memory is one bit per stored key.
  */
-final class RowCopier implements ChangeSink {
+final class RowCopier extends PartWriter {
   private static final Duration READ_TIMEOUT = Duration.ofMinutes(5);
 
   /**
@@ -54,10 +51,9 @@ final class RowCopier implements ChangeSink {
 
   private final SourceContext context;
   private final ShardWriter writer;
-  private final Map<String, Change> changes = new LinkedHashMap<>();
-  private long byteCount;
 
   RowCopier(SourceContext context, ShardWriter writer) {
+    super(writer, ShardWriter.PART_BYTES);
     this.context = context;
     this.writer = writer;
   }
@@ -159,31 +155,6 @@ final class RowCopier implements ChangeSink {
             addChange(Change.createDelete(key));
           }
         });
-  }
-
-  @Override
-  public void addChange(Change change) throws InterruptedException {
-    changes.put(change.key(), change);
-    byteCount += change.estimateBytes();
-    if (byteCount >= ShardWriter.PART_BYTES) {
-      flushChanges();
-    }
-  }
-
-  @Override
-  public @Nullable Change findContent(String key) throws InterruptedException {
-    Change change = changes.get(key);
-    return change != null ? change : writer.findContent(key);
-  }
-
-  /** Keeps one part pending, so that the shard's live transactions wait for at most that one. */
-  void flushChanges() throws InterruptedException {
-    if (!changes.isEmpty()) {
-      writer.awaitSealed();
-      writer.writeChanges(List.copyOf(changes.values()), List.of(), null);
-      changes.clear();
-      byteCount = 0;
-    }
   }
 
   static CopyOut startCopy(

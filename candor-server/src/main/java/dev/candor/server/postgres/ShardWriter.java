@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * later one is submitted, so the store always holds a prefix of them. One thread calls it.
  */
 final class ShardWriter {
-  /** The size of each write of a change that is stored in parts. */
+  /** The size of each write of a copy, and of the backlog that the stream's thread replays. */
   static final int PART_BYTES = 1 << 20;
 
   private static final long MAX_PENDING_BYTES = 8 << 20;
@@ -54,6 +54,10 @@ final class ShardWriter {
   private final BooleanSupplier isCancelled;
   private final Queue<Pending> pendingWrites = new ArrayDeque<>();
   private final Map<String, PendingChange> pendingChanges = new HashMap<>();
+
+  /** The last of {@link #pendingWrites}, which {@link #pendingChanges} lacks until it is needed. */
+  private final Queue<Pending> unindexedWrites = new ArrayDeque<>();
+
   private long pendingBytes;
   private long durableLsn;
   private @Nullable Checkpoint lastCheckpoint;
@@ -110,13 +114,14 @@ final class ShardWriter {
     CompletableFuture<Version> result = submitRequest(request);
     tail = tail.thenCompose(_ -> result);
     for (Change change : changes) {
-      pendingChanges.put(change.key(), new PendingChange(change, tail));
       byteCount += change.estimateBytes();
     }
     pendingBytes += byteCount;
     WalMessage.Begin transaction = checkpoint == null ? null : checkpoint.transaction();
-    pendingWrites.add(
-        new Pending(changes, byteCount, transaction == null ? 0 : transaction.commitLsn(), tail));
+    var write =
+        new Pending(changes, byteCount, transaction == null ? 0 : transaction.commitLsn(), tail);
+    pendingWrites.add(write);
+    unindexedWrites.add(write);
   }
 
   /** Passes the last write's version to {@code action} once all writes so far are sealed. */
@@ -144,6 +149,11 @@ final class ShardWriter {
   @Nullable Change findContent(String key) throws InterruptedException {
     // The writer of a TableCopy may have replaced the changes of a completed write.
     removeCompleted();
+    for (Pending write; (write = unindexedWrites.poll()) != null; ) {
+      for (Change change : write.changes) {
+        pendingChanges.put(change.key(), new PendingChange(change, write.result));
+      }
+    }
     PendingChange pending = pendingChanges.get(key);
     if (pending != null) {
       return pending.change;
@@ -285,8 +295,12 @@ final class ShardWriter {
         && (pendingBytes > MAX_PENDING_BYTES || pendingWrites.element().result.isDone())) {
       Pending write = pendingWrites.remove();
       awaitResult(write.result);
-      write.changes.forEach(
-          change -> pendingChanges.remove(change.key(), new PendingChange(change, write.result)));
+      if (unindexedWrites.size() > pendingWrites.size()) {
+        unindexedWrites.remove();
+      } else {
+        write.changes.forEach(
+            change -> pendingChanges.remove(change.key(), new PendingChange(change, write.result)));
+      }
       pendingBytes -= write.byteCount;
       durableLsn = Math.max(durableLsn, write.commitLsn);
     }

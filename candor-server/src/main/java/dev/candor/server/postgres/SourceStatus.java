@@ -1,7 +1,6 @@
 package dev.candor.server.postgres;
 
 import dev.candor.core.lease.Stamps;
-import dev.candor.server.config.ByteSize;
 import dev.candor.server.config.PostgresConfig;
 import dev.candor.server.postgres.sql.DataError;
 import dev.candor.server.postgres.sql.Database;
@@ -111,8 +110,8 @@ final class SourceStatus {
     return state == State.STREAMING && missingStandby != null;
   }
 
-  void recordRowChange() {
-    rowChanges.inc();
+  void recordRowChanges(long count) {
+    rowChanges.inc(count);
   }
 
   void recordSnapshot(String reason) {
@@ -141,13 +140,8 @@ final class SourceStatus {
     problemsByKeyPattern.clear();
   }
 
-  void recordSplitTransaction(long bufferBytes) {
+  void recordSplitTransaction() {
     splitTransactions.inc();
-    setState(
-        State.STREAMING,
-        "withholding the tables of a transaction above postgres.transaction_buffer ("
-            + new ByteSize(bufferBytes)
-            + ")");
   }
 
   void recordError(DataError error, String detail) {

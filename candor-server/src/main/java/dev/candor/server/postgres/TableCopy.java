@@ -4,6 +4,7 @@ import dev.candor.server.config.PostgresConfig;
 import dev.candor.server.postgres.catalog.Publication;
 import dev.candor.server.postgres.catalog.TableCheck;
 import dev.candor.server.postgres.catalog.TableSchema;
+import dev.candor.server.postgres.rows.ChangeMapper;
 import dev.candor.server.postgres.sql.SourceException;
 import dev.candor.server.postgres.sql.SqlConnection;
 import dev.candor.server.postgres.sql.XidSnapshot;
@@ -128,7 +129,12 @@ final class TableCopy {
       if (!awaitWriters(opened, table, permits)) {
         return false;
       }
-      ChangeBacklog changes = new ChangeBacklog(context, table, opened.getRowEncoding());
+      ChangeBacklog changes =
+          new ChangeBacklog(
+              context,
+              new ChangeMapper(
+                  context.createMapperContext(), table, context.createSignature(table)),
+              opened.getRowEncoding());
       backlog = changes;
       opened.beginSnapshot();
       changes.setSnapshot(XidSnapshot.parse(opened.queryText("SELECT pg_current_snapshot()")));

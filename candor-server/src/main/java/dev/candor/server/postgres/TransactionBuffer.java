@@ -13,7 +13,6 @@ import dev.candor.server.postgres.rows.ChangeSink;
 import dev.candor.server.postgres.sql.DataError;
 import dev.candor.server.postgres.wal.WalMessage;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,8 +22,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects one transaction, and stores it as one write. If it outgrows the buffer, its tables are
- * withheld while it is stored in parts, so no reader sees a part of it either.
+ * Collects one transaction, and stores it as one write. Once it {@link #isLarge}, that write
+ * withholds its tables, and a {@link RowDeferral} of each takes the remaining rows.
  */
 final class TransactionBuffer implements ChangeSink {
   private static final int MAX_TRUNCATED_KEY_COUNT = 100_000;
@@ -37,18 +36,18 @@ final class TransactionBuffer implements ChangeSink {
   private long instant;
   private final Map<String, Change> changes = new LinkedHashMap<>();
 
-  /** Withholdings and releases, which are stored with the last part. */
+  /** Withholdings and releases, which are stored after the changes. */
   private final List<Change> finalChanges = new ArrayList<>();
 
-  /** The tables that need a copy if the session ends before the last part. */
+  /** The tables that need a copy if the session ends before this transaction is stored. */
   private final Set<String> withheldPatterns = new HashSet<>();
 
   private final List<Runnable> sealActions = new ArrayList<>();
-  private final Map<String, PostgresConfig.Table> tablesByKeyPattern = new HashMap<>();
   private VersionVector dependencies = VersionVector.EMPTY;
   private long byteCount;
-  private long maxByteCount;
-  private boolean isSplit;
+  private long deferredBytes;
+  private final long maxByteCount;
+  private boolean isLarge;
   private boolean hasContent;
   private long expectedCount;
   private long addedCount;
@@ -77,7 +76,7 @@ final class TransactionBuffer implements ChangeSink {
     instant = provenInstant;
   }
 
-  /** Lets a transaction that will outgrow the buffer be stored while it is still being read. */
+  /** Lets a transaction be {@link #isLarge} before it has outgrown the buffer. */
   void setExpectedCount(long changeCount) {
     expectedCount = changeCount;
   }
@@ -98,9 +97,9 @@ final class TransactionBuffer implements ChangeSink {
     return begin.xid();
   }
 
-  /** Must precede the changes of a served table. */
-  void addTable(PostgresConfig.Table table) {
-    tablesByKeyPattern.put(table.key().toString(), table);
+  /** Returns whether it has exceeded {@code transaction_buffer}, or is expected to. */
+  boolean isLarge() {
+    return isLarge;
   }
 
   /** Refuses the keys of {@code table} from this transaction on, or with null serves them. */
@@ -131,37 +130,49 @@ final class TransactionBuffer implements ChangeSink {
   }
 
   @Override
-  public void addChange(Change change) throws InterruptedException {
-    if (change.body() == null) {
-      misplacedRows.recordDelete(change.key());
-    }
-    Change replaced = changes.put(change.key(), change);
-    byteCount += change.estimateBytes() - (replaced == null ? 0 : replaced.estimateBytes());
+  public void addChange(Change change) {
+    putChange(change);
+    countRow(0);
+  }
+
+  /** Counts a row toward {@link #isLarge}. {@code spooledBytes} is 0 if it is in the buffer. */
+  void countRow(int spooledBytes) {
+    deferredBytes += spooledBytes;
     addedCount++;
-    boolean willOverflow =
-        !isSplit
-            && byteCount > ShardWriter.PART_BYTES
-            && byteCount / addedCount * expectedCount > maxByteCount;
-    if (byteCount <= maxByteCount && !willOverflow) {
-      return;
+    long totalBytes = byteCount + deferredBytes;
+    if (!isLarge
+        && (totalBytes > maxByteCount
+            || (totalBytes > ShardWriter.PART_BYTES
+                && totalBytes / addedCount * expectedCount > maxByteCount))) {
+      isLarge = true;
+      context.status().recordSplitTransaction();
     }
-    if (!isSplit) {
-      context.status().recordSplitTransaction(maxByteCount);
-      isSplit = true;
-      maxByteCount = Math.min(maxByteCount, 3L * ShardWriter.PART_BYTES);
-    }
-    // After a crash these tables are copied: a replay over a stored part could take a TOAST value
-    // from the wrong version of its row.
-    withheldPatterns.addAll(tablesByKeyPattern.keySet());
-    flushChanges(
-        tablesByKeyPattern.values().stream()
-            .map(
-                table ->
-                    createWithholding(
-                        table,
-                        "a large transaction of table " + table.table() + " is being stored"))
-            .toList(),
-        previous.withoutTables(withheldPatterns));
+  }
+
+  /**
+   * Returns a sink for the rows of a table that this transaction releases. It may store them in
+   * earlier writes, so the transaction must have no other change.
+   */
+  ChangeSink createWithheldSink() {
+    return new ChangeSink() {
+      @Override
+      public void addChange(Change change) throws InterruptedException {
+        putChange(change);
+        if (byteCount > maxByteCount) {
+          writer.writeChanges(takeChanges(), List.of(), null);
+        }
+      }
+
+      @Override
+      public @Nullable Change findContent(String key) throws InterruptedException {
+        return TransactionBuffer.this.findContent(key);
+      }
+
+      @Override
+      public void recordForeignRow(PostgresConfig.Table table, String key, boolean isPresent) {
+        misplacedRows.recordRow(table, key, isPresent);
+      }
+    };
   }
 
   @Override
@@ -250,16 +261,13 @@ final class TransactionBuffer implements ChangeSink {
   /** Returns the new checkpoint. {@code servedTables} has the signatures by key pattern. */
   Checkpoint commitChanges(Map<String, TableSignature> servedTables, Members members)
       throws InterruptedException {
-    if (isSplit) {
-      tablesByKeyPattern.keySet().retainAll(servedTables.keySet());
-      tablesByKeyPattern.values().forEach(table -> setWithheld(table, null));
-      context.status().setStreaming();
-    }
     Checkpoint checkpoint =
         previous
             .withState(servedTables, hasContent ? begin : previous.transaction())
             .withMembers(members);
-    flushChanges(finalChanges, checkpoint);
+    List<Change> all = takeChanges();
+    all.addAll(finalChanges);
+    writer.writeTransaction(all, dependencies.versions(), checkpoint, instant);
     sealActions.forEach(action -> writer.runWhenSealed(_ -> action.run()));
     return checkpoint;
   }
@@ -287,12 +295,16 @@ final class TransactionBuffer implements ChangeSink {
     return false;
   }
 
-  private void flushChanges(List<Change> withholdings, Checkpoint position)
-      throws InterruptedException {
-    List<Change> part = new ArrayList<>(changes.values());
-    part.addAll(withholdings);
-    writer.writeTransaction(part, dependencies.versions(), position, instant);
+  private void putChange(Change change) {
+    misplacedRows.recordChange(change);
+    Change replaced = changes.put(change.key(), change);
+    byteCount += change.estimateBytes() - (replaced == null ? 0 : replaced.estimateBytes());
+  }
+
+  private List<Change> takeChanges() {
+    List<Change> taken = new ArrayList<>(changes.values());
     changes.clear();
     byteCount = 0;
+    return taken;
   }
 }

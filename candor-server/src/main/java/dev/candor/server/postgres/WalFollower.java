@@ -15,6 +15,7 @@ import dev.candor.server.postgres.wal.WalReader;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.replication.LogSequenceNumber;
@@ -48,6 +49,7 @@ final class WalFollower implements AutoCloseable {
   private final PendingFences pendingFences;
   private final MisplacedRows misplacedRows;
   private final FollowedTables tables;
+  private final PreparedRows preparedRows;
   private @Nullable XidSnapshot visibleXids;
   private long probeNanos;
   private long nextProbeNanos = System.nanoTime();
@@ -73,6 +75,7 @@ final class WalFollower implements AutoCloseable {
     misplacedRows = new MisplacedRows(context);
     publication = new Publication(connection, context.database());
     tables = new FollowedTables(context, publication, misplacedRows);
+    preparedRows = new PreparedRows(context, tables::findDirectMapper);
   }
 
   /** Ends only with an exception. {@code start} has no transaction directly after a snapshot. */
@@ -82,9 +85,11 @@ final class WalFollower implements AutoCloseable {
     }
     var transaction = new TransactionBuffer(context, writer, misplacedRows, start, readBegin());
     tables.resumeTables(fences.slotName(), start.tables(), transaction);
+    reader.setListener(preparedRows);
     misplacedRows.startThread();
     Checkpoint stored = start;
     long confirmedNanos = Stamps.NONE;
+    boolean isResumedSlowly = false;
     while (true) {
       fences.commits().awaitReplication(transaction.getBegin());
       awaitVisibility(transaction);
@@ -103,7 +108,12 @@ final class WalFollower implements AutoCloseable {
         reader.confirmLsn(writer.getDurableLsn());
       }
       Members members = fences.standbys().getMembers();
-      if (isConfirmDue || !transaction.isEmpty() || !stored.members().equals(members)) {
+      if (isConfirmDue
+          || isResumedSlowly
+          || !transaction.isEmpty()
+          || !stored.members().equals(members)) {
+        // A resumed stream begins with the stored transaction, which should be a small one.
+        isResumedSlowly = transaction.isLarge();
         stored = transaction.commitChanges(tables.getSignatures(), members);
       }
       if (fence != null) {
@@ -117,7 +127,7 @@ final class WalFollower implements AutoCloseable {
 
   @Override
   public void close() {
-    tables.cancelCopies();
+    tables.close();
     misplacedRows.close();
   }
 
@@ -137,6 +147,7 @@ final class WalFollower implements AutoCloseable {
     PendingFences.Fence completed = null;
     boolean isFromApplication = false;
     boolean hasOrigin = false;
+    boolean mayDetach = true;
     boolean isStreamed = reader.isStreamed();
     long commitLsn = transaction.getBegin().commitLsn();
     transaction.setExpectedCount(reader.getUnreadCount());
@@ -157,7 +168,10 @@ final class WalFollower implements AutoCloseable {
       switch (message) {
         case WalMessage.RowChange change -> {
           tables.applyRowChange(reader.getRelation(change.relationOid()), change, transaction);
-          context.status().recordRowChange();
+          context
+              .status()
+              .recordRowChanges(1 + applyPreparedRows(change.relationOid(), transaction));
+          mayDetach = mayDetach && (!transaction.isLarge() || detachRows(transaction));
         }
         case WalMessage.Truncate truncate -> tables.applyTruncate(truncate, transaction);
         case WalMessage.Logical logical when logical.prefix().equals(DdlMessage.PREFIX) ->
@@ -171,7 +185,7 @@ final class WalFollower implements AutoCloseable {
                       || (hasSilentShard && findExpiryNanos(transaction) - System.nanoTime() <= 0));
         }
         case WalMessage.Logical logical when logical.prefix().equals(misplacedRows.getPrefix()) ->
-            misplacedRows.applyMessage(logical.content(), tables.listWithheld(), transaction);
+            misplacedRows.applyMessage(logical.content(), tables::skipMarker, transaction);
         case WalMessage.Logical logical when logical.prefix().equals(fences.prefix()) -> {
           pendingFences.addFence(
               new PendingFences.Fence(
@@ -190,6 +204,36 @@ final class WalFollower implements AutoCloseable {
       context.authority().getDatabaseClock().recordUndatedCommit();
     }
     return completed;
+  }
+
+  /**
+   * Returns how many rows after the last one that was read it has taken from {@link PreparedRows}.
+   */
+  @SuppressWarnings("ReferenceEquality") // Each definition has its own mapper.
+  private int applyPreparedRows(long relationOid, TransactionBuffer transaction) {
+    PreparedRows.Run run = preparedRows.findRun(transaction.getXid(), reader.getMessageIndex());
+    if (run == null
+        || transaction.isLarge()
+        || run.mapper != tables.findDirectMapper(relationOid)
+        || tables.isCopying(transaction.getXid(), Set.of(relationOid))) {
+      return 0;
+    }
+    run.changes.forEach(transaction::addChange);
+    reader.skipRows(run.rowCount);
+    return run.rowCount;
+  }
+
+  /**
+   * Passes the unread rows of a spooled transaction to another thread, unless a TRUNCATE or DDL is
+   * among them. Returns whether to try again after the next row.
+   */
+  private boolean detachRows(TransactionBuffer transaction) throws SQLException {
+    Set<Long> relationOids = reader.findDetachableOids();
+    if (relationOids != null && !tables.isCopying(transaction.getXid(), relationOids)) {
+      context.status().recordRowChanges(reader.getUnreadCount());
+      tables.deferRows(reader.detachRows(), transaction);
+    }
+    return relationOids == null;
   }
 
   /**
@@ -218,7 +262,8 @@ final class WalFollower implements AutoCloseable {
                 || logical.prefix().equals(DdlMessage.PREFIX)));
   }
 
-  private void skipStoredTransaction(WalMessage.Begin stored) throws SQLException {
+  private void skipStoredTransaction(WalMessage.Begin stored)
+      throws SQLException, InterruptedException {
     if (!readBegin().equals(stored)) {
       throw new SourceException.SnapshotRequired(
           "the slot does not continue from the stored transaction at "
@@ -229,7 +274,7 @@ final class WalFollower implements AutoCloseable {
     }
   }
 
-  private WalMessage.Begin readBegin() throws SQLException {
+  private WalMessage.Begin readBegin() throws SQLException, InterruptedException {
     while (true) {
       WalMessage message = reader.readMessage();
       if (message instanceof WalMessage.Begin begin) {

@@ -36,7 +36,10 @@ public final class RowMapper {
 
   private final int[] keyIndexes;
   private final int[] partitionMemberIndexes;
-  private final List<byte[]> columnNames;
+
+  /** For each column of the body, its name as JSON and a colon. */
+  private final byte[][] memberPrefixes;
+
   private final WireWriter output = new WireWriter();
 
   /** {@code tupleColumns} names the columns of a tuple; a partition can have its own order. */
@@ -49,10 +52,8 @@ public final class RowMapper {
         table.mapping().key().getVariables().stream().mapToInt(tupleColumns::indexOf).toArray();
     partitionMemberIndexes =
         table.partitionColumns().stream().mapToInt(table.listColumnNames()::indexOf).toArray();
-    columnNames =
-        table.listColumnNames().stream()
-            .map(name -> name.getBytes(StandardCharsets.UTF_8))
-            .toList();
+    memberPrefixes =
+        table.listColumnNames().stream().map(RowMapper::formatMemberPrefix).toArray(byte[][]::new);
   }
 
   /** Returns the key of a row that is being replaced, or null if it has none on this shard. */
@@ -151,6 +152,13 @@ public final class RowMapper {
     return new Change(key, Value.WITHHELD_CONTENT_TYPE, reason.getBytes(StandardCharsets.UTF_8));
   }
 
+  private static byte[] formatMemberPrefix(String name) {
+    var prefix = new WireWriter();
+    JsonFormat.STRING.writeValue(name.getBytes(StandardCharsets.UTF_8), prefix);
+    prefix.writeByte(':');
+    return prefix.toByteArray();
+  }
+
   private static boolean isUtf8(byte[] text) {
     int highBits = 0;
     for (byte octet : text) {
@@ -166,8 +174,10 @@ public final class RowMapper {
   }
 
   private @Nullable String formatKey(Tuple row, BiConsumer<DataError, String> errorListener) {
+    boolean hasEmptyColumn = false;
     for (int index : keyIndexes) {
       byte[] text = row.values().get(index);
+      hasEmptyColumn |= text == null || text.length == 0;
       if (text != null && !isUtf8(text)) {
         errorListener.accept(DataError.INVALID_KEY, describeSkip("a key column is not UTF-8"));
         return null;
@@ -185,7 +195,7 @@ public final class RowMapper {
       errorListener.accept(DataError.INVALID_KEY, describeSkip(String.valueOf(e.getMessage())));
       return null;
     }
-    if (!template.matches(key)) {
+    if (hasEmptyColumn) {
       errorListener.accept(
           DataError.INVALID_KEY, describeSkip("a column of key " + key + " is NULL or empty"));
       return null;
@@ -220,8 +230,7 @@ public final class RowMapper {
 
   private void writeMember(int index, byte @Nullable [] text) {
     TableSchema.Column column = table.columns().get(index);
-    JsonFormat.STRING.writeValue(columnNames.get(index), output);
-    output.writeByte(':');
+    output.writeRawBytes(memberPrefixes[index], 0, memberPrefixes[index].length);
     if (text == null) {
       JsonFormat.writeAscii("null", output);
     } else {

@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.lang.reflect.Field;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
+import java.util.concurrent.locks.LockSupport;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.PGStream;
 import org.postgresql.core.QueryExecutorBase;
@@ -26,6 +27,9 @@ final class ValueTruncator extends InputStream {
   private static final int WAL_HEADER_BYTES = 1 + 3 * Long.BYTES;
 
   private static final int BUFFER_BYTES = 8 << 10;
+
+  private static final long BLOCKED_READ_NANOS = 10_000;
+  private static final long ACCUMULATION_NANOS = 300_000;
 
   private final DataInputStream input;
   private final boolean isReplication;
@@ -87,7 +91,7 @@ final class ValueTruncator extends InputStream {
     if (message.hasRemaining()) {
       return true;
     }
-    int type = input.read();
+    int type = readType();
     if (type < 0) {
       return false;
     }
@@ -101,6 +105,22 @@ final class ValueTruncator extends InputStream {
       input.close();
       throw new IOException("the server stalled inside a message", e);
     }
+  }
+
+  /**
+   * The server sends each row of a block alone, and a blocked reader costs both sides a wake-up for
+   * each. After such a read, this lets rows accumulate. With TLS, {@code available} cannot tell.
+   */
+  private int readType() throws IOException {
+    if (!isInStreamedBlock) {
+      return input.read();
+    }
+    long startNanos = System.nanoTime();
+    int type = input.read();
+    if (System.nanoTime() - startNanos > BLOCKED_READ_NANOS) {
+      LockSupport.parkNanos(ACCUMULATION_NANOS);
+    }
+    return type;
   }
 
   private byte[] readBody(int type, int length) throws IOException {

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.Objects;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -55,8 +56,7 @@ public final class TransactionSpool implements Closeable {
   /** {@code xid} is the transaction or subtransaction that made the change. */
   public void appendMessage(int xid, ByteBuffer message) throws IOException {
     xids.add(xid);
-    output.writeInt(xid);
-    output.writeInt(message.remaining());
+    output.writeLong(((long) xid << Integer.SIZE) | message.remaining());
     output.write(message.array(), message.arrayOffset() + message.position(), message.remaining());
     messageCount++;
   }
@@ -82,6 +82,10 @@ public final class TransactionSpool implements Closeable {
     }
   }
 
+  boolean isCommitted(int xid) {
+    return xids.contains(xid);
+  }
+
   long getUnreadCount() {
     return messageCount;
   }
@@ -96,8 +100,9 @@ public final class TransactionSpool implements Closeable {
     }
     while (messageCount > 0) {
       messageCount--;
-      int xid = input.readInt();
-      ByteBuffer message = ByteBuffer.allocate(input.readInt());
+      long header = input.readLong();
+      int xid = (int) (header >>> Integer.SIZE);
+      ByteBuffer message = ByteBuffer.allocate((int) header);
       input.readFully(message.array());
       // Without an abort message, the server does not describe a relation again.
       if (xids.contains(xid) || WalDecoder.isRelation(message)) {
@@ -105,6 +110,15 @@ public final class TransactionSpool implements Closeable {
       }
     }
     return null;
+  }
+
+  /** Must follow a {@link #readMessage}. */
+  void skipMessages(int count) throws IOException {
+    DataInputStream opened = Objects.requireNonNull(input);
+    for (int index = 0; index < count; index++) {
+      opened.skipNBytes(opened.readLong() & Integer.MAX_VALUE); // Below the ID is the length.
+    }
+    messageCount -= count;
   }
 
   @Override

@@ -34,6 +34,16 @@ public final class WalDecoder {
     return input.get(input.position()) == 'R';
   }
 
+  static boolean isRowChange(ByteBuffer input) {
+    byte type = input.get(input.position());
+    return type == 'I' || type == 'U' || type == 'D';
+  }
+
+  /** {@code input} must have a row change. */
+  static long getRelationOid(ByteBuffer input) {
+    return Integer.toUnsignedLong(input.getInt(input.position() + 1));
+  }
+
   static boolean isStreamStop(ByteBuffer input) {
     return input.get(0) == 'E';
   }

@@ -7,11 +7,14 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.replication.LogSequenceNumber;
@@ -36,11 +39,46 @@ public final class WalReader implements AutoCloseable {
   /** {@code arrivalIndex} counts the Relation messages that the server had sent before. */
   private record Description(WalMessage.Relation relation, long arrivalIndex) {}
 
+  /**
+   * The unread rows of a transaction. The receiver must close {@code spooled}.
+   *
+   * @param relations each description that one of the rows may have
+   */
+  public record DetachedRows(SpooledTransaction spooled, List<WalMessage.Relation> relations) {}
+
+  /** Sees rows of open transactions before {@link #readMessage} returns them. */
+  public interface BlockListener {
+    BlockListener NONE =
+        new BlockListener() {
+          @Override
+          public boolean addRow(
+              int xid, long firstIndex, WalMessage.Relation relation, WalMessage.RowChange change) {
+            return false;
+          }
+
+          @Override
+          public void removeTransaction(int xid) {}
+        };
+
+    /**
+     * Receives a row that directly follows one of the same relation and subtransaction.
+     *
+     * @param firstIndex the {@link #getMessageIndex} of the first of those rows
+     * @return false to receive no further row of {@code xid}
+     */
+    boolean addRow(
+        int xid, long firstIndex, WalMessage.Relation relation, WalMessage.RowChange change)
+        throws InterruptedException;
+
+    /** Called once {@code xid} has been read or rolled back. */
+    void removeTransaction(int xid);
+  }
+
   private final PGReplicationStream stream;
   private final SqlConnection connection;
   private final RowEncoding encoding;
   private final Path spoolDirectory;
-  private final Map<Integer, TransactionSpool> spoolsByXid = new HashMap<>();
+  private final Map<Integer, SpooledTransaction> spoolsByXid = new HashMap<>();
 
   /** What the server assumes this client knows in a transaction that is not streamed. */
   private final Map<Long, Description> descriptionsByOid = new HashMap<>();
@@ -48,12 +86,13 @@ public final class WalReader implements AutoCloseable {
   /** For each spool, its last description of each relation. */
   private final Map<Integer, Map<Long, Description>> spooledDescriptionsByXid = new HashMap<>();
 
-  /** The descriptions that have been read from the spool of {@link #committedXid}. */
-  private final Map<Long, WalMessage.Relation> replayedRelationsByOid = new HashMap<>();
+  /** What remains of the current transaction after {@link #detachRows}. */
+  private final Queue<WalMessage> remainingMessages = new ArrayDeque<>();
 
   /** The streamed transaction whose messages are being returned. */
   private @Nullable Integer committedXid;
 
+  private BlockListener listener = BlockListener.NONE;
   private long replayedBytes;
   private long descriptionCount;
 
@@ -68,8 +107,12 @@ public final class WalReader implements AutoCloseable {
     this.spoolDirectory = spoolDirectory;
   }
 
+  public void setListener(BlockListener newListener) {
+    listener = newListener;
+  }
+
   /** Never returns one of the {@code Stream} messages. */
-  public WalMessage readMessage() throws SQLException {
+  public WalMessage readMessage() throws SQLException, InterruptedException {
     try {
       return committedXid != null ? readSpooled(committedXid) : readLive();
     } catch (IOException e) {
@@ -79,7 +122,8 @@ public final class WalReader implements AutoCloseable {
 
   /** Returns the description under which the last returned change of {@code oid} was written. */
   public WalMessage.Relation getRelation(long oid) {
-    WalMessage.Relation replayed = replayedRelationsByOid.get(oid);
+    SpooledTransaction spool = findCommittedSpool();
+    WalMessage.Relation replayed = spool == null ? null : spool.findRelation(oid);
     return replayed != null
         ? replayed
         : Objects.requireNonNull(descriptionsByOid.get(oid)).relation;
@@ -92,8 +136,38 @@ public final class WalReader implements AutoCloseable {
 
   /** Returns how many messages of the current transaction remain, or 0 if that is unknown. */
   public long getUnreadCount() {
-    TransactionSpool spool = committedXid == null ? null : spoolsByXid.get(committedXid);
+    SpooledTransaction spool = findCommittedSpool();
     return spool == null ? 0 : spool.getUnreadCount();
+  }
+
+  /** Returns the index of the last returned message in its spool, or -1 if it has none. */
+  public long getMessageIndex() {
+    SpooledTransaction spool = findCommittedSpool();
+    return spool == null ? -1 : spool.getReadCount() - 1;
+  }
+
+  /** Skips rows that the {@link BlockListener} has received. */
+  public void skipRows(int count) {
+    try {
+      Objects.requireNonNull(findCommittedSpool()).skipMessages(count);
+    } catch (IOException e) {
+      throw describeSpoolFailure(e);
+    }
+  }
+
+  /** Returns the relations of the unread rows, or null unless {@link #detachRows} may follow. */
+  public @Nullable Set<Long> findDetachableOids() {
+    SpooledTransaction spool = findCommittedSpool();
+    return spool != null && spool.isSummarized() ? spool.listUnreadOids() : null;
+  }
+
+  /** Leaves only the logical messages of the current transaction to {@link #readMessage}. */
+  public DetachedRows detachRows() {
+    SpooledTransaction spool = Objects.requireNonNull(findCommittedSpool());
+    var rows = new DetachedRows(spool, spool.prepareRelations(this::getRelation));
+    remainingMessages.addAll(spool.listUnreadMessages());
+    spoolsByXid.remove(committedXid);
+    return rows;
   }
 
   /** Lets the server discard the WAL before {@code lsn}. */
@@ -108,7 +182,11 @@ public final class WalReader implements AutoCloseable {
     List.copyOf(spoolsByXid.keySet()).forEach(this::discardSpool);
   }
 
-  private WalMessage readLive() throws SQLException, IOException {
+  private @Nullable SpooledTransaction findCommittedSpool() {
+    return committedXid == null ? null : spoolsByXid.get(committedXid);
+  }
+
+  private WalMessage readLive() throws SQLException, IOException, InterruptedException {
     while (true) {
       WalMessage message = WalDecoder.decodeMessage(readBuffer(), encoding);
       switch (message) {
@@ -119,7 +197,7 @@ public final class WalReader implements AutoCloseable {
           }
         }
         case WalMessage.StreamCommit(int xid, WalMessage.Begin begin) -> {
-          TransactionSpool spool = spoolsByXid.get(xid);
+          SpooledTransaction spool = spoolsByXid.get(xid);
           if (spool != null) {
             spool.removeAborted(connection, xid);
           }
@@ -141,22 +219,22 @@ public final class WalReader implements AutoCloseable {
     }
   }
 
-  private void spoolBlock(int xid) throws SQLException, IOException {
+  private void spoolBlock(int xid) throws SQLException, IOException, InterruptedException {
     for (ByteBuffer buffer = readBuffer();
         !WalDecoder.isStreamStop(buffer);
         buffer = readBuffer()) {
-      TransactionSpool spool = spoolsByXid.get(xid);
+      SpooledTransaction spool = spoolsByXid.get(xid);
       if (spool == null) {
-        spool = new TransactionSpool(spoolDirectory);
+        spool = new SpooledTransaction(spoolDirectory, encoding);
         spoolsByXid.put(xid, spool);
       }
-      spool.appendMessage(WalDecoder.removeXid(buffer, xid), buffer);
-      if (WalDecoder.isRelation(buffer)) {
-        var relation = (WalMessage.Relation) WalDecoder.decodeMessage(buffer, encoding);
+      WalMessage.Relation relation = spool.appendMessage(WalDecoder.removeXid(buffer, xid), buffer);
+      if (relation != null) {
         spooledDescriptionsByXid
             .computeIfAbsent(xid, _ -> new HashMap<>())
             .put(relation.oid(), new Description(relation, descriptionCount++));
       }
+      spool.reportRow(xid, buffer, listener);
     }
   }
 
@@ -169,22 +247,19 @@ public final class WalReader implements AutoCloseable {
   }
 
   private WalMessage readSpooled(int xid) throws IOException, SQLException {
-    TransactionSpool spool = spoolsByXid.get(xid);
-    ByteBuffer buffer = spool == null ? null : spool.readMessage();
-    if (buffer != null) {
+    SpooledTransaction spool = spoolsByXid.get(xid);
+    WalMessage message = spool == null ? remainingMessages.poll() : spool.readMessage();
+    if (message instanceof WalMessage.RowChange change) {
       // A long replay reads nothing from the server, which would otherwise time out.
-      replayedBytes += buffer.remaining();
+      replayedBytes += change.encoded().remaining();
       if (replayedBytes >= STATUS_INTERVAL_BYTES) {
         replayedBytes = 0;
         stream.forceUpdateStatus();
       }
-      WalMessage message = WalDecoder.decodeMessage(buffer, encoding);
-      if (message instanceof WalMessage.Relation relation) {
-        replayedRelationsByOid.put(relation.oid(), relation);
-      }
+    }
+    if (message != null) {
       return message;
     }
-    replayedRelationsByOid.clear();
     discardSpool(xid);
     committedXid = null;
     return new WalMessage.Commit();
@@ -208,8 +283,9 @@ public final class WalReader implements AutoCloseable {
   }
 
   private void discardSpool(int xid) {
+    listener.removeTransaction(xid);
     spooledDescriptionsByXid.remove(xid);
-    TransactionSpool spool = spoolsByXid.remove(xid);
+    SpooledTransaction spool = spoolsByXid.remove(xid);
     try {
       if (spool != null) {
         spool.close();
