@@ -36,6 +36,17 @@ After the rewrites for cursors and the value log, all 17 were repeated at `28cc0
 joining an old fill now fail `ValueLogTest.lateEntryDoesNotAnswerALaterRead`. An 18th survived the tests of `causal`, `edge` and `region`: `RecentDeltas`
 ignores the tick through which it has forgotten, after a join or an overflow of out-of-order deltas. `RecentDeltasTest` now has a test for each.
 
+## The write path
+
+| Mutation | A default test that failed |
+| --- | --- |
+| `CommitChanges` keeps a key's earlier change visible | `CommitModelTest`, `RecordWriterTest.commitStoresOnlyTheLastValueOfAKey` |
+| `RecordWriter.findRecord` ignores the changes of its own commit | `CommitModelTest` |
+| `RecordWriter` pushes withheld changes | `WithheldKeysTest.withheldChangesAreNotPushed` |
+| `BatchScanner` does not validate UTF-8 | `BatchEncodingTest`, `BatchScannerTest` |
+| `BatchScanner` accepts a second key in a line | `BatchFormatTest.namesTheInvalidLine`, `BatchScannerTest` |
+| `JsonCursor` accepts an unpaired low surrogate | `BatchScannerTest` |
+
 ## What the sweeps found in the real code
 
 Thousands of seeds missed a wrong answer: with three or more entries under one key ID, a delta skipped some of

@@ -121,8 +121,12 @@ final class GroupCommit {
 
   /** Returns whether the commit has writes, none of which a source has acknowledged already. */
   boolean isReversible() {
-    return hasWrites()
-        && writes.stream().allMatch(write -> write.getRequest().sourcePosition() == null);
+    for (PendingWrite write : writes) {
+      if (write.getRequest().sourcePosition() != null) {
+        return false;
+      }
+    }
+    return hasWrites();
   }
 
   private WriteResult applyOnce(
