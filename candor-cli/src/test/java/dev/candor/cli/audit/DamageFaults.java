@@ -19,7 +19,8 @@ import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 
 /** Fault scenarios that damage the files of stopped origins. */
 final class DamageFaults {
-  private static final Pattern DATA_FILE = Pattern.compile("(commits-)?\\d+\\.(sst|log)|MANIFEST-\\d+|log_.*");
+  private static final Pattern DATA_FILE =
+      Pattern.compile("(commits-)?\\d+\\.(sst|log)|MANIFEST-\\d+|log_.*");
   private static final Pattern DAMAGE_REPORT = Pattern.compile("(?i)damage|corrupt|checksum");
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(30);
   private static final int SEGMENT_HEADER_BYTES = 8;

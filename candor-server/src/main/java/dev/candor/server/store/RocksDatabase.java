@@ -87,8 +87,8 @@ final class RocksDatabase implements AutoCloseable {
           .setCompressionType(CompressionType.NO_COMPRESSION)
           .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
           .setAllowFAllocate(false)
-          // A compaction rewrites nearly the whole shard, so it waits for twice the default input.
-          .setLevel0FileNumCompactionTrigger(8)
+          // A compaction rewrites nearly the whole shard, so it waits for about 360 MB of input.
+          .setLevel0FileNumCompactionTrigger(12)
           .setMaxBytesForLevelBase(512 << 20)
           .setBytesPerSync(BYTES_PER_SYNC)
           .setKeepLogFileNum(4)
@@ -227,8 +227,12 @@ final class RocksDatabase implements AutoCloseable {
         SstFileWriter writer = new SstFileWriter(environment, options)) {
       writer.open(table.toString());
       for (int tableIndex = 0; tableIndex < SortedKeys.TABLE_COUNT; tableIndex++) {
-        for (int firstEntry : buffer.getSortedKeys().sortTable(tableIndex)) {
-          writeEntry(buffer, buffer.findVersion(firstEntry, Integer.MAX_VALUE), writer);
+        int[] firstEntries = buffer.getSortedKeys().sortTable(tableIndex);
+        for (int start = 0; start < firstEntries.length; start += WriteBuffer.PREFETCH_COUNT) {
+          int end = Math.min(firstEntries.length, start + WriteBuffer.PREFETCH_COUNT);
+          for (int entry : buffer.prefetchNewest(firstEntries, start, end)) {
+            writeEntry(buffer, entry, writer);
+          }
         }
       }
       writer.finish();

@@ -32,7 +32,7 @@ public final class RocksStore implements AutoCloseable {
   /** From this many unflushed bytes, or {@link #BACKLOG_TABLE_COUNT}, batches must wait. */
   static final long BACKLOG_BYTES = 112 << 20;
 
-  private static final int BACKLOG_TABLE_COUNT = 20;
+  private static final int BACKLOG_TABLE_COUNT = 28;
 
   /** From this many unflushed bytes, every write waits for a flush. */
   static final long MAX_UNFLUSHED_BYTES = 192 << 20;

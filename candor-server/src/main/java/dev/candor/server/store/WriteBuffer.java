@@ -32,6 +32,10 @@ final class WriteBuffer implements AutoCloseable {
   private static final long ENTRY_BYTES =
       Math.max(48, (48L << 30) / Runtime.getRuntime().maxMemory());
 
+  /** As many independent loads as a processor overlaps, and few enough to stay in its cache. */
+  static final int PREFETCH_COUNT = 32;
+
+  private static final int CACHE_LINE_BYTES = 64;
   private static final int CHUNK_BYTES = 1 << 20;
   private static final int PAGE_BITS = 12;
   private static final int PAGE_MASK = (1 << PAGE_BITS) - 1;
@@ -64,6 +68,10 @@ final class WriteBuffer implements AutoCloseable {
   private int entryCount;
   private int keyCount;
   private int chunkOffset;
+
+  /** Keeps the compiler from removing the loads that prefetch. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchedSum;
 
   /** The index grows beyond {@code expectedKeyCount}, which delays one commit by a rehash. */
   WriteBuffer(int expectedKeyCount) {
@@ -125,6 +133,32 @@ final class WriteBuffer implements AutoCloseable {
     return entry;
   }
 
+  /**
+   * In a frozen buffer, returns the newest entries of {@code firstEntries} in {@code [start, end)},
+   * and loads their first bytes into the processor's cache. Each loop's loads are independent, so
+   * they overlap.
+   */
+  int[] prefetchNewest(int[] firstEntries, int start, int end) {
+    int[] entries = new int[end - start];
+    for (int index = 0; index < entries.length; index++) {
+      entries[index] = getField(firstEntries[start + index], NEWEST);
+    }
+    long sum = 0;
+    for (int entry : entries) {
+      sum += getField(entry, KEY_OFFSET);
+    }
+    for (int entry : entries) {
+      ByteBuffer chunk = getChunk(entry);
+      int keyOffset = getField(entry, KEY_OFFSET);
+      int endOffset = getField(entry, VALUE_OFFSET) + getField(entry, VALUE_LENGTH);
+      for (int line = 0; line < 4; line++) {
+        sum += chunk.get(Math.min(keyOffset + line * CACHE_LINE_BYTES, endOffset));
+      }
+    }
+    prefetchedSum = sum;
+    return entries;
+  }
+
   boolean isFirstEntry(int entry) {
     return getField(entry, PREVIOUS) == NO_ENTRY;
   }
@@ -174,25 +208,42 @@ final class WriteBuffer implements AutoCloseable {
 
   private void appendPart(byte[] bytes, int start, int length) {
     int offsetShift = copyToChunk(bytes, start, length) - start;
-    int chunkIndex = chunks.length - 1;
     WireReader reader = new WireReader(bytes, start, length);
+    int[] hashes = new int[PREFETCH_COUNT];
     while (reader.getRemainingBytes() > 0) {
-      if (entryCount >> PAGE_BITS == pages.length) {
-        pages = appendElement(pages, new int[FIELD_COUNT << PAGE_BITS]);
+      int count = 0;
+      for (; count < PREFETCH_COUNT && reader.getRemainingBytes() > 0; count++) {
+        hashes[count] = parseEntry(entryCount + count, reader, bytes, offsetShift);
       }
-      int[] page = getPage(entryCount);
-      int base = getBase(entryCount);
-      boolean isPut = reader.readBoolean();
-      int keyLength = reader.readVarInt(length);
-      int keyStart = reader.advance(keyLength);
-      int valueLength = isPut ? reader.readVarInt(length) : 0;
-      page[base + CHUNK_INDEX] = chunkIndex;
-      page[base + KEY_OFFSET] = keyStart + offsetShift;
-      page[base + KEY_LENGTH] = keyLength;
-      page[base + VALUE_OFFSET] = reader.advance(valueLength) + offsetShift;
-      page[base + VALUE_LENGTH] = isPut ? valueLength : DELETED;
-      linkEntry(entryCount++, bytes, keyStart, keyLength);
+      long[] table = slots;
+      long sum = 0;
+      for (int index = 0; index < count; index++) {
+        sum += table[hashes[index] & (table.length - 1)];
+      }
+      prefetchedSum = sum;
+      for (int index = 0; index < count; index++, entryCount++) {
+        linkEntry(entryCount, hashes[index], bytes, getField(entryCount, KEY_OFFSET) - offsetShift);
+      }
     }
+  }
+
+  /** Sets the fields of {@code entry} from the next mutation, and returns the hash of its key. */
+  private int parseEntry(int entry, WireReader reader, byte[] bytes, int offsetShift) {
+    if (entry >> PAGE_BITS == pages.length) {
+      pages = appendElement(pages, new int[FIELD_COUNT << PAGE_BITS]);
+    }
+    boolean isPut = reader.readBoolean();
+    int keyLength = reader.readVarInt(bytes.length);
+    int keyStart = reader.advance(keyLength);
+    int valueLength = isPut ? reader.readVarInt(bytes.length) : 0;
+    int[] page = getPage(entry);
+    int base = getBase(entry);
+    page[base + CHUNK_INDEX] = chunks.length - 1;
+    page[base + KEY_OFFSET] = keyStart + offsetShift;
+    page[base + KEY_LENGTH] = keyLength;
+    page[base + VALUE_OFFSET] = reader.advance(valueLength) + offsetShift;
+    page[base + VALUE_LENGTH] = isPut ? valueLength : DELETED;
+    return (int) hasher.hashBytesToLong(bytes, keyStart, keyLength);
   }
 
   /** Returns the offset in the last chunk at which the copy begins. */
@@ -210,10 +261,10 @@ final class WriteBuffer implements AutoCloseable {
     return chunkOffset - length;
   }
 
-  private void linkEntry(int entry, byte[] bytes, int keyStart, int keyLength) {
+  private void linkEntry(int entry, int hash, byte[] bytes, int keyStart) {
     long[] table = slots;
     int mask = table.length - 1;
-    int hash = (int) hasher.hashBytesToLong(bytes, keyStart, keyLength);
+    int keyLength = getField(entry, KEY_LENGTH);
     int index = hash & mask;
     while (table[index] != 0 && !isSlotOf(table[index], hash, bytes, keyStart, keyLength)) {
       index = (index + 1) & mask;
