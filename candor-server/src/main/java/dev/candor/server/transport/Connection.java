@@ -74,6 +74,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
   private @Nullable DatagramSession session;
 
   private boolean isUrgent;
+  private @Nullable Runnable pongListener;
 
   /** The generation of the credentials that verify the peer. */
   private long credentialsGeneration;
@@ -138,6 +139,21 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
 
   boolean isAcknowledged() {
     return channel != null && Sockets.isAcknowledged(channel);
+  }
+
+  /** Returns the segments that the kernel has sent again; 0 if it does not tell. */
+  long getRetransmissionCount() {
+    return channel == null ? 0 : Sockets.getRetransmissionCount(channel);
+  }
+
+  /** Sends a ping, and runs {@code listener} on its pong. */
+  void requestPong(Runnable listener) {
+    pongListener = listener;
+    sendControlFrame(Frame.Type.PING, NO_PAYLOAD);
+  }
+
+  boolean isAwaitingPong() {
+    return pongListener != null;
   }
 
   boolean isPeerBusy() {
@@ -302,6 +318,8 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
       case ACKNOWLEDGEMENT -> selectSession();
       case GOODBYE -> receiveGoodbye();
       case CLOSE -> close();
+      case PING -> sendControlFrame(Frame.Type.PONG, NO_PAYLOAD);
+      case PONG -> receivePong();
     }
     mesh.metrics().addReceivedBytes(kind, getWireBytes(frame.payload().length));
   }
@@ -371,6 +389,14 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
         && (link.path == null || link.path.getStreamWaitNanos() == 0)) {
       mesh.sessions().addResetListener(offer.sessionId(), timers::onPong);
       links.datagrams.requestReset(offer.sessionId(), getSocketAddress());
+    }
+  }
+
+  private void receivePong() {
+    Runnable listener = pongListener;
+    pongListener = null;
+    if (listener != null && state == State.OPEN) {
+      listener.run();
     }
   }
 

@@ -101,13 +101,17 @@ final class DatagramEndpoint extends SimpleChannelInboundHandler<DatagramPacket>
     metrics.addSentBytes(kind, payload.size() - startOffset);
   }
 
-  /** Precedes each send, and returns whether the session's packets seem not to arrive. */
+  /** Precedes each send, and returns whether UDP is known to be blocked on the session's path. */
   boolean checkBlocked(DatagramFlow flow) {
     PathProbe probe = flow.session.probe;
     if (probe.recordSend(System.nanoTime())) {
       sendProbePacket(flow, PING);
     }
     return probe.isBlocked();
+  }
+
+  void sendPing(DatagramFlow flow) {
+    sendProbePacket(flow, PING);
   }
 
   /** Sends a packet of a session that {@code destination} lacks, which it answers if it runs. */

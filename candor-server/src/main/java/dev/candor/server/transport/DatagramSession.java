@@ -89,7 +89,7 @@ final class DatagramSession {
     idleSweeps = hasSent || hasReceived ? 0 : idleSweeps + 1;
     // The peer's pings also arrive while this session sends to an outdated address.
     silentSweeps =
-        hasReceived && !probe.isBlocked()
+        hasReceived && !probe.isSuspect()
             ? 0
             : silentSweeps + (hasSent || silentSweeps > 0 ? 1 : 0);
     hasSent = false;

@@ -22,7 +22,10 @@ record Frame(Type type, byte[] payload) {
     /** No more messages follow in this direction. */
     GOODBYE(4),
     /** Confirms a goodbye, after the sender's own: all messages have arrived in both directions. */
-    CLOSE(5);
+    CLOSE(5),
+    /** Asks for a pong, in a check of the UDP path. */
+    PING(6),
+    PONG(7);
 
     final int code;
 

@@ -35,6 +35,9 @@ final class Link {
   /** Keeps this link in its table during a lookup for a derived session. */
   boolean isResolving;
 
+  /** When {@link PathChecks} last dialed this link. */
+  long checkDialNanos;
+
   private final MeshContext mesh;
   private final List<Connection> connections = new ArrayList<>(2);
   private final List<DatagramSession> sessions = new ArrayList<>(2);

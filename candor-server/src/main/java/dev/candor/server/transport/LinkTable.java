@@ -44,6 +44,7 @@ final class LinkTable {
 
   private final MeshContext mesh;
   private final Dialer dialer;
+  private final PathChecks pathChecks;
   private final Map<Address, Link> links = new HashMap<>();
   private final Set<Connection> connections = new HashSet<>();
   private final PendingHandshakes handshakes = new PendingHandshakes();
@@ -52,6 +53,7 @@ final class LinkTable {
   LinkTable(MeshContext mesh, DatagramEndpoint datagrams) {
     this.datagrams = datagrams;
     this.mesh = mesh;
+    pathChecks = new PathChecks(mesh, this);
     dialer = new Dialer(mesh.loop());
     credentialsGeneration = getCredentialsGeneration();
   }
@@ -131,6 +133,7 @@ final class LinkTable {
     }
     Predicate<Peer> isMember = peer -> derived != null && derived.isMember(peer);
     links.values().forEach(link -> link.onSweep(hasNewCredentials, isMember));
+    pathChecks.onSweep(links.values());
     links.values().removeIf(Link::isUnused);
     handshakes.removeFinished();
     dialedHandshakes.onSweep();

@@ -178,16 +178,8 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
       links.ensureConnection(link, lane);
     }
     if (session != null && datagrams.checkBlocked(session.getFlow(flowIndex))) {
-      // Across a partition no connection is established, so its heal waits for no handshake.
       Connection fallback = links.ensureConnection(link, Lane.LIVE);
-      if (session.probe.recordFallback(fallback.getPeer() != null)) {
-        mesh.errorLog()
-            .reportError(
-                MeshError.DROPPED_DATAGRAM,
-                destination,
-                "UDP is blocked, so datagrams use TCP; open the mesh port for UDP in both directions");
-      }
-      if ((fallback.getPeer() != null || session.probe.isConfirmed()) && fallback.isWritable()) {
+      if (fallback.isWritable()) {
         fallback.sendMessage(writer, Lane.LIVE, message.trafficKind());
         return;
       }

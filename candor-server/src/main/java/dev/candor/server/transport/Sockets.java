@@ -112,6 +112,12 @@ final class Sockets {
         && socket.tcpInfo().retransmits() == 0;
   }
 
+  static long getRetransmissionCount(Channel channel) {
+    return channel.isActive() && channel instanceof EpollSocketChannel socket
+        ? socket.tcpInfo().totalRetrans()
+        : 0;
+  }
+
   /** Leaves the TCP buffer sizes unset, because setting them disables the kernel's autotuning. */
   private static ChannelHandler createInitializer(Consumer<Channel> initializer) {
     return new ChannelInitializer<>() {

@@ -10,6 +10,9 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class BlockedUdpTest {
@@ -30,13 +33,40 @@ class BlockedUdpTest {
             sender.sendMessages(firewalled.self.address(), new TestMessage(Lane.DATAGRAM, 2, 0));
             return sender.getErrorCount("dropped_datagram") > 0;
           });
-      assertThat(firewalled.receivedIndexes).contains(1L, 2L);
+      sender.sendOnceAndWait(firewalled, Lane.DATAGRAM, 4);
 
       // The new run's session must not lose datagrams until it has found UDP blocked too.
       firewalled.transport.close();
       TestNode restarted = startFirewalled(mesh, boundAddress, proxy);
       restarted.establishSession(sender);
       sender.sendOnceAndWait(restarted, Lane.DATAGRAM, 3);
+    }
+  }
+
+  /** Nothing that the peers send arrives, on UDP or TCP. */
+  @Test
+  void silentPeersCauseFewDialsAndNoFallback() throws IOException {
+    try (TestMesh mesh = new TestMesh()) {
+      TestNode sender = mesh.startEdge(null);
+      List<TestNode> peers = new ArrayList<>();
+      for (int count = 0; count < 20; count++) {
+        TestNode peer = mesh.startEdge(null);
+        peers.add(peer);
+        peer.addMember(sender);
+        sender.addMember(peer);
+        peer.setRule(sender, new LinkRule(true, Duration.ZERO, 0, 0));
+      }
+
+      TestNode.waitUntil(
+          () -> {
+            for (TestNode peer : peers) {
+              sender.sendMessages(peer.self.address(), new TestMessage(Lane.DATAGRAM, 1, 0));
+            }
+            return sender.getMetric("candor_mesh_connections") >= 2;
+          });
+
+      assertThat(sender.getMetric("candor_mesh_connections")).isLessThan(10);
+      assertThat(sender.getErrorCount("dropped_datagram")).isZero();
     }
   }
 

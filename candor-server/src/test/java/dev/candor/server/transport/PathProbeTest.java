@@ -2,6 +2,7 @@ package dev.candor.server.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 
 class PathProbeTest {
@@ -9,29 +10,67 @@ class PathProbeTest {
   private long nowNanos;
 
   @Test
-  void pingsThatAreLostWhileTcpWorksAreReportedOnce() {
-    assertThat(countReports(100, 200, true)).isOne();
+  void unansweredPingsAloneBlockNothing() {
+    sendMessages(100);
+
+    assertThat(probe.isCheckDue()).isTrue();
+    assertThat(probe.isBlocked()).isFalse();
   }
 
   @Test
-  void unreachablePeerIsNotReported() {
-    assertThat(countReports(100, 200, false)).isZero();
-    assertThat(countReports(5, 200, true)).isZero();
+  void pathThatOnlyTcpPassesIsBlockedUntilADatagramIsAnswered() {
+    sendMessages(10);
+
+    assertThat(runCheck(round -> false)).isEqualTo(4);
+    assertThat(probe.isBlocked()).isTrue();
+    sendMessages(10);
+    assertThat(probe.isCheckDue()).isFalse();
+    probe.recordAnswer();
+    assertThat(probe.isBlocked()).isFalse();
   }
 
   @Test
-  void sessionThatIsIdleAfterAHealIsNotReported() {
-    countReports(100, 200, false);
-    assertThat(countReports(2, 60_000, true)).isZero();
-  }
+  void pathOnWhichTcpLosesPacketsTooIsOnlyCongested() {
+    for (int count = 0; count < 10; count++) {
+      sendMessages(10);
+      runCheck(round -> round == 4);
 
-  private int countReports(int sendCount, long intervalMillis, boolean isConnected) {
-    int reportCount = 0;
-    for (int index = 0; index < sendCount; index++) {
-      nowNanos += intervalMillis * 1_000_000;
-      probe.recordSend(nowNanos);
-      reportCount += probe.isBlocked() && probe.recordFallback(isConnected) ? 1 : 0;
+      assertThat(probe.isBlocked()).isFalse();
     }
-    return reportCount;
+  }
+
+  @Test
+  void lateDatagramEndsTheCheck() {
+    sendMessages(10);
+    probe.startCheck();
+    probe.recordAnswer();
+
+    assertThat(probe.recordTcpAnswer(false)).isFalse();
+    assertThat(probe.isBlocked()).isFalse();
+  }
+
+  @Test
+  void idlePathIsNotCheckedAgain() {
+    sendMessages(10);
+    runCheck(round -> true);
+
+    assertThat(probe.isCheckDue()).isFalse();
+  }
+
+  private void sendMessages(int count) {
+    for (int index = 0; index < count; index++) {
+      nowNanos += 200_000_000;
+      probe.recordSend(nowNanos);
+    }
+  }
+
+  /** Returns the number of rounds, which count from 1. */
+  private int runCheck(IntPredicate hasRetransmitted) {
+    probe.startCheck();
+    int round = 1;
+    while (probe.recordTcpAnswer(hasRetransmitted.test(round))) {
+      round++;
+    }
+    return round;
   }
 }
