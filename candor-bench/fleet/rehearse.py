@@ -28,6 +28,8 @@ class Host:
     def __init__(self, index: int, role: str, options: argparse.Namespace) -> None:
         self.name = f"10.0.0.{index + 1}"
         self.role = role
+        cpus = options.origin_cpus if role == "origin" else options.edge_cpus
+        self.command_prefix = ["taskset", "-c", cpus] if cpus else []
         self.directory: Path = options.data_dir / self.name
         self.process_id = subprocess.Popen(["unshare", "--net", "sleep", "infinity"]).pid
         while os.readlink(f"/proc/{self.process_id}/ns/net") == os.readlink("/proc/self/ns/net"):
@@ -44,7 +46,7 @@ class Host:
                 run_shell(f"nft add rule bridge fleet limits {match} veth{index} limit name host{index} drop")
 
     def start_process(self, *command: str) -> subprocess.Popen[bytes]:
-        return subprocess.Popen(["nsenter", f"--net=/proc/{self.process_id}/ns/net", *command])
+        return subprocess.Popen(["nsenter", f"--net=/proc/{self.process_id}/ns/net", *self.command_prefix, *command])
 
     def run_shell(self, command: str) -> None:
         wait_for_success([self.start_process("sh", "-c", command)])
@@ -120,6 +122,8 @@ def main() -> None:
     parser.add_argument("--data-dir", type=Path, required=True, help="a new directory for data, logs and the report")
     parser.add_argument("--hosts", type=int, default=4, help="edge hosts; one more has the origins")
     parser.add_argument("--max-packets", type=int, default=0, help="packets a second of each edge host; 0: no limit")
+    parser.add_argument("--origin-cpus", help="a CPU list for the origins, whose threads have a higher priority")
+    parser.add_argument("--edge-cpus", help="a CPU list for the edge hosts")
     parser.add_argument("--idle-seconds", type=int, default=20, help="the length of each idle period")
     parser.add_argument("--up-flags", default="--shards 8 --edges-per-host 24", help="flags of 'candor fleet up'")
     parser.add_argument("--bench-flags", default="", help="arguments of 'candor bench'; without them, no load runs")

@@ -21,6 +21,12 @@ final class PeerProbes {
   /** One round of probes in this many also uses TCP. */
   private static final int KEEP_ALIVE_PERIOD = 64;
 
+  /** Selects the peers that may get a probe now. */
+  interface PeerFilter {
+    boolean mayProbe(Address peer, long nowNanos);
+  }
+
+  private final PeerFilter filter;
   private final int stripe;
   private final EdgeContext context;
 
@@ -35,7 +41,8 @@ final class PeerProbes {
   private int roundCount;
   private int nextIndex;
 
-  PeerProbes(int stripe, EdgeContext context) {
+  PeerProbes(int stripe, EdgeContext context, PeerFilter filter) {
+    this.filter = filter;
     this.stripe = stripe;
     this.context = context;
   }
@@ -111,7 +118,8 @@ final class PeerProbes {
 
   private void probePeer(Address peer, long nowNanos) {
     Long sentNanos = unansweredNanosByPeer.get(peer);
-    if (sentNanos == null || nowNanos - sentNanos >= context.getRenewNanos()) {
+    if ((sentNanos == null || nowNanos - sentNanos >= context.getRenewNanos())
+        && filter.mayProbe(peer, nowNanos)) {
       unansweredNanosByPeer.put(peer, nowNanos);
       context.sendProbe(peer, stripe, Lane.DATAGRAM, nowNanos);
     }

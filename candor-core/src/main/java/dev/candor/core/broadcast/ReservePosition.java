@@ -21,12 +21,17 @@ import org.jspecify.annotations.Nullable;
  * first two edges have their first peers on other hosts.
  *
  * @param rank the number of members other than gateways that precede this edge
+ * @param turnRank the rank by which this edge waits before it turns to the origins. It is far
+ *     higher after the first edge of a packed host, where a second stream would congest the same
+ *     link.
  * @param uniformPeers the substitutes for the neighbors that a small region lacks
  */
 record ReservePosition(
     long subject,
     long weight,
     int rank,
+    int turnRank,
+    HostRole hostRole,
     TreePosition tree,
     @Nullable Address fallback,
     List<Address> nearerPeers,
@@ -34,6 +39,21 @@ record ReservePosition(
   private static final long RESERVE_SUBJECT = 0x72657376L << 32;
   private static final int NEARER_PEER_COUNT = 2;
   private static final int UNIFORM_PEER_COUNT = 6;
+
+  /** The second edge of a packed host then waits 7 s for its turn, and the third 29 s. */
+  private static final int TURN_RANKS_PER_LOCAL_RANK = 24;
+
+  /** What an edge does about the other hosts. */
+  enum HostRole {
+    /** Its host is not packed, or the region has no other. */
+    UNRESTRICTED,
+    /**
+     * The root of a packed host, or its first reserve. It follows other hosts that answer in time.
+     */
+    HEAD,
+    /** It probes and follows another host only if its own sources are silent, and not just late. */
+    FOLLOWER
+  }
 
   static ReservePosition compute(
       Address self,
@@ -52,7 +72,14 @@ record ReservePosition(
             .toList();
     int rank = preceding.size();
     List<Peer> local = listOnHost(self, preceding);
-    boolean isPacked = 1 + listOnHost(self, others).size() >= MemberView.PACKED_HOST_EDGE_COUNT;
+    int otherLocalCount = listOnHost(self, others).size();
+    boolean isPacked = 1 + otherLocalCount >= MemberView.PACKED_HOST_EDGE_COUNT;
+    boolean hasOtherHost = otherLocalCount < others.size();
+    boolean isHead =
+        local.isEmpty()
+            || tree.parents().stream()
+                .limit(1)
+                .noneMatch(parent -> parent.host().equals(self.host()));
     List<Peer> choices = isPacked && local.size() >= NEARER_PEER_COUNT ? local : preceding;
     int count = choices.size();
     List<Peer> nearer =
@@ -64,6 +91,10 @@ record ReservePosition(
         subject,
         weight,
         rank,
+        rank + (isPacked && hasOtherHost ? TURN_RANKS_PER_LOCAL_RANK * local.size() : 0),
+        !isPacked || !hasOtherHost
+            ? HostRole.UNRESTRICTED
+            : isHead ? HostRole.HEAD : HostRole.FOLLOWER,
         tree,
         selectFallback(self, tree, others, previous == null ? null : previous.fallback),
         Stream.concat(kept, Rendezvous.selectTop(nearer, weight, NEARER_PEER_COUNT).stream())
@@ -82,10 +113,12 @@ record ReservePosition(
 
   /** Lists the edges whose digests this edge requests, best first. */
   List<Address> listPeers(List<Address> neighbors) {
+    // A head's neighbors are on its own host, so half of them give way to peers on any host.
+    int neighborCount = hostRole == HostRole.HEAD ? UNIFORM_PEER_COUNT / 2 : UNIFORM_PEER_COUNT;
     return Stream.of(
             Stream.ofNullable(fallback),
             nearerPeers.stream(),
-            Stream.concat(neighbors.stream(), uniformPeers.stream())
+            Stream.concat(neighbors.stream().limit(neighborCount), uniformPeers.stream())
                 .distinct()
                 .limit(UNIFORM_PEER_COUNT))
         .flatMap(addresses -> addresses)

@@ -32,7 +32,8 @@ final class ReserveTurn {
 
   void setRank(int rank, int memberCount) {
     this.rank = rank;
-    maxUnansweredNanos = MAX_WAIT_NANOS * rank / Math.max(MIN_RANK_COUNT, memberCount);
+    maxUnansweredNanos =
+        Math.min(MAX_WAIT_NANOS, MAX_WAIT_NANOS * rank / Math.max(MIN_RANK_COUNT, memberCount));
   }
 
   boolean isFirstReserve() {

@@ -166,6 +166,24 @@ final class SourceSelector {
     return isGateway() ? Long.MAX_VALUE : activeNanos + context.getSilenceNanos();
   }
 
+  /** Returns whether every parent has been silent for the timeout. */
+  boolean isParentSilent(long nowNanos) {
+    return parents.stream()
+        .allMatch(parent -> nowNanos - getActiveNanos(parent) >= context.getSilenceNanos());
+  }
+
+  /** Stops following {@code peer}, and forgets that it was ahead. */
+  void dropPeer(Address peer, long nowNanos) {
+    if (peerLead != null && peerLead.sender.equals(peer)) {
+      peerLead = null;
+    }
+    if (peer.equals(followed)) {
+      followed = null;
+      returnNanos = nowNanos;
+      upstreams.requestUpdate();
+    }
+  }
+
   /**
    * Extends the deadlines by the time of a transfer: a second stream would only slow a busy one.
    */

@@ -1,5 +1,6 @@
 package dev.candor.core.broadcast;
 
+import dev.candor.core.broadcast.ReservePosition.HostRole;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +53,7 @@ final class Stripe {
   /** While this holds, silent peers are more likely late than gone. */
   private boolean wasLastAnswerLate;
 
+  private String host = "";
   private List<Peer> members = List.of();
 
   Stripe(int index, EdgeContext context, List<ShardReceiver> receivers, Upstreams upstreams) {
@@ -61,7 +64,7 @@ final class Stripe {
     shards = context.listShards(index, context.getStripeCount());
     monitor = new StreamMonitor(context, shards, receivers);
     selector = new SourceSelector(index, context, monitor, upstreams);
-    probes = new PeerProbes(index, context);
+    probes = new PeerProbes(index, context, this::mayProbe);
     detours = Stream.generate(Detour::new).limit(shards.size()).toList();
   }
 
@@ -69,11 +72,12 @@ final class Stripe {
     if (reserve == null) {
       startupEndNanos = nowNanos + EdgeContext.LONG_GAP_NANOS;
     }
+    host = self.host();
     this.members = members.stream().filter(member -> !member.address().equals(self)).toList();
     position =
         TreePosition.compute(self, members, index, context.getStripeCount(), context.settings());
     reserve = ReservePosition.compute(self, members, index, position, reserve);
-    turn.setRank(reserve.rank(), members.size());
+    turn.setRank(reserve.turnRank(), members.size());
     selector.setPosition(position, reserve.rank(), nowNanos);
   }
 
@@ -163,7 +167,7 @@ final class Stripe {
         inheritedDetours = digest.referrals();
         inheritedImpairedShards = digest.impairedShards();
       }
-      selector.onPeerDigest(sender.address(), digest, nowNanos);
+      onLocalDigest(sender.address(), digest, nowNanos);
     } else {
       contacts.recordAnswer(sender, digest.impairedShards(), nowNanos);
       for (int shard :
@@ -188,6 +192,34 @@ final class Stripe {
       }
     }
     addContacts(digest.referrals(), nowNanos);
+  }
+
+  /** If a packed host's link is congested, each further copy of the stream makes all later. */
+  private void onLocalDigest(Address peer, RepairMessage.Digest digest, long nowNanos) {
+    boolean isLate =
+        nowNanos - TimeUnit.MILLISECONDS.toNanos(digest.echoMillis()) > context.getSilenceNanos();
+    if (isRestricted(peer, nowNanos) && isLate) {
+      selector.dropPeer(peer, nowNanos);
+    } else if (mayProbe(peer, nowNanos)) {
+      selector.onPeerDigest(peer, digest, nowNanos);
+    }
+  }
+
+  private boolean mayProbe(Address peer, long nowNanos) {
+    return !isRestricted(peer, nowNanos) || getHostRole() == HostRole.HEAD;
+  }
+
+  /**
+   * Returns whether {@code peer} is outside this edge's packed host, and its parent still sends.
+   */
+  private boolean isRestricted(Address peer, long nowNanos) {
+    return getHostRole() != HostRole.UNRESTRICTED
+        && !peer.host().equals(host)
+        && !selector.isParentSilent(nowNanos);
+  }
+
+  private HostRole getHostRole() {
+    return reserve == null ? HostRole.UNRESTRICTED : reserve.hostRole();
   }
 
   void addContacts(List<Address> addresses, long nowNanos) {

@@ -38,6 +38,9 @@ final class SeedDiscovery {
    */
   private static final int BUSY_WAIT_FACTOR = 16;
 
+  /** A seed of this region that has answered within this many attempts counts as busy. */
+  private static final int CONTACT_ATTEMPT_COUNT = 4;
+
   private static final int MAX_REGION_COUNT = 1_024;
 
   private final List<Address> seeds;
@@ -50,8 +53,10 @@ final class SeedDiscovery {
   /** The seeds that have been asked. The last {@link #JOIN_FANOUT} of them are asked again. */
   private int askedCount;
 
+  private int attemptsSinceContact = CONTACT_ATTEMPT_COUNT;
+  private int referralAttemptCount;
+
   private @Nullable Address referredContact;
-  private long referralNanos;
   private long joinIntervalNanos = INTERVAL_NANOS;
 
   /** The sum of the intervals that have passed, which excludes this edge's own pauses. */
@@ -115,16 +120,15 @@ final class SeedDiscovery {
    * if it has had its time, so that the seed's own state is needed.
    */
   boolean followReferral(List<Address> contacts) {
+    attemptsSinceContact = 0;
     if (contacts.isEmpty()) {
       return false;
     }
     if (referredContact == null) {
       referredContact = contacts.getFirst();
-      referralNanos = waitedNanos;
     }
     output.accept(referredContact, new Discover());
-    return waitedNanos - referralNanos < ANSWER_TIMEOUT_NANOS
-        && !network.isRefusing(referredContact);
+    return referralAttemptCount < CONTACT_ATTEMPT_COUNT && !network.isRefusing(referredContact);
   }
 
   /** Contacts the seeds that are due, and returns the next deadline. */
@@ -158,9 +162,14 @@ final class SeedDiscovery {
    */
   private void sendJoinRequests() {
     boolean isBusy =
-        joinTimeoutNanos == STATE_TIMEOUT_NANOS && seeds.stream().anyMatch(network::isBusy);
+        joinTimeoutNanos == STATE_TIMEOUT_NANOS
+            && (attemptsSinceContact < CONTACT_ATTEMPT_COUNT
+                || seeds.stream().anyMatch(network::isBusy));
+    attemptsSinceContact++;
+    referralAttemptCount += referredContact == null ? 0 : 1;
     waitedNanos += joinIntervalNanos / (isBusy ? BUSY_WAIT_FACTOR : 1);
-    joinIntervalNanos = Math.min(waitedNanos + INTERVAL_NANOS, MAX_JOIN_INTERVAL_NANOS);
+    joinIntervalNanos =
+        Math.min(askedCount == 0 ? INTERVAL_NANOS : 2 * joinIntervalNanos, MAX_JOIN_INTERVAL_NANOS);
     if (askedCount == 0) {
       askedCount = isFounder ? JOIN_FANOUT : 1;
     } else if (network.isRefusing(seeds.get((askedCount - 1) % seeds.size()))) {

@@ -9,7 +9,7 @@ public interface MemberView {
    * A host with this many members is packed: they choose their neighbors and peers among
    * themselves, so that its control traffic to other hosts stays small (journal/collapse.md).
    */
-  int PACKED_HOST_EDGE_COUNT = 24;
+  int PACKED_HOST_EDGE_COUNT = 8;
 
   /** Returns the least time between computations over all members, which bounds their CPU share. */
   static long getUpdateIntervalNanos(int memberCount) {

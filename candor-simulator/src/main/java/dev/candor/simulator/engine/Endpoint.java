@@ -215,7 +215,7 @@ final class Endpoint implements Network {
     Connection connection =
         lane == Lane.DATAGRAM && mayDeriveSession(destination, envelope.message())
             ? openDerivedSession(destination, nowNanos)
-            : openConnection(destination, lane, nowNanos, delayNanos);
+            : openConnection(envelope, nowNanos, delayNanos);
     SendQueue egress = lane == Lane.DATAGRAM || lane == Lane.LIVE ? liveEgress : bulkEgress;
     if (lane == Lane.DATAGRAM
         && connection.queue.emptyNanos - nowNanos > MAX_DATAGRAM_QUEUE_NANOS) {
@@ -266,9 +266,12 @@ final class Endpoint implements Network {
     return fits;
   }
 
-  private static String describeType(Message message) {
+  private String describeType(Message message) {
     Object body = message instanceof MembershipMessage membership ? membership.body() : message;
-    return message.protocol() + " " + body.getClass().getSimpleName();
+    return message.protocol()
+        + " "
+        + body.getClass().getSimpleName()
+        + (sender.role() == Role.ORIGIN ? " of an origin" : "");
   }
 
   /** Assumes that the edges of a region have each other's keys, which joining edges may not. */
@@ -294,7 +297,10 @@ final class Endpoint implements Network {
             destination.machine, nowNanos, () -> random.nextLong(maxSetupNanos));
   }
 
-  private Connection openConnection(Host destination, Lane lane, long nowNanos, long delayNanos) {
+  private Connection openConnection(
+      SimulatedNetwork.Envelope envelope, long nowNanos, long delayNanos) {
+    Host destination = envelope.destination();
+    Lane lane = envelope.lane();
     if (connections.size() > cleanupSize) {
       connections.keySet().removeIf(key -> !key.peer.isRunning());
       cleanupSize = 2 * connections.size();
@@ -323,7 +329,7 @@ final class Endpoint implements Network {
           packets.addPackets(
               host,
               destination,
-              "handshake",
+              "handshake for " + describeType(envelope.message()),
               PacketQueues.HANDSHAKE_PACKET_COUNT,
               network.getNowNanos());
         }

@@ -1,8 +1,10 @@
 package dev.candor.simulator.cluster;
 
+import static dev.candor.simulator.engine.Scheduler.MILLISECOND;
 import static dev.candor.simulator.engine.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.candor.simulator.engine.LinkFault;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +29,42 @@ class PackedRegionTest {
     assertThat(idle.sumPacketRates("REPAIR")).isLessThan(200);
     assertThat(idle.sumPacketRates("CLOCK")).isLessThan(100);
     assertThat(idle.sumPacketRates("BROADCAST")).isLessThan(500);
+  }
+
+  @Test
+  void twiceTheLatenessCausesNoMorePackets() {
+    long lateRate = measureDelay(region, 400 * MILLISECOND);
+    long laterRate = measureDelay(new PackedRegion(3, EDGES_PER_HOST, 2, 1), 800 * MILLISECOND);
+
+    assertThat(laterRate).isLessThanOrEqualTo(lateRate);
+    assertThat(lateRate).isLessThan(4_000);
+  }
+
+  @Test
+  void congestedRegionRecoversUnderItsUsualLoad() {
+    startEdges();
+    region.packets.setRateLimit(2_500);
+
+    PackedRegion.Period overload = region.runReads(3, 50);
+    region.runReads(6, 1);
+    PackedRegion.Period recovered = region.runReads(2, 1);
+
+    assertThat(overload.servedCount()).isLessThan(overload.readCount() / 2);
+    assertThat(recovered.servedCount()).isEqualTo(recovered.readCount());
+  }
+
+  private static long measureDelay(PackedRegion region, long delayNanos) {
+    region.cluster.startEdges();
+    region.scheduler.runFor(3 * SECOND);
+    region
+        .cluster
+        .getNetwork()
+        .injectFault(
+            new LinkFault(
+                (from, to) -> !from.getAddress().host().equals(to.getAddress().host()),
+                new LinkFault.Delay(delayNanos, 0)),
+            6 * SECOND);
+    return region.runReads(6, 1).sumPacketRates("");
   }
 
   @Test
