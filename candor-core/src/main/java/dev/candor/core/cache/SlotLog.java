@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.agrona.collections.MutableLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,15 @@ import org.jspecify.annotations.Nullable;
 public final class SlotLog {
   /** A replaced version answers snapshots of recent ticks for this long. */
   static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private static final int LARGE_RECORD_BYTES = 4 << 10;
+
+  /**
+   * The reads of a period.
+   *
+   * @param largeBytes the sizes of the large values that were read, each counted once
+   */
+  public record Reads(long count, long largeBytes) {}
 
   private static final Hasher64 HASHER = Hashing.komihash5_0();
 
@@ -95,9 +105,12 @@ public final class SlotLog {
         : null;
   }
 
-  /** Passes a sample of the keys read since the last call, and returns the number of reads. */
-  public long takeReads(Consumer<String> consumer) {
-    return reads.takeReads(consumer.andThen(this::markReferenced));
+  /** Passes a sample of the keys that were read since the last call to {@code consumer}. */
+  public Reads takeReads(Consumer<String> consumer) {
+    MutableLong largeBytes = new MutableLong();
+    long count =
+        reads.takeReads(consumer.andThen(key -> largeBytes.addAndGet(markReferenced(key))));
+    return new Reads(count, largeBytes.get());
   }
 
   /**
@@ -241,11 +254,14 @@ public final class SlotLog {
     openById.close();
   }
 
-  private void markReferenced(String key) {
+  /** Returns the size of the key's newest record if that is large, and otherwise 0. */
+  private int markReferenced(String key) {
     long address = findNewest(key);
-    if (address != NONE) {
-      records.setFlags(address, records.getFlags(address) | Records.REFERENCED);
+    if (address == NONE) {
+      return 0;
     }
+    records.setFlags(address, records.getFlags(address) | Records.REFERENCED);
+    return records.getSize(address) >= LARGE_RECORD_BYTES ? records.getSize(address) : 0;
   }
 
   private int inheritFlags(long replaced, boolean isSameVersion, long nowNanos) {

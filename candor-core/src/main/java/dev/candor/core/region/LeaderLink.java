@@ -220,7 +220,8 @@ final class LeaderLink {
             getCursor(),
             log.getReceivedOffsets(),
             rate.getBytesPerSecond(),
-            interest.computePushBytesPerSecond(context.assignment().getMaxSlotCount(), nowNanos));
+            interest.computePushBytesPerSecond(
+                context.assignment().getMaxSlotCount(), context.state().getShardCount(), nowNanos));
     int health = (hasPeer ? 1 : 0) + (slot.stream.isLeaseLive(nowNanos) ? 1 : 0);
     var candidacy =
         new Report.Candidacy(

@@ -20,14 +20,28 @@ final class ReadInterest {
   /** A pushed value costs the owner and the standby CPU time, which a storm must leave to reads. */
   private static final int MAX_EDGE_PUSH_BYTES_PER_SECOND = 4 << 20;
 
-  private static final int MIN_PUSH_BYTES_PER_SECOND = 256 << 10;
-  private static final int PUSH_BYTES_PER_READ = 2 << 10;
+  /** A region's budget without reads is shared among its slots, of which each gets at most half. */
+  private static final int REGION_PUSH_BYTES_PER_SECOND = 512 << 10;
+
+  /**
+   * Continuous pushes take 150 packets a second, one for each tick and parity, and a requested
+   * value takes 4. Below this rate they cost more packets than they save (journal/followers.md).
+   */
+  private static final int MIN_PUSHED_READS_PER_SECOND = 40;
+
+  private static final int PUSH_BYTES_PER_READ = 3 << 10;
+
+  /** A request for a large value is slow, so each read of one pays for this many pushes. */
+  private static final int PUSHES_PER_LARGE_READ = 16;
+
+  private static final int MAX_LARGE_PUSH_BYTES_PER_SECOND = 24 << 20;
 
   private final IntHashSet renewed = new IntHashSet();
   private List<Integer> renewals = new ArrayList<>(0);
   private long generation;
   private long periodStartNanos;
   private double readsPerSecond;
+  private double largeBytesPerSecond;
   private long decayNanos = Stamps.NONE;
 
   /** A renewal that does not fit the next report is left to a later read of the key. */
@@ -37,17 +51,18 @@ final class ReadInterest {
     }
   }
 
-  /** Adds this edge's reads, or a follower's. */
-  void recordReads(long count, long nowNanos) {
+  /** Adds this edge's or a follower's reads, which took {@code largeBytes} of large values. */
+  void recordReads(long count, long largeBytes, long nowNanos) {
     if (count > 0) {
       readsPerSecond = getReadsPerSecond(nowNanos) + (double) count;
+      largeBytesPerSecond = largeBytesPerSecond * computeDecay(nowNanos) + (double) largeBytes;
       decayNanos = nowNanos;
     }
   }
 
   /** Returns a moving average with a time constant of 1 s. */
   double getReadsPerSecond(long nowNanos) {
-    return readsPerSecond * StrictMath.exp((double) Math.min(0, decayNanos - nowNanos) / 1e9);
+    return readsPerSecond * computeDecay(nowNanos);
   }
 
   /** Returns the hash codes of the keys whose interest is to be renewed. */
@@ -67,10 +82,18 @@ final class ReadInterest {
   /**
    * Returns the push budget of one of this edge's {@code slotCount} slots. It grows with the reads.
    */
-  int computePushBytesPerSecond(int slotCount, long nowNanos) {
+  int computePushBytesPerSecond(int slotCount, int shardCount, long nowNanos) {
+    double pushedReads = Math.max(0, getReadsPerSecond(nowNanos) - MIN_PUSHED_READS_PER_SECOND);
+    double smallBytes =
+        (double) REGION_PUSH_BYTES_PER_SECOND / Math.max(2, shardCount)
+            + PUSH_BYTES_PER_READ * pushedReads;
+    double largeBytes = PUSHES_PER_LARGE_READ * largeBytesPerSecond * computeDecay(nowNanos);
     return (int)
-        Math.min(
-            MIN_PUSH_BYTES_PER_SECOND + PUSH_BYTES_PER_READ * getReadsPerSecond(nowNanos),
-            (double) MAX_EDGE_PUSH_BYTES_PER_SECOND / slotCount);
+        (Math.min(smallBytes, (double) MAX_EDGE_PUSH_BYTES_PER_SECOND / slotCount)
+            + Math.min(largeBytes, MAX_LARGE_PUSH_BYTES_PER_SECOND));
+  }
+
+  private double computeDecay(long nowNanos) {
+    return StrictMath.exp((double) Math.min(0, decayNanos - nowNanos) / 1e9);
   }
 }

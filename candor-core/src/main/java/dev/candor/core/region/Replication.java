@@ -112,9 +112,9 @@ final class Replication {
   }
 
   /** Counts reads at this edge, which a follower reports to its owner. */
-  void recordReads(long count, long nowNanos) {
-    interest.recordReads(count, nowNanos);
-    unreportedReadCount = isFollowing() ? unreportedReadCount + count : 0;
+  void recordReads(SlotLog.Reads reads, long nowNanos) {
+    interest.recordReads(reads.count(), reads.largeBytes(), nowNanos);
+    unreportedReadCount = isFollowing() ? unreportedReadCount + reads.count() : 0;
   }
 
   /** Records that the leader has sent this edge a version. */
@@ -199,7 +199,7 @@ final class Replication {
     CopySender session = findSender(peer);
     if (session != null) {
       session.onAck(ack, nowNanos);
-      interest.recordReads(ack.readCount(), nowNanos);
+      interest.recordReads(ack.readCount(), 0, nowNanos);
       ack.interest().forEach(interest::addRenewal);
       if (ack.readCount() > 0 && slot.isOwner()) {
         link.markActive(nowNanos);

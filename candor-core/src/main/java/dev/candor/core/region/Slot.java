@@ -94,9 +94,12 @@ final class Slot {
       context.logs().dropLog(state.shard);
       return;
     }
-    long readCount = log == null ? 0 : log.takeReads(key -> interest.addRenewal(key.hashCode()));
-    replication.recordReads(readCount, nowNanos);
-    if (readCount > 0 && state.isOwner()) {
+    if (log == null) {
+      return;
+    }
+    SlotLog.Reads reads = log.takeReads(key -> interest.addRenewal(key.hashCode()));
+    replication.recordReads(reads, nowNanos);
+    if (reads.count() > 0 && state.isOwner()) {
       link.markActive(nowNanos);
       dueNanos = Stamps.NONE;
     }

@@ -43,7 +43,8 @@ import java.util.stream.Stream;
 final class RegionFixture implements ShardReader, MemberView {
   static final String KEY = "/price";
   static final String OTHER_KEY = "/balance";
-  static final String LARGE_KEY = "/order-book";
+  static final String ORDER_BOOK_KEY = "/order-book";
+  static final String LARGE_KEY = "/largest";
   static final Peer ORIGIN = new Peer("origin", Role.ORIGIN, "home", new Address("host", 0), 0);
   private static final long TICK_MILLIS = 10;
 
@@ -344,7 +345,13 @@ final class RegionFixture implements ShardReader, MemberView {
 
   private List<ShardReader.StoredVersion> listVersions(String key, long fromTick) {
     List<ShardReader.StoredVersion> versions = new ArrayList<>();
-    byte[] body = new byte[key.equals(LARGE_KEY) ? Value.MAX_BODY_BYTES : 150];
+    byte[] body =
+        new byte
+            [switch (key) {
+              case LARGE_KEY -> Value.MAX_BODY_BYTES;
+              case ORDER_BOOK_KEY -> 200_000;
+              default -> 150;
+            }];
     long currentThrough = tick;
     for (long writeTick : getWriteTicks(key).reversed()) {
       if (versions.isEmpty() || currentThrough >= fromTick) {

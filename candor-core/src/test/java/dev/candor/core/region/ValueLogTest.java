@@ -302,6 +302,21 @@ class ValueLogTest {
   }
 
   @Test
+  void largeValueIsPushedWhileItIsRead() {
+    String key = RegionFixture.ORDER_BOOK_KEY;
+    for (int count = 0; count < 20; count++) {
+      region.writeKeys(key);
+      region.assertReads(reader, key, 200);
+    }
+    assertThat(region.fillLog.subList(5, 20)).containsOnly("PUSHED INVALIDATED");
+
+    region.runMillis(10_000);
+    region.fillLog.clear();
+    region.writeKeys(key);
+    assertThat(region.fillLog).isEmpty();
+  }
+
+  @Test
   void stormDoesNotSpendTheBudgetOfAHotKey() {
     region.pushPolicy = PushPolicy.ALWAYS;
     region.isLost = matchType(LogMessage.Request.class);

@@ -1,6 +1,7 @@
 package dev.candor.core.origin.values;
 
 import dev.candor.core.fill.Fill;
+import dev.candor.core.fill.log.LogSender;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -14,6 +15,12 @@ final class PushFilter {
   /** An unspent budget accumulates for this long. */
   private static final double BUDGET_SECONDS = 0.5;
 
+  /** A small budget accumulates up to this, so that it can pay for a value of a usual size. */
+  private static final int MIN_CAPACITY_BYTES = 128 << 10;
+
+  /** A spent budget must fill two segments before it is used, or each push would take a packet. */
+  private static final int MIN_RESUMED_BYTES = 2 * LogSender.MAX_FRAGMENT_BYTES;
+
   private static final int INTEREST_BITS = 22;
   static final int BIT_COUNT = 1 << INTEREST_BITS;
   private static final int HASH_MULTIPLIER = 0x9E3779B9;
@@ -26,6 +33,7 @@ final class PushFilter {
 
   private long periodStartNanos;
   private double budgetBytes;
+  private boolean isSpent;
   private long refillNanos;
 
   PushFilter(long nowNanos) {
@@ -76,24 +84,28 @@ final class PushFilter {
       int bytesPerSecond,
       long maxBytes,
       long nowNanos) {
+    double capacityBytes = Math.max(MIN_CAPACITY_BYTES, BUDGET_SECONDS * bytesPerSecond);
     budgetBytes =
         Math.min(
-            BUDGET_SECONDS * bytesPerSecond,
-            budgetBytes + (double) (nowNanos - refillNanos) / 1e9 * bytesPerSecond);
+            capacityBytes, budgetBytes + (double) (nowNanos - refillNanos) / 1e9 * bytesPerSecond);
     refillNanos = nowNanos;
     double reservedBytes = Math.max(0, budgetBytes - (double) maxBytes);
+    if (isSpent && budgetBytes < MIN_RESUMED_BYTES) {
+      return List.of();
+    }
     List<Fill> selected = new ArrayList<>();
     for (int index = 0; index < candidates.size(); index++) {
       int offer = candidates.getInt(index);
       int byteCount = offers.estimateBytes(offer);
       if (offers.isOccasional(offer)) {
-        reservedBytes = Math.max(reservedBytes, BUDGET_SECONDS * bytesPerSecond / 2);
+        reservedBytes = Math.max(reservedBytes, capacityBytes / 2);
       }
       if (budgetBytes - byteCount >= reservedBytes) {
         budgetBytes -= byteCount;
         selected.add(offers.getFill(offer));
       }
     }
+    isSpent = selected.size() < candidates.size();
     return selected;
   }
 
