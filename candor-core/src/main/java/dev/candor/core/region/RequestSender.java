@@ -11,15 +11,15 @@ import java.util.List;
 
 /**
  * Batches an edge's requests to the leader, into one packet per tick unless that is full. Each
- * batch is sent again with the next one, or after a short delay, so that a lost request costs no
- * round trip.
+ * batch is sent again with the next one, or with the next report, so that a lost request costs no
+ * round trip, and its repeat no packet.
  */
 final class RequestSender {
   /** A request may take a detour, whose last relay then forwards it. */
   private static final int MAX_BATCH_BYTES =
       Lane.MAX_DATAGRAM_BYTES - 48 - 2 * LogMessage.Detour.HEADER_BYTES;
 
-  private static final long REPEAT_DELAY_NANOS = Report.INTERVAL_NANOS / 2;
+  private static final long REPEAT_DELAY_NANOS = Report.INTERVAL_NANOS;
 
   /** A request after an idle interval leaves at once. */
   private static final long BATCH_INTERVAL_NANOS = Report.INTERVAL_NANOS / 5;
