@@ -73,3 +73,26 @@ alone. By the trace, connecting earlier would have saved only about 170 ms. The 
 a large one, and a frame is decoded only when complete. An origin now sends a batch's small answers first, and a large
 answer starts a new frame. The first answers arrive 456 ms earlier in that seed, and all 10,000 seeds then passed in one
 sweep. A small answer still waits behind a large one of an earlier batch.
+
+## On the HTTP loops
+
+Each mutation of [the loops' rule](read-loops.md) was compiled in front of the classes, one at a time. The first six are orders of loads, which Lincheck finds within 100 interleavings.
+
+| Mutation | Test that failed |
+| --- | --- |
+| The stamp is loaded after the tick | `ReadLoopConcurrencyTest.renewedLeaseNeverVouchesForAnEarlierTick` |
+| A holder loads an entry's validity before `received` | `holderNeverExtendsAVersionOverTheDeltaThatReplacesIt` |
+| `Candor-After` is checked after the tick is loaded | `appliedCandorAfterIsNeverAnsweredAtATickBeforeItsCause` |
+| A snapshot of hits has no second pass | `snapshotOfHitsNeverHasAnEffectBesideItsStaleCause` |
+| A snapshot loads the applied vector for each key | `snapshotNeverMixesTwoAppliedVectors` |
+| A loop that begins to wait does not check for a publication again | `blockedReadNeverMissesItsPublication` |
+| An answer leaves before it is applied | `ReadLoopTest.effectWaitsForItsCause` |
+| The floor is ignored | `missingCauseFencesItsShard` |
+| An answer may be 10 ticks too old | `supersededAnswerServesEarlierReadsOnly` |
+| A snapshot takes a later version | `snapshotTakesEveryKeyAtOneAppliedVector` |
+| The latest stamp vouches for the answer | `renewedLeaseDoesNotVouchForASupersededAnswer` |
+| The answer's epoch is ignored | `answerOfAnotherEpochIsNeitherServedNorCached` |
+| The chain is not checked again | `answerOfAReplacedHistoryIsNeitherServedNorCached` |
+| A lost `Candor-After` is not checked again | `versionThatIsFoundLostDuringTheFetchIsNotIgnored` |
+| An entry is cached as current beyond `received` | `cachedAnswerIgnoresNoDeltaAboveTheStream` |
+| The control thread starts a read at an earlier time | `lapsedLeaseGoesToTheControlThreadAtNoEarlierTime` |

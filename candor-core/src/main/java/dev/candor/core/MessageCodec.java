@@ -3,6 +3,7 @@ package dev.candor.core;
 import dev.candor.core.broadcast.BroadcastMessage;
 import dev.candor.core.fill.FillMessage;
 import dev.candor.core.lease.ClockMessage;
+import dev.candor.core.loop.LoopMessage;
 import dev.candor.core.membership.MembershipMessage;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.ForwardedMessage;
@@ -58,6 +59,7 @@ public final class MessageCodec {
       case ORIGIN -> OriginMessage.decode(reader);
       case STATUS -> StatusMessage.decode(reader);
       case PAGE -> PageMessage.decode(reader);
+      case LOOP -> LoopMessage.decode(reader);
       case FORWARDED -> decodeForwarded(reader);
     };
   }

@@ -23,7 +23,6 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
@@ -106,27 +105,6 @@ class BrowserClientIT {
             VersionVector.parse("0:%1$d:999999999, 1:%1$d:999999999".formatted(fenceTick)));
     assertThat(session.putIfAbsent(key, new byte[] {'2'}, "").tick()).isGreaterThan(fenceTick);
     assertThat(session.get(key).getText()).isEqualTo("2");
-  }
-
-  @Test
-  void connectionThatMissesMovesToTheReadThread() {
-    URI status = URI.create(pages.edges.getFirst().adminUrl() + "/status");
-    // The cluster's shared client has connections that have served pages, and those never move.
-    try (HttpClient client = HttpClient.newHttpClient()) {
-      await()
-          .untilAsserted(
-              () -> {
-                for (int index = 0; index < 8; index++) {
-                  HttpRequest request =
-                      HttpRequest.newBuilder(pages.getUrl("/absent/" + UUID.randomUUID())).build();
-                  assertThat(
-                          client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode())
-                      .isEqualTo(404);
-                }
-                assertThat(pages.cluster.send("GET", status, "").body())
-                    .containsPattern("\"connection_moves\" ?: ?[1-9]");
-              });
-    }
   }
 
   @Test

@@ -32,6 +32,7 @@ public final class CausalState {
   private long revision;
   private long appliedRevision;
   private long nextScanNanos = Stamps.NONE;
+  private Runnable publicationListener = () -> {};
   private TickListener tickListener = (_, _) -> {};
 
   public CausalState(int shardCount, long startNanos) {
@@ -45,6 +46,11 @@ public final class CausalState {
   /** Replaces the listener. Call it before the first delta. */
   public void setTickListener(TickListener listener) {
     tickListener = listener;
+  }
+
+  /** Sets an action that follows each {@link #publishApplied} after a change. Call it as early. */
+  public void setPublicationListener(Runnable listener) {
+    publicationListener = listener;
   }
 
   public int getShardCount() {
@@ -86,6 +92,7 @@ public final class CausalState {
     if (appliedRevision != revision) {
       appliedRevision = revision;
       applied.update(floor);
+      publicationListener.run();
     }
   }
 

@@ -35,7 +35,7 @@ public final class ShardStream {
   volatile long appliedTick;
   volatile long stampNanos = Stamps.NONE;
   volatile long resumedNanos = Stamps.NONE;
-  long highestTick;
+  volatile long highestTick;
   long advancedNanos = Stamps.NONE;
 
   /** When the stream was joined, or last got changes while its lease was not live. */
@@ -141,8 +141,22 @@ public final class ShardStream {
 
   /** Returns whether a value that was current at {@code tick} is provably fresh. */
   public boolean isFreshAt(long tick, long nowNanos) {
-    return Stamps.isFresh(
-        tick >= receivedTick ? stampNanos : recentDeltas.getStampNanos(tick), nowNanos);
+    return Stamps.isFresh(findStampNanos(tick), nowNanos);
+  }
+
+  /** Returns the latest stamp that accompanied {@code tick} or an earlier one. */
+  public long findStampNanos(long tick) {
+    return tick >= receivedTick ? stampNanos : recentDeltas.getStampNanos(tick);
+  }
+
+  /** Returns a stamp that vouches for every later load of the received tick. Thread-safe. */
+  public long getStampNanos() {
+    return stampNanos;
+  }
+
+  /** Returns whether a delta beyond a gap has arrived. Thread-safe. */
+  public boolean hasGap() {
+    return highestTick > receivedTick;
   }
 
   /** Returns false only if no delta after {@code tick} has named {@code keyId}. */
@@ -191,7 +205,8 @@ public final class ShardStream {
     seenPositionTick = position.tick();
   }
 
-  @Nullable EpochChain getChain() {
+  /** Returns the same instance until the chain changes. Thread-safe. */
+  public @Nullable EpochChain getChain() {
     return chain;
   }
 

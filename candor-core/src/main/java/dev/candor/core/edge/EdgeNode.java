@@ -7,6 +7,9 @@ import dev.candor.core.cache.SlotLogs;
 import dev.candor.core.causal.CausalState;
 import dev.candor.core.causal.DeltaReceiver;
 import dev.candor.core.lease.Stamps;
+import dev.candor.core.loop.LoopContext;
+import dev.candor.core.loop.LoopMessage;
+import dev.candor.core.loop.ReadLoops;
 import dev.candor.core.membership.EligibilityTimer;
 import dev.candor.core.membership.Membership;
 import dev.candor.core.node.Address;
@@ -50,6 +53,7 @@ public final class EdgeNode implements StateMachine {
   private final EdgeStream stream;
   private final HitPath hitPath;
   private final ReadScheduler reads;
+  private final ReadLoops loops;
   private final EdgeFills.Environment environment;
   private EdgePages pages;
   private boolean hasPageCache;
@@ -102,6 +106,18 @@ public final class EdgeNode implements StateMachine {
             hitPath,
             fills.getFetcher(),
             settings.maxSnapshotBytes());
+    loops =
+        new ReadLoops(
+            new LoopContext(
+                self,
+                topology,
+                state,
+                cache,
+                fills.getStore(),
+                hitPath,
+                fills.getHeldValues(),
+                fills::getRoutes),
+            new EdgeControlPath(reads, fills));
     // An edge without pages of its own still relays the purges of others.
     pages = createPages(PageCache.NONE);
   }
@@ -109,6 +125,11 @@ public final class EdgeNode implements StateMachine {
   /** Returns the part of the read rule that any thread may call. Try it before {@link #read}. */
   public HitPath getHitPath() {
     return hitPath;
+  }
+
+  /** Returns the factory of the loops that finish this edge's reads. */
+  public ReadLoops getLoops() {
+    return loops;
   }
 
   /** Makes this edge serve rendered pages. Call it once. */
@@ -155,7 +176,7 @@ public final class EdgeNode implements StateMachine {
   }
 
   public int getWaitingReadCount() {
-    return reads.getWaitingCount();
+    return Math.max(reads.getWaitingCount(), loops.countWaitingReads());
   }
 
   /** Starts a read. The callback runs once, within 2 s, and must not call back into this edge. */
@@ -204,6 +225,7 @@ public final class EdgeNode implements StateMachine {
       case MEMBERSHIP -> membership.onMessage(sender, message, nowNanos);
 
       case FILL -> fills.onMessage(sender, message, nowNanos);
+      case LOOP -> loops.forwardMessage(sender, (LoopMessage) message);
       case FORWARDED -> {
         if (message instanceof ForwardedMessage forwarded
             && forwarded.edge().equals(sender)
@@ -239,8 +261,10 @@ public final class EdgeNode implements StateMachine {
       deadlineNanos = Math.min(deadlineNanos, stream.poll(nowNanos));
     }
     applyDeltas(nowNanos);
+    deadlineNanos = loops.runTasks(nowNanos) ? nowNanos : deadlineNanos;
     state.raiseFloorToLiveShards(nowNanos);
     reads.advanceReads(nowNanos);
+    state.publishApplied();
     deadlineNanos = Math.min(deadlineNanos, pages.poll(nowNanos));
     deadlineNanos = Math.min(deadlineNanos, fills.poll(nowNanos));
     return Math.min(deadlineNanos, reads.getDeadlineNanos(nowNanos));
@@ -254,6 +278,7 @@ public final class EdgeNode implements StateMachine {
       }
     }
     lastStepNanos = nowNanos;
+    loops.installVersions();
     deltas.applyUpdates(nowNanos);
     state.publishApplied();
   }

@@ -13,6 +13,7 @@ import dev.candor.core.node.Topology;
 import dev.candor.core.read.HitPath;
 import dev.candor.core.read.ReadRequest;
 import dev.candor.core.read.ReadResult;
+import dev.candor.core.read.ShardBudget;
 import dev.candor.core.region.FetchRequest;
 import dev.candor.core.region.Fetcher;
 import dev.candor.core.region.FillStatus;
@@ -119,6 +120,14 @@ final class PendingRead {
 
   PendingRead getFirstAttempt() {
     return firstAttempt;
+  }
+
+  int selectBusiestShard(ShardBudget budget) {
+    int shard = inputs.getFirst().shard;
+    for (Input input : inputs) {
+      shard = budget.selectBusier(shard, input.shard);
+    }
+    return shard;
   }
 
   long getDeadlineNanos() {

@@ -8,6 +8,7 @@ import dev.candor.core.node.Topology;
 import dev.candor.core.read.HitPath;
 import dev.candor.core.read.ReadRequest;
 import dev.candor.core.read.ReadResult;
+import dev.candor.core.read.ShardBudget;
 import dev.candor.core.region.Fetcher;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -26,19 +27,9 @@ final class ReadScheduler {
   /** Spaces out scans of a long list, so that they take a bounded share of the mesh thread. */
   private static final long SCAN_DELAY_PER_READ_NANOS = 500;
 
-  /**
-   * While a snapshot waits for one late fill, its versions of frequently written keys go stale, and
-   * their next fills may be late in turn. Overlapping attempts at later ticks keep fresh versions
-   * ready (journal/one-refetch.md).
-   */
-  private static final long HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
-  /** A longer queue indicates overload, which further attempts would increase. */
-  private static final int MAX_HEDGED_KEY_COUNT = MAX_WAITING_KEY_COUNT / 8;
-
   private record Hedge(PendingRead read, long dueNanos) {}
 
-  private record Waiter(Consumer<ReadResult> callback, int keyCount) {}
+  private record Waiter(Consumer<ReadResult> callback, int budgetShard, int keyCount) {}
 
   private final PendingRead.Context context;
 
@@ -53,7 +44,7 @@ final class ReadScheduler {
   private final ArrayDeque<PendingRead> fetchedReads = new ArrayDeque<>();
   private final ArrayDeque<PendingRead> blockedReads = new ArrayDeque<>();
   private final ArrayDeque<Hedge> hedges = new ArrayDeque<>();
-  private int waitingKeyCount;
+  private final ShardBudget budget;
   private long scannedRevision;
   private long scannedNanos = Stamps.NONE;
 
@@ -64,6 +55,7 @@ final class ReadScheduler {
       HitPath hitPath,
       Fetcher fetcher,
       long maxSnapshotBytes) {
+    budget = new ShardBudget(topology.shardCount(), MAX_WAITING_KEY_COUNT);
     context =
         new PendingRead.Context(
             topology,
@@ -81,20 +73,19 @@ final class ReadScheduler {
 
   void read(ReadRequest request, Consumer<ReadResult> callback, long nowNanos) {
     int keyCount = request.keys().size();
-    if (waitingKeyCount + keyCount > MAX_WAITING_KEY_COUNT) {
-      int shard = context.topology().getShard(request.keys().getFirst());
+    PendingRead read = new PendingRead(context, request, nowNanos + request.timeoutNanos());
+    int shard = read.selectBusiestShard(budget);
+    if (!budget.tryAcquire(shard, keyCount)) {
       callback.accept(new ReadResult.Refused(ReadResult.Cause.OVERLOADED, shard));
       return;
     }
-    PendingRead read = new PendingRead(context, request, nowNanos + request.timeoutNanos());
-    waiters.put(read, new Waiter(callback, keyCount));
-    waitingKeyCount += keyCount;
+    waiters.put(read, new Waiter(callback, shard, keyCount));
     advance(read, nowNanos);
     if (request.timeoutNanos() < ReadRequest.TIMEOUT_NANOS && waiters.containsKey(read)) {
       shortReads.add(read);
     }
     if (keyCount > 1 && waiters.containsKey(read)) {
-      hedges.add(new Hedge(read, nowNanos + HEDGE_DELAY_NANOS));
+      hedges.add(new Hedge(read, nowNanos + ReadRequest.HEDGE_DELAY_NANOS));
     }
   }
 
@@ -133,8 +124,8 @@ final class ReadScheduler {
     while (nowNanos >= getHedgeNanos()) {
       PendingRead read = hedges.removeFirst().read;
       if (waiters.containsKey(read) && nowNanos < read.getDeadlineNanos()) {
-        hedges.add(new Hedge(read, nowNanos + HEDGE_DELAY_NANOS));
-        if (read.isFetching() && waitingKeyCount <= MAX_HEDGED_KEY_COUNT) {
+        hedges.add(new Hedge(read, nowNanos + ReadRequest.HEDGE_DELAY_NANOS));
+        if (read.isFetching() && budget.getTotalCount() <= ReadRequest.MAX_HEDGED_KEY_COUNT) {
           advance(read.createAttempt(), nowNanos);
         }
       }
@@ -179,7 +170,7 @@ final class ReadScheduler {
 
   private void complete(PendingRead read, ReadResult result) {
     Waiter waiter = Objects.requireNonNull(waiters.remove(read));
-    waitingKeyCount -= waiter.keyCount;
+    budget.release(waiter.budgetShard, waiter.keyCount);
     read.releaseEntries();
     waiter.callback.accept(result);
   }

@@ -52,22 +52,32 @@ public final class HitPath {
    */
   public boolean isStillHit(Entry entry, int shard, List<Version> after, long nowNanos) {
     ShardStream stream = state.getStream(shard);
+    return coversPast(shard, after)
+        && stream.isLeaseLive(nowNanos)
+        && state.getFloor() <= stream.getReceivedTick()
+        && !hasLostVersion(after)
+        && !entry.isInvalidated();
+  }
+
+  /** Returns whether each version's past on {@code shard} is received, or below the floor. */
+  public boolean coversPast(int shard, List<Version> after) {
     for (int index = 0; index < after.size(); index++) {
       Version version = after.get(index);
-      if (version.tick() > stream.getReceivedTick() && !isApplied(version)) {
+      if (version.tick() > state.getStream(shard).getReceivedTick() && !isApplied(version)) {
         return false;
       }
     }
-    if (!stream.isLeaseLive(nowNanos) || state.getFloor() > stream.getReceivedTick()) {
-      return false;
-    }
-    // A version is known to be lost only once its tick is received.
+    return true;
+  }
+
+  /** A version is known to be lost only once its tick is received, so load the ticks first. */
+  public boolean hasLostVersion(List<Version> after) {
     for (int index = 0; index < after.size(); index++) {
       if (state.isLost(after.get(index))) {
-        return false;
+        return true;
       }
     }
-    return !entry.isInvalidated();
+    return false;
   }
 
   /**
@@ -82,7 +92,8 @@ public final class HitPath {
         : Stamps.NONE;
   }
 
-  private boolean isApplied(Version version) {
+  /** Returns whether {@code version} may be shown. */
+  public boolean isApplied(Version version) {
     return version.tick() <= state.getFloor()
         || version.tick() <= state.getStream(version.shard()).getPublishedAppliedTick();
   }

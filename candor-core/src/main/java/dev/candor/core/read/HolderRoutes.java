@@ -11,13 +11,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HolderRoutes {
   private final @Nullable Address[] holders;
+  private final long[] routeStamps;
 
   /** Creates routes that leave every miss to the control thread. */
   public HolderRoutes(int shardCount) {
-    this(new Address[shardCount]);
+    this(new Address[shardCount], new long[shardCount]);
   }
 
-  private HolderRoutes(@Nullable Address[] holders) {
+  private HolderRoutes(@Nullable Address[] holders, long[] routeStamps) {
+    this.routeStamps = routeStamps;
     this.holders = holders;
   }
 
@@ -29,13 +31,23 @@ public final class HolderRoutes {
     return holders[shard];
   }
 
-  /** Returns these routes with {@code holder} for {@code shard}. */
-  public HolderRoutes withHolder(int shard, @Nullable Address holder) {
-    if (Objects.equals(holders[shard], holder)) {
+  /**
+   * Returns a number that rises with each change of the shard's holders. A holder sends a query
+   * with a lower one to the control path, where the asker learns of the change.
+   */
+  public long getRouteStamp(int shard) {
+    return routeStamps[shard];
+  }
+
+  /** Returns these routes with {@code holder} and {@code routeStamp} for {@code shard}. */
+  public HolderRoutes withHolder(int shard, @Nullable Address holder, long routeStamp) {
+    if (Objects.equals(holders[shard], holder) && routeStamps[shard] == routeStamp) {
       return this;
     }
     @Nullable Address[] changed = Arrays.copyOf(holders, holders.length);
     changed[shard] = holder;
-    return new HolderRoutes(changed);
+    long[] changedStamps = routeStamps.clone();
+    changedStamps[shard] = routeStamp;
+    return new HolderRoutes(changed, changedStamps);
   }
 }

@@ -223,7 +223,9 @@ public final class EdgeFills implements StateMachine {
     HolderRoutes changed = routes;
     for (int shard = 0; shard < slots.length; shard++) {
       Slot slot = slots[shard];
-      changed = changed.withHolder(shard, slot == null ? null : slot.selectHolder(nowNanos));
+      if (slot != null) {
+        changed = changed.withHolder(shard, slot.selectHolder(nowNanos), slot.getGeneration());
+      }
     }
     routes = changed;
   }

@@ -61,6 +61,10 @@ final class Slot {
     return router.selectHolder(nowNanos);
   }
 
+  long getGeneration() {
+    return state.getGeneration();
+  }
+
   boolean isOwner() {
     return state.isOwner();
   }

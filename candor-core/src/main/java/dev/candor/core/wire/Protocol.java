@@ -10,5 +10,6 @@ public enum Protocol {
   ORIGIN,
   STATUS,
   PAGE,
-  FORWARDED
+  FORWARDED,
+  LOOP
 }

@@ -6,13 +6,11 @@ import dev.candor.server.config.NodeConfig;
 import dev.candor.server.config.RouteConfig;
 import dev.candor.server.http.HttpHandler;
 import dev.candor.server.http.Problem;
-import dev.candor.server.http.SharedLoop;
 import dev.candor.server.status.MeshStatus;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /** What an origin or an edge adds to the parts that {@link NodeRuntime} gives every node. */
 public interface ManagedNode extends AutoCloseable {
@@ -26,11 +24,6 @@ public interface ManagedNode extends AutoCloseable {
 
   /** Returns the handler of the client port. */
   HttpHandler getHttpHandler();
-
-  /** Returns the loop that answers the client port's misses, or null if it hosts no connections. */
-  default @Nullable SharedLoop getSharedLoop() {
-    return null;
-  }
 
   /** Returns further handlers of the admin port, by path. They run only with the admin token. */
   default Map<String, HttpHandler> getAdminHandlers() {

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -33,6 +34,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -159,9 +161,8 @@ public final class NodeHost implements AutoCloseable {
             updated.routes(),
             commitAccess ->
                 LoopBarrier.runExclusively(
-                    getNodes().stream()
-                        .flatMap(NodeRuntime::listHandlerLoops)
-                        .collect(Collectors.toSet()),
+                    StreamSupport.stream(httpLoops.spliterator(), false)
+                        .collect(Collectors.<Executor>toSet()),
                     () -> {
                       commitAccess.run();
                       commits.forEach(Runnable::run);

@@ -8,7 +8,6 @@ import dev.candor.server.config.Units;
 import dev.candor.server.http.HttpHandler;
 import dev.candor.server.http.HttpOptions;
 import dev.candor.server.http.HttpServer;
-import dev.candor.server.http.SharedLoop;
 import dev.candor.server.log.AccessLog;
 import dev.candor.server.log.JsonLinesFile;
 import dev.candor.server.log.LatencyHistogram;
@@ -26,8 +25,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.stream.Stream;
-import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -110,7 +107,7 @@ public final class NodeRuntime implements AutoCloseable {
             HttpServer.start(
                 context.httpLoops(),
                 config.getHttpBindAddress(),
-                security.getClientOptions().withSharedLoop(node.getSharedLoop()),
+                security.getClientOptions().withShortReads(context.self().role() == Role.EDGE),
                 new RequestObserver(node.getHttpHandler(), latencies, accessLog)));
     resources.push(
         HttpServer.start(
@@ -139,13 +136,6 @@ public final class NodeRuntime implements AutoCloseable {
         latencies.setRoutes(routes);
       }
     };
-  }
-
-  /** Lists the event loops on which the client port's handler can run. */
-  Stream<Executor> listHandlerLoops() {
-    return Stream.concat(
-        StreamSupport.stream(context.httpLoops().spliterator(), false),
-        Stream.ofNullable(node.getSharedLoop()).map(SharedLoop::getLoop));
   }
 
   void reopenLogs() {

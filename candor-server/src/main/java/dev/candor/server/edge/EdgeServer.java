@@ -14,12 +14,10 @@ import dev.candor.server.config.NodeConfig;
 import dev.candor.server.config.RouteConfig;
 import dev.candor.server.edge.http.CorsHandler;
 import dev.candor.server.edge.http.EdgeHandler;
-import dev.candor.server.edge.http.EdgeReader;
 import dev.candor.server.edge.http.WatchHandler;
 import dev.candor.server.edge.http.WatchSource;
 import dev.candor.server.http.HttpHandler;
 import dev.candor.server.http.ReplaceableHandler;
-import dev.candor.server.http.SharedLoop;
 import dev.candor.server.page.PageHandler;
 import dev.candor.server.status.MeshStatus;
 import dev.candor.server.transport.MeshTransport;
@@ -59,7 +57,6 @@ public final class EdgeServer implements ManagedNode {
   private final WatchHandler watchHandler;
   private final ReplaceableHandler handler;
   private @Nullable PageHandler pageHandler;
-  private final SharedLoop sharedLoop;
   private final SeedResolver seedResolver;
   private final TickRecorder tickRecorder;
 
@@ -87,11 +84,9 @@ public final class EdgeServer implements ManagedNode {
     tickRecorder = new TickRecorder(topology.shardCount(), System::nanoTime);
     node.getCausalState().setTickListener(tickRecorder);
     edgeStream = node.detachStream();
-    sharedLoop =
-        SharedLoop.start(
-            transport.splitThreads(edgeStream),
-            target -> EdgeHandler.isKeyRead(target, context.access()));
-    EdgeReader reader = new MeshReader(node, topology, context.clock(), transport);
+    transport.splitThreads(edgeStream);
+    MeshReader reader =
+        MeshReader.create(node, topology, context.clock(), transport, context.httpLoops());
     keyHandler =
         new EdgeHandler(
             reader,
@@ -101,7 +96,11 @@ public final class EdgeServer implements ManagedNode {
             context.metrics());
     var watchSource =
         new WatchSource(
-            reader, node.getHitPath(), node.getCausalState(), topology, context.clock());
+            reader.createCachingReader(),
+            node.getHitPath(),
+            node.getCausalState(),
+            topology,
+            context.clock());
     contentHandler = new ReplaceableHandler(keyHandler);
     watchHandler = new WatchHandler(watchSource, context.access(), contentHandler);
     handler = new ReplaceableHandler(watchHandler);
@@ -129,11 +128,6 @@ public final class EdgeServer implements ManagedNode {
   @Override
   public StateMachine getStateMachine() {
     return node;
-  }
-
-  @Override
-  public SharedLoop getSharedLoop() {
-    return sharedLoop;
   }
 
   @Override
@@ -182,7 +176,6 @@ public final class EdgeServer implements ManagedNode {
     details.put("cache_bytes", cache.getByteCount() + node.getSlotLogs().getUsedBytes());
     details.put("cache_entries", cache.getEntryCount());
     details.put("slot_keys", node.getSlotLogs().getKeyCount());
-    details.put("connection_moves", sharedLoop.getMoveCount());
     details.put("eligible", node.getMembership().isEligible());
     details.put("floor", state.getFloor());
     details.put("owned_shards", node.listOwnedShards());

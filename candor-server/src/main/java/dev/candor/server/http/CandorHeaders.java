@@ -9,5 +9,8 @@ public final class CandorHeaders {
   public static final AsciiString INPUTS = AsciiString.cached("Candor-Inputs");
   public static final AsciiString CACHE_STATUS = AsciiString.cached("Cache-Status");
 
+  /** The value of {@link #CACHE_STATUS} for a hit. */
+  public static final String HIT_STATUS = "candor; hit";
+
   private CandorHeaders() {}
 }

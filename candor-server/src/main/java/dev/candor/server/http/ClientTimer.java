@@ -8,7 +8,6 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Closes a connection whose client makes no progress. It samples the connection's state a few times
@@ -38,7 +37,6 @@ final class ClientTimer {
   private final Predicate<Wait> probe;
 
   private Wait previousWait = Wait.HANDLER;
-  private @Nullable Future<?> task;
   private boolean progressed;
   private long stalledNanos;
 
@@ -58,25 +56,12 @@ final class ClientTimer {
       SendProgress socket = new SendProgress(channel);
       probe = wait -> wait == Wait.OUTPUT && socket.pollProgress(periodNanos);
     }
-    resume();
-    var _ = channel.closeFuture().addListener(_ -> suspend());
-  }
-
-  /** Must precede a move of the channel to another event loop. */
-  void suspend() {
-    if (task != null) {
-      task.cancel(false);
-    }
-  }
-
-  void resume() {
-    if (channel.isOpen()) {
-      task =
-          channel
-              .eventLoop()
-              .scheduleWithFixedDelay(
-                  this::checkProgress, periodNanos, periodNanos, TimeUnit.NANOSECONDS);
-    }
+    Future<?> task =
+        channel
+            .eventLoop()
+            .scheduleWithFixedDelay(
+                this::checkProgress, periodNanos, periodNanos, TimeUnit.NANOSECONDS);
+    var _ = channel.closeFuture().addListener(_ -> task.cancel(false));
   }
 
   void recordProgress() {

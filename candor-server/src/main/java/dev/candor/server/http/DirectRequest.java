@@ -1,6 +1,10 @@
 package dev.candor.server.http;
 
+import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.AsciiString;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -52,6 +56,7 @@ public final class DirectRequest {
   /** Has bit {@code length % 64} set for each field name, which decides most lookups. */
   private long nameLengthMask;
 
+  private int requestEnd;
   private int targetStart;
   private int pathEnd;
   private int targetEnd;
@@ -115,7 +120,43 @@ public final class DirectRequest {
     while (offset != NOT_ACCEPTED && !isLineEnd(offset)) {
       offset = parseField(offset);
     }
-    return offset != NOT_ACCEPTED && hasPlainFraming() ? offset + 2 : NOT_ACCEPTED;
+    requestEnd = offset + 2;
+    return offset != NOT_ACCEPTED && hasPlainFraming() ? requestEnd : NOT_ACCEPTED;
+  }
+
+  /** Returns whether the first {@code length} bytes may begin a GET request, and end no head. */
+  boolean isPrefix(int length) {
+    int methodLength = Math.min(length, METHOD.length);
+    for (int offset = 0; offset < length; offset++) {
+      if (input[offset] == '\n' && (input[offset + 1] == '\n' || isLineEnd(offset + 1))) {
+        return false;
+      }
+    }
+    return Arrays.equals(input, 0, methodLength, METHOD, 0, methodLength);
+  }
+
+  /** Returns the bytes of the request that was last accepted. */
+  byte[] copyBytes() {
+    return Arrays.copyOfRange(input, targetStart - METHOD.length + 1, requestEnd);
+  }
+
+  /** Parses a result of {@link #copyBytes}. */
+  void parseCopy(byte[] requestBytes) {
+    System.arraycopy(requestBytes, 0, input, 0, requestBytes.length);
+    input[requestBytes.length] = 0;
+    var _ = parse(0);
+  }
+
+  HttpRequest toHttpRequest() {
+    HttpRequest request = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, getTarget());
+    for (int index = 0; index < fieldCount; index++) {
+      request
+          .headers()
+          .add(
+              decodeRange(nameStarts[index], nameStarts[index] + nameLengths[index]),
+              decodeRange(valueStarts[index], valueEnds[index]));
+    }
+    return request;
   }
 
   private int parseField(int start) {

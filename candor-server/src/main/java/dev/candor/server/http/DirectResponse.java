@@ -3,7 +3,9 @@ package dev.candor.server.http;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import io.netty.util.ReferenceCountUtil;
 import java.nio.charset.StandardCharsets;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,19 +22,23 @@ public final class DirectResponse {
   private static final int FINAL_FIELDS_BYTES = 128;
   private static final byte[] CONTENT_LENGTH = encodeFragment("content-length: ");
   private static final byte[] DATE = encodeFragment("date: ");
+  private static final byte[] NO_BODY = {};
   private static final byte[] LINE_END = encodeFragment("\r\n");
 
   private final byte[] head = new byte[MAX_HEAD_BYTES + FINAL_FIELDS_BYTES];
 
-  /**
-   * Stays in the processor's cache. It is free again as soon as the socket has taken a response.
-   */
-  private final ByteBuf sharedBuffer =
-      Unpooled.directBuffer(head.length + MAX_BODY_BYTES, head.length + MAX_BODY_BYTES);
+  /** Stays in the processor's cache. It is free again once the socket has taken a response. */
+  private @Nullable ByteBuf sharedBuffer;
 
   private int headLength;
   private ByteBufAllocator allocator = ByteBufAllocator.DEFAULT;
   private @Nullable ByteBuf encoded;
+  private byte @Nullable [] queuedBytes;
+  private @Nullable DirectRequest request;
+  private @Nullable DirectQueue queue;
+  private boolean mustWait;
+  private boolean isDeferred;
+  private @Nullable String cacheStatus;
 
   DirectResponse() {}
 
@@ -75,21 +81,51 @@ public final class DirectResponse {
   /** Adds Content-Length, Date and the body. */
   public void finish(byte[] body) {
     append(CONTENT_LENGTH).appendDecimal(body.length).append(LINE_END);
-    encoded = encodeHead(body.length).writeBytes(body);
+    appendDate().finishVerbatim(body);
   }
 
   /** Adds the body to a head that has its own Content-Length and Date. */
   public void finishVerbatim(byte[] body) {
-    encoded = copyHead(body.length).writeBytes(body);
+    append(LINE_END);
+    if (mustWait) {
+      byte[] bytes = new byte[headLength + body.length];
+      System.arraycopy(head, 0, bytes, 0, headLength);
+      System.arraycopy(body, 0, bytes, headLength, body.length);
+      queuedBytes = bytes;
+    } else {
+      encoded =
+          allocateBuffer(headLength + body.length).writeBytes(head, 0, headLength).writeBytes(body);
+    }
   }
 
   /** Adds Date, for a status that has no body. */
   public void finishWithoutBody() {
-    encoded = encodeHead(0);
+    appendDate().finishVerbatim(NO_BODY);
   }
 
   public boolean isFinished() {
-    return encoded != null;
+    return encoded != null || queuedBytes != null;
+  }
+
+  /**
+   * Leaves the response to a later call, in place of a {@code finish} method. Returns null if the
+   * event loop is overloaded; the handler then refuses the request.
+   */
+  public @Nullable DeferredResponse tryDefer() {
+    DeferredResponse deferred =
+        Objects.requireNonNull(queue).tryDefer(Objects.requireNonNull(request));
+    isDeferred = deferred != null;
+    return deferred;
+  }
+
+  /** Tells observers the {@code Cache-Status} that the handler appends; null for a refusal. */
+  public void setCacheStatus(@Nullable String cacheStatus) {
+    this.cacheStatus = cacheStatus;
+  }
+
+  /** Returns that of a hit, unless the handler has set another. */
+  public @Nullable String getCacheStatus() {
+    return cacheStatus;
   }
 
   public String getHeadText() {
@@ -97,31 +133,56 @@ public final class DirectResponse {
   }
 
   void release() {
-    sharedBuffer.release();
+    ReferenceCountUtil.release(sharedBuffer);
   }
 
-  void reset(ByteBufAllocator allocator) {
+  void reset(ByteBufAllocator allocator, DirectRequest request, DirectQueue queue) {
+    resetForQueue();
     this.allocator = allocator;
+    this.request = request;
+    this.queue = queue;
+    mustWait = !queue.isEmpty();
+  }
+
+  /** Prepares a response for {@link #takeQueuedBytes}. */
+  void resetForQueue() {
     headLength = 0;
     encoded = null;
+    queuedBytes = null;
+    mustWait = true;
+    isDeferred = false;
+    cacheStatus = CandorHeaders.HIT_STATUS;
   }
 
-  /** Returns the finished response, which the caller must release, or null if there is none. */
+  boolean isDeferred() {
+    return isDeferred;
+  }
+
+  /**
+   * Returns a finished response that may be written now, which the caller must release, or null.
+   */
   @Nullable ByteBuf getEncoded() {
     return encoded;
   }
 
-  private ByteBuf encodeHead(int bodyLength) {
-    append(DATE).append(HttpDate.getCurrent().array()).append(LINE_END);
-    return copyHead(bodyLength);
+  /** Returns a finished response that must wait for earlier ones. */
+  byte[] takeQueuedBytes() {
+    byte[] bytes = Objects.requireNonNull(queuedBytes, "the response is not finished");
+    queuedBytes = null;
+    return bytes;
   }
 
-  private ByteBuf copyHead(int bodyLength) {
-    append(LINE_END);
-    ByteBuf buffer =
-        sharedBuffer.refCnt() == 1
-            ? sharedBuffer.retain().clear()
-            : allocator.directBuffer(headLength + bodyLength);
-    return buffer.writeBytes(head, 0, headLength);
+  private DirectResponse appendDate() {
+    return append(DATE).append(HttpDate.getCurrent().array()).append(LINE_END);
+  }
+
+  private ByteBuf allocateBuffer(int byteCount) {
+    if (sharedBuffer == null) {
+      sharedBuffer =
+          Unpooled.directBuffer(head.length + MAX_BODY_BYTES, head.length + MAX_BODY_BYTES);
+    }
+    return sharedBuffer.refCnt() == 1
+        ? sharedBuffer.retain().clear()
+        : allocator.directBuffer(byteCount);
   }
 }

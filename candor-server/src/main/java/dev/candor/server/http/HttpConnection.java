@@ -7,9 +7,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.ChannelPromise;
-import io.netty.channel.EventLoop;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.DecoderException;
@@ -28,6 +26,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,7 +37,8 @@ import org.slf4j.LoggerFactory;
  * <p>Exchanges form a queue: the first owns the output and the last owns the input. There is more
  * than one only where a handler {@linkplain HttpExchange#allowPipelining allows} it. Input that
  * cannot be consumed yet is queued, and the socket is not read meanwhile, so that queue is bounded
- * by one read. No exchange starts while the send buffer is full.
+ * by one read. No exchange starts while the send buffer is full, or before the {@link DirectQueue}
+ * is empty.
  */
 final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
@@ -58,7 +58,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final ClientTimer timer;
   private final ConnectionLimiter.@Nullable Activity activity;
   private final InputQueue input;
-  private final LoopAffinity affinity;
+  private final DirectQueue directQueue;
   private final Deque<HttpExchange> exchanges = new ArrayDeque<>(1);
   private @Nullable ChannelFuture lastWrite;
   private @Nullable ResponseBatch batch;
@@ -72,8 +72,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private boolean flushScheduled;
   private boolean flushDue;
   private boolean reading;
-  private boolean moving;
-  private boolean awaitsFlush;
+
+  /** Makes the decoder continue; null unless it has left requests unread. */
+  private @Nullable Runnable decoderResumption;
+
+  private boolean resumptionScheduled;
 
   HttpConnection(ServerState server, HttpHandler handler, Channel channel) {
     this.server = server;
@@ -82,10 +85,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     activity = ConnectionLimiter.findActivity(channel);
     input = new InputQueue(server.getConcurrencyBudget());
     timer = new ClientTimer(server.getOptions(), channel, this::getWait);
-    affinity =
-        new LoopAffinity(
-            channel.eventLoop(),
-            channel instanceof Http2StreamChannel ? null : server.getOptions().sharedLoop());
+    directQueue = new DirectQueue(this, handler);
   }
 
   ServerState getServer() {
@@ -105,27 +105,42 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     return server.isDraining() && exchanges.size() == 1;
   }
 
-  /** Returns whether a response written now would be in order and may keep the connection. */
-  boolean isIdle() {
+  DirectQueue getDirectQueue() {
+    return directQueue;
+  }
+
+  /**
+   * Returns whether only direct responses precede the next request, which may keep the connection.
+   */
+  boolean acceptsDirectRequest() {
     return exchanges.isEmpty()
-        && !moving
-        && !affinity.mustLeave()
         && batch == null
         && input.isEmpty()
         && !closing
-        && channel.isWritable()
         && !server.isDraining();
   }
 
-  /** Notes a request that was answered without an exchange. */
-  void recordDirectResponse() {
+  /** Returns whether there is room for a further direct response. */
+  boolean hasDirectCapacity() {
+    return channel.isWritable() && (directQueue.isEmpty() || directQueue.hasCapacity());
+  }
+
+  /** Stops reading, and runs {@code resumption} once there is room for a direct response. */
+  void pauseDecoder(Runnable resumption) {
+    decoderResumption = resumption;
+    channel.config().setAutoRead(false);
+  }
+
+  /** Notes requests that were started without an exchange. */
+  void recordDirectRequests() {
     timer.recordProgress();
-    affinity.recordRequest();
     updateActivity();
   }
 
-  void recordMiss() {
-    affinity.recordMiss();
+  void writeEncoded(ByteBuf responses) {
+    timer.recordProgress();
+    flushDue = true;
+    var _ = channel.write(responses, channel.voidPromise());
   }
 
   void setPartialHead(boolean partialHead) {
@@ -239,6 +254,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     discardInput();
+    directQueue.close();
     while (!exchanges.isEmpty()) {
       exchanges.remove().release();
     }
@@ -263,34 +279,51 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** Advances as far as the queued input, the handler and the send buffer allow. */
   void processInput() {
-    if (processing || moving) {
+    if (processing) {
       return;
     }
     processing = true;
     try {
       boolean advanced = true;
       while (advanced && !closing) {
-        advanced = retireExchange() || (requestComplete ? startExchange() : deliverChunk());
+        advanced =
+            writeDirectResponses()
+                || retireExchange()
+                || (requestComplete ? startExchange() : deliverChunk());
       }
-      if (closeWhenIdle && !closing && input.isEmpty() && (exchanges.isEmpty() || isTruncated())) {
+      if (closeWhenIdle
+          && !closing
+          && input.isEmpty()
+          && directQueue.isEmpty()
+          && decoderResumption == null
+          && (exchanges.isEmpty() || isTruncated())) {
         closeAfterOutput(inputEnded);
       }
     } finally {
       processing = false;
     }
     flushIfDue();
-    if (moving) {
-      return;
+    if (decoderResumption != null && !resumptionScheduled && (closing || hasDirectCapacity())) {
+      // This can run inside the decoder.
+      resumptionScheduled = true;
+      channel.eventLoop().execute(this::resumeDecoder);
     }
-    channel.config().setAutoRead(!input.hasBacklog());
-    if (exchanges.isEmpty()
-        && !closing
-        && !flushScheduled
-        && !flushDue
-        && !awaitsFlush
-        && channel.isActive()) {
-      moveIfDue();
+    channel.config().setAutoRead(!input.hasBacklog() && decoderResumption == null);
+  }
+
+  private void resumeDecoder() {
+    Runnable resumption = Objects.requireNonNull(decoderResumption);
+    resumptionScheduled = false;
+    decoderResumption = null;
+    resumption.run();
+  }
+
+  private boolean writeDirectResponses() {
+    if (directQueue.isEmpty() || !directQueue.writeReadyResponses()) {
+      return false;
     }
+    updateActivity();
+    return true;
   }
 
   /** The answers to the requests of one read share a system call. */
@@ -299,44 +332,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       flushDue = false;
       channel.flush();
     }
-  }
-
-  private void moveIfDue() {
-    ChannelOutboundBuffer output =
-        channel instanceof DuplexChannel ? channel.unsafe().outboundBuffer() : null;
-    if (output == null) {
-      return;
-    }
-    if (!output.isEmpty()) {
-      if (affinity.mustLeave()) {
-        awaitsFlush = true;
-        var _ =
-            channel
-                .writeAndFlush(Unpooled.EMPTY_BUFFER)
-                .addListener(_ -> channel.eventLoop().execute(this::onFlushedForMove));
-      }
-      return;
-    }
-    EventLoop target = affinity.selectLoop();
-    if (target != null) {
-      moving = true;
-      timer.suspend();
-      var _ =
-          channel
-              .deregister()
-              .addListener(_ -> target.register(channel).addListener(_ -> onMoved()));
-    }
-  }
-
-  private void onFlushedForMove() {
-    awaitsFlush = false;
-    processInput();
-  }
-
-  private void onMoved() {
-    moving = false;
-    timer.resume();
-    processInput();
   }
 
   /** Returns whether the only exchange left waits for a body that can no longer arrive. */
@@ -373,7 +368,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     timer.recordProgress();
     requestComplete = false;
-    affinity.recordRequest();
     HttpExchange exchange = new HttpExchange(this, request);
     exchanges.add(exchange);
     updateActivity();
@@ -388,8 +382,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private boolean canStart(HttpRequest request) {
-    affinity.inspectRequest(request);
-    return !affinity.mustLeave()
+    return directQueue.isEmpty()
         && channel.isWritable()
         && (exchanges.isEmpty()
             || (exchanges.size() < HttpOptions.MAX_PIPELINED_REQUESTS
@@ -432,7 +425,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void updateActivity() {
     if (activity != null) {
       activity.setIdle(
-          exchanges.isEmpty()
+          (exchanges.isEmpty() && directQueue.isEmpty())
               || (inputEnded
                   && exchanges.stream().map(HttpExchange::getMethod).allMatch(Requests::isRead)));
     }
@@ -504,6 +497,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     if (closing) {
       return ClientTimer.Wait.CLIENT;
+    }
+    if (!directQueue.isEmpty()) {
+      return ClientTimer.Wait.HANDLER;
     }
     if (exchanges.isEmpty()) {
       return partialHead ? ClientTimer.Wait.CLIENT : ClientTimer.Wait.NEXT_REQUEST;

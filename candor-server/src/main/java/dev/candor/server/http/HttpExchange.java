@@ -183,11 +183,6 @@ public final class HttpExchange {
     }
   }
 
-  /** Notes that the answer comes from the port's {@link SharedLoop}. */
-  public void recordMiss() {
-    connection.recordMiss();
-  }
-
   /** Sets the action to run if the connection closes before the response ends. */
   public void setAbortListener(Runnable listener) {
     abortListener = listener;

@@ -13,11 +13,17 @@ public interface HttpHandler {
   void handle(HttpExchange exchange);
 
   /**
-   * Optionally answers a plain HTTP/1.1 GET from memory, exactly as {@link #handle} would. If it
-   * returns without finishing {@code response}, the request goes to {@code handle}. It must not
-   * throw, nor keep its arguments.
+   * Optionally answers a plain HTTP/1.1 GET, exactly as {@link #handle} would. If it returns
+   * without finishing or deferring {@code response}, the request goes to {@code handle}. It must
+   * not throw, nor keep its arguments.
    */
   default void respondDirectly(DirectRequest request, DirectResponse response) {}
+
+  /** Shows the port's outermost handler a {@link DeferredResponse} that has been encoded. */
+  default void recordDeferred(DirectRequest request, DirectResponse response, long durationNanos) {}
+
+  /** Shows the port's outermost handler the exchange that completes a {@link DeferredResponse}. */
+  default void observeDeferred(HttpExchange exchange, long startNanos) {}
 
   /**
    * Returns the clock of {@link HttpExchange#getArrivalNanos}, or null if the handler needs none.

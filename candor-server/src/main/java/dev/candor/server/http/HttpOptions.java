@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *     of a body, or to drain a full send buffer
  * @param idleTimeout how long a connection stays open between requests
  * @param tls creates the TLS handler of each new connection, or null for cleartext
- * @param sharedLoop where connections that often miss may move, or null
+ * @param hasShortReads whether each connection gets only a short turn in an iteration of its loop
  */
 public record HttpOptions(
     int maxConnections,
@@ -27,7 +27,7 @@ public record HttpOptions(
     Duration clientTimeout,
     Duration idleTimeout,
     @Nullable Function<ByteBufAllocator, SslHandler> tls,
-    @Nullable SharedLoop sharedLoop) {
+    boolean hasShortReads) {
   public static final int MAX_REQUEST_LINE_BYTES = 32 << 10;
   public static final int MAX_HEADER_BYTES = 32 << 10;
   public static final int MAX_STREAMS_PER_CONNECTION = 128;
@@ -42,7 +42,7 @@ public record HttpOptions(
       Duration clientTimeout,
       Duration idleTimeout,
       @Nullable Function<ByteBufAllocator, SslHandler> tls) {
-    this(maxConnections, maxBufferedBytes, clientTimeout, idleTimeout, tls, null);
+    this(maxConnections, maxBufferedBytes, clientTimeout, idleTimeout, tls, false);
   }
 
   public static HttpOptions createDefault() {
@@ -71,10 +71,11 @@ public record HttpOptions(
 
   public HttpOptions withTls(Function<ByteBufAllocator, SslHandler> factory) {
     return new HttpOptions(
-        maxConnections, maxBufferedBytes, clientTimeout, idleTimeout, factory, sharedLoop);
+        maxConnections, maxBufferedBytes, clientTimeout, idleTimeout, factory, hasShortReads);
   }
 
-  public HttpOptions withSharedLoop(@Nullable SharedLoop loop) {
-    return new HttpOptions(maxConnections, maxBufferedBytes, clientTimeout, idleTimeout, tls, loop);
+  public HttpOptions withShortReads(boolean isEnabled) {
+    return new HttpOptions(
+        maxConnections, maxBufferedBytes, clientTimeout, idleTimeout, tls, isEnabled);
   }
 }

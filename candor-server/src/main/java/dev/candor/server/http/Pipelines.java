@@ -40,7 +40,7 @@ record Pipelines(ServerState server, HttpHandler handler) {
   private static final int MAX_READ_BYTES = 8 << 10;
 
   void configure(Channel channel) {
-    if (server.getOptions().sharedLoop() != null) {
+    if (server.getOptions().hasShortReads()) {
 
       channel
           .config()
@@ -106,7 +106,7 @@ record Pipelines(ServerState server, HttpHandler handler) {
     HttpConnection connection = new HttpConnection(server, handler, channel);
     ChannelHandler encoder =
         new HttpResponseEncoder() {
-          // A ResponseBatch arrives already encoded.
+          // A ResponseBatch or a direct response arrives already encoded.
           @Override
           public boolean acceptOutboundMessage(Object message) throws Exception {
             return !(message instanceof ByteBuf) && super.acceptOutboundMessage(message);

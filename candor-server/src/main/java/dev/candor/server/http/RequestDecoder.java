@@ -1,15 +1,19 @@
 package dev.candor.server.http;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.MaxMessagesRecvByteBufAllocator;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.util.AsciiString;
-import io.netty.util.concurrent.FastThreadLocal;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes HTTP/1.1. While the connection has no exchange in progress, it first offers each plain
@@ -17,32 +21,23 @@ import java.util.List;
  * directions (journal/hit-path.md). Netty's decoder takes all other requests.
  */
 final class RequestDecoder extends HttpRequestDecoder {
-  private static final int MAX_DIRECT_INPUT_BYTES = 4 << 10;
+  /** Beyond this, unread requests go to Netty's decoder, and count against the port's budget. */
+  private static final int MAX_PAUSED_BYTES = 64 << 10;
 
-  /** The scratch space that all connections of an event loop share. */
-  private static final class Buffers {
-    final byte[] input = new byte[MAX_DIRECT_INPUT_BYTES + 1];
-    final DirectRequest request = new DirectRequest(input);
-    final DirectResponse response = new DirectResponse();
-  }
-
-  private static final FastThreadLocal<Buffers> BUFFERS =
-      new FastThreadLocal<>() {
-        @Override
-        protected Buffers initialValue() {
-          return new Buffers();
-        }
-
-        @Override
-        protected void onRemoval(Buffers buffers) {
-          buffers.response.release();
-        }
-      };
+  /**
+   * The reads of one iteration on a connection that pipelines misses. Together they hold a full
+   * pipeline, so that {@link ReadAdmission} sees the queue.
+   */
+  private static final int PIPELINED_READ_COUNT = 8;
 
   private final HttpConnection connection;
   private final HttpHandler handler;
   private int fieldCount;
+  private final Runnable resumption = this::resumeDecoding;
+  private @Nullable ChannelHandlerContext pausedContext;
   private boolean atMessageStart = true;
+  private boolean wasDirect;
+  private boolean isInputEnding;
 
   RequestDecoder(HttpConnection connection, HttpHandler handler) {
     super(
@@ -60,6 +55,7 @@ final class RequestDecoder extends HttpRequestDecoder {
     if (atMessageStart && respondDirectly(context, input)) {
       return;
     }
+    wasDirect = false;
     fieldCount = atMessageStart ? 0 : fieldCount;
     super.decode(context, input, output);
     atMessageStart =
@@ -67,6 +63,22 @@ final class RequestDecoder extends HttpRequestDecoder {
             && output.getLast() instanceof LastHttpContent last
             && last.decoderResult().isSuccess();
     connection.setPartialHead(output.isEmpty());
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+    if (pausedContext == null) {
+      super.channelReadComplete(context);
+    } else {
+      // The superclass would read on, because it has produced no message.
+      context.fireChannelReadComplete();
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
+    isInputEnding |= event instanceof ChannelInputShutdownEvent;
+    super.userEventTriggered(context, event);
   }
 
   /** Counts fields, because 32 KiB of empty ones would take a megabyte of heap. */
@@ -78,37 +90,88 @@ final class RequestDecoder extends HttpRequestDecoder {
     return super.splitHeaderName(line, start, length);
   }
 
-  /** Answers leading requests of {@code input}, and returns whether there were any. */
+  /**
+   * Starts leading requests of {@code input}. Returns false if Netty's decoder must take the first
+   * one now.
+   */
   private boolean respondDirectly(ChannelHandlerContext context, ByteBuf input) {
-    if (!connection.isIdle()) {
+    if (!connection.acceptsDirectRequest()) {
       return false;
     }
-    Buffers buffers = BUFFERS.get();
-    int length = Math.min(input.readableBytes(), MAX_DIRECT_INPUT_BYTES);
+    DirectQueue queue = connection.getDirectQueue();
+    if (!connection.hasDirectCapacity()) {
+      return !queue.isEmpty() && tryPause(context, input);
+    }
+    DirectBuffers buffers = DirectBuffers.getCurrent();
+    int length = Math.min(input.readableBytes(), DirectBuffers.MAX_INPUT_BYTES);
     input.getBytes(input.readerIndex(), buffers.input, 0, length);
     buffers.input[length] = 0;
     buffers.request.setRemoteAddress((InetSocketAddress) context.channel().remoteAddress());
+    boolean isFlushDue = false;
     int offset = 0;
     do {
       int end = buffers.request.parse(offset);
       if (end == DirectRequest.NOT_ACCEPTED) {
         break;
       }
-      buffers.response.reset(context.alloc());
-      handler.respondDirectly(buffers.request, buffers.response);
-      ByteBuf encoded = buffers.response.getEncoded();
-      if (encoded == null) {
+      DirectResponse response = buffers.response;
+      response.reset(context.alloc(), buffers.request, queue);
+      handler.respondDirectly(buffers.request, response);
+      ByteBuf encoded = response.getEncoded();
+      if (encoded != null) {
+        var _ = context.write(encoded, context.voidPromise());
+        isFlushDue = true;
+      } else if (response.isFinished()) {
+        queue.addEncoded(response.takeQueuedBytes());
+      } else if (!response.isDeferred()) {
         break;
       }
-      var _ = context.write(encoded, context.voidPromise());
-      connection.recordDirectResponse();
       offset = end;
-    } while (offset < length && connection.isIdle());
-    if (offset > 0) {
-      input.skipBytes(offset);
-
+    } while (offset < length
+        && connection.acceptsDirectRequest()
+        && connection.hasDirectCapacity());
+    if (offset == 0) {
+      // Netty's decoder would take the rest of a pipeline with the request that a read has split.
+      boolean awaitsRest =
+          wasDirect && length < DirectBuffers.MAX_INPUT_BYTES && buffers.request.isPrefix(length);
+      connection.setPartialHead(awaitsRest);
+      return awaitsRest;
+    }
+    wasDirect = true;
+    input.skipBytes(offset);
+    connection.setPartialHead(false);
+    connection.recordDirectRequests();
+    if (isFlushDue) {
       context.flush();
     }
-    return offset > 0;
+    if (input.isReadable()
+        && !queue.isEmpty()
+        && context.channel().config().getRecvByteBufAllocator()
+            instanceof MaxMessagesRecvByteBufAllocator allocator) {
+      allocator.maxMessagesPerRead(PIPELINED_READ_COUNT);
+    }
+    return true;
+  }
+
+  private boolean tryPause(ChannelHandlerContext context, ByteBuf input) {
+    if (isInputEnding || input.readableBytes() > MAX_PAUSED_BYTES) {
+      return false;
+    }
+    pausedContext = context;
+    connection.pauseDecoder(resumption);
+    return true;
+  }
+
+  private void resumeDecoding() {
+    ChannelHandlerContext context = Objects.requireNonNull(pausedContext);
+    pausedContext = null;
+    try {
+      if (context.channel().isActive()) {
+        channelRead(context, Unpooled.EMPTY_BUFFER);
+      }
+    } catch (Exception e) {
+      context.fireExceptionCaught(e);
+    }
+    context.fireChannelReadComplete();
   }
 }

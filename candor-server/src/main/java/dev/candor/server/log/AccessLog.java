@@ -66,7 +66,8 @@ public final class AccessLog {
             response.get(HttpHeaderNames.CONTENT_LENGTH)));
   }
 
-  void recordHit(String path, DirectRequest request, DirectResponse response, long durationNanos) {
+  void recordDirect(
+      String path, DirectRequest request, DirectResponse response, long durationNanos) {
     String head = response.getHeadText();
     int statusOffset = "HTTP/1.1 ".length();
     file.append(

@@ -3,6 +3,7 @@ package dev.candor.server.log;
 import dev.candor.server.config.PathPattern;
 import dev.candor.server.config.PatternIndex;
 import dev.candor.server.config.RouteConfig;
+import dev.candor.server.http.CandorHeaders;
 import dev.candor.server.metrics.Meters;
 import io.netty.handler.codec.http.HttpResponse;
 import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
@@ -14,6 +15,7 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * {@code candor_edge_request_seconds}. A series exists from its first read, because most routes
@@ -30,11 +32,14 @@ public final class LatencyHistogram {
     OTHER;
 
     static Result classify(HttpResponse head) {
-      String cacheStatus = RequestObserver.findCacheStatus(head.headers());
+      return classify(RequestObserver.findCacheStatus(head.headers()), head.status().code() == 503);
+    }
+
+    static Result classify(@Nullable String cacheStatus, boolean isRefusal) {
       if (cacheStatus == null) {
-        return head.status().code() == 503 ? REFUSED : OTHER;
+        return isRefusal ? REFUSED : OTHER;
       }
-      return cacheStatus.contains("candor; hit")
+      return cacheStatus.contains(CandorHeaders.HIT_STATUS)
           ? HIT
           : cacheStatus.contains("fwd-status=304") ? REVALIDATED : MISS;
     }

@@ -27,11 +27,7 @@ public final class RequestObserver implements HttpHandler {
 
   @Override
   public void handle(HttpExchange exchange) {
-    if (latencies != null || accessLog != null) {
-      long startNanos = System.nanoTime();
-      exchange.setHeadListener(
-          head -> recordResponse(exchange, head, System.nanoTime() - startNanos));
-    }
+    observeDeferred(exchange, System.nanoTime());
     next.handle(exchange);
   }
 
@@ -40,14 +36,28 @@ public final class RequestObserver implements HttpHandler {
     long startNanos = System.nanoTime();
     next.respondDirectly(request, response);
     if (response.isFinished()) {
-      long durationNanos = System.nanoTime() - startNanos;
-      String path = request.getPath();
-      if (latencies != null) {
-        latencies.recordRead(path, LatencyHistogram.Result.HIT, durationNanos);
-      }
-      if (accessLog != null) {
-        accessLog.recordHit(path, request, response, durationNanos);
-      }
+      recordDeferred(request, response, System.nanoTime() - startNanos);
+    }
+  }
+
+  @Override
+  public void recordDeferred(DirectRequest request, DirectResponse response, long durationNanos) {
+    String path = request.getPath();
+    if (latencies != null) {
+      String cacheStatus = response.getCacheStatus();
+      latencies.recordRead(
+          path, LatencyHistogram.Result.classify(cacheStatus, cacheStatus == null), durationNanos);
+    }
+    if (accessLog != null) {
+      accessLog.recordDirect(path, request, response, durationNanos);
+    }
+  }
+
+  @Override
+  public void observeDeferred(HttpExchange exchange, long startNanos) {
+    if (latencies != null || accessLog != null) {
+      exchange.setHeadListener(
+          head -> recordResponse(exchange, head, System.nanoTime() - startNanos));
     }
   }
 

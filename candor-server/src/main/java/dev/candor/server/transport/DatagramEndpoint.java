@@ -1,6 +1,8 @@
 package dev.candor.server.transport;
 
 import dev.candor.core.MessageCodec;
+import dev.candor.core.node.Address;
+import dev.candor.core.wire.Lane;
 import dev.candor.core.wire.MalformedMessageException;
 import dev.candor.core.wire.Message;
 import dev.candor.core.wire.TrafficKind;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -39,7 +42,7 @@ final class DatagramEndpoint extends SimpleChannelInboundHandler<DatagramPacket>
 
   private static final int PONG = 1;
 
-  /** Beyond this, packets for the other thread are dropped, as by a full socket. */
+  /** Beyond this, packets for another thread are dropped, as by a full socket. */
   private static final int MAX_FORWARDED_COUNT = 4_096;
 
   /** Set only on the endpoint of the stream's flow, which receives the introductions. */
@@ -48,7 +51,7 @@ final class DatagramEndpoint extends SimpleChannelInboundHandler<DatagramPacket>
   private final EventLoop loop;
   private final AtomicInteger forwardedCount = new AtomicInteger();
 
-  /** The endpoint that receives each flow. */
+  /** The endpoints of the node, in the order of their sockets. */
   private volatile List<DatagramEndpoint> receivers = List.of(this, this);
 
   private final SessionTable sessions;
@@ -60,6 +63,7 @@ final class DatagramEndpoint extends SimpleChannelInboundHandler<DatagramPacket>
   private final byte[] payloadBuffer = new byte[PacketCodec.MAX_PACKET_BYTES];
   private final List<Message> decodedMessages = new ArrayList<>();
   private volatile @Nullable Channel channel;
+  private WireWriter writer = new WireWriter();
   private boolean hasUnflushedPackets;
 
   DatagramEndpoint(
@@ -71,15 +75,46 @@ final class DatagramEndpoint extends SimpleChannelInboundHandler<DatagramPacket>
     this.metrics = metrics;
   }
 
-  /** Leaves the worker flow to {@code worker}, which sends on this socket until it has its own. */
-  void shareWith(DatagramEndpoint worker) {
-    worker.channel = channel;
-    worker.receivers = List.of(this, worker);
-    receivers = worker.receivers;
+  /**
+   * Leaves the worker flow to the first of {@code others}, and the loops' flows to the rest. Each
+   * gets a socket of its own if the kernel can steer packets; the new sockets are returned.
+   */
+  List<Channel> shareWith(List<DatagramEndpoint> others) {
+    List<DatagramEndpoint> endpoints = Stream.concat(Stream.of(this), others.stream()).toList();
+    for (DatagramEndpoint endpoint : endpoints) {
+      endpoint.channel = channel;
+      endpoint.receivers = endpoints;
+    }
+    List<Channel> sockets = FlowSteering.bindSockets(getChannel(), others);
+    for (int index = 0; index < sockets.size(); index++) {
+      others.get(index).channel = sockets.get(index);
+    }
+    return sockets;
   }
 
-  void setChannel(Channel socket) {
-    channel = socket;
+  EventLoop getLoop() {
+    return loop;
+  }
+
+  /** Returns false if the socket thread must dial, renew the session or fall back to TCP. */
+  boolean trySend(Address destination, int flowIndex, Message message) {
+    DatagramSession session = sessions.findSendSession(destination, message);
+    // Two threads that sealed packets of one flow would repeat a nonce.
+    if (session == null || session.isRenewalDue || !equals(getReceiver(flowIndex))) {
+      return false;
+    }
+    writer.clear();
+    MessageCodec.encode(message, writer);
+    if (writer.size() > Lane.MAX_DATAGRAM_BYTES) {
+      writer = new WireWriter();
+      return false;
+    }
+    DatagramFlow flow = session.getFlow(flowIndex);
+    if (flow.pendingPayload == null && checkBlocked(flow)) {
+      return false;
+    }
+    sendMessage(flow, writer, message.trafficKind());
+    return true;
   }
 
   void sendMessage(DatagramFlow flow, WireWriter message, TrafficKind kind) {
@@ -147,6 +182,11 @@ final class DatagramEndpoint extends SimpleChannelInboundHandler<DatagramPacket>
     dispatchPacket(packet);
   }
 
+  private DatagramEndpoint getReceiver(int flowIndex) {
+    List<DatagramEndpoint> endpoints = receivers;
+    return endpoints.get(FlowSteering.getSocketIndex(flowIndex, endpoints.size()));
+  }
+
   private void dispatchPacket(DatagramPacket packet) {
     ByteBuf content = packet.content();
     int packetLength = content.readableBytes();
@@ -157,8 +197,8 @@ final class DatagramEndpoint extends SimpleChannelInboundHandler<DatagramPacket>
     int sessionId = content.getIntLE(content.readerIndex());
     int flowIndex = sessionId & DatagramFlow.INDEX_MASK;
     DatagramSession session = sessions.find(sessionId);
-    if (!equals(receivers.get(flowIndex))) {
-      receivers.get(flowIndex).forwardPacket(packet);
+    if (!equals(getReceiver(flowIndex))) {
+      getReceiver(flowIndex).forwardPacket(packet);
     } else if (session != null) {
       content.readBytes(packetBuffer, 0, packetLength);
       receivePacket(session.getFlow(flowIndex), packetLength);
@@ -182,7 +222,7 @@ final class DatagramEndpoint extends SimpleChannelInboundHandler<DatagramPacket>
     LoggerFactory.getLogger(DatagramEndpoint.class).debug("UDP socket error", cause);
   }
 
-  /** Takes a packet that arrived on the other thread's socket. Thread-safe. */
+  /** Takes a packet that arrived on another thread's socket. Thread-safe. */
   private void forwardPacket(DatagramPacket packet) {
     if (forwardedCount.get() >= MAX_FORWARDED_COUNT || loop.isShuttingDown()) {
       metrics.countError(MeshError.LIMIT_EXCEEDED);

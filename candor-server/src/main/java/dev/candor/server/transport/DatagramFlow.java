@@ -1,12 +1,13 @@
 package dev.candor.server.transport;
 
+import dev.candor.core.loop.LoopMessage;
 import dev.candor.core.wire.TrafficKind;
 import dev.candor.core.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The packets of a session that one thread sends and receives. The lowest bit of a packet's session
- * ID is its flow's index, so each flow has its own nonces and replay window.
+ * The packets of a session that one thread sends and receives. The lowest six bits of a packet's
+ * session ID are its flow's index, so each flow has its own nonces and replay window.
  */
 final class DatagramFlow {
   /** The flow of the thread that owns the connections and the stream. */
@@ -15,7 +16,11 @@ final class DatagramFlow {
   /** The flow of an edge's {@link WorkerThread}. On any other node, one thread has both. */
   static final int WORKER = 1;
 
-  static final int INDEX_MASK = 1;
+  /** The flow of the queries of an edge's first HTTP loop, and of their answers. */
+  static final int FIRST_LOOP = 2;
+
+  static final int COUNT = FIRST_LOOP + LoopMessage.MAX_LOOP_COUNT;
+  static final int INDEX_MASK = COUNT - 1;
 
   final DatagramSession session;
 
@@ -26,7 +31,6 @@ final class DatagramFlow {
   TrafficKind pendingKind = TrafficKind.CONTROL;
 
   private final PacketCodec codec;
-  private int sentPacketCount;
 
   DatagramFlow(DatagramSession session, PacketCodec codec) {
     this.session = session;
@@ -34,7 +38,7 @@ final class DatagramFlow {
   }
 
   int sealPacket(WireWriter payload, byte[] packet) {
-    session.recordSend(++sentPacketCount);
+    session.recordSend();
     return codec.seal(payload.getBuffer(), payload.size(), packet);
   }
 

@@ -4,20 +4,19 @@ import dev.candor.core.membership.MemberKey;
 import dev.candor.core.node.Peer;
 import dev.candor.core.wire.Message;
 import java.net.InetSocketAddress;
-import java.util.List;
-import java.util.stream.Stream;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The right of two node runs to exchange datagrams. It outlives the connection that created it. The
- * threads of both flows may use it, apart from {@link #lifetime} and {@link #onSweep}.
+ * threads of all flows may use it, apart from {@link #lifetime} and {@link #onSweep}.
  */
 final class DatagramSession {
   /** Longer than any expected partition, so that a heal needs no handshake. */
   private static final int IDLE_TIMEOUT_SWEEPS = Sweeps.fromSeconds(2 * 3_600);
 
   /** Well below the 2^28 packets of this size that QUIC allows for one AES-GCM key. */
-  private static final int RENEWAL_PACKET_COUNT = 1 << 23;
+  private static final int RENEWAL_PACKET_COUNT = 1 << 24;
 
   final int localId;
   final int remoteId;
@@ -40,7 +39,11 @@ final class DatagramSession {
   volatile boolean isRenewalDue;
   final PathProbe probe;
 
-  private final List<DatagramFlow> flows;
+  private final SessionOffer local;
+  private final SessionOffer remote;
+  private final boolean isSecured;
+  private final @Nullable DatagramFlow[] flows = new DatagramFlow[DatagramFlow.COUNT];
+  private final AtomicInteger sentPacketCount = new AtomicInteger();
   private volatile boolean hasSent;
   private volatile boolean hasReceived;
   private volatile boolean isKeyExhausted;
@@ -53,23 +56,26 @@ final class DatagramSession {
     this.peer = peer;
     this.link = link;
     probe = link.probe;
-    flows =
-        Stream.of(DatagramFlow.STREAM, DatagramFlow.WORKER)
-            .map(
-                index ->
-                    new DatagramFlow(
-                        this,
-                        PacketCodec.create(local.forFlow(index), remote.forFlow(index), isSecured)))
-            .toList();
+    this.local = local;
+    this.remote = remote;
+    this.isSecured = isSecured;
   }
 
+  /** Only the thread that owns the flow may call this. */
   DatagramFlow getFlow(int index) {
-    return flows.get(index);
+    DatagramFlow flow = flows[index];
+    if (flow == null) {
+      flow =
+          new DatagramFlow(
+              this, PacketCodec.create(local.forFlow(index), remote.forFlow(index), isSecured));
+      flows[index] = flow;
+    }
+    return flow;
   }
 
-  void recordSend(int flowPacketCount) {
+  void recordSend() {
     hasSent = true;
-    if (flowPacketCount == RENEWAL_PACKET_COUNT) {
+    if (sentPacketCount.incrementAndGet() == RENEWAL_PACKET_COUNT) {
       isKeyExhausted = true;
     }
   }

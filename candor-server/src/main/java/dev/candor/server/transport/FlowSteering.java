@@ -3,8 +3,6 @@ package dev.candor.server.transport;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandler;
-import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.unix.RawUnixChannelOption;
 import io.netty.channel.unix.UnixChannelOption;
@@ -13,12 +11,14 @@ import java.lang.ref.Reference;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.util.List;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives the worker flow its own UDP socket on the mesh port. The kernel selects the socket by a
- * packet's flow index, so a fill never wakes the stream's thread (journal/miss-path.md).
+ * Gives the worker and each HTTP loop its own UDP socket on the mesh port. The kernel selects the
+ * socket by a packet's flow index, so a packet wakes only the thread that handles it
+ * (journal/miss-path.md).
  */
 final class FlowSteering {
   private static final int SOL_SOCKET = 1;
@@ -27,8 +27,11 @@ final class FlowSteering {
   // Classic BPF, from linux/bpf_common.h. Offset 0 is the first byte of the UDP payload.
   private static final short LOAD_BYTE = 0x30;
   private static final short AND_CONSTANT = 0x54;
+  private static final short ADD_CONSTANT = 0x04;
+  private static final short MODULO_CONSTANT = 0x94;
+  private static final short JUMP_IF_AT_LEAST = 0x35;
   private static final short RETURN_ACCUMULATOR = 0x16;
-  private static final int INSTRUCTION_COUNT = 3;
+  private static final int INSTRUCTION_COUNT = 7;
   private static final int INSTRUCTION_BYTES = 8;
 
   /** The size of {@code struct sock_fprog}. */
@@ -36,47 +39,63 @@ final class FlowSteering {
 
   private FlowSteering() {}
 
+  /** Returns the index of the socket, in the order of binding, that receives a flow. */
+  static int getSocketIndex(int flowIndex, int socketCount) {
+    int loopCount = socketCount - DatagramFlow.FIRST_LOOP;
+    return flowIndex < DatagramFlow.FIRST_LOOP || loopCount == 0
+        ? Math.min(flowIndex, DatagramFlow.WORKER)
+        : DatagramFlow.FIRST_LOOP + (flowIndex - DatagramFlow.FIRST_LOOP) % loopCount;
+  }
+
   /**
-   * Returns the second socket, or null if this system cannot steer packets. {@code first} was bound
-   * without SO_REUSEPORT, so a port that another node holds has already been refused.
+   * Returns a socket for each of {@code endpoints}, or none if this system cannot steer packets.
+   * {@code first} was bound without SO_REUSEPORT, so a port that another node holds has already
+   * been refused.
    */
-  static @Nullable Channel bindWorkerSocket(Channel first, EventLoop loop, ChannelHandler handler) {
+  static List<Channel> bindSockets(Channel first, List<DatagramEndpoint> endpoints) {
     if (!Epoll.isAvailable()) {
-      return null;
+      return List.of();
     }
-    Channel second = null;
+    List<Channel> sockets = new ArrayList<>();
     try {
       first.config().setOption(UnixChannelOption.SO_REUSEPORT, true);
-      ChannelFuture bind =
-          Sockets.bindDatagramSocket(loop, (InetSocketAddress) first.localAddress(), true, handler)
-              .awaitUninterruptibly();
-      second = bind.channel();
-      if (!bind.isSuccess()) {
-        throw new ChannelException(bind.cause());
+      for (DatagramEndpoint endpoint : endpoints) {
+        ChannelFuture bind =
+            Sockets.bindDatagramSocket(
+                    endpoint.getLoop(), (InetSocketAddress) first.localAddress(), true, endpoint)
+                .awaitUninterruptibly();
+        sockets.add(bind.channel());
+        if (!bind.isSuccess()) {
+          throw new ChannelException(bind.cause());
+        }
       }
-      attachProgram(first);
-      return second;
+      attachProgram(first, endpoints.size() - 1);
+      return sockets;
     } catch (ChannelException e) {
       LoggerFactory.getLogger(MeshTransport.class)
           .info(
-              "The kernel cannot steer UDP packets, so two threads share one socket: {}",
+              "The kernel cannot steer UDP packets, so all threads share one socket: {}",
               e.getMessage());
-      if (second != null) {
-        var _ = second.close();
+      for (Channel socket : sockets) {
+        var _ = socket.close();
       }
-      return null;
+      return List.of();
     }
   }
 
-  /** The program returns the index of a socket, in the order of binding. */
-  private static void attachProgram(Channel socket) {
+  /** Attaches {@link #getSocketIndex}. Without loops, their flows go to the first socket. */
+  private static void attachProgram(Channel socket, int loopCount) {
     ByteBuffer code =
         ByteBuffer.allocateDirect(INSTRUCTION_COUNT * INSTRUCTION_BYTES)
             .order(ByteOrder.nativeOrder());
     long codeAddress = MemorySegment.ofBuffer(code).address();
-    code.putShort(LOAD_BYTE).putShort((short) 0).putInt(0);
-    code.putShort(AND_CONSTANT).putShort((short) 0).putInt(DatagramFlow.INDEX_MASK);
-    code.putShort(RETURN_ACCUMULATOR).putShort((short) 0).putInt(0);
+    putInstruction(code, LOAD_BYTE, 0, 0);
+    putInstruction(code, AND_CONSTANT, 0, DatagramFlow.INDEX_MASK);
+    putInstruction(code, JUMP_IF_AT_LEAST, 3, DatagramFlow.FIRST_LOOP);
+    putInstruction(code, ADD_CONSTANT, 0, -DatagramFlow.FIRST_LOOP);
+    putInstruction(code, MODULO_CONSTANT, 0, Math.max(1, loopCount));
+    putInstruction(code, ADD_CONSTANT, 0, loopCount == 0 ? 0 : DatagramFlow.FIRST_LOOP);
+    putInstruction(code, RETURN_ACCUMULATOR, 0, 0);
     ByteBuffer program = ByteBuffer.allocateDirect(PROGRAM_BYTES).order(ByteOrder.nativeOrder());
     program.putShort(0, (short) INSTRUCTION_COUNT).putLong(Long.BYTES, codeAddress);
     try {
@@ -89,5 +108,11 @@ final class FlowSteering {
     } finally {
       Reference.reachabilityFence(code);
     }
+  }
+
+  /** A jump whose condition is false skips {@code skipCount} instructions. */
+  private static void putInstruction(
+      ByteBuffer code, short operation, int skipCount, int constant) {
+    code.putShort(operation).put((byte) 0).put((byte) skipCount).putInt(constant);
   }
 }

@@ -10,7 +10,7 @@ import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 
 /** The transport's counters. Thread-safe. */
@@ -22,19 +22,19 @@ final class MeshMetrics {
   private volatile int sessionCount;
 
   private static final class Counters<E extends Enum<E>> {
-    private final Map<E, AtomicLong> values;
+    private final Map<E, LongAdder> values;
 
     Counters(Class<E> labelType) {
       values = new EnumMap<>(labelType);
-      EnumSet.allOf(labelType).forEach(label -> values.put(label, new AtomicLong()));
+      EnumSet.allOf(labelType).forEach(label -> values.put(label, new LongAdder()));
     }
 
     void add(E label, long amount) {
-      Objects.requireNonNull(values.get(label)).addAndGet(amount);
+      Objects.requireNonNull(values.get(label)).add(amount);
     }
 
     void forEach(BiConsumer<String, Long> consumer) {
-      values.forEach((label, value) -> consumer.accept(Meters.formatLabel(label), value.get()));
+      values.forEach((label, value) -> consumer.accept(Meters.formatLabel(label), value.sum()));
     }
   }
 

@@ -4,6 +4,7 @@ import dev.candor.core.MessageCodec;
 import dev.candor.core.broadcast.BroadcastMessage;
 import dev.candor.core.edge.EdgeStream;
 import dev.candor.core.lease.LeaseClock;
+import dev.candor.core.loop.LoopMessage;
 import dev.candor.core.membership.Member;
 import dev.candor.core.membership.MemberKey;
 import dev.candor.core.membership.Membership;
@@ -27,11 +28,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +46,7 @@ import org.jspecify.annotations.Nullable;
  * #close} must be called on another.
  */
 public final class MeshTransport implements Network, Executor, AutoCloseable {
+  private static final long CLOSE_TIMEOUT_MILLIS = 2_000;
   private static final int MAX_RETAINED_WRITER_BYTES = 256 << 10;
 
   private final EventLoop loop;
@@ -51,6 +55,7 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
   private final LinkTable links;
   private final DatagramEndpoint datagrams;
   private final List<Channel> boundChannels = new CopyOnWriteArrayList<>();
+  private final List<LoopEndpoint> loopEndpoints = new CopyOnWriteArrayList<>();
   private WireWriter writer = new WireWriter();
 
   /** The message in {@link #writer}, which a fan-out therefore encodes only once. */
@@ -70,12 +75,19 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
 
   /**
    * Leaves only the connections and {@code stream} on the event loop. A new thread becomes the mesh
-   * thread, which runs the state machine and all tasks, and is returned. Must precede {@link
-   * #start}.
+   * thread, which runs the state machine and all tasks. Must precede {@link #start}.
    */
-  public EventLoop splitThreads(EdgeStream stream) {
+  public void splitThreads(EdgeStream stream) {
     worker = new WorkerThread(stream, this, mesh, clock);
-    return worker.loop;
+  }
+
+  /**
+   * Gives {@code httpLoop} the flows of the next loop index. Call it between {@link #splitThreads}
+   * and {@link #start}.
+   */
+  public LoopEndpoint attachLoop(EventLoop httpLoop) {
+    loopEndpoints.add(new LoopEndpoint(httpLoop, mesh, this, clock));
+    return loopEndpoints.getLast();
   }
 
   /**
@@ -96,7 +108,12 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
     awaitBind("UDP", socket);
     socket.channel().pipeline().addFirst(new ReadCoalescer());
     if (worker != null) {
-      worker.openSocket(socket.channel(), datagrams);
+      Stream<DatagramEndpoint> loopDatagrams =
+          loopEndpoints.stream()
+              .limit(LoopMessage.MAX_LOOP_COUNT)
+              .map(endpoint -> endpoint.datagrams);
+      boundChannels.addAll(
+          datagrams.shareWith(Stream.concat(Stream.of(worker.datagrams), loopDatagrams).toList()));
     }
     ChannelFuture listener =
         Sockets.bindListener(loop, settings.bindAddress(), links::acceptConnection);
@@ -237,6 +254,15 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
     (worker == null ? loop : worker.loop).execute(() -> driver.runTask(task));
   }
 
+  /** Causes a poll on the mesh thread, unless that has stopped. Thread-safe. */
+  public void requestPoll() {
+    try {
+      execute(() -> {});
+    } catch (RejectedExecutionException e) {
+      // The node is closed, and so is its client port.
+    }
+  }
+
   /** Runs {@code task} like {@link #execute}, passing it the current time. Thread-safe. */
   public <T> CompletableFuture<T> submit(LongFunction<T> task) {
     return CompletableFuture.supplyAsync(() -> task.apply(clock.readNanos()), this);
@@ -256,10 +282,14 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
   /** Flushes what earlier tasks have sent, and closes the sockets. The event loop keeps running. */
   @Override
   public void close() {
+    loopEndpoints.forEach(LoopEndpoint::stopMachine);
     if (worker != null) {
       worker.stopMachine();
     }
     closeSockets();
+    // The HTTP loops outlive the node, and its successor needs the port.
+    boundChannels.forEach(
+        channel -> channel.closeFuture().awaitUninterruptibly(CLOSE_TIMEOUT_MILLIS));
     if (worker != null) {
       worker.close();
     }

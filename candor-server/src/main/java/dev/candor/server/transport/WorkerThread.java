@@ -1,6 +1,5 @@
 package dev.candor.server.transport;
 
-import dev.candor.core.MessageCodec;
 import dev.candor.core.cache.HeapSize;
 import dev.candor.core.edge.EdgeStream;
 import dev.candor.core.lease.LeaseClock;
@@ -11,8 +10,6 @@ import dev.candor.core.node.Peer;
 import dev.candor.core.node.StateMachine;
 import dev.candor.core.wire.Lane;
 import dev.candor.core.wire.Message;
-import dev.candor.core.wire.WireWriter;
-import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.util.ArrayList;
@@ -72,14 +69,12 @@ final class WorkerThread {
 
   final EventLoop loop;
   final MachineDriver driver;
-  private final CpuContention contention = new CpuContention();
   private final EventLoopGroup group = EventLoops.createGroup("reads", 1);
   private final EdgeStream stream;
   private final Network sockets;
   private final Executor socketThread;
   private final LeaseClock clock;
   private final MeshMetrics metrics;
-  private final SessionTable sessions;
   private final AtomicInteger queuedCount = new AtomicInteger();
   private final AtomicLong queuedBytes = new AtomicLong();
 
@@ -87,10 +82,7 @@ final class WorkerThread {
   private final Map<Address, LinkView> linkViews = new HashMap<>();
   private List<Runnable> socketTasks = new ArrayList<>();
   private long nextExpiryNanos;
-  private final DatagramEndpoint datagrams;
-  private WireWriter writer = new WireWriter();
-  private final MissBatcher batcher = new MissBatcher(contention::getLevel, this::sendDatagram);
-  private boolean isFlushScheduled;
+  final DatagramEndpoint datagrams;
 
   // Confined to the socket thread.
   private List<Received> received = new ArrayList<>();
@@ -103,24 +95,7 @@ final class WorkerThread {
     this.clock = clock;
     loop = group.next();
     driver = new MachineDriver(loop, clock, this::flush);
-    sessions = mesh.sessions();
-    datagrams = new DatagramEndpoint(loop, sessions, driver, metrics);
-    if (CpuContention.isSupported()) {
-      var _ =
-          loop.scheduleWithFixedDelay(
-              contention::readSample, 0, CpuContention.SAMPLE_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
-    }
-  }
-
-  /**
-   * Takes over the worker flow from {@code streamEndpoint}, whose socket is {@code streamSocket}.
-   */
-  void openSocket(Channel streamSocket, DatagramEndpoint streamEndpoint) {
-    streamEndpoint.shareWith(datagrams);
-    Channel socket = FlowSteering.bindWorkerSocket(streamSocket, loop, datagrams);
-    if (socket != null) {
-      datagrams.setChannel(socket);
-    }
+    datagrams = new DatagramEndpoint(loop, mesh.sessions(), driver, metrics);
   }
 
   /** Returns the state machine of the socket thread. Its first poll starts {@code machine}. */
@@ -157,7 +132,7 @@ final class WorkerThread {
 
   void sendMessage(Address destination, Message message) {
     if (message.lane() == Lane.DATAGRAM) {
-      batcher.sendMessage(destination, message);
+      sendDatagram(destination, message);
       return;
     }
     LinkView view = getLinkView(destination);
@@ -193,7 +168,6 @@ final class WorkerThread {
           loop.submit(
                   () -> {
                     driver.stop();
-                    batcher.flushMessages();
                     flush();
                   })
               .awaitUninterruptibly();
@@ -205,29 +179,10 @@ final class WorkerThread {
   }
 
   private void sendDatagram(Address destination, Message message) {
-    if (!trySendDatagram(destination, message)) {
+    if (EdgeStream.isStreamMessage(message)
+        || !datagrams.trySend(destination, DatagramFlow.WORKER, message)) {
       addSocketTask(() -> sockets.send(destination, message));
     }
-  }
-
-  /** Returns false if the socket thread must dial, renew the session or fall back to TCP. */
-  private boolean trySendDatagram(Address destination, Message message) {
-    DatagramSession session = sessions.findSendSession(destination, message);
-    if (session == null || session.isRenewalDue || EdgeStream.isStreamMessage(message)) {
-      return false;
-    }
-    DatagramFlow flow = session.getFlow(DatagramFlow.WORKER);
-    writer.clear();
-    MessageCodec.encode(message, writer);
-    if (writer.size() > Lane.MAX_DATAGRAM_BYTES) {
-      writer = new WireWriter();
-      return false;
-    }
-    if (datagrams.checkBlocked(flow)) {
-      return false;
-    }
-    datagrams.sendMessage(flow, writer, message.trafficKind());
-    return true;
   }
 
   private void refreshLinkView(Address address, LinkView view) {
@@ -271,17 +226,7 @@ final class WorkerThread {
     driver.requestFlush();
   }
 
-  private void onFlushTimer() {
-    isFlushScheduled = false;
-    driver.requestFlush();
-  }
-
   private void flush() {
-    long delayNanos = batcher.flushIfDue(clock.readNanos());
-    if (delayNanos > 0 && !isFlushScheduled && !loop.isShuttingDown()) {
-      isFlushScheduled = true;
-      var _ = loop.schedule(this::onFlushTimer, delayNanos, TimeUnit.NANOSECONDS);
-    }
     datagrams.flush();
     if (socketTasks.isEmpty()) {
       return;

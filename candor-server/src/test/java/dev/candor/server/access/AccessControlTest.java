@@ -20,7 +20,7 @@ import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
 import dev.candor.server.config.ConfigLoader;
-import dev.candor.server.edge.http.EdgeHandler;
+import dev.candor.server.config.RouteConfig;
 import dev.candor.server.http.ProblemException;
 import dev.candor.server.http.Requests;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
@@ -552,7 +552,8 @@ class AccessControlTest {
 
   /** Authorizes a GET at an edge: of a page on an upstream route, and otherwise of a stored key. */
   private static void checkGet(AccessControl access, String path, HttpHeaders headers) {
-    if (EdgeHandler.isKeyRead(path, access)) {
+    RouteConfig route = access.findRoute(path);
+    if (route == null || route.upstream() == null) {
       access.checkRead(path, headers);
     } else {
       access.checkPath(path, path, access.getAuthorization(headers));

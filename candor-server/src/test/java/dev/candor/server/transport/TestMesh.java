@@ -13,6 +13,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Nodes on loopback that share one event loop, in a cluster of one shard. */
 final class TestMesh implements AutoCloseable {
@@ -51,7 +52,12 @@ final class TestMesh implements AutoCloseable {
   }
 
   TestNode startNode(MeshSettings settings, boolean isSplit) throws IOException {
-    nodes.add(new TestNode(settings, loops.next(), isSplit));
+    return startNode(settings, isSplit, _ -> {});
+  }
+
+  TestNode startNode(MeshSettings settings, boolean isSplit, Consumer<MeshTransport> beforeStart)
+      throws IOException {
+    nodes.add(new TestNode(settings, loops.next(), isSplit, beforeStart));
     return nodes.getLast();
   }
 

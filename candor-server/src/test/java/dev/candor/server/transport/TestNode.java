@@ -31,6 +31,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** A real transport around a state machine that records what it receives. */
 final class TestNode implements StateMachine {
@@ -46,7 +47,9 @@ final class TestNode implements StateMachine {
   private final LinkShaper shaper;
   private final PrometheusRegistry registry = new PrometheusRegistry();
 
-  TestNode(MeshSettings settings, EventLoop loop, boolean isSplit) throws IOException {
+  TestNode(
+      MeshSettings settings, EventLoop loop, boolean isSplit, Consumer<MeshTransport> beforeStart)
+      throws IOException {
     self = settings.self();
     shaper = settings.shaper();
     transport =
@@ -57,6 +60,7 @@ final class TestNode implements StateMachine {
     if (isSplit) {
       transport.splitThreads(createIdleStream(settings));
     }
+    beforeStart.accept(transport);
     transport.start(this);
   }
 

@@ -26,6 +26,7 @@ public final class SimulatedEdge {
   private final Cluster cluster;
   private final Host host;
   private @Nullable EdgeNode node;
+  private @Nullable EdgeMachine machine;
   private @Nullable EdgePages pages;
   private LruCache cache = new LruCache(0);
   private long stallEndNanos;
@@ -67,26 +68,31 @@ public final class SimulatedEdge {
     ClusterSpec spec = cluster.getSpec();
     LruCache newCache = new LruCache(spec.cacheEntryCount());
     cache = newCache;
-    node =
+    machine =
         cluster
             .getNetwork()
             .startNode(
                 host,
                 network ->
-                    new EdgeNode(
-                        host.getPeer(),
-                        cluster.getTopology(),
+                    new EdgeMachine(
+                        new EdgeNode(
+                            host.getPeer(),
+                            cluster.getTopology(),
+                            network,
+                            newCache,
+                            cluster.splitRandom(),
+                            spec.edgeSettings(),
+                            host.getLeaseClock().readNanos()),
                         network,
-                        newCache,
-                        cluster.splitRandom(),
-                        spec.edgeSettings(),
-                        host.getLeaseClock().readNanos()));
+                        host));
+    node = machine.getNode();
     pages = node.enablePages(new LruPageCache(spec.cacheEntryCount()));
   }
 
   public void killNode() {
     pages = null;
     node = null;
+    machine = null;
     host.killNode();
   }
 
@@ -151,11 +157,11 @@ public final class SimulatedEdge {
             Invariant.READ_DEADLINE.require(
                 results.size() == 1,
                 () -> host.getName() + " gave " + results.size() + " answers to " + request);
+    Objects.requireNonNull(machine)
+        .selectLoop()
+        .read(request, callback.andThen(results::add), host.getLeaseClock().readNanos());
+    // The last task runs after a poll, in which a resumed edge expires its reads.
     host.executeTask(
-        nowNanos -> {
-          running.read(request, callback.andThen(results::add), nowNanos);
-          // The second task runs after a poll, in which a resumed edge expires its reads.
-          host.scheduleTask(READ_DEADLINE_NANOS, _ -> host.scheduleTask(0, checkDeadline));
-        });
+        _ -> host.scheduleTask(READ_DEADLINE_NANOS, _ -> host.scheduleTask(0, checkDeadline)));
   }
 }

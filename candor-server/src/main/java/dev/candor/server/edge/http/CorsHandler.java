@@ -99,6 +99,9 @@ public final class CorsHandler implements HttpHandler {
   public void respondDirectly(DirectRequest request, DirectResponse response) {
     boolean hasOrigin = request.hasField(HttpHeaderNames.ORIGIN);
     try {
+      if (request.getPath().equals(EdgeHandler.SNAPSHOT_PATH)) {
+        return;
+      }
       RouteConfig route =
           hasOrigin || hasPages ? access.findRoute(Requests.parsePath(request.getPath())) : null;
       if (route == null

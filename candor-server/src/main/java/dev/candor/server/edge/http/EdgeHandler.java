@@ -2,13 +2,11 @@ package dev.candor.server.edge.http;
 
 import dev.candor.client.Keys;
 import dev.candor.client.Version;
-import dev.candor.client.VersionVector;
 import dev.candor.core.cache.Entry;
 import dev.candor.core.fill.Value;
 import dev.candor.core.read.ReadRequest;
 import dev.candor.core.read.ReadResult;
 import dev.candor.server.access.AccessControl;
-import dev.candor.server.config.RouteConfig;
 import dev.candor.server.http.CandorHeaders;
 import dev.candor.server.http.DirectRequest;
 import dev.candor.server.http.DirectResponse;
@@ -31,14 +29,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /** The client port of an edge: reads of stored keys, and snapshots. */
 public final class EdgeHandler implements HttpHandler {
   static final String SNAPSHOT_PATH = "/_candor/snapshot";
 
   /** Encoded once, because a flood is refused at its full rate. */
-  private static final FullHttpResponse OVERLOADED =
+  static final FullHttpResponse OVERLOADED =
       Problem.createRefusal("overloaded", ReadResult.Cause.OVERLOADED.getDescription())
           .toResponse();
 
@@ -47,6 +44,7 @@ public final class EdgeHandler implements HttpHandler {
   private final long clusterId;
   private final AccessControl access;
   private final RequestMetrics metrics;
+  private final DirectReads directReads;
 
   public EdgeHandler(
       EdgeReader reader,
@@ -59,30 +57,17 @@ public final class EdgeHandler implements HttpHandler {
     this.clusterId = clusterId;
     this.access = access;
     this.metrics = new RequestMetrics(registry);
+    directReads = new DirectReads(reader, shardCount, clusterId, access, metrics, this::sendResult);
   }
 
   public RequestMetrics getMetrics() {
     return metrics;
   }
 
-  /** Returns whether a GET of the raw {@code target} reads a stored key or a snapshot. */
-  public static boolean isKeyRead(String target, AccessControl access) {
-    int queryIndex = target.indexOf('?');
-    try {
-      String path = Requests.parsePath(queryIndex < 0 ? target : target.substring(0, queryIndex));
-      RouteConfig route = access.findRoute(path);
-      return Keys.isReserved(path)
-          ? path.equals(SNAPSHOT_PATH)
-          : route == null || route.upstream() == null;
-    } catch (ProblemException e) {
-      return false;
-    }
-  }
-
   /** Returns the value of {@code Cache-Status} (RFC 9211). */
   public static String getCacheStatus(ReadResult.Source source) {
     return switch (source) {
-      case HIT -> "candor; hit";
+      case HIT -> CandorHeaders.HIT_STATUS;
       case REVALIDATED -> "candor; fwd=stale; fwd-status=304";
       case MISS -> "candor; fwd=miss";
     };
@@ -115,23 +100,12 @@ public final class EdgeHandler implements HttpHandler {
   }
 
   /**
-   * Answers a hit on the normalized path {@code key}.
+   * Answers or defers a GET of the normalized path {@code key}, if it needs no exchange.
    *
    * @throws ProblemException if the request is malformed or not authorized
    */
   public void respondDirectly(String key, DirectRequest request, DirectResponse response) {
-    if (Keys.isReserved(key) || request.hasField(HttpHeaderNames.IF_MATCH)) {
-      return;
-    }
-    access.checkRead(key, request);
-    Entry hit =
-        reader.findHit(key, Requests.parseAfter(request.getField(CandorHeaders.AFTER), shardCount));
-    if (hit != null
-        && HitEncoder.canEncode(hit.getValue())
-        && !holdsNewerVersion(request, hit.getVersion())) {
-      metrics.recordServed(ReadResult.Source.HIT);
-      HitEncoder.encode(hit.getValue(), request, response);
-    }
+    directReads.respond(key, request, response);
   }
 
   private void readKey(HttpExchange exchange, String key) {
@@ -157,13 +131,6 @@ public final class EdgeHandler implements HttpHandler {
               value.version(),
               System.nanoTime() - startNanos);
         });
-  }
-
-  private static boolean holdsNewerVersion(DirectRequest request, Version served) {
-    String tags = request.getField(HttpHeaderNames.IF_NONE_MATCH);
-    return tags != null
-        && !tags.equals(EntityTags.format(served))
-        && EntityTags.findNewerVersion(List.of(tags), served) != null;
   }
 
   /**
@@ -237,7 +204,6 @@ public final class EdgeHandler implements HttpHandler {
 
   private void readThroughMesh(
       HttpExchange exchange, ReadRequest request, Consumer<ReadResult.Served> onServed) {
-    exchange.recordMiss();
     reader.read(
         request,
         exchange::execute,
@@ -249,6 +215,16 @@ public final class EdgeHandler implements HttpHandler {
         });
   }
 
+  private void sendResult(
+      HttpExchange exchange, ReadRequest request, boolean isSnapshot, ReadResult result) {
+    switch (result) {
+      case ReadResult.Served served when isSnapshot -> sendSnapshot(exchange, request, served);
+      case ReadResult.Served served ->
+          sendValue(exchange, served.values().getFirst(), served.source());
+      case ReadResult.Refused refused -> sendRefusal(exchange, refused);
+    }
+  }
+
   private void sendValue(HttpExchange exchange, Value value, ReadResult.Source source) {
     FullHttpResponse response = ValueResponses.renderCached(value, exchange.getHeaders());
     response.headers().set(CandorHeaders.CACHE_STATUS, getCacheStatus(source));
@@ -257,28 +233,20 @@ public final class EdgeHandler implements HttpHandler {
   }
 
   private void sendSnapshot(HttpExchange exchange, ReadRequest request, ReadResult.Served served) {
-    List<String> keys = request.keys();
-    VersionVector after = new VersionVector(request.after());
-    List<Version> versions = served.values().stream().map(Value::version).toList();
-    List<InputsHeader.Input> inputs =
-        IntStream.range(0, keys.size())
-            .mapToObj(
-                index -> InputsHeader.Input.create(keys.get(index), versions.get(index), after))
-            .distinct()
-            .toList();
+    SnapshotFields fields = SnapshotFields.create(request, served, clusterId);
     FullHttpResponse head = Responses.create(HttpResponseStatus.OK);
     head.headers()
         .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
         .set(HttpHeaderNames.CACHE_CONTROL, ValueResponses.getCacheControl(exchange.getHeaders()))
         .set(CandorHeaders.CACHE_STATUS, getCacheStatus(served.source()))
-        .set(CandorHeaders.VERSION, new VersionVector(versions).toString())
-        .set(CandorHeaders.INPUTS, InputsHeader.format(inputs, !after.isEmpty(), clusterId));
+        .set(CandorHeaders.VERSION, fields.versions())
+        .set(CandorHeaders.INPUTS, fields.inputs());
     // A longer body is sent in several chunks, and holds its values until the last.
     if (served.values().stream().mapToLong(Value::getBodyLength).sum() > HttpExchange.SLICE_BYTES) {
       served.values().stream().map(ValueResponses::getBody).forEach(exchange::retainBody);
     }
     metrics.recordServed(served.source());
-    exchange.respond(head, new SnapshotBody(keys, served.values()));
+    exchange.respond(head, new SnapshotBody(request.keys(), served.values()));
   }
 
   /** Counts a refusal and answers 503. */

@@ -9,11 +9,14 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** An edge's read rule, for any thread. Keys are normalized and shards are in range. */
+/** An edge's read rule, for its HTTP loops. Keys are normalized and shards are in range. */
 public interface EdgeReader {
   /** Returns the entry that answers the read from memory now, or null. Takes no lock. */
   @Nullable Entry findHit(String key, List<Version> after);
 
-  /** Runs the read on the mesh thread, and calls back once, on {@code executor}, within 2 s. */
+  /** Returns the last version of the latest tick that the edge has of the shard of {@code key}. */
+  Version getReceivedVersion(String key);
+
+  /** Starts the read on the calling loop, and calls back once, on {@code executor}, within 2 s. */
   void read(ReadRequest request, Executor executor, Consumer<ReadResult> callback);
 }

@@ -69,6 +69,19 @@ final class SnapshotBody implements Iterator<ByteBuf> {
     return chunk;
   }
 
+  /** Returns the whole document, or null if it needs more than one chunk. */
+  byte @Nullable [] encodeIfSmall() {
+    int byteCount = 0;
+    for (Value value : values) {
+      byteCount += value.getBodyLength();
+    }
+    if (byteCount > MIN_CHUNK_BYTES) {
+      return null;
+    }
+    ByteBuf chunk = next();
+    return hasNext() ? null : ByteBufUtil.getBytes(chunk);
+  }
+
   /**
    * Returns the whole document between {@code prefix} and {@code suffix}, or null if that exceeds
    * {@code maxBytes}. Each large body is a part of its own, which all documents with it share.

@@ -111,11 +111,29 @@ class EdgeHandlerTest {
           /a         | If-Match: "1:20:3"             | 200
           /a         | If-Match: W/"1:20:3"           | 412
           /absent    | If-None-Match: *               | 404
+          /_candor/snapshot?key=/a&key=/absent&key=/a | Cookie: a=b | 200
+          /_candor/snapshot?key=/a&key=/b+c%3Bd%252Fe | Candor-After: 1:5:0 | 200
+          /_candor/snapshot?other=/a | Accept: */*    | 400
           /a         | Candor-After: 1:2              | 400
           /a         | Candor-After: 4:0:0            | 400
           """)
   void answersAlikeOnDirectAndGeneralPath(String key, String field, int expectedStatus)
       throws IOException {
+    for (ReadResult.Source source : ReadResult.Source.values()) {
+      reader.source = source;
+      assertAnswersAlike(key, field, expectedStatus);
+    }
+  }
+
+  @Test
+  void refusesAlikeOnDirectAndGeneralPath() throws IOException {
+    for (ReadResult.Cause cause : ReadResult.Cause.values()) {
+      reader.refusal = new ReadResult.Refused(cause, 1);
+      assertAnswersAlike("/a", "Accept: */*", 503);
+    }
+  }
+
+  private void assertAnswersAlike(String key, String field, int expectedStatus) throws IOException {
     Response direct = client.sendRequest("GET " + key, field);
     Response general = client.sendRequest("GET " + key, field, "Repeated: 1", "Repeated: 2");
     Response head = client.sendRequest("HEAD " + key, field);

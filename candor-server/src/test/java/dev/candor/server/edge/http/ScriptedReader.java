@@ -37,6 +37,11 @@ final class ScriptedReader implements EdgeReader {
   }
 
   @Override
+  public Version getReceivedVersion(String key) {
+    return entries.containsKey(key) ? entries.get(key).getVersion() : new Version(0, 0, 0);
+  }
+
+  @Override
   public void read(ReadRequest request, Executor executor, Consumer<ReadResult> receiver) {
     Consumer<ReadResult> callback = result -> executor.execute(() -> receiver.accept(result));
     lastAfter = request.after();

@@ -97,6 +97,11 @@ class WatchLoopTest implements EdgeReader {
   }
 
   @Override
+  public Version getReceivedVersion(String key) {
+    throw new AssertionError("a watch asked for the received version of " + key);
+  }
+
+  @Override
   public void read(ReadRequest request, Executor executor, Consumer<ReadResult> callback) {
     if (request.after().contains(FUTURE_VERSION)) {
       futureReadCount.incrementAndGet();

@@ -1,0 +1,16 @@
+package dev.candor.core.loop;
+
+import dev.candor.core.node.Address;
+import dev.candor.core.read.ReadRequest;
+import dev.candor.core.read.ReadResult;
+import dev.candor.core.region.Fetcher;
+import java.util.function.Consumer;
+
+/** What the control thread does for the loops. Only that thread calls these methods. */
+public interface ControlPath extends Fetcher {
+  /** Runs the whole read rule, and calls back once. */
+  void read(ReadRequest request, Consumer<ReadResult> callback, long nowNanos);
+
+  /** Finds out whether {@code holder}, whose answer is late, has failed. */
+  void probeHolder(Address holder, long nowNanos);
+}

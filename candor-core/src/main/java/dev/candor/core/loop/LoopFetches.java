@@ -1,0 +1,293 @@
+package dev.candor.core.loop;
+
+import dev.candor.core.causal.EpochChain;
+import dev.candor.core.causal.ShardStream;
+import dev.candor.core.fill.Report;
+import dev.candor.core.fill.ShardReader.StoredVersion;
+import dev.candor.core.lease.Stamps;
+import dev.candor.core.node.Address;
+import dev.candor.core.node.Network;
+import dev.candor.core.read.HolderRoutes;
+import dev.candor.core.region.FetchRequest;
+import dev.candor.core.region.FillStatus;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The versions that one loop waits for. A fetch queries the shard's holder, or else goes to the
+ * control thread.
+ *
+ * <p>Lateness creates bounded work. A few late fetches of each shard also go to the control thread,
+ * which judges the holder and changes the route. The others are repeated only if the holder has
+ * answered a later query, which shows that they were lost and are not queued.
+ */
+final class LoopFetches {
+  static final int MAX_LATE_COUNT_PER_SHARD = 16;
+
+  private static final int MAX_SEND_COUNT = 3;
+  private static final long CHECK_INTERVAL_NANOS = Report.INTERVAL_NANOS / 2;
+
+  /** How a fetch ended for one input. */
+  enum Outcome {
+    /** With a version, or without one, after which the read starts again. */
+    ENDED,
+    DELEGATE,
+    OVERLOADED
+  }
+
+  /** Receives what happens to the waiting inputs. */
+  interface Listener {
+    void onFetchEnded(
+        ReadInput input, Outcome outcome, @Nullable StoredVersion stored, long nowNanos);
+
+    /** Runs in each check of a fetch that is late. */
+    void onFetchLate(ReadInput input, long nowNanos);
+  }
+
+  private static final class Fetch {
+    /** The first waiter. All have its key, tick, chain and exactness. */
+    final ReadInput input;
+
+    final long expiryNanos;
+    @Nullable Fetch nextOfKey;
+    @Nullable Address holder;
+    int sendCount;
+    long sentNanos;
+    long retryNanos;
+    long checkNanos;
+    boolean isOnControl;
+    boolean countsAsLate;
+    boolean isEnded;
+
+    Fetch(ReadInput input, long expiryNanos) {
+      this.input = input;
+      this.expiryNanos = expiryNanos;
+    }
+  }
+
+  private final ReadLoops loops;
+  private final int loopIndex;
+  private final Network network;
+  private final ControlClient control;
+  private final Listener listener;
+  private final Map<String, Fetch> fetchesByKey = new HashMap<>();
+  private final int[] lateCounts;
+
+  /** For each shard, the latest time at which an answered query was sent. */
+  private final long[] answeredSentNanos;
+
+  private long nextCheckNanos = Long.MAX_VALUE;
+
+  LoopFetches(
+      ReadLoops loops, int loopIndex, Network network, ControlClient control, Listener listener) {
+    this.loops = loops;
+    this.loopIndex = loopIndex;
+    this.network = network;
+    this.control = control;
+    this.listener = listener;
+    lateCounts = new int[loops.context.topology().shardCount()];
+    answeredSentNanos = new long[lateCounts.length];
+  }
+
+  /** Returns false if the fetch needs the control thread, whose queue is full. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean tryFetch(ReadInput input, long nowNanos) {
+    Fetch first = fetchesByKey.get(input.key);
+    Fetch fetch = first;
+    while (fetch != null
+        && (fetch.input.tick != input.tick
+            || fetch.input.chain != input.chain
+            || fetch.input.read.isSnapshot() != input.read.isSnapshot())) {
+      fetch = fetch.nextOfKey;
+    }
+    if (fetch == null) {
+      fetch = new Fetch(input, nowNanos + Stamps.LEASE_NANOS);
+      if (!tryRoute(fetch, nowNanos)) {
+        return false;
+      }
+      input.nextWaiter = null;
+      fetch.checkNanos = fetch.retryNanos;
+      fetch.nextOfKey = first;
+      fetchesByKey.put(input.key, fetch);
+    } else {
+      input.nextWaiter = fetch.input.nextWaiter;
+      fetch.input.nextWaiter = input;
+    }
+    fetch.checkNanos = Math.min(fetch.checkNanos, input.read.deadlineNanos);
+    nextCheckNanos = Math.min(nextCheckNanos, fetch.checkNanos);
+    return true;
+  }
+
+  void onAnswer(LoopMessage.Answer answer, long nowNanos) {
+    StoredVersion stored = answer.fill().stored();
+    boolean isInstalled = false;
+    for (Fetch fetch = fetchesByKey.get(answer.fill().key());
+        fetch != null;
+        fetch = fetch.nextOfKey) {
+      ReadInput input = fetch.input;
+      if (fetch.isEnded
+          || input.shard != answer.shard()
+          || answer.fill().isBodyOmitted()
+          || !input.isCoveredBy(stored.value().version(), stored.currentThrough())) {
+        continue;
+      }
+      answeredSentNanos[input.shard] = Math.max(answeredSentNanos[input.shard], fetch.sentNanos);
+      EpochChain chain = input.getChain();
+      // A later version needs its position recorded, which detects a rollback.
+      if (chain.incarnation() != answer.incarnation()
+          || chain.getCurrentEpoch() != answer.epoch()
+          || stored.value().version().tick() > input.stream.getReceivedTick()) {
+        endFetch(fetch, Outcome.DELEGATE, null, nowNanos);
+        continue;
+      }
+      if (!isInstalled) {
+        isInstalled = true;
+        loops.installs.add(input.key, chain, stored);
+      }
+      endFetch(fetch, Outcome.ENDED, stored, nowNanos);
+    }
+  }
+
+  void onRefusal(Address sender, LoopMessage.Refusal refusal, long nowNanos) {
+    for (Fetch fetch = fetchesByKey.get(refusal.key()); fetch != null; fetch = fetch.nextOfKey) {
+      if (fetch.input.tick == refusal.tick() && sender.equals(fetch.holder)) {
+        endFetch(
+            fetch, refusal.isOverloaded() ? Outcome.OVERLOADED : Outcome.DELEGATE, null, nowNanos);
+      }
+    }
+  }
+
+  /** Returns the time by which it must be called again. */
+  long poll(long nowNanos) {
+    if (fetchesByKey.isEmpty()) {
+      nextCheckNanos = Long.MAX_VALUE;
+    } else if (nowNanos >= nextCheckNanos) {
+      nextCheckNanos = Long.MAX_VALUE;
+      listDueFetches(nowNanos).forEach(fetch -> checkFetch(fetch, nowNanos));
+      nextCheckNanos = Math.max(nextCheckNanos, nowNanos + CHECK_INTERVAL_NANOS / 2);
+    }
+    return nextCheckNanos;
+  }
+
+  private List<Fetch> listDueFetches(long nowNanos) {
+    List<Fetch> dueFetches = new ArrayList<>();
+    for (Fetch first : fetchesByKey.values()) {
+      for (Fetch fetch = first; fetch != null; fetch = fetch.nextOfKey) {
+        if (nowNanos >= fetch.checkNanos) {
+          fetch.checkNanos = nowNanos + CHECK_INTERVAL_NANOS;
+          dueFetches.add(fetch);
+        }
+        nextCheckNanos = Math.min(nextCheckNanos, fetch.checkNanos);
+      }
+    }
+    return dueFetches;
+  }
+
+  private void checkFetch(Fetch fetch, long nowNanos) {
+    boolean isAwaited = false;
+    for (ReadInput input = fetch.input; input != null && !fetch.isEnded; input = input.nextWaiter) {
+      listener.onFetchLate(input, nowNanos);
+      isAwaited |= input.read.isActive();
+    }
+    if (!isAwaited || nowNanos >= fetch.expiryNanos) {
+      endFetch(fetch, Outcome.ENDED, null, nowNanos);
+    } else if (!fetch.isOnControl && nowNanos >= fetch.retryNanos) {
+      retryFetch(fetch, Objects.requireNonNull(fetch.holder), nowNanos);
+    }
+  }
+
+  private void retryFetch(Fetch fetch, Address holder, long nowNanos) {
+    int shard = fetch.input.shard;
+    if (!holder.equals(loops.context.routes().get().getHolder(shard))) {
+      var _ = tryRoute(fetch, nowNanos);
+    } else if (lateCounts[shard] < MAX_LATE_COUNT_PER_SHARD && control.hasCapacity()) {
+      lateCounts[shard]++;
+      fetch.countsAsLate = true;
+      control.probeHolder(holder);
+      fetchOnControl(fetch);
+    } else if (answeredSentNanos[shard] > fetch.sentNanos && fetch.sendCount < MAX_SEND_COUNT) {
+      var _ = tryRoute(fetch, nowNanos);
+    }
+  }
+
+  private boolean tryRoute(Fetch fetch, long nowNanos) {
+    ReadInput input = fetch.input;
+    HolderRoutes routes = loops.context.routes().get();
+    Address holder = loopIndex < LoopMessage.MAX_LOOP_COUNT ? routes.getHolder(input.shard) : null;
+    if (holder != null) {
+      fetch.holder = holder;
+      fetch.sentNanos = nowNanos;
+      network.send(
+          holder,
+          new LoopMessage.Query(
+              loopIndex,
+              input.shard,
+              input.key,
+              input.tick,
+              input.read.isSnapshot(),
+              routes.getRouteStamp(input.shard)));
+    } else if (control.hasCapacity()) {
+      fetchOnControl(fetch);
+    } else {
+      return false;
+    }
+    fetch.retryNanos = nowNanos + computeRetryDelayNanos(input.stream, fetch.sendCount++, nowNanos);
+    return true;
+  }
+
+  /** The holder may have to ask the leader, whose round trip the lease's age estimates. */
+  private static long computeRetryDelayNanos(ShardStream stream, int sendCount, long nowNanos) {
+    return (Report.INTERVAL_NANOS << Math.min(sendCount, MAX_SEND_COUNT))
+        + Math.clamp(stream.getLeaseAgeNanos(nowNanos), 0, Report.SILENCE_NANOS);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void fetchOnControl(Fetch fetch) {
+    ReadInput input = fetch.input;
+    fetch.isOnControl = true;
+    control.fetch(
+        new FetchRequest(
+            input.key, input.shard, input.tick, input.read.isSnapshot(), fetch.expiryNanos),
+        (status, chain, stored, nowNanos) -> {
+          if (status == FillStatus.OVERLOADED) {
+            endFetch(fetch, Outcome.OVERLOADED, null, nowNanos);
+          } else if (!fetch.isEnded) {
+            boolean isUsable = stored == null || chain == input.chain;
+            endFetch(fetch, isUsable ? Outcome.ENDED : Outcome.DELEGATE, stored, nowNanos);
+          }
+        });
+  }
+
+  /** Keeps {@code nextOfKey}, so that a caller can continue along the list. */
+  private void endFetch(
+      Fetch fetch, Outcome outcome, @Nullable StoredVersion stored, long nowNanos) {
+    if (fetch.isEnded) {
+      return;
+    }
+    fetch.isEnded = true;
+    lateCounts[fetch.input.shard] -= fetch.countsAsLate ? 1 : 0;
+    unlinkFetch(fetch);
+    for (ReadInput input = fetch.input, next; input != null; input = next) {
+      // The listener can start the input's next fetch.
+      next = input.nextWaiter;
+      listener.onFetchEnded(input, outcome, stored, nowNanos);
+    }
+  }
+
+  private void unlinkFetch(Fetch fetch) {
+    Fetch first = Objects.requireNonNull(fetchesByKey.remove(fetch.input.key));
+    Fetch remaining = first.equals(fetch) ? fetch.nextOfKey : first;
+    for (Fetch other = remaining; other != null; other = other.nextOfKey) {
+      if (fetch.equals(other.nextOfKey)) {
+        other.nextOfKey = fetch.nextOfKey;
+      }
+    }
+    if (remaining != null) {
+      fetchesByKey.put(fetch.input.key, remaining);
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package dev.candor.core.loop;
+
+import dev.candor.core.causal.EpochChain;
+import dev.candor.core.causal.ShardStream;
+import dev.candor.core.fill.ShardReader.StoredVersion;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The versions that loops have fetched, until the control thread caches them in its next step. They
+ * wake no thread. A repeated read finds its version here in the meantime, and so is a hit.
+ */
+final class PendingInstalls {
+  private static final int INDEX_BITS = 11;
+
+  /** Beyond this, a version answers its reads without being cached. */
+  private static final int MAX_QUEUED_COUNT = 16_384;
+
+  /** A version of the history of {@code chain}. */
+  static final class Install {
+    final String key;
+    final EpochChain chain;
+    final StoredVersion stored;
+    volatile boolean isDone;
+
+    private Install(String key, EpochChain chain, StoredVersion stored) {
+      this.key = key;
+      this.chain = chain;
+      this.stored = stored;
+    }
+  }
+
+  private final LoopContext context;
+  private final Queue<Install> queue = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger queuedCount = new AtomicInteger();
+
+  /** Indexed by the hash of the key. A collision costs a repeated fetch. */
+  private final AtomicReferenceArray<@Nullable Install> table =
+      new AtomicReferenceArray<>(1 << INDEX_BITS);
+
+  PendingInstalls(LoopContext context) {
+    this.context = context;
+  }
+
+  /** Thread-safe. */
+  void add(String key, EpochChain chain, StoredVersion stored) {
+    if (queuedCount.get() < MAX_QUEUED_COUNT) {
+      queuedCount.incrementAndGet();
+      Install install = new Install(key, chain, stored);
+      table.setRelease(getIndex(key), install);
+      queue.add(install);
+    }
+  }
+
+  /**
+   * Thread-safe. Call it before a lookup in the cache, which an install enters before it leaves.
+   */
+  @Nullable Install find(String key) {
+    Install install = table.get(getIndex(key));
+    return install != null && install.key.equals(key) ? install : null;
+  }
+
+  /** Runs on the control thread, and returns whether anything was queued. */
+  boolean installAll() {
+    int count = 0;
+    for (Install install; count < MAX_QUEUED_COUNT && (install = queue.poll()) != null; count++) {
+      installVersion(install);
+      table.compareAndSet(getIndex(install.key), install, null);
+      install.isDone = true;
+    }
+    if (count > 0) {
+      queuedCount.addAndGet(-count);
+    }
+    return count > 0;
+  }
+
+  /**
+   * The holder's position is not recorded, so a later epoch may reuse the ticks above {@code
+   * received}. The entry must not ignore their deltas.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  private void installVersion(Install install) {
+    StoredVersion stored = install.stored;
+    ShardStream stream = context.state().getStream(stored.value().version().shard());
+    long receivedTick = stream.getReceivedTick();
+    if (stream.getChain() == install.chain && stored.value().version().tick() <= receivedTick) {
+      long currentThrough = Math.min(stored.currentThrough(), receivedTick);
+      context
+          .store()
+          .install(install.key, new StoredVersion(stored.keyId(), stored.value(), currentThrough));
+    }
+  }
+
+  private static int getIndex(String key) {
+    return (key.hashCode() * 0x9E3779B9) >>> (Integer.SIZE - INDEX_BITS);
+  }
+}

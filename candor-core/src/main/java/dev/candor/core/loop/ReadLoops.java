@@ -1,0 +1,87 @@
+package dev.candor.core.loop;
+
+import dev.candor.core.node.Network;
+import dev.candor.core.node.Peer;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The control thread's side of an edge's {@link ReadLoop}s. */
+public final class ReadLoops {
+  /** The tasks of one step, which take some milliseconds. Deltas are applied between steps. */
+  private static final int TASKS_PER_STEP = 256;
+
+  final LoopContext context;
+  final ControlPath controlPath;
+  final PendingInstalls installs;
+  final TaskQueue tasks;
+
+  private final List<ReadLoop> loops = new CopyOnWriteArrayList<>();
+
+  /** Rises after each change that a blocked read or query may wait for. */
+  private final AtomicLong publicationCount = new AtomicLong();
+
+  private volatile Runnable controlWakeUp = () -> {};
+
+  public ReadLoops(LoopContext context, ControlPath controlPath) {
+    this.context = context;
+    this.controlPath = controlPath;
+    installs = new PendingInstalls(context);
+    tasks = new TaskQueue(() -> controlWakeUp.run());
+    context.state().setPublicationListener(this::notifyLoops);
+  }
+
+  /** Sets a thread-safe action that causes a poll of the edge. */
+  public void setControlWakeUp(Runnable wakeUp) {
+    controlWakeUp = wakeUp;
+  }
+
+  /**
+   * Creates the loop with the next index. Create all loops before the edge starts.
+   *
+   * @param network used only on the loop's thread
+   * @param wakeUp thread-safe; causes a poll of the loop
+   */
+  public ReadLoop createLoop(Network network, Runnable wakeUp) {
+    loops.add(new ReadLoop(this, loops.size(), network, wakeUp));
+    return loops.getLast();
+  }
+
+  /** Passes on a message that did not arrive on its loop's socket. */
+  public void forwardMessage(Peer sender, LoopMessage message) {
+    if (!loops.isEmpty()) {
+      loops.get(message.loopIndex() % loops.size()).forwardMessage(sender, message);
+    }
+  }
+
+  /** Caches what the loops have fetched. Call it before a batch of deltas. */
+  public void installVersions() {
+    if (installs.installAll()) {
+      notifyLoops();
+    }
+  }
+
+  /** Runs a bounded number of the loops' tasks, and returns whether another step is needed. */
+  public boolean runTasks(long nowNanos) {
+    boolean hasTasks = tasks.runTasks(TASKS_PER_STEP, nowNanos);
+    // A loop may have requested its wake-up for an install that was queued during this step.
+    installVersions();
+    return hasTasks;
+  }
+
+  /** Returns the number of reads in progress on all loops. Thread-safe. */
+  public int countWaitingReads() {
+    return loops.stream().mapToInt(ReadLoop::getWaitingCount).sum();
+  }
+
+  long getPublicationCount() {
+    return publicationCount.get();
+  }
+
+  private void notifyLoops() {
+    publicationCount.incrementAndGet();
+    for (int index = 0; index < loops.size(); index++) {
+      loops.get(index).onPublication();
+    }
+  }
+}

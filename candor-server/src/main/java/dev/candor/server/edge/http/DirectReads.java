@@ -1,0 +1,147 @@
+package dev.candor.server.edge.http;
+
+import dev.candor.client.Keys;
+import dev.candor.client.Version;
+import dev.candor.core.cache.Entry;
+import dev.candor.core.fill.Value;
+import dev.candor.core.read.ReadRequest;
+import dev.candor.core.read.ReadResult;
+import dev.candor.server.access.AccessControl;
+import dev.candor.server.http.CandorHeaders;
+import dev.candor.server.http.DeferredResponse;
+import dev.candor.server.http.DirectRequest;
+import dev.candor.server.http.DirectResponse;
+import dev.candor.server.http.EntityTags;
+import dev.candor.server.http.HttpExchange;
+import dev.candor.server.http.ProblemException;
+import dev.candor.server.http.Requests;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.util.List;
+
+/**
+ * Answers plain GETs of stored keys and snapshots without Netty's message objects, with the same
+ * status, fields and body as {@link EdgeHandler#handle}.
+ */
+record DirectReads(
+    EdgeReader reader,
+    int shardCount,
+    long clusterId,
+    AccessControl access,
+    RequestMetrics metrics,
+    ResultSender sender) {
+
+  /** Sends a result that has no direct encoding: a large body, or most refusals. */
+  interface ResultSender {
+    void sendResult(
+        HttpExchange exchange, ReadRequest request, boolean isSnapshot, ReadResult result);
+  }
+
+  /**
+   * Answers or defers a GET of the normalized {@code path}, or leaves it to an exchange.
+   *
+   * @throws ProblemException if the request is malformed or not authorized
+   */
+  void respond(String path, DirectRequest request, DirectResponse response) {
+    if (!Keys.isReserved(path)) {
+      readKey(path, request, response);
+    } else if (path.equals(EdgeHandler.SNAPSHOT_PATH)) {
+      List<String> keys =
+          EdgeHandler.parseKeys(
+              HttpExchange.parseParameters(request.getTarget()),
+              "snapshot",
+              ReadRequest.MAX_KEY_COUNT);
+      keys.forEach(key -> access.checkRead(key, request));
+      deferRead(new ReadRequest(keys, parseAfter(request)), true, response);
+    }
+  }
+
+  private void readKey(String key, DirectRequest request, DirectResponse response) {
+    if (request.hasField(HttpHeaderNames.IF_MATCH)) {
+      return;
+    }
+    access.checkRead(key, request);
+    List<Version> after = parseAfter(request);
+    String tags = request.getField(HttpHeaderNames.IF_NONE_MATCH);
+    Entry hit = reader.findHit(key, after);
+    if (hit == null) {
+      // The answer will be current at every tick that is received now.
+      if (tags == null || !holdsNewerVersion(tags, reader.getReceivedVersion(key))) {
+        deferRead(new ReadRequest(List.of(key), after), false, response);
+      }
+      return;
+    }
+    Value value = hit.getValue();
+    if (ValueEncoder.canEncode(value)
+        && (tags == null || !holdsNewerVersion(tags, value.version()))) {
+      metrics.recordServed(ReadResult.Source.HIT);
+      ValueEncoder.encodeValue(value, ReadResult.Source.HIT, request, response);
+    }
+  }
+
+  private List<Version> parseAfter(DirectRequest request) {
+    return Requests.parseAfter(request.getField(CandorHeaders.AFTER), shardCount);
+  }
+
+  private static boolean holdsNewerVersion(String tags, Version served) {
+    return !tags.equals(EntityTags.format(served))
+        && EntityTags.findNewerVersion(List.of(tags), served) != null;
+  }
+
+  private void deferRead(ReadRequest read, boolean isSnapshot, DirectResponse response) {
+    DeferredResponse deferred = response.tryDefer();
+    if (deferred == null) {
+      metrics.recordRefused(ReadResult.Cause.OVERLOADED);
+      ValueEncoder.encodeOverloaded(response);
+      return;
+    }
+    reader.read(
+        read,
+        deferred,
+        result -> {
+          if (!tryEncodeResult(read, isSnapshot, result, deferred)) {
+            deferred.completeInExchange(
+                exchange -> sender.sendResult(exchange, read, isSnapshot, result));
+          }
+        });
+  }
+
+  private boolean tryEncodeResult(
+      ReadRequest read, boolean isSnapshot, ReadResult result, DeferredResponse deferred) {
+    if (result instanceof ReadResult.Served served) {
+      boolean isEncoded =
+          isSnapshot ? tryEncodeSnapshot(read, served, deferred) : tryEncodeValue(served, deferred);
+      if (isEncoded) {
+        metrics.recordServed(served.source());
+      }
+      return isEncoded;
+    }
+    if (((ReadResult.Refused) result).cause() != ReadResult.Cause.OVERLOADED) {
+      return false;
+    }
+    metrics.recordRefused(ReadResult.Cause.OVERLOADED);
+    return deferred.tryComplete(0, (_, response) -> ValueEncoder.encodeOverloaded(response));
+  }
+
+  private static boolean tryEncodeValue(ReadResult.Served served, DeferredResponse deferred) {
+    Value value = served.values().getFirst();
+    return ValueEncoder.canEncode(value)
+        && deferred.tryComplete(
+            value.getBodyLength(),
+            (request, response) ->
+                ValueEncoder.encodeValue(value, served.source(), request, response));
+  }
+
+  private boolean tryEncodeSnapshot(
+      ReadRequest read, ReadResult.Served served, DeferredResponse deferred) {
+    SnapshotFields fields = SnapshotFields.create(read, served, clusterId);
+    byte[] body =
+        fields.versions().length() + fields.inputs().length() > ValueEncoder.MAX_VARIABLE_HEAD_BYTES
+            ? null
+            : new SnapshotBody(read.keys(), served.values()).encodeIfSmall();
+    return body != null
+        && deferred.tryComplete(
+            body.length,
+            (request, response) ->
+                ValueEncoder.encodeSnapshot(fields, body, served.source(), request, response));
+  }
+}

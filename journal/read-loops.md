@@ -1,0 +1,34 @@
+# Finishing misses on their HTTP loop
+
+**The problem.** The most-read keys are the most-written, so most reads miss. A miss cost 250 us, and passed the one control thread twice, which took 11 to 15 us of it even with pipelining. So one edge served 29,000 pipelined misses a second on one core, and 50,600 on four.
+At 5,000 reads a second the profile was flat: sends 21%, epoll 16%, the read rule and flights 12%, cache insertion 9%, HTTP objects 8%.
+
+**The roofline** is a C program with TLS: 48 to 53 us for a hit and 117 to 140 us for a regional miss at light load, and 15 to 22 us when saturated. At light load the cost is wake-ups, so only batching in time goes below it.
+
+## The design
+
+[The read rule](../docs/contributing/read-rule.md#on-an-http-loop) has the cases. These choices differ from the prototype, which had no sessions, retransmission, gaps or conditional requests:
+
+| Choice | Why |
+| --- | --- |
+| Messages name the key, and have no request ID | A late duplicate after a restart could give an ID's new read another key's value. A key costs about 15 bytes. |
+| The control thread can take one fetch, and not only a whole read | In a small region an edge holds a quarter of the shards, so most snapshots would otherwise be handed over. A holder's loop uses the same call for a query that it cannot answer. |
+| Every fetched version is cached, not only at its second fetch | The second read of an unchanged key must be a hit. The install wakes no thread. Until it has run, a shared table answers reads of the same tick, and a read of a later tick wakes the control thread and waits for it. |
+| A late fetch is not moved. Up to 16 for each shard are also given to the control thread | That thread has the failure detector. With every timeout handed over, the prototype fell to latencies of seconds three times. |
+| A holder that is behind waits up to 30 ms | Only the asker's control thread can confirm a probable version, because the recent deltas are not published. |
+| A stale stamp is looked up again for the version's last tick | An answer from a distant origin is current at a later tick than its query. With the arrival's stamp alone, a hot key at a round trip of 600 ms could never be served. |
+| A miss keeps its request's bytes, and is encoded like a hit | Netty's message objects stay out of the path. A large body or a rare refusal becomes an exchange in the same queue. |
+| Watches use the control thread | A watch follows its entries in the index, so they must be cached before it gets its answer. |
+
+**A mistake found by reading.** The first version let the control thread start a queued read with the time of its current poll. That time can precede the request, by a whole pause, and an expired lease then looks live. A task now carries its earliest time.
+
+**A mistake found by the simulator.** A read that the loop had handed over had no deadline until the control thread started it, so a starved edge broke the 2 s limit (`WriteStormReadTest`). The loop now refuses such a read itself.
+
+## Rejected in the study
+
+| Option | Why |
+| --- | --- |
+| Hot values down the tree | The top 64 keys are 25% of reads, but cost every edge 1.1 MB/s. The best set saves 4% to 17% of the misses' CPU (computed). |
+| A grace for superseded versions | 50 ms raises hits from 10% to 22% at 5,000 reads a second (computed), and adds 50 ms to the stale window. A grace of 30 ms caused 8,630 violations in 8 s. |
+| Loops partitioned by shard | A connection reads all shards, so nearly every miss would cross threads twice. |
+| io_uring, `sendmmsg` | A datagram costs 4.3 and 4.0 us, against 4.3 with `sendto`. |
