@@ -2,7 +2,7 @@
 
 The problem: an application's `COMMIT` must count as an acknowledged write, although the origin hears of it later, and of some changes never.
 
-[postgres-table-copies.md](postgres-table-copies.md) records what later replaced the handling of DDL and of large transactions below.
+[postgres-table-copies.md](postgres-table-copies.md) and [postgres-large-transactions.md](postgres-large-transactions.md) record what later replaced the handling of DDL and of large transactions below.
 
 Unless stated otherwise, figures are from `PostgresBenchmark` (one shard, 1.25 million rows, 20,000 row changes/s in transactions of 10, three edges) on a 32-core machine that other jobs also used.
 
