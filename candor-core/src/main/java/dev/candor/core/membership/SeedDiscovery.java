@@ -41,6 +41,7 @@ final class SeedDiscovery {
   /** A seed of this region that has answered within this many attempts counts as busy. */
   private static final int CONTACT_ATTEMPT_COUNT = 4;
 
+  private static final int FULL_RATE_MEMBER_COUNT = 100;
   private static final int MAX_REGION_COUNT = 1_024;
 
   private final List<Address> seeds;
@@ -144,10 +145,12 @@ final class SeedDiscovery {
       deadlineNanos = nowNanos + joinIntervalNanos;
       return deadlineNanos;
     }
-    // The region as a whole sends one request per interval, whatever its size.
+    // The region as a whole sends one request per interval. In a large one most requests cost a
+    // handshake, so it sends fewer.
     int intervalCount = Math.min(liveCount, (int) (MAX_JOIN_INTERVAL_NANOS / INTERVAL_NANOS));
     deadlineNanos = nowNanos + intervalCount * INTERVAL_NANOS;
-    if (random.nextInt(liveCount) < intervalCount) {
+    if (random.nextInt(liveCount * Math.ceilDiv(liveCount, FULL_RATE_MEMBER_COUNT))
+        < intervalCount) {
       List<Address> targets =
           resolvedSeeds.isEmpty() || random.nextBoolean() ? seeds : resolvedSeeds;
       output.accept(targets.get(random.nextInt(targets.size())), new Discover());

@@ -98,7 +98,10 @@ final class FailureDetector {
           record.getUnacknowledgedNanos(runningNanos) >= PeerRecord.RECEIPT_TIMEOUT_NANOS
               ? isSuspected(peer)
               : members.isSuspected(peer.address());
-      verdict = record.getVerdict(expectation, isSuspected, runningNanos);
+      verdict =
+          isSuspected && hasFailedForLong(peer, record)
+              ? Verdict.FAILED
+              : record.getVerdict(expectation, isSuspected, runningNanos);
     }
     return network.isRefusing(peer.address()) ? Verdict.FAILED : verdict;
   }
@@ -218,6 +221,15 @@ final class FailureDetector {
             .toList();
     leavers.forEach(this::probePeer);
     return leavers.stream().anyMatch(leaver -> isReachable(leaver, records.get(leaver)));
+  }
+
+  /**
+   * Messages from a suspected edge extend its timeout, in case it is only late. The time for which
+   * it has failed to refute the suspicion counts toward that extension.
+   */
+  private boolean hasFailedForLong(Peer peer, PeerRecord record) {
+    return record.getUnreachedNanos(runningNanos) >= PeerRecord.RECEIPT_TIMEOUT_NANOS
+        && members.getSuspicionNanos(peer.address()) >= PeerRecord.ONE_WAY_TIMEOUT_NANOS;
   }
 
   /** Uses the timeout after which the leader deposes a silent owner. */

@@ -30,7 +30,7 @@ final class PeerRecord {
   private static final long UNACKNOWLEDGED_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** The timeout for acknowledgements from an edge whose datagrams arrive. */
-  private static final long ONE_WAY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+  static final long ONE_WAY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   /** After this long without any message, an edge counts as sending nothing. */
   static final long RECEIPT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -40,7 +40,10 @@ final class PeerRecord {
   /** With the timeout of the read that starts the check, this equals the pause timeout. */
   static final long LATE_FAILED_NANOS = PAUSE_TIMEOUT_NANOS - Stamps.LEASE_NANOS;
 
-  /** A narrow link drains while it is avoided, so its verdict is remembered for this long. */
+  /**
+   * A narrow link drains while it is avoided, so its verdict is remembered for this long. The pings
+   * that this takes end early if the budget is scarce.
+   */
   private static final long PROBATION_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private static final long NOT_WAITING = Long.MAX_VALUE;
@@ -142,7 +145,7 @@ final class PeerRecord {
     }
     if (isSameRun && isTimely && reply.usesTcp()) {
       lateSinceNanos =
-          nowNanos - lateSuspectNanos < PROBATION_NANOS
+          nowNanos - lateSuspectNanos < PROBATION_NANOS && budget.hasReserve()
               ? Math.max(lateSinceNanos, reply.sentNanos())
               : NOT_WAITING;
     }
@@ -189,6 +192,11 @@ final class PeerRecord {
   /** Returns how long the edge's kernel has not acknowledged an unanswered ping. */
   long getUnacknowledgedNanos(long nowNanos) {
     return measureWaitNanos(Math.max(unansweredSinceNanos, acknowledgedNanos), nowNanos);
+  }
+
+  /** Returns how long neither an acknowledgement nor an answer has shown that the edge receives. */
+  long getUnreachedNanos(long nowNanos) {
+    return Math.min(getUnacknowledgedNanos(nowNanos), nowNanos - answerNanos);
   }
 
   /** Returns for how long each reply has taken over half a lease. */
@@ -283,7 +291,7 @@ final class PeerRecord {
         noReceiptNanos >= RECEIPT_TIMEOUT_NANOS ? RECEIPT_TIMEOUT_NANOS : ONE_WAY_TIMEOUT_NANOS;
     return isReplaced
         || noReceiptNanos >= PAUSE_TIMEOUT_NANOS
-        || Math.min(getUnacknowledgedNanos(nowNanos), nowNanos - answerNanos)
+        || getUnreachedNanos(nowNanos)
             >= (isSuspected ? suspectedTimeoutNanos : UNACKNOWLEDGED_TIMEOUT_NANOS);
   }
 

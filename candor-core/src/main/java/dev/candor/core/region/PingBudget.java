@@ -36,6 +36,11 @@ final class PingBudget {
     availableCount -= pingCount;
   }
 
+  /** Returns whether pings that are only a precaution leave enough for a failure. */
+  boolean hasReserve() {
+    return availableCount >= MIN_BURST_COUNT * 3 / 4.0;
+  }
+
   boolean isExhausted() {
     return availableCount <= 0;
   }

@@ -146,6 +146,20 @@ class FailureDetectorTest implements MemberView {
   }
 
   @Test
+  void edgeOfAPackedHostStopsPingingAPeerThatIsTimelyAgain() {
+    members = IntStream.rangeClosed(1, 200).mapToObj(port -> createPeer(port, port)).toList();
+    setRoundTripMillis(600);
+    runUntil(Verdict.SUSPECT, Expectation.TIMELY_ANSWER);
+    probedPeers = List.of();
+    runMillis(STEP_MILLIS);
+    setRoundTripMillis(0);
+
+    runMillis(5_000);
+
+    assertThat(detector.isIdle()).isTrue();
+  }
+
+  @Test
   void ownPauseIsNoSilence() {
     runMillis(STEP_MILLIS);
     nowMillis += 20_000;

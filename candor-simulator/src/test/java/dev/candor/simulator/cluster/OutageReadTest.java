@@ -5,7 +5,6 @@ import static dev.candor.simulator.engine.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.client.Version;
-import dev.candor.core.broadcast.BroadcastSettings;
 import dev.candor.core.edge.EdgeSettings;
 import dev.candor.core.node.Role;
 import dev.candor.core.page.Dependency;
@@ -36,10 +35,7 @@ class OutageReadTest {
               List.of(8),
               new ClusterSpec.Origins(4, 1, 1, 10, MILLISECOND),
               new Geography(1, 1_000_000_000, 0),
-              // With the gateways of two stripes, each of the eight edges is a candidate.
-              new EdgeSettings(
-                  BroadcastSettings.DEFAULT.with("stripes", "2"),
-                  EdgeSettings.LARGEST_SNAPSHOT_BYTES),
+              EdgeSettings.DEFAULT,
               1_000,
               CpuCosts.NONE),
           new SplittableRandom(1));
