@@ -58,13 +58,16 @@ final class StreamCommand implements Callable<Integer> {
   @Option(
       names = "--objects",
       paramLabel = "N",
-      description = "Objects cached by each separate edge; with --storms, by every edge.")
+      description = "Objects cached by each separate edge; without one or with --storms, by every edge.")
   int objectCount = 1_000_000;
 
   @Option(names = "--shards", paramLabel = "N", description = "Shards.")
   int shardCount = 64;
 
-  @Option(names = "--keys", paramLabel = "N", description = "Keys in all shards.")
+  @Option(names = "--sites", paramLabel = "N", description = "Sites whose shards tick together.")
+ int siteCount = 3;
+
+ @Option(names = "--keys", paramLabel = "N", description = "Keys in all shards.")
   int keyCount = 80_000_000;
 
   @Option(names = "--writes", paramLabel = "N", description = "Uniform writes a second.")
@@ -98,7 +101,8 @@ final class StreamCommand implements Callable<Integer> {
     ConfigException.requireRange(separateEdgeCount, 0, edgeCount, "--separate-edges");
     ConfigException.requireRange(objectCount, 0, 20_000_000, "--objects");
     ConfigException.requireRange(shardCount, 1, Topology.MAX_SHARD_COUNT, "--shards");
-    ConfigException.requireRange(keyCount, shardCount, 1_000_000_000, "--keys");
+    ConfigException.requireRange(siteCount, 1, Topology.MAX_SHARD_COUNT, "--sites");
+ ConfigException.requireRange(keyCount, shardCount, 1_000_000_000, "--keys");
     ConfigException.requireRange(writesPerSecond, 1, 10_000_000, "--writes");
     ConfigException.requireRange(stormCount, 0, 1_000, "--storms");
     try (ResourceStack resources = new ResourceStack()) {
@@ -128,7 +132,7 @@ final class StreamCommand implements Callable<Integer> {
                       credentials.getCaFile())));
       StreamCost cost = new StreamCost(loop, processes);
       List<Node> allEdges = processes.stream().flatMap(List::stream).toList();
-      for (Node edge : stormCount > 0 ? allEdges : allEdges.subList(0, separateEdgeCount)) {
+      for (Node edge : fillsEveryEdge() ? allEdges : allEdges.subList(0, separateEdgeCount)) {
         System.err.println("filling the cache of " + edge.name());
         cost.fillCache(edge, objectCount);
       }
@@ -147,7 +151,9 @@ final class StreamCommand implements Callable<Integer> {
     return 0;
   }
 
-  private SyntheticOrigins startOrigins(
+  private boolean fillsEveryEdge() { return stormCount > 0 || separateEdgeCount == 0; }
+
+ private SyntheticOrigins startOrigins(
       Path directory,
       PortReservation ports,
       ClusterCredentials credentials,
@@ -179,7 +185,7 @@ final class StreamCommand implements Callable<Integer> {
             Credentials.load(
                 caFile.resolveSibling("origin.crt"), caFile.resolveSibling("origin.key"), caFile));
     SyntheticOrigins origins = resources.push(new SyntheticOrigins());
-    origins.startOrigins(nodeConfig, originCredentials, load);
+    origins.startOrigins(nodeConfig, originCredentials, load, siteCount);
     return origins;
   }
 
@@ -201,7 +207,7 @@ final class StreamCommand implements Callable<Integer> {
   private ProcessSpec createSpec(List<Node> edges, Path directory, ClusterCredentials credentials) {
     Node first = edges.getFirst();
     // A third of the heap is cache, at about 300 B an object.
-    long cacheMegabytes = objectCount / 1_000L * (stormCount > 0 ? edges.size() : 1);
+    long cacheMegabytes = objectCount / 1_000L * (fillsEveryEdge() ? edges.size() : 1);
     long heapMegabytes = 256 + Math.max(cacheMegabytes, 48L * edges.size());
     List<String> arguments =
         new ArrayList<>(
