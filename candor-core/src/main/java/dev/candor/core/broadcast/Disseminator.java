@@ -48,7 +48,10 @@ public final class Disseminator implements StateMachine {
   private long nextRenewalNanos = Stamps.NONE;
   private long nextMaintenanceNanos = Stamps.NONE;
 
-  private long lastPollNanos;
+  private long slackNanos;
+ private boolean hasReceivedPush;
+ 
+ private long lastPollNanos;
   private long stallEndNanos = Stamps.NONE;
 
   public Disseminator(
@@ -131,7 +134,8 @@ public final class Disseminator implements StateMachine {
     if (upstream == null) {
       return;
     }
-    upstream.isLocal = relay.isLocal(sender);
+    hasReceivedPush = true;
+ upstream.isLocal = relay.isLocal(sender);
     long transferNanos = upstream.recordPush(sender, push, context.settings(), nowNanos);
     if (!push.frames().isEmpty()) {
       getStripe(push.frames().getFirst().getShard(0))
@@ -217,13 +221,19 @@ public final class Disseminator implements StateMachine {
       }
     }
     if (nowNanos >= nextMaintenanceNanos) {
-      context.pushInterval().recordTimer(nowNanos - nextMaintenanceNanos);
-      nextMaintenanceNanos =
-          nowNanos
-              + (members.isJoined() ? context.getRoundNanos() : context.settings().renewNanos());
+      long roundNanos = members.isJoined() ? context.getRoundNanos() : context.settings().renewNanos();
+      if (slackNanos == 0) {
+        context.pushInterval().recordTimer(nowNanos - nextMaintenanceNanos);
+      }
+      boolean isOnTime = nowNanos - nextMaintenanceNanos < slackNanos;
+      nextMaintenanceNanos = (isOnTime ? nextMaintenanceNanos : nowNanos) + roundNanos;
+      // While pushes arrive, a round waits for the wake-up of one, unless it samples the lateness.
+      boolean sharesWakeUp = hasReceivedPush && !context.pushInterval().checkSampleDue();
+      slackNanos = sharesWakeUp ? roundNanos / 2 : 0;
+      hasReceivedPush = false;
       runMaintenance(nowNanos);
     }
-    long deadlineNanos = nextMaintenanceNanos;
+    long deadlineNanos = nextMaintenanceNanos + slackNanos;
     boolean areRanksCurrent = relay.sourceRanks.size() == stripes.size();
     for (int index = 0; index < stripes.size(); index++) {
       Stripe stripe = stripes.get(index);

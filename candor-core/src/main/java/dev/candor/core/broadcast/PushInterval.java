@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * The least time between pushes that an edge requests from its upstreams.
  *
- * <p>Each push wakes two threads of every edge, which is most of an edge's cost. On a host with
+ * <p>Each push wakes every edge, which is most of an edge's cost. On a host with
  * many edges those wake-ups can take every core, and then no handshake or timer is on time. The
  * interval therefore rises while over a third of this edge's timers are late, and falls to 0
  * otherwise. Its limit is proportional to the edges on the host: with few, the stream is not the
@@ -16,7 +16,10 @@ final class PushInterval {
   /** The longest interval that an edge requests, or a relay grants. */
   static final long MAX_NANOS = Stamps.LEASE_NANOS / 9;
 
-  private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  /** While no timer is late, one round in this many samples the lateness. */
+ private static final int SAMPLE_PERIOD = 4;
+
+ private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final int MAX_LEVEL = 32;
 
   /** With this many other edges on its host, an edge may request {@link #MAX_NANOS}. */
@@ -26,6 +29,7 @@ final class PushInterval {
   private int level = MAX_LEVEL;
 
   private long limitNanos;
+ private long roundCount;
 
   long getNanos() {
     return limitNanos * level / MAX_LEVEL;
@@ -39,6 +43,11 @@ final class PushInterval {
   /** Takes the number of other members that share this edge's host. */
   void setHostEdgeCount(long edgeCount) {
     limitNanos = MAX_NANOS * Math.min(edgeCount, FULL_HOST_EDGE_COUNT) / FULL_HOST_EDGE_COUNT;
+  }
+
+  /** Counts a round, and returns whether the next one must run on a timer. */
+  boolean checkSampleDue() {
+    return getNanos() > 0 || (limitNanos > 0 && ++roundCount % SAMPLE_PERIOD == 0);
   }
 
   /** Records by how much a timer was late. A long pause counts no more than a short one. */

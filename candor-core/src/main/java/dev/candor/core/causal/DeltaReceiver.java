@@ -16,7 +16,10 @@ import org.jspecify.annotations.Nullable;
  * the decisions out, and takes none of its own.
  */
 public final class DeltaReceiver implements DeltaSink {
-  private final ShardHistory[] histories;
+  /** Two ticks of a storm of 3 million keys a second. */
+ private static final int MAX_QUICK_ID_COUNT = 65_536;
+
+ private final ShardHistory[] histories;
   private final DeltaApplier applier;
   private final UpdateQueue updates;
   private final long startNanos;
@@ -32,6 +35,7 @@ public final class DeltaReceiver implements DeltaSink {
   private final long[] seenWriteCounts;
 
   private List<Decision> decisions = new ArrayList<>();
+ private long largeIdCount;
 
   /** Creates a receiver for the thread that owns {@code state}. */
   public DeltaReceiver(CausalState state, Invalidator invalidator, long startNanos) {
@@ -105,7 +109,8 @@ public final class DeltaReceiver implements DeltaSink {
       seenEpochs[shard] = row.epoch();
       seenWriteCounts[shard] = row.getWriteCount();
     }
-    decisions.add(new Decision(row, outcome == Outcome.GAP, receivedTick, stampNanos));
+    largeIdCount += row.getLargeKeySet().size();
+ decisions.add(new Decision(row, outcome == Outcome.GAP, receivedTick, stampNanos));
     return outcome;
   }
 
@@ -115,7 +120,7 @@ public final class DeltaReceiver implements DeltaSink {
     if (!batch.isEmpty()) {
       decisions = new ArrayList<>(batch.size());
       updates.addUpdate(
-          applyNanos -> applier.applyDecisions(batch, applyNanos), batch.size(), nowNanos);
+          applyNanos -> applier.applyDecisions(batch, applyNanos), batch.size(), largeIdCount > MAX_QUICK_ID_COUNT, nowNanos); largeIdCount = 0;
     }
   }
 
@@ -138,7 +143,7 @@ public final class DeltaReceiver implements DeltaSink {
     incarnations[shard] = chain.incarnation();
     epochs[shard] = chain.getCurrentEpoch();
     finishRows(nowNanos);
-    updates.addUpdate(_ -> applier.applyChain(shard, chain, replacesHistory), 1, nowNanos);
+    updates.addUpdate(_ -> applier.applyChain(shard, chain, replacesHistory), 1, replacesHistory, nowNanos);
     return true;
   }
 

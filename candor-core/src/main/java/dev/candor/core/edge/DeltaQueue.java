@@ -14,7 +14,10 @@ final class DeltaQueue implements UpdateQueue {
   /** About 10 s of the reference stream. */
   private static final int MAX_ROW_COUNT = 65_536;
 
-  private record Update(LongConsumer action, int rowCount, long arrivalNanos) {}
+  /** With more rows, the queue takes about a millisecond to apply. */
+ private static final int MAX_QUICK_ROW_COUNT = 1_024;
+
+ private record Update(LongConsumer action, int rowCount, boolean isSlow, long arrivalNanos) {}
 
   private final Queue<Update> updates = new ConcurrentLinkedQueue<>();
   private final AtomicInteger rowCount = new AtomicInteger();
@@ -22,6 +25,11 @@ final class DeltaQueue implements UpdateQueue {
   /** Thread-safe. */
   boolean isEmpty() {
     return updates.isEmpty();
+  }
+
+  /** Returns whether applying the queue would not delay the next frame. Thread-safe. */
+  boolean isQuick() {
+    return rowCount.get() <= MAX_QUICK_ROW_COUNT && updates.stream().noneMatch(Update::isSlow);
   }
 
   /** Applies what is queued, under the control lock. */
@@ -34,9 +42,9 @@ final class DeltaQueue implements UpdateQueue {
   }
 
   @Override
-  public void addUpdate(LongConsumer update, int addedRowCount, long nowNanos) {
+  public void addUpdate(LongConsumer update, int addedRowCount, boolean isSlow, long nowNanos) {
     rowCount.addAndGet(addedRowCount);
-    updates.add(new Update(update, addedRowCount, nowNanos));
+    updates.add(new Update(update, addedRowCount, isSlow, nowNanos));
   }
 
   @Override

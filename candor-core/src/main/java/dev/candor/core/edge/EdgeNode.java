@@ -96,7 +96,7 @@ public final class EdgeNode implements StateMachine {
     receiver = new DeltaReceiver(state, fills.getStore(), deltas, startNanos);
     treeView = membership.createTreeView();
 
-    stream = new EdgeStream(self, topology, forwarding, receiver, deltas, settings.broadcast());
+    stream = new EdgeStream(self, topology, forwarding, receiver, deltas, this::applyForStream, settings.broadcast());
     hitPath = new HitPath(state, cache);
     reads =
         new ReadScheduler(
@@ -268,6 +268,17 @@ public final class EdgeNode implements StateMachine {
     deadlineNanos = Math.min(deadlineNanos, pages.poll(nowNanos));
     deadlineNanos = Math.min(deadlineNanos, fills.poll(nowNanos));
     return Math.min(deadlineNanos, reads.getDeadlineNanos(nowNanos));
+  }
+
+  /** Applies deltas for the stream's thread, and returns whether nothing here waits for them. */
+  private boolean applyForStream(long nowNanos) {
+    applyDeltas(nowNanos);
+    state.raiseFloorToLiveShards(nowNanos);
+    state.publishApplied();
+    return reads.getWaitingCount() == 0
+        && pages.isIdle()
+        && !fills.hasStreamAdvanced()
+        && membership.isEligible();
   }
 
   /** Precedes every other step. After a pause, reads wait for the deltas that are still unread. */

@@ -1,5 +1,6 @@
 package dev.candor.core.edge;
 
+import java.util.function.LongPredicate;
 import dev.candor.core.broadcast.BroadcastSettings;
 import dev.candor.core.broadcast.BroadcastStatus;
 import dev.candor.core.broadcast.Disseminator;
@@ -28,7 +29,8 @@ public final class EdgeStream implements StateMachine {
   private final PeerClocks clocks;
   private final Disseminator disseminator;
   private final DeltaQueue deltas;
-  private final ForwardingNetwork network;
+  private final LongPredicate applier;
+ private final ForwardingNetwork network;
   private final int shardCount;
   private volatile Members members;
   private volatile BroadcastStatus status;
@@ -40,8 +42,7 @@ public final class EdgeStream implements StateMachine {
       Topology topology,
       ForwardingNetwork network,
       DeltaSink sink,
-      DeltaQueue deltas,
-      BroadcastSettings settings) {
+      DeltaQueue deltas, LongPredicate applier, BroadcastSettings settings) { this.applier = applier;
     this.deltas = deltas;
     this.network = network;
     shardCount = topology.shardCount();
@@ -81,9 +82,17 @@ public final class EdgeStream implements StateMachine {
     };
   }
 
-  /** Returns whether the edge must be polled to apply deltas. Thread-safe. */
+  /** Thread-safe. */
   public boolean hasQueuedDeltas() {
     return !deltas.isEmpty();
+  }
+
+  /**
+   * Applies the queued deltas unless that would delay relaying, and returns whether the rest of the
+   * edge needs no poll for them. The caller holds the control lock.
+   */
+  public boolean tryApplyDeltas(long nowNanos) {
+    return deltas.isQuick() && applier.test(nowNanos);
   }
 
   /** Returns a recent status. Thread-safe. */

@@ -176,6 +176,16 @@ public final class EdgeFills implements StateMachine {
     }
   }
 
+  /** Returns whether a fill waits for ticks that have arrived since the last poll. */
+  public boolean hasStreamAdvanced() {
+    for (Slot slot : slots) {
+      if (slot != null && slot.hasStreamAdvanced()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   @Override
   public long poll(long nowNanos) {
     pollNanos = nowNanos;

@@ -146,6 +146,10 @@ final class Slot {
     }
   }
 
+  boolean hasStreamAdvanced() {
+    return flights.hasStreamAdvanced();
+  }
+
   /** Returns the time by which it must be called again. */
   long poll(boolean hasPeer, long nowNanos) {
     if (link.tryApplyEarlyGrant(nowNanos)) {

@@ -1,5 +1,7 @@
 package dev.candor.server.transport;
 
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.StateMachine;
@@ -21,7 +23,10 @@ final class MachineDriver {
   private static final Logger LOGGER = LoggerFactory.getLogger(MachineDriver.class);
   private static final long FAILED_POLL_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-  private final SingleThreadEventLoop loop;
+  /** Held while the state machine runs. Another thread may only try it. */
+ final Lock lock = new ReentrantLock();
+
+ private final SingleThreadEventLoop loop;
   private final LeaseClock clock;
   private final Runnable flush;
   private final Runnable endBatchTask = this::endBatch;
@@ -29,6 +34,11 @@ final class MachineDriver {
   private @Nullable StateMachine machine;
   private @Nullable Future<?> timer;
   private long timerDeadlineNanos = Long.MAX_VALUE;
+  private long pollNanos;
+
+  /** The time by which another batch is likely, by the distance between the last two polls. */
+  private long nextBatchNanos;
+
   private boolean isBatchOpen;
   private boolean isPollDue;
   private final AtomicLong batchCount = new AtomicLong();
@@ -55,20 +65,16 @@ final class MachineDriver {
     if (machine == null) {
       return;
     }
-    try {
-      machine.onMessage(sender, message, clock.readNanos());
+    lock.lock(); try { machine.onMessage(sender, message, clock.readNanos());
     } catch (RuntimeException e) {
-      LOGGER.error("Failed to handle {} from {}", message.getClass().getName(), sender, e);
-    }
+      LOGGER.error("Failed to handle {} from {}", message.getClass().getName(), sender, e); } finally { lock.unlock(); }
     requestPoll();
   }
 
   void runTask(Runnable task) {
-    try {
-      task.run();
+    lock.lock(); try { task.run();
     } catch (RuntimeException e) {
-      LOGGER.error("A task failed on the mesh thread", e);
-    }
+      LOGGER.error("A task failed on the mesh thread", e); } finally { lock.unlock(); }
     requestPoll();
   }
 
@@ -97,14 +103,13 @@ final class MachineDriver {
   private void endBatch() {
     long deadlineNanos = timerDeadlineNanos;
     if (isPollDue && machine != null) {
-      isPollDue = false;
-      long nowNanos = clock.readNanos();
+      isPollDue = false; lock.lock(); long nowNanos = clock.readNanos();
       try {
         deadlineNanos = machine.poll(nowNanos);
       } catch (RuntimeException e) {
         LOGGER.error("Failed to poll {}", machine.getClass().getName(), e);
-        deadlineNanos = nowNanos + FAILED_POLL_RETRY_NANOS;
-      }
+        deadlineNanos = nowNanos + FAILED_POLL_RETRY_NANOS; } finally { lock.unlock(); }
+ nextBatchNanos = nowNanos + 2 * (nowNanos - pollNanos); pollNanos = nowNanos;
     }
     isBatchOpen = false;
     batchCount.setOpaque(batchCount.getPlain() + 1);
@@ -117,8 +122,11 @@ final class MachineDriver {
   }
 
   private void setTimer(long deadlineNanos) {
-    // An early poll is harmless, and cheaper than arming the timer in each batch.
-    if (deadlineNanos >= timerDeadlineNanos && machine != null) {
+    // Arming the timer costs less than the wake-up of an early poll, but more than nothing, so a
+    // deadline is postponed only if the timer would otherwise fire before the next batch.
+    if (machine != null
+        && (deadlineNanos == timerDeadlineNanos
+            || (deadlineNanos > timerDeadlineNanos && timerDeadlineNanos > nextBatchNanos))) {
       return;
     }
     if (timer != null) {

@@ -121,13 +121,23 @@ final class WorkerThread {
           isStarted = true;
           loop.execute(() -> driver.start(machine));
         }
-        if (!received.isEmpty() || (stream.hasQueuedDeltas() && queuedCount.get() == 0)) {
+        if (!received.isEmpty()) {
           deliverBatch(received);
           received = new ArrayList<>();
         }
         return stream.poll(nowNanos);
       }
     };
+  }
+
+  /**
+   * Ends a batch of the socket thread, after its pushes have left. If the worker is idle, that
+   * thread applies the deltas itself, which saves a wake-up (journal/frames.md).
+   */
+  void applyDeltas() {
+    if (stream.hasQueuedDeltas() && queuedCount.get() == 0 && !tryApplyDeltas()) {
+      deliverBatch(List.of());
+    }
   }
 
   void sendMessage(Address destination, Message message) {
@@ -176,6 +186,20 @@ final class WorkerThread {
 
   void close() {
     EventLoops.shutDown(group);
+  }
+
+  private boolean tryApplyDeltas() {
+    if (!driver.lock.tryLock()) {
+      return false;
+    }
+    try {
+      return stream.tryApplyDeltas(clock.readNanos());
+    } catch (RuntimeException e) {
+      LoggerFactory.getLogger(WorkerThread.class).error("Failed to apply deltas", e);
+      return false;
+    } finally {
+      driver.lock.unlock();
+    }
   }
 
   private void sendDatagram(Address destination, Message message) {
