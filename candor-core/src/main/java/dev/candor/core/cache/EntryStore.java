@@ -28,6 +28,7 @@ public final class EntryStore implements Invalidator, HeldValues {
   private final EntryCache cache;
   private final SlotLogs logs;
   private final KeyIdIndex[] indexes;
+ private final ResidencyFilter filter = new ResidencyFilter();
   private final BitSet droppingShards = new BitSet();
   private Iterator<Entry> dropCursor = Collections.emptyIterator();
 
@@ -36,7 +37,7 @@ public final class EntryStore implements Invalidator, HeldValues {
     this.cache = cache;
     logs = new SlotLogs(state, cache);
     indexes = new KeyIdIndex[state.getShardCount()];
-    Arrays.setAll(indexes, shard -> new KeyIdIndex(state.getStream(shard)));
+    Arrays.setAll(indexes, shard -> new KeyIdIndex(shard, state.getStream(shard), filter));
   }
 
   public SlotLogs getLogs() {
@@ -205,7 +206,7 @@ public final class EntryStore implements Invalidator, HeldValues {
   public void invalidateIds(
       int shard, long fromTick, long toTick, int[] keyIds, int offset, int count) {
     logs.closeRecords(shard, toTick, keyIds, offset, count);
-    indexes[shard].invalidateBatch(keyIds, offset, offset + count, toTick);
+    filter.forEachCandidate(shard, keyIds, offset, offset + count, keyId -> indexes[shard].invalidateId(keyId, toTick));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.candor.core.cache;
 
+import java.util.function.IntConsumer;
 import dev.candor.core.causal.ShardStream;
 import dev.candor.core.delta.KeySet;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -10,36 +11,30 @@ import org.agrona.collections.IntArrayList;
  * freed ID can reach this edge in a fill before the delta that freed it.
  */
 final class KeyIdIndex {
-  /** A segment covers this many bits of an ID, which bounds a rehash and a filter's rebuild. */
+  /** A segment covers this many bits of an ID, which bounds a rehash and a step of the filter's rebuild. */
   private static final int SEGMENT_ID_BITS = 19;
 
   /** The filter keeps most absent IDs, whose probes are the long ones, away from the table. */
   private static final float LOAD_FACTOR = 0.8f;
 
-  private record Segment(Int2ObjectHashMap<Entry> heads, ResidencyFilter filter) {}
-
+  private final int shard;
   private final ShardStream stream;
-  private final Int2ObjectHashMap<Segment> segments = new Int2ObjectHashMap<>();
+  private final ResidencyFilter filter;
+  private final Int2ObjectHashMap<Int2ObjectHashMap<Entry>> segments = new Int2ObjectHashMap<>();
   private final ProbeList probeList = new ProbeList(this::listIds);
   private int entryCount;
 
-  KeyIdIndex(ShardStream stream) {
+  KeyIdIndex(int shard, ShardStream stream, ResidencyFilter filter) { this.shard = shard; this.filter = filter;
     this.stream = stream;
   }
 
   /** Makes an invalidated entry valid. */
   void add(Entry entry) {
-    Segment segment = getSegment(entry.keyId);
-    Int2ObjectHashMap<Entry> heads = segment.heads;
-    ResidencyFilter filter = segment.filter;
     entryCount++;
-    entry.nextWithSameId = heads.put(entry.keyId, entry);
+ entry.nextWithSameId = getSegment(entry.keyId).put(entry.keyId, entry);
     entry.isInvalidated = false;
     probeList.add(entry.keyId);
-    if (!filter.add(entry.keyId)) {
-      filter.clear(heads.size());
-      heads.forEachInt((keyId, head) -> filter.add(keyId));
-    }
+    filter.add(shard, entry.keyId);
   }
 
   /** Invalidates {@code entry}, and records how far it was known to be current. */
@@ -51,7 +46,7 @@ final class KeyIdIndex {
     entry.validThrough = validThrough;
     entry.isInvalidated = true;
     entryCount--;
-    Int2ObjectHashMap<Entry> heads = getSegment(entry.keyId).heads;
+    Int2ObjectHashMap<Entry> heads = getSegment(entry.keyId);
     // The other entries keep their order, because invalidateId is iterating over them.
     Entry previous = null;
     for (Entry other = heads.get(entry.keyId);
@@ -74,46 +69,35 @@ final class KeyIdIndex {
     if (entryCount == 0) {
       return;
     }
-    if (!keyIds.isSmall() && probeList.prepareProbe(keyIds.size(), entryCount)) {
-      probeList.probeSet(keyIds, keyId -> invalidateId(getSegment(keyId), keyId, toTick));
+    IntConsumer action = keyId -> invalidateId(keyId, toTick);
+ if (!keyIds.isSmall() && probeList.prepareProbe(keyIds.size(), entryCount)) {
+      probeList.probeSet(keyIds, action);
     } else {
-      keyIds.forEachBatch((batch, idCount) -> invalidateBatch(batch, 0, idCount, toTick));
+      keyIds.forEachBatch((batch, idCount) -> filter.forEachCandidate(shard, batch, 0, idCount, action));
     }
   }
 
   private int[] listIds() {
     IntArrayList keyIds = new IntArrayList(entryCount, IntArrayList.DEFAULT_NULL_VALUE);
-    for (Segment segment : segments.values()) {
-      segment.heads.forEachInt((keyId, _) -> keyIds.addInt(keyId));
+    for (Int2ObjectHashMap<Entry> segment : segments.values()) { segment.forEachInt((keyId, _) -> keyIds.addInt(keyId));
     }
     return keyIds.toIntArray();
   }
 
-  private Segment getSegment(int keyId) {
-    return segments.computeIfAbsent(
-        keyId >>> SEGMENT_ID_BITS,
-        _ -> new Segment(new Int2ObjectHashMap<>(0, LOAD_FACTOR), new ResidencyFilter()));
-  }
-
-  /** Invalidates the entries under {@code sortedIds[offset, limit)}. */
-  void invalidateBatch(int[] sortedIds, int offset, int limit, long toTick) {
-    int end = offset;
-    while (end < limit && entryCount > 0) {
-      int start = end;
-      int segmentIndex = sortedIds[start] >>> SEGMENT_ID_BITS;
-      while (end < limit && sortedIds[end] >>> SEGMENT_ID_BITS == segmentIndex) {
-        end++;
-      }
-      Segment segment = segments.get(segmentIndex);
-      if (segment != null) {
-        segment.filter.forEachCandidate(
-            sortedIds, start, end, keyId -> invalidateId(segment, keyId, toTick));
-      }
+  private Int2ObjectHashMap<Entry> getSegment(int keyId) {
+    Int2ObjectHashMap<Entry> segment = segments.get(keyId >>> SEGMENT_ID_BITS);
+    if (segment == null) {
+      segment = new Int2ObjectHashMap<>(0, LOAD_FACTOR);
+      segments.put(keyId >>> SEGMENT_ID_BITS, segment);
+      filter.addTable(shard, segment);
     }
+    return segment;
   }
 
-  private void invalidateId(Segment segment, int keyId, long toTick) {
-    Entry entry = segment.heads.get(keyId);
+  /** Invalidates the entries under {@code keyId} that are not known current at {@code toTick}. */
+  void invalidateId(int keyId, long toTick) {
+    Int2ObjectHashMap<Entry> segment = segments.get(keyId >>> SEGMENT_ID_BITS);
+    Entry entry = segment == null ? null : segment.get(keyId);
     while (entry != null) {
       Entry next = entry.nextWithSameId;
       if (entry.validThrough < toTick) {

@@ -1,64 +1,119 @@
 package dev.candor.core.cache;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntConsumer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A blocked Bloom filter that rules out most key IDs of a delta before the index is probed.
+ * A blocked Bloom filter that rules out most key IDs of a delta before an index is probed.
  *
  * <p>Nearly every ID in the stream belongs to a key that this edge does not hold, and probing a
  * hash table for each stalls on one cache miss after another. Testing a block of IDs without a
- * branch lets those misses overlap (journal/stream-cost.md). An ID sets three bits of one word, and
- * there are 13 to 26 bits per entry, which keeps a million objects in 3 MB. Bits are cleared only
- * when the filter is rebuilt, so it may admit an ID but never misses one.
+ * branch lets those misses overlap (journal/stream-cost.md). All shards share one array, so a frame
+ * touches nothing else of the cache (journal/frames.md). An ID sets four bits of one word, and
+ * there are 21 to 43 bits per entry.
+ *
+ * <p>Bits are never cleared, so the filter may admit an ID but never misses one. Once it is full,
+ * each further {@link #add} copies some of the tables to {@code nextWords}, which then replaces it.
  */
 final class ResidencyFilter {
+  private static final int MAX_IDS_PER_WORD = 3;
+  private static final int MIN_WORD_COUNT = 64;
 
-  private static final int MAX_IDS_PER_WORD = 5;
-  private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+  /** A step of a rebuild copies whole tables until it has this many IDs. */
+  private static final int REBUILD_STEP_SIZE = 1_024;
 
-  private long[] words = new long[1];
-  private int idCount;
+  private record Table(int shard, Int2ObjectHashMap<?> entriesById) {}
 
-  /** Adds an ID, and returns false if the filter is full and has to be rebuilt. */
-  boolean add(int keyId) {
-    idCount += getMissingBits(keyId) == 0 ? 0 : 1;
-    words[getWordIndex(keyId)] |= computeMask(keyId);
-    return idCount <= MAX_IDS_PER_WORD * words.length;
+  private final List<Table> tables = new ArrayList<>();
+  private long[] words = new long[MIN_WORD_COUNT];
+  private long idCount;
+
+  /** During a rebuild, it has every ID of {@code tables[0, copiedTableCount)}. */
+  private long @Nullable [] nextWords;
+
+  private long nextIdCount;
+  private int copiedTableCount;
+
+  /** Registers a table of {@code shard}. Each ID that enters it must then be added here. */
+  void addTable(int shard, Int2ObjectHashMap<?> entriesById) {
+    tables.add(new Table(shard, entriesById));
   }
 
-  void clear(int expectedIdCount) {
-    words = new long[1 + 2 * expectedIdCount / MAX_IDS_PER_WORD];
-    idCount = 0;
-  }
-
-  /** Visits the IDs in {@code keyIds[start, end)} that may have been added. */
-  void forEachCandidate(int[] keyIds, int start, int end, IntConsumer action) {
-    for (int offset = start; offset < end; offset += Long.SIZE) {
-      testBlock(keyIds, offset, Math.min(Long.SIZE, end - offset), action);
+  /** Adds an ID that one of the tables has. */
+  void add(int shard, int keyId) {
+    long hash = computeHash(shard, keyId);
+    idCount += setBits(words, hash);
+    long[] rebuilt = nextWords;
+    if (rebuilt == null && idCount > (long) MAX_IDS_PER_WORD * words.length) {
+      long tableIdCount = tables.stream().mapToLong(table -> table.entriesById.size()).sum();
+      rebuilt = new long[(int) (MIN_WORD_COUNT + 2 * tableIdCount / MAX_IDS_PER_WORD)];
+      nextWords = rebuilt;
+      nextIdCount = 0;
+      copiedTableCount = 0;
+    }
+    if (rebuilt != null) {
+      nextIdCount += setBits(rebuilt, hash);
+      runRebuildStep(rebuilt);
     }
   }
 
-  private void testBlock(int[] keyIds, int offset, int idCount, IntConsumer action) {
+  /** Visits the IDs in {@code keyIds[start, end)} that may have been added for {@code shard}. */
+  void forEachCandidate(int shard, int[] keyIds, int start, int end, IntConsumer action) {
+    for (int offset = start; offset < end && idCount > 0; offset += Long.SIZE) {
+      long candidates = testBlock(shard, keyIds, offset, Math.min(Long.SIZE, end - offset));
+      for (; candidates != 0; candidates &= candidates - 1) {
+        action.accept(keyIds[offset + Long.numberOfTrailingZeros(candidates)]);
+      }
+    }
+  }
+
+  private long testBlock(int shard, int[] keyIds, int offset, int count) {
+    long[] filterWords = words;
     long candidates = 0;
-    for (int index = 0; index < idCount; index++) {
+    for (int index = 0; index < count; index++) {
+      long hash = computeHash(shard, keyIds[offset + index]);
+      long missingBits = computeMask(hash) & ~filterWords[getWordIndex(filterWords, hash)];
       // The count of leading zeros is 64 exactly if no bit is missing.
-      candidates |=
-          (long) (Long.numberOfLeadingZeros(getMissingBits(keyIds[offset + index])) >>> 6) << index;
+      candidates |= (long) (Long.numberOfLeadingZeros(missingBits) >>> 6) << index;
     }
-    for (; candidates != 0; candidates &= candidates - 1) {
-      action.accept(keyIds[offset + Long.numberOfTrailingZeros(candidates)]);
+    return candidates;
+  }
+
+  private void runRebuildStep(long[] rebuilt) {
+    for (int count = 0; count < REBUILD_STEP_SIZE && copiedTableCount < tables.size(); ) {
+      Table table = tables.get(copiedTableCount++);
+      table.entriesById.forEachInt(
+          (keyId, _) -> nextIdCount += setBits(rebuilt, computeHash(table.shard, keyId)));
+      count += 1 + table.entriesById.size();
+    }
+    if (copiedTableCount == tables.size()) {
+      words = rebuilt;
+      idCount = nextIdCount;
+      nextWords = null;
     }
   }
 
-  private long getMissingBits(int keyId) {
-    return computeMask(keyId) & ~words[getWordIndex(keyId)];
+  /** Returns 1 if that changed {@code filterWords}, and otherwise 0. */
+  private static int setBits(long[] filterWords, long hash) {
+    int index = getWordIndex(filterWords, hash);
+    long previous = filterWords[index];
+    filterWords[index] |= computeMask(hash);
+    return filterWords[index] == previous ? 0 : 1;
   }
 
-  private int getWordIndex(int keyId) {
-    return (int) Math.unsignedMultiplyHigh(keyId * HASH_MULTIPLIER, words.length);
+  private static long computeHash(int shard, int keyId) {
+    return (keyId + shard * 0x632BE59BD9B4E019L) * 0x9E3779B97F4A7C15L;
   }
 
-  private static long computeMask(int keyId) {
-    return 1L << keyId | 1L << (keyId >>> 6) | 1L << (keyId >>> 12);
+  private static int getWordIndex(long[] filterWords, long hash) {
+    return (int) ((hash >>> Integer.SIZE) * filterWords.length >>> Integer.SIZE);
+  }
+
+  private static long computeMask(long hash) {
+    int bits = (int) hash;
+    return 1L << (bits >>> 8) | 1L << (bits >>> 14) | 1L << (bits >>> 20) | 1L << (bits >>> 26);
   }
 }

@@ -23,7 +23,7 @@ class KeyIdIndexTest {
   private static final int SEGMENT_BOUNDARY = 1 << 19;
 
   private static KeyIdIndex createIndex() {
-    return new KeyIdIndex(new CausalState(1, 0).getStream(0));
+    return new KeyIdIndex(0, new CausalState(1, 0).getStream(0), new ResidencyFilter());
   }
 
   /** Compares the index with the rule: a delta invalidates the older entries under its IDs. */
