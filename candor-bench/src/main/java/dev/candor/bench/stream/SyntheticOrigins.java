@@ -34,7 +34,9 @@ public final class SyntheticOrigins implements AutoCloseable {
   private final List<IntConsumer> rateSetters = new ArrayList<>();
 
   /** Starts the origins that {@code config} lists, without writes, at {@code siteCount} sites. */
-  public void startOrigins(NodeConfig config, Credentials credentials, WindowOptions load, int siteCount) throws IOException {
+  public void startOrigins(
+      NodeConfig config, Credentials credentials, WindowOptions load, int siteCount)
+      throws IOException {
     Topology topology = config.toTopology();
     SplittableRandom random = new SplittableRandom();
     long tickNanos = TimeUnit.MILLISECONDS.toNanos(load.tickMillis);
@@ -61,11 +63,13 @@ public final class SyntheticOrigins implements AutoCloseable {
       transport.start(origin);
       // A site's shards tick together, and their commits take up to a tenth of a tick longer than
       // the fastest. The sites' phases are spread evenly, which leaves a gateway the least pause.
-      long phaseNanos = tickNanos * (shard % siteCount) / siteCount + random.nextLong(tickNanos / 10);
+      long phaseNanos =
+          tickNanos * (shard % siteCount) / siteCount + random.nextLong(tickNanos / 10);
       var _ =
           loop.scheduleAtFixedRate(
               () -> transport.execute(() -> origin.sealTick(clock.readNanos())),
-              Math.floorMod(startNanos + phaseNanos - System.nanoTime(), tickNanos) + Math.max(0, startNanos - System.nanoTime()) / tickNanos * tickNanos,
+              Math.floorMod(startNanos + phaseNanos - System.nanoTime(), tickNanos)
+                  + Math.max(0, startNanos - System.nanoTime()) / tickNanos * tickNanos,
               tickNanos,
               TimeUnit.NANOSECONDS);
     }

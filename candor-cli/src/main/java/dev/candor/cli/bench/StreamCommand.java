@@ -58,16 +58,17 @@ final class StreamCommand implements Callable<Integer> {
   @Option(
       names = "--objects",
       paramLabel = "N",
-      description = "Objects cached by each separate edge; without one or with --storms, by every edge.")
+      description =
+          "Objects cached by each separate edge; without one or with --storms, by every edge.")
   int objectCount = 1_000_000;
 
   @Option(names = "--shards", paramLabel = "N", description = "Shards.")
   int shardCount = 64;
 
   @Option(names = "--sites", paramLabel = "N", description = "Sites whose shards tick together.")
- int siteCount = 3;
+  int siteCount = 3;
 
- @Option(names = "--keys", paramLabel = "N", description = "Keys in all shards.")
+  @Option(names = "--keys", paramLabel = "N", description = "Keys in all shards.")
   int keyCount = 80_000_000;
 
   @Option(names = "--writes", paramLabel = "N", description = "Uniform writes a second.")
@@ -102,7 +103,7 @@ final class StreamCommand implements Callable<Integer> {
     ConfigException.requireRange(objectCount, 0, 20_000_000, "--objects");
     ConfigException.requireRange(shardCount, 1, Topology.MAX_SHARD_COUNT, "--shards");
     ConfigException.requireRange(siteCount, 1, Topology.MAX_SHARD_COUNT, "--sites");
- ConfigException.requireRange(keyCount, shardCount, 1_000_000_000, "--keys");
+    ConfigException.requireRange(keyCount, shardCount, 1_000_000_000, "--keys");
     ConfigException.requireRange(writesPerSecond, 1, 10_000_000, "--writes");
     ConfigException.requireRange(stormCount, 0, 1_000, "--storms");
     try (ResourceStack resources = new ResourceStack()) {
@@ -151,9 +152,11 @@ final class StreamCommand implements Callable<Integer> {
     return 0;
   }
 
-  private boolean fillsEveryEdge() { return stormCount > 0 || separateEdgeCount == 0; }
+  private boolean fillsEveryEdge() {
+    return stormCount > 0 || separateEdgeCount == 0;
+  }
 
- private SyntheticOrigins startOrigins(
+  private SyntheticOrigins startOrigins(
       Path directory,
       PortReservation ports,
       ClusterCredentials credentials,

@@ -49,9 +49,9 @@ public final class Disseminator implements StateMachine {
   private long nextMaintenanceNanos = Stamps.NONE;
 
   private long slackNanos;
- private boolean hasReceivedPush;
- 
- private long lastPollNanos;
+  private boolean hasReceivedPush;
+
+  private long lastPollNanos;
   private long stallEndNanos = Stamps.NONE;
 
   public Disseminator(
@@ -135,7 +135,7 @@ public final class Disseminator implements StateMachine {
       return;
     }
     hasReceivedPush = true;
- upstream.isLocal = relay.isLocal(sender);
+    upstream.isLocal = relay.isLocal(sender);
     long transferNanos = upstream.recordPush(sender, push, context.settings(), nowNanos);
     if (!push.frames().isEmpty()) {
       getStripe(push.frames().getFirst().getShard(0))
@@ -221,7 +221,8 @@ public final class Disseminator implements StateMachine {
       }
     }
     if (nowNanos >= nextMaintenanceNanos) {
-      long roundNanos = members.isJoined() ? context.getRoundNanos() : context.settings().renewNanos();
+      long roundNanos =
+          members.isJoined() ? context.getRoundNanos() : context.settings().renewNanos();
       if (slackNanos == 0) {
         context.pushInterval().recordTimer(nowNanos - nextMaintenanceNanos);
       }

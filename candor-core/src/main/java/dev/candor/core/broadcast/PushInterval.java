@@ -6,20 +6,20 @@ import java.util.concurrent.TimeUnit;
 /**
  * The least time between pushes that an edge requests from its upstreams.
  *
- * <p>Each push wakes every edge, which is most of an edge's cost. On a host with
- * many edges those wake-ups can take every core, and then no handshake or timer is on time. The
- * interval therefore rises while over a third of this edge's timers are late, and falls to 0
- * otherwise. Its limit is proportional to the edges on the host: with few, the stream is not the
- * load (journal/mass-start.md).
+ * <p>Each push wakes every edge, which is most of an edge's cost. On a host with many edges those
+ * wake-ups can take every core, and then no handshake or timer is on time. The interval therefore
+ * rises while over a third of this edge's timers are late, and falls to 0 otherwise. Its limit is
+ * proportional to the edges on the host: with few, the stream is not the load
+ * (journal/mass-start.md).
  */
 final class PushInterval {
   /** The longest interval that an edge requests, or a relay grants. */
   static final long MAX_NANOS = Stamps.LEASE_NANOS / 9;
 
   /** While no timer is late, one round in this many samples the lateness. */
- private static final int SAMPLE_PERIOD = 4;
+  private static final int SAMPLE_PERIOD = 4;
 
- private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final int MAX_LEVEL = 32;
 
   /** With this many other edges on its host, an edge may request {@link #MAX_NANOS}. */
@@ -29,7 +29,7 @@ final class PushInterval {
   private int level = MAX_LEVEL;
 
   private long limitNanos;
- private long roundCount;
+  private long roundCount;
 
   long getNanos() {
     return limitNanos * level / MAX_LEVEL;

@@ -28,7 +28,7 @@ public final class EntryStore implements Invalidator, HeldValues {
   private final EntryCache cache;
   private final SlotLogs logs;
   private final KeyIdIndex[] indexes;
- private final ResidencyFilter filter = new ResidencyFilter();
+  private final ResidencyFilter filter = new ResidencyFilter();
   private final BitSet droppingShards = new BitSet();
   private Iterator<Entry> dropCursor = Collections.emptyIterator();
 
@@ -206,7 +206,8 @@ public final class EntryStore implements Invalidator, HeldValues {
   public void invalidateIds(
       int shard, long fromTick, long toTick, int[] keyIds, int offset, int count) {
     logs.closeRecords(shard, toTick, keyIds, offset, count);
-    filter.forEachCandidate(shard, keyIds, offset, offset + count, keyId -> indexes[shard].invalidateId(keyId, toTick));
+    filter.forEachCandidate(
+        shard, keyIds, offset, offset + count, keyId -> indexes[shard].invalidateId(keyId, toTick));
   }
 
   @Override

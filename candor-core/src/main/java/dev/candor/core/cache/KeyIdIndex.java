@@ -1,8 +1,8 @@
 package dev.candor.core.cache;
 
-import java.util.function.IntConsumer;
 import dev.candor.core.causal.ShardStream;
 import dev.candor.core.delta.KeySet;
+import java.util.function.IntConsumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
 
@@ -11,7 +11,10 @@ import org.agrona.collections.IntArrayList;
  * freed ID can reach this edge in a fill before the delta that freed it.
  */
 final class KeyIdIndex {
-  /** A segment covers this many bits of an ID, which bounds a rehash and a step of the filter's rebuild. */
+  /**
+   * A segment covers this many bits of an ID, which bounds a rehash and a step of the filter's
+   * rebuild.
+   */
   private static final int SEGMENT_ID_BITS = 19;
 
   /** The filter keeps most absent IDs, whose probes are the long ones, away from the table. */
@@ -24,14 +27,16 @@ final class KeyIdIndex {
   private final ProbeList probeList = new ProbeList(this::listIds);
   private int entryCount;
 
-  KeyIdIndex(int shard, ShardStream stream, ResidencyFilter filter) { this.shard = shard; this.filter = filter;
+  KeyIdIndex(int shard, ShardStream stream, ResidencyFilter filter) {
+    this.shard = shard;
+    this.filter = filter;
     this.stream = stream;
   }
 
   /** Makes an invalidated entry valid. */
   void add(Entry entry) {
     entryCount++;
- entry.nextWithSameId = getSegment(entry.keyId).put(entry.keyId, entry);
+    entry.nextWithSameId = getSegment(entry.keyId).put(entry.keyId, entry);
     entry.isInvalidated = false;
     probeList.add(entry.keyId);
     filter.add(shard, entry.keyId);
@@ -70,16 +75,18 @@ final class KeyIdIndex {
       return;
     }
     IntConsumer action = keyId -> invalidateId(keyId, toTick);
- if (!keyIds.isSmall() && probeList.prepareProbe(keyIds.size(), entryCount)) {
+    if (!keyIds.isSmall() && probeList.prepareProbe(keyIds.size(), entryCount)) {
       probeList.probeSet(keyIds, action);
     } else {
-      keyIds.forEachBatch((batch, idCount) -> filter.forEachCandidate(shard, batch, 0, idCount, action));
+      keyIds.forEachBatch(
+          (batch, idCount) -> filter.forEachCandidate(shard, batch, 0, idCount, action));
     }
   }
 
   private int[] listIds() {
     IntArrayList keyIds = new IntArrayList(entryCount, IntArrayList.DEFAULT_NULL_VALUE);
-    for (Int2ObjectHashMap<Entry> segment : segments.values()) { segment.forEachInt((keyId, _) -> keyIds.addInt(keyId));
+    for (Int2ObjectHashMap<Entry> segment : segments.values()) {
+      segment.forEachInt((keyId, _) -> keyIds.addInt(keyId));
     }
     return keyIds.toIntArray();
   }

@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DeltaReceiver implements DeltaSink {
   /** Two ticks of a storm of 3 million keys a second. */
- private static final int MAX_QUICK_ID_COUNT = 65_536;
+  private static final int MAX_QUICK_ID_COUNT = 65_536;
 
- private final ShardHistory[] histories;
+  private final ShardHistory[] histories;
   private final DeltaApplier applier;
   private final UpdateQueue updates;
   private final long startNanos;
@@ -35,7 +35,7 @@ public final class DeltaReceiver implements DeltaSink {
   private final long[] seenWriteCounts;
 
   private List<Decision> decisions = new ArrayList<>();
- private long largeIdCount;
+  private long largeIdCount;
 
   /** Creates a receiver for the thread that owns {@code state}. */
   public DeltaReceiver(CausalState state, Invalidator invalidator, long startNanos) {
@@ -110,7 +110,7 @@ public final class DeltaReceiver implements DeltaSink {
       seenWriteCounts[shard] = row.getWriteCount();
     }
     largeIdCount += row.getLargeKeySet().size();
- decisions.add(new Decision(row, outcome == Outcome.GAP, receivedTick, stampNanos));
+    decisions.add(new Decision(row, outcome == Outcome.GAP, receivedTick, stampNanos));
     return outcome;
   }
 
@@ -120,7 +120,11 @@ public final class DeltaReceiver implements DeltaSink {
     if (!batch.isEmpty()) {
       decisions = new ArrayList<>(batch.size());
       updates.addUpdate(
-          applyNanos -> applier.applyDecisions(batch, applyNanos), batch.size(), largeIdCount > MAX_QUICK_ID_COUNT, nowNanos); largeIdCount = 0;
+          applyNanos -> applier.applyDecisions(batch, applyNanos),
+          batch.size(),
+          largeIdCount > MAX_QUICK_ID_COUNT,
+          nowNanos);
+      largeIdCount = 0;
     }
   }
 
@@ -143,7 +147,8 @@ public final class DeltaReceiver implements DeltaSink {
     incarnations[shard] = chain.incarnation();
     epochs[shard] = chain.getCurrentEpoch();
     finishRows(nowNanos);
-    updates.addUpdate(_ -> applier.applyChain(shard, chain, replacesHistory), 1, replacesHistory, nowNanos);
+    updates.addUpdate(
+        _ -> applier.applyChain(shard, chain, replacesHistory), 1, replacesHistory, nowNanos);
     return true;
   }
 

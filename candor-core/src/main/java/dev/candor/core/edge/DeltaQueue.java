@@ -15,9 +15,9 @@ final class DeltaQueue implements UpdateQueue {
   private static final int MAX_ROW_COUNT = 65_536;
 
   /** With more rows, the queue takes about a millisecond to apply. */
- private static final int MAX_QUICK_ROW_COUNT = 1_024;
+  private static final int MAX_QUICK_ROW_COUNT = 1_024;
 
- private record Update(LongConsumer action, int rowCount, boolean isSlow, long arrivalNanos) {}
+  private record Update(LongConsumer action, int rowCount, boolean isSlow, long arrivalNanos) {}
 
   private final Queue<Update> updates = new ConcurrentLinkedQueue<>();
   private final AtomicInteger rowCount = new AtomicInteger();

@@ -96,7 +96,15 @@ public final class EdgeNode implements StateMachine {
     receiver = new DeltaReceiver(state, fills.getStore(), deltas, startNanos);
     treeView = membership.createTreeView();
 
-    stream = new EdgeStream(self, topology, forwarding, receiver, deltas, this::applyForStream, settings.broadcast());
+    stream =
+        new EdgeStream(
+            self,
+            topology,
+            forwarding,
+            receiver,
+            deltas,
+            this::applyForStream,
+            settings.broadcast());
     hitPath = new HitPath(state, cache);
     reads =
         new ReadScheduler(

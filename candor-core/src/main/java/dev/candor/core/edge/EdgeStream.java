@@ -1,6 +1,5 @@
 package dev.candor.core.edge;
 
-import java.util.function.LongPredicate;
 import dev.candor.core.broadcast.BroadcastSettings;
 import dev.candor.core.broadcast.BroadcastStatus;
 import dev.candor.core.broadcast.Disseminator;
@@ -16,6 +15,7 @@ import dev.candor.core.wire.Message;
 import dev.candor.core.wire.Protocol;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -30,7 +30,7 @@ public final class EdgeStream implements StateMachine {
   private final Disseminator disseminator;
   private final DeltaQueue deltas;
   private final LongPredicate applier;
- private final ForwardingNetwork network;
+  private final ForwardingNetwork network;
   private final int shardCount;
   private volatile Members members;
   private volatile BroadcastStatus status;
@@ -42,7 +42,10 @@ public final class EdgeStream implements StateMachine {
       Topology topology,
       ForwardingNetwork network,
       DeltaSink sink,
-      DeltaQueue deltas, LongPredicate applier, BroadcastSettings settings) { this.applier = applier;
+      DeltaQueue deltas,
+      LongPredicate applier,
+      BroadcastSettings settings) {
+    this.applier = applier;
     this.deltas = deltas;
     this.network = network;
     shardCount = topology.shardCount();

@@ -1,7 +1,5 @@
 package dev.candor.server.transport;
 
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
 import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.StateMachine;
@@ -11,6 +9,8 @@ import io.netty.channel.SingleThreadEventLoop;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,9 +24,9 @@ final class MachineDriver {
   private static final long FAILED_POLL_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** Held while the state machine runs. Another thread may only try it. */
- final Lock lock = new ReentrantLock();
+  final Lock lock = new ReentrantLock();
 
- private final SingleThreadEventLoop loop;
+  private final SingleThreadEventLoop loop;
   private final LeaseClock clock;
   private final Runnable flush;
   private final Runnable endBatchTask = this::endBatch;
@@ -65,16 +65,26 @@ final class MachineDriver {
     if (machine == null) {
       return;
     }
-    lock.lock(); try { machine.onMessage(sender, message, clock.readNanos());
+    lock.lock();
+    try {
+      machine.onMessage(sender, message, clock.readNanos());
     } catch (RuntimeException e) {
-      LOGGER.error("Failed to handle {} from {}", message.getClass().getName(), sender, e); } finally { lock.unlock(); }
+      LOGGER.error("Failed to handle {} from {}", message.getClass().getName(), sender, e);
+    } finally {
+      lock.unlock();
+    }
     requestPoll();
   }
 
   void runTask(Runnable task) {
-    lock.lock(); try { task.run();
+    lock.lock();
+    try {
+      task.run();
     } catch (RuntimeException e) {
-      LOGGER.error("A task failed on the mesh thread", e); } finally { lock.unlock(); }
+      LOGGER.error("A task failed on the mesh thread", e);
+    } finally {
+      lock.unlock();
+    }
     requestPoll();
   }
 
@@ -103,13 +113,19 @@ final class MachineDriver {
   private void endBatch() {
     long deadlineNanos = timerDeadlineNanos;
     if (isPollDue && machine != null) {
-      isPollDue = false; lock.lock(); long nowNanos = clock.readNanos();
+      isPollDue = false;
+      lock.lock();
+      long nowNanos = clock.readNanos();
       try {
         deadlineNanos = machine.poll(nowNanos);
       } catch (RuntimeException e) {
         LOGGER.error("Failed to poll {}", machine.getClass().getName(), e);
-        deadlineNanos = nowNanos + FAILED_POLL_RETRY_NANOS; } finally { lock.unlock(); }
- nextBatchNanos = nowNanos + 2 * (nowNanos - pollNanos); pollNanos = nowNanos;
+        deadlineNanos = nowNanos + FAILED_POLL_RETRY_NANOS;
+      } finally {
+        lock.unlock();
+      }
+      nextBatchNanos = nowNanos + 2 * (nowNanos - pollNanos);
+      pollNanos = nowNanos;
     }
     isBatchOpen = false;
     batchCount.setOpaque(batchCount.getPlain() + 1);

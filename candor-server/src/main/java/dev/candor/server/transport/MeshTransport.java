@@ -106,7 +106,7 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
     ChannelFuture socket =
         Sockets.bindDatagramSocket(loop, settings.bindAddress(), false, datagrams);
     awaitBind("UDP", socket);
-    
+
     if (worker != null) {
       Stream<DatagramEndpoint> loopDatagrams =
           loopEndpoints.stream()
@@ -333,7 +333,12 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
     mesh.sendBuffers().flush();
     encodedMessage = null;
     if (writer.getBuffer().length > MAX_RETAINED_WRITER_BYTES) {
-      writer = new WireWriter(); } if (worker != null) { worker.applyDeltas(); } }
+      writer = new WireWriter();
+    }
+    if (worker != null) {
+      worker.applyDeltas();
+    }
+  }
 
   private void awaitBind(String protocol, ChannelFuture bind) throws IOException {
     if (!bind.awaitUninterruptibly().isSuccess()) {
