@@ -12,9 +12,11 @@ import dev.candor.core.origin.OriginMessage;
 import dev.candor.core.page.PageMessage;
 import dev.candor.core.repair.RepairMessage;
 import dev.candor.core.status.StatusMessage;
+import dev.candor.core.wire.IgnoredMessage;
 import dev.candor.core.wire.MalformedMessageException;
 import dev.candor.core.wire.Message;
 import dev.candor.core.wire.Protocol;
+import dev.candor.core.wire.TaggedField;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
 
@@ -24,29 +26,48 @@ public final class MessageCodec {
 
   private static final Protocol[] PROTOCOLS = Protocol.values();
 
+  /** The bit of a message's first byte that lets a release which cannot decode it skip it. */
+  private static final int IGNORABLE_FLAG = 0x80;
+
   private MessageCodec() {}
 
+  @SuppressWarnings("EnumOrdinal")
   public static void encode(Message message, WireWriter writer) {
-    writer.writeEnum(message.protocol());
+    writer.writeByte(message.protocol().ordinal() | (message.isIgnorable() ? IGNORABLE_FLAG : 0));
     message.encode(writer);
   }
 
   /**
    * Decodes the one message that fills {@code reader}. The result does not alias its buffer.
    *
+   * @return an {@link IgnoredMessage} for an ignorable message that this release does not
+   *     understand
    * @throws MalformedMessageException if the bytes are anything else
    */
   public static Message decode(WireReader reader) {
-    Message message;
+    int header = reader.readByte();
     try {
-      message = decodeBody(reader.readEnum(PROTOCOLS), reader);
+      return decodeMessage(header & ~IGNORABLE_FLAG, reader);
+    } catch (MalformedMessageException e) {
+      if ((header & IGNORABLE_FLAG) == 0) {
+        throw e;
+      }
+      return new IgnoredMessage();
+    }
+  }
+
+  private static Message decodeMessage(int protocolCode, WireReader reader) {
+    if (protocolCode >= PROTOCOLS.length) {
+      throw new MalformedMessageException(
+          "the message has the unknown protocol " + protocolCode + ", which needs a later release");
+    }
+    try {
+      Message message = decodeBody(PROTOCOLS[protocolCode], reader);
+      TaggedField.skipRemaining(reader);
+      return message;
     } catch (IllegalArgumentException e) {
       throw new MalformedMessageException("invalid field: " + e.getMessage(), e);
     }
-    if (reader.getRemainingBytes() > 0) {
-      throw new MalformedMessageException(reader.getRemainingBytes() + " bytes follow the message");
-    }
-    return message;
   }
 
   private static Message decodeBody(Protocol protocol, WireReader reader) {
@@ -61,6 +82,7 @@ public final class MessageCodec {
       case PAGE -> PageMessage.decode(reader);
       case LOOP -> LoopMessage.decode(reader);
       case FORWARDED -> decodeForwarded(reader);
+      case IGNORED -> new IgnoredMessage();
     };
   }
 

@@ -11,6 +11,7 @@ import java.util.List;
  * @param failoverCount the times that this edge began to follow a peer or the origins because they
  *     were ahead
  * @param duplicateCount received deltas that contained nothing new
+ * @param unsupportedCount received deltas that need a later release, and stop their shard here
  * @param retainedBytes the estimated heap of logs and reorder buffers
  * @param pushIntervalMillis the least time between pushes that this edge requests for itself
  */
@@ -21,6 +22,7 @@ public record BroadcastStatus(
     long failoverCount,
     long repairRequestCount,
     long duplicateCount,
+    long unsupportedCount,
     long retainedBytes,
     long pushIntervalMillis) {
 

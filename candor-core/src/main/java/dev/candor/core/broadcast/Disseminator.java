@@ -51,6 +51,7 @@ public final class Disseminator implements StateMachine {
   private long slackNanos;
   private boolean hasReceivedPush;
 
+  private long unsupportedCount;
   private long lastPollNanos;
   private long stallEndNanos = Stamps.NONE;
 
@@ -155,6 +156,7 @@ public final class Disseminator implements StateMachine {
       int rowCount = frame.findEndRow(receivers.size() - 1);
       for (int index = 0; index < rowCount; index++) {
         DeltaRow row = frame.getRow(index);
+        unsupportedCount += row.isSupported() ? 0 : 1;
         int shard = row.shard();
         Stripe stripe = getStripe(shard);
         upstream.deliveredTicks[shard] = Math.max(upstream.deliveredTicks[shard], row.toTick());
@@ -354,6 +356,7 @@ public final class Disseminator implements StateMachine {
         stripes.stream().mapToLong(stripe -> stripe.selector.getFailoverCount()).sum(),
         receivers.stream().mapToLong(ShardReceiver::getRequestCount).sum(),
         receivers.stream().mapToLong(ShardReceiver::getDuplicateCount).sum(),
+        unsupportedCount,
         receivers.stream().mapToLong(ShardReceiver::getRetainedBytes).sum()
             + relay.feed.log.getRetainedBytes()
             + reassembler.getRetainedBytes(),

@@ -4,6 +4,7 @@ import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
 import dev.candor.core.wire.MalformedMessageException;
+import dev.candor.core.wire.TaggedField;
 import dev.candor.core.wire.WireReader;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
@@ -44,9 +45,10 @@ final class Reassembler {
       return null;
     }
     try {
-      return BroadcastMessage.decode(new WireReader(bytes)) instanceof BroadcastMessage.Push push
-          ? push
-          : null;
+      WireReader reader = new WireReader(bytes);
+      BroadcastMessage message = BroadcastMessage.decode(reader);
+      TaggedField.skipRemaining(reader);
+      return message instanceof BroadcastMessage.Push push ? push : null;
     } catch (MalformedMessageException | IllegalArgumentException e) {
       // Datagrams have no connection to close: a malformed push counts as lost.
       return null;

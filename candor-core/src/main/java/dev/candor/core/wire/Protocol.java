@@ -11,5 +11,8 @@ public enum Protocol {
   STATUS,
   PAGE,
   FORWARDED,
-  LOOP
+  LOOP,
+
+  /** The protocol of an {@link IgnoredMessage}. */
+  IGNORED
 }

@@ -17,6 +17,21 @@ public record TaggedField(int tag, ByteBuffer value) {
         reader.readVarInt(Integer.MAX_VALUE), ByteBuffer.wrap(reader.readBytes()));
   }
 
+  /**
+   * Reads the fields that follow a message, none of which this release knows.
+   *
+   * @throws MalformedMessageException if one of them is not ignorable
+   */
+  public static void skipRemaining(WireReader reader) {
+    while (reader.getRemainingBytes() > 0) {
+      TaggedField field = decode(reader);
+      if (!field.isIgnorable()) {
+        throw new MalformedMessageException(
+            "the message has the unknown field " + field.tag + ", which needs a later release");
+      }
+    }
+  }
+
   public void encode(WireWriter writer) {
     writer.writeVarLong(tag);
     writer.writeVarLong(value.capacity());

@@ -3,11 +3,13 @@ package dev.candor.core.edge;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.client.Version;
+import dev.candor.core.WireCopies;
 import dev.candor.core.broadcast.BroadcastMessage;
 import dev.candor.core.broadcast.BroadcastMessage.ShardChain;
 import dev.candor.core.cache.MapEntryCache;
 import dev.candor.core.causal.EpochChain;
 import dev.candor.core.delta.Delta;
+import dev.candor.core.delta.DeltaRow;
 import dev.candor.core.delta.Dependencies;
 import dev.candor.core.delta.FrameBuilder;
 import dev.candor.core.delta.KeySet;
@@ -19,9 +21,12 @@ import dev.candor.core.node.QueuedNetwork;
 import dev.candor.core.node.Role;
 import dev.candor.core.node.Topology;
 import dev.candor.core.read.ReadRequest;
+import dev.candor.core.repair.Cursor;
 import dev.candor.core.wire.Lane;
 import dev.candor.core.wire.TaggedField;
 import dev.candor.core.wire.TrafficKind;
+import dev.candor.core.wire.WireWriter;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -32,6 +37,8 @@ import org.junit.jupiter.api.Test;
 class EdgeStreamTest {
   private static final long MILLISECOND = 1_000_000;
   private static final Peer EDGE = new Peer("edge", Role.EDGE, "east", new Address("edge", 1), 1);
+  private static final Peer CHILD =
+      new Peer("child", Role.EDGE, "east", new Address("child", 1), 3);
   private static final Peer ORIGIN =
       new Peer("origin", Role.ORIGIN, "west", new Address("origin", 1), 2);
 
@@ -104,6 +111,53 @@ class EdgeStreamTest {
       receiveTick();
       assertThat(streamDeadlineNanos).isGreaterThan(nowNanos + 11 * MILLISECOND);
     }
+  }
+
+  @Test
+  void ignorableFieldOfARowIsAppliedAndRelayedUnchanged() {
+    TaggedField field =
+        new TaggedField(41, ByteBuffer.wrap(new byte[] {(byte) 0xCA, (byte) 0xFE, 7}));
+    subscribeChild();
+
+    receiveTick(KeySet.of(5), List.of(field));
+    node.poll(nowNanos);
+
+    assertThat(getReceivedTick(0)).isEqualTo(tick);
+    WireWriter writer = new WireWriter();
+    takeRelayedPushes().forEach(push -> WireCopies.copyMessage(push).encode(writer));
+    assertThat(writer.toByteArray()).containsSequence(41, 3, 0xCA, 0xFE, 7);
+  }
+
+  @Test
+  void otherUnknownFieldStopsTheCursorLeaseAndRelayingOfItsShardOnly() {
+    long stoppedTick = tick;
+    subscribeChild();
+
+    receiveTick(KeySet.of(5), List.of(new TaggedField(40, ByteBuffer.allocate(0))));
+    for (int count = 0; count < 100; count++) {
+      receiveTick();
+    }
+    node.poll(nowNanos);
+
+    assertThat(List.of(getReceivedTick(0), getReceivedTick(1))).containsExactly(stoppedTick, tick);
+    assertThat(node.getCausalState().getStream(0).isLeaseLive(nowNanos)).isFalse();
+    assertThat(node.getCausalState().getStream(1).isLeaseLive(nowNanos)).isTrue();
+    assertThat(takeRelayedPushes())
+        .flatMap(BroadcastMessage.Push::listRows)
+        .map(DeltaRow::shard)
+        .containsOnly(1);
+    assertThat(stream.getStatus().unsupportedCount()).isOne();
+  }
+
+  private void subscribeChild() {
+    List<Cursor> cursors = List.of(new Cursor(0, 8, tick, 0), new Cursor(1, 8, tick, 0));
+    stream.onMessage(CHILD, new BroadcastMessage.Subscribe(0, 0, false, cursors), nowNanos);
+  }
+
+  private List<BroadcastMessage.Push> takeRelayedPushes() {
+    return network.takeMessages(sent -> sent.destination().equals(CHILD.address())).stream()
+        .map(sent -> (BroadcastMessage.Push) sent.message())
+        .toList();
   }
 
   private long getReceivedTick(int shard) {

@@ -3,6 +3,7 @@ package dev.candor.server.transport;
 import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.StateMachine;
+import dev.candor.core.wire.IgnoredMessage;
 import dev.candor.core.wire.Message;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadEventLoop;
@@ -62,7 +63,7 @@ final class MachineDriver {
   }
 
   void deliverMessage(Peer sender, Message message) {
-    if (machine == null) {
+    if (machine == null || message instanceof IgnoredMessage) {
       return;
     }
     lock.lock();

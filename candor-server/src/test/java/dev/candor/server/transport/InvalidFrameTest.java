@@ -3,6 +3,7 @@ package dev.candor.server.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.core.MessageCodec;
+import dev.candor.core.node.Peer;
 import dev.candor.core.wire.Lane;
 import dev.candor.core.wire.WireWriter;
 import io.netty.buffer.ByteBuf;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.util.Arrays;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -26,6 +28,7 @@ class InvalidFrameTest {
     TRUNCATED_MESSAGE,
     TRAILING_BYTES,
     UNKNOWN_PROTOCOL,
+    UNKNOWN_FIELD,
     SECOND_HELLO
   }
 
@@ -60,6 +63,36 @@ class InvalidFrameTest {
     assertThat(origin.receivedIndexes).containsExactly(1L, 2L, 5L);
   }
 
+  @Test
+  void ignorableMessagesAndFieldsOfALaterReleaseKeepTheConnection() throws IOException {
+    TestNode origin = mesh.startOrigin(null);
+    Peer edge = mesh.startEdge(null).self;
+    ByteBuf frames = Unpooled.buffer();
+    appendFrame(
+        frames,
+        Frame.Type.HELLO,
+        new Hello(edge, 1, TestMesh.PLACEMENT_HASH, mesh.createClaim(edge), Lane.LIVE, null)
+            .encode());
+    appendFrame(frames, Frame.Type.MESSAGE, new byte[] {(byte) 0xFF, 1, 2});
+    appendFrame(frames, Frame.Type.MESSAGE, addField(encodeMessage(1), 3));
+
+    try (Socket socket = new Socket()) {
+      socket.connect(TestMesh.toSocketAddress(mesh.originAddress));
+      socket.getOutputStream().write(ByteBufUtil.getBytes(frames));
+      TestNode.waitUntil(() -> !origin.receivedIndexes.isEmpty());
+    }
+
+    assertThat(origin.receivedIndexes).containsExactly(1L);
+    assertThat(origin.getErrorCount("invalid_frame")).isZero();
+  }
+
+  /** Appends an empty field. */
+  private static byte[] addField(byte[] message, int tag) {
+    byte[] extended = Arrays.copyOf(message, message.length + 2);
+    extended[message.length] = (byte) tag;
+    return extended;
+  }
+
   private static void appendInvalidFrame(
       ByteBuf frames, Defect defect, byte[] hello, byte[] message) {
     int messageType = Frame.Type.MESSAGE.code << Frame.LENGTH_BITS;
@@ -72,6 +105,7 @@ class InvalidFrameTest {
           appendFrame(frames, Frame.Type.MESSAGE, Arrays.copyOf(message, message.length - 1));
       case TRAILING_BYTES ->
           appendFrame(frames, Frame.Type.MESSAGE, Arrays.copyOf(message, message.length + 1));
+      case UNKNOWN_FIELD -> appendFrame(frames, Frame.Type.MESSAGE, addField(message, 2));
       case UNKNOWN_PROTOCOL -> appendFrame(frames, Frame.Type.MESSAGE, new byte[] {127});
       case SECOND_HELLO -> appendFrame(frames, Frame.Type.HELLO, hello);
     }
