@@ -109,7 +109,7 @@ final class ResidencyFilter {
   }
 
   private static int getWordIndex(long[] filterWords, long hash) {
-    return (int) ((hash >>> Integer.SIZE) * filterWords.length >>> Integer.SIZE);
+    return (int) (((hash >>> Integer.SIZE) * filterWords.length) >>> Integer.SIZE);
   }
 
   private static long computeMask(long hash) {

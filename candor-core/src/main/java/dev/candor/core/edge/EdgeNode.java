@@ -280,7 +280,11 @@ public final class EdgeNode implements StateMachine {
 
   /** Applies deltas for the stream's thread, and returns whether nothing here waits for them. */
   private boolean applyForStream(long nowNanos) {
+    if (loops.hasManyInstalls()) {
+      return false;
+    }
     applyDeltas(nowNanos);
+    fills.getStore().releaseEvicted();
     state.raiseFloorToLiveShards(nowNanos);
     state.publishApplied();
     return reads.getWaitingCount() == 0

@@ -63,7 +63,12 @@ final class PendingInstalls {
     return install != null && install.key.equals(key) ? install : null;
   }
 
-  /** Runs on the control thread, and returns whether anything was queued. */
+  /** Thread-safe. */
+  int getQueuedCount() {
+    return queuedCount.get();
+  }
+
+  /** Runs under the control lock, and returns whether anything was queued. */
   boolean installAll() {
     int count = 0;
     for (Install install; count < MAX_QUEUED_COUNT && (install = queue.poll()) != null; count++) {

@@ -61,6 +61,11 @@ public final class ReadLoops {
     }
   }
 
+  /** Returns whether {@link #installVersions} would take longer than one step of tasks. */
+  public boolean hasManyInstalls() {
+    return installs.getQueuedCount() > TASKS_PER_STEP;
+  }
+
   /** Runs a bounded number of the loops' tasks, and returns whether another step is needed. */
   public boolean runTasks(long nowNanos) {
     boolean hasTasks = tasks.runTasks(TASKS_PER_STEP, nowNanos);

@@ -115,18 +115,18 @@ final class MachineDriver {
     long deadlineNanos = timerDeadlineNanos;
     if (isPollDue && machine != null) {
       isPollDue = false;
+      long previousNanos = pollNanos;
       lock.lock();
-      long nowNanos = clock.readNanos();
       try {
-        deadlineNanos = machine.poll(nowNanos);
+        pollNanos = clock.readNanos();
+        deadlineNanos = machine.poll(pollNanos);
       } catch (RuntimeException e) {
         LOGGER.error("Failed to poll {}", machine.getClass().getName(), e);
-        deadlineNanos = nowNanos + FAILED_POLL_RETRY_NANOS;
+        deadlineNanos = pollNanos + FAILED_POLL_RETRY_NANOS;
       } finally {
         lock.unlock();
       }
-      nextBatchNanos = nowNanos + 2 * (nowNanos - pollNanos);
-      pollNanos = nowNanos;
+      nextBatchNanos = pollNanos + 2 * (pollNanos - previousNanos);
     }
     isBatchOpen = false;
     batchCount.setOpaque(batchCount.getPlain() + 1);
