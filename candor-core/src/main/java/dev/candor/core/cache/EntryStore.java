@@ -170,6 +170,7 @@ public final class EntryStore implements Invalidator, HeldValues {
         removeFromIndex(cached);
       }
       cache.put(entry);
+      releaseEvicted();
     }
     return entry;
   }

@@ -306,10 +306,16 @@ final class PendingRead {
     // Counting this loop as a fetch keeps a synchronous failure from reporting an early end.
     fetchCount++;
     for (Input input : inputs) {
-      if (input.entry == null) {
-        input.entry = context.store.find(input.shard, input.key, input.requiredTick, isSnapshot());
-        if (input.entry == null) {
+      if (input.entry == null && cause != ReadResult.Cause.OVERLOADED) {
+        Entry cached = isSnapshot() ? context.store.getNewest(input.key) : null;
+        Entry found = context.store.find(input.shard, input.key, input.requiredTick, isSnapshot());
+        if (found == null) {
           fetchEntry(input, nowNanos);
+        } else if (!isSnapshot() || found.equals(cached) || firstAttempt.tryRetainEntry(found)) {
+          input.entry = found;
+        } else {
+          // A version from a slot's log is copied to the heap, as a fetched one is.
+          cause = ReadResult.Cause.OVERLOADED;
         }
       }
     }
