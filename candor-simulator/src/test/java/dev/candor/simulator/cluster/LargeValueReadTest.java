@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Snapshots of a rewritten value, over a round trip of 600 ms with 1% loss. */
 class LargeValueReadTest {
@@ -35,9 +34,6 @@ class LargeValueReadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A retransmission takes a round trip, after which the version is no longer fresh",
-      withExceptions = AssertionError.class)
   void largeValueThatChangesOftenIsServed() {
     assertThat(countServedSnapshots(LARGE_VALUE_BYTES, 100 * MILLISECOND)).isEqualTo(READ_COUNT);
   }

@@ -6,6 +6,7 @@ import dev.candor.core.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,9 @@ public final class LogReceiver {
 
   /** The fragments of incomplete records, by the index of each record's first segment. */
   private final Long2ObjectHashMap<TreeMap<Integer, byte[]>> fragments = new Long2ObjectHashMap<>();
+
+  /** The parity of incomplete groups, by first index. It may have overtaken their segments. */
+  private final TreeMap<Long, LogMessage.Segment> parities = new TreeMap<>();
 
   private long cursor;
 
@@ -56,8 +60,25 @@ public final class LogReceiver {
     if (segment.logId() != logId) {
       return List.of();
     }
+    List<LogRecord> records = new ArrayList<>(2);
     if (segment.parityCount() == 0) {
-      return addPayload(segment.shard(), segment.index(), segment.payload());
+      records.addAll(addPayload(segment.shard(), segment.index(), segment.payload()));
+    } else if (segment.index() + segment.parityCount() > cursor
+        && segment.index() < cursor + LogSender.WINDOW_SIZE) {
+      parities.put(segment.index(), segment);
+    }
+    Map.Entry<Long, LogMessage.Segment> group = parities.floorEntry(segment.index());
+    if (group != null) {
+      records.addAll(restoreSegment(group.getValue()));
+      parities.headMap(cursor - LogMessage.Segment.MAX_PARITY_COUNT).clear();
+    }
+    return records;
+  }
+
+  /** Returns the records that {@code segment}, a parity, completes if its group lacks only one. */
+  private List<LogRecord> restoreSegment(LogMessage.Segment segment) {
+    if (segment.index() + segment.parityCount() <= cursor) {
+      return List.of();
     }
     List<byte[]> known = new ArrayList<>(List.of(segment.payload()));
     long missingIndex = 0;

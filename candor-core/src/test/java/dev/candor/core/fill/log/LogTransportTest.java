@@ -58,6 +58,22 @@ class LogTransportTest {
   }
 
   @Test
+  void parityThatOvertakesItsGroupRestoresALostSegment() {
+    var stored =
+        new ShardReader.StoredVersion(1, new Value(new Version(0, 1, 0), "", new byte[5_000]), 1);
+    List<LogMessage.Segment> segments = new ArrayList<>();
+    LogSender largeSender = new LogSender(0, 1, segments::add);
+    largeSender.append(
+        new LogRecord(
+            LogRecord.Kind.PUSH, Position.NONE, List.of(new Fill("/key", stored, false))));
+    largeSender.poll(0);
+    largeSender.poll(100 * MILLISECOND);
+    segments.remove(2);
+
+    assertThat(segments.reversed()).flatMap(receiver::addSegment).hasSize(1);
+  }
+
+  @Test
   void slowReceiverKeepsItsRate() {
     runSeconds(1, true);
     localDelayNanos = 200 * MILLISECOND;
