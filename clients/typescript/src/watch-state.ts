@@ -1,4 +1,5 @@
-import { type Entry, indexEntries, parseEntries } from "./entry.js";
+import { mergeChanges } from "./changes.js";
+import { type Entry, parseEntries } from "./entry.js";
 import { parseProblem } from "./errors.js";
 
 /** The bound of 1 s, less the time by which a timer usually fires late. */
@@ -101,8 +102,7 @@ export class WatchState {
     if (base === undefined) {
       throw new SyntaxError("the event changes follows no snapshot");
     }
-    const changesByKey = indexEntries(parseEntries(this.#eventData));
-    return base.map((entry) => changesByKey.get(entry.key) ?? entry);
+    return mergeChanges(base, this.#eventData);
   }
 
   #setUnconfirmedEntries(entries: readonly Entry[], nowMs: number): void {

@@ -44,3 +44,27 @@ test("a stale event discards the base of changes", () => {
     state.addText(formatEntries("changes", { "/a": 2 }), 20);
   }, /follows no snapshot/);
 });
+
+test("splices keep the text of the other members", () => {
+  const state = new WatchState("watch", 0);
+  const value = String.raw`[{"a":"],\""},{"id":9007199254740993},{"b":[1, 2]},{"c":0}]`;
+  const splices = [
+    { index: 0, remove: 0, insert: ["1", "2"] },
+    { index: 4, remove: 1, insert: [] },
+    { index: 5, remove: 0, insert: ["3"] },
+  ];
+  const entries = [
+    { key: "/a", version: "0:1:0", value },
+    { key: "/b", version: "0:1:0", value: "[]" },
+  ];
+  const collections = [
+    { key: "/a", version: "0:2:0", splices },
+    { key: "/b", version: "0:2:0", splices: splices.slice(0, 1) },
+  ];
+  state.addText(formatEvent("snapshot", { entries }), 0);
+  state.addText(formatEvent("changes", { entries: [], collections }) + formatHeartbeat(0), 0);
+  assert.equal(
+    getValues(state),
+    String.raw`[1,2,{"a":"],\""},{"id":9007199254740993},{"c":0},3],[1,2]`,
+  );
+});

@@ -9,6 +9,7 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,10 +56,25 @@ public record Snapshot(List<Entry> entries, String inputs) {
     }
   }
 
-  /** Returns this snapshot with the entries of a watch's {@code changes} event. */
-  Snapshot withChanges(Snapshot changes) {
+  /** Returns this snapshot after the {@code data} of a watch's {@code changes} event. */
+  Snapshot withChanges(byte[] data) throws IOException {
     Map<String, Entry> changesByKey = new HashMap<>();
-    changes.entries.forEach(entry -> changesByKey.put(entry.key(), entry));
+    parse(data, "").entries.forEach(entry -> changesByKey.put(entry.key(), entry));
+    try {
+      for (JsonNode collection : JSON.readTree(data).path("collections")) {
+        Entry previous = getEntry(collection.required("key").asText());
+        Splice[] splices = JSON.treeToValue(collection.required("splices"), Splice[].class);
+        changesByKey.put(
+            previous.key(),
+            new Entry(
+                previous.key(),
+                Version.parse(collection.required("version").asText()),
+                Splice.applySplices(Objects.requireNonNull(previous.body()), List.of(splices)),
+                previous.contentType()));
+      }
+    } catch (RuntimeException exception) {
+      throw new IOException("the splices of an event do not fit the snapshot", exception);
+    }
     return new Snapshot(
         entries.stream().map(entry -> changesByKey.getOrDefault(entry.key(), entry)).toList(),
         inputs);

@@ -105,20 +105,19 @@ final class WatchState {
 
   private void dispatchEvent(long nowMillis) throws IOException {
     switch (eventName) {
-      case "snapshot" -> setUnconfirmedSnapshot(parseEntries(), nowMillis);
+      case "snapshot" -> setUnconfirmedSnapshot(Snapshot.parse(getEventBytes(), ""), nowMillis);
       case "changes" -> {
         Snapshot base = unconfirmedSnapshot != null ? unconfirmedSnapshot : freshSnapshot;
         if (base == null) {
           throw new IOException("the event changes follows no snapshot");
         }
-        setUnconfirmedSnapshot(base.withChanges(parseEntries()), nowMillis);
+        setUnconfirmedSnapshot(base.withChanges(getEventBytes()), nowMillis);
       }
       case "heartbeat" -> confirmSnapshot(nowMillis);
       case "stale" -> {
         // After any other status, another edge or a new token may succeed.
         if (parseNumber("status") == 400) {
-          throw RequestExecutor.describeFailure(
-              request, 400, eventData.getBytes(StandardCharsets.UTF_8));
+          throw RequestExecutor.describeFailure(request, 400, getEventBytes());
         }
         staleSinceMillis = freshSnapshot != null ? nowMillis : staleSinceMillis;
         freshSnapshot = null;
@@ -129,8 +128,8 @@ final class WatchState {
     }
   }
 
-  private Snapshot parseEntries() {
-    return Snapshot.parse(eventData.getBytes(StandardCharsets.UTF_8), "");
+  private byte[] getEventBytes() {
+    return eventData.getBytes(StandardCharsets.UTF_8);
   }
 
   private void setUnconfirmedSnapshot(Snapshot snapshot, long nowMillis) {

@@ -26,6 +26,7 @@ class ArchitectureTest {
             "dev.candor.client",
             "java.lang..",
             "java.util..",
+            "java.math",
             "java.nio",
             "java.nio.charset",
             "java.time",

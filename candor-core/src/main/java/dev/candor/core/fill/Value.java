@@ -16,6 +16,14 @@ public record Value(Version version, String contentType, byte @Nullable [] body)
   /** Marks a key whose database row cannot be served. No HTTP write can have this type. */
   public static final String WITHHELD_CONTENT_TYPE = "\0";
 
+  /** The type of a collection, whose body is a JSON array of its members. */
+  public static final String COLLECTION_CONTENT_TYPE = "application/json; candor=collection";
+
+  /** Returns the value that makes reads fail with {@code reason}. */
+  public static Value createMarker(Version version, String reason) {
+    return new Value(version, WITHHELD_CONTENT_TYPE, reason.getBytes(StandardCharsets.UTF_8));
+  }
+
   /** Returns whether reads of this version must be refused. */
   public boolean isWithheld() {
     return contentType.equals(WITHHELD_CONTENT_TYPE);

@@ -85,6 +85,10 @@ final class CommitChanges implements SealedChanges {
     return changes.getBodyArray(index) == null;
   }
 
+  Change getChange(int index) {
+    return changes.get(index);
+  }
+
   int getKeyId(int index) {
     return keyIds[index];
   }

@@ -37,6 +37,7 @@ final class GroupCommit {
   private ShardMetadata metadata = new ShardMetadata();
   private KeySet keyIds = KeySet.EMPTY;
   private SealedChanges changes = SealedChanges.NONE;
+  private CollectionCatalog collectionCatalog = new CollectionCatalog();
   private byte @Nullable [] sourcePosition;
   private volatile boolean isBuilt;
 
@@ -86,6 +87,7 @@ final class GroupCommit {
     }
     keyIds = KeySet.of(changedIds);
     changes = records.getChanges();
+    collectionCatalog = records.getCollectionCatalog();
     metadata.ceilingTick = Math.max(metadata.ceilingTick, tick + RESERVED_TICKS);
     metadata.sealedTick = sealedTick;
     metadata.save(mutations);
@@ -144,6 +146,9 @@ final class GroupCommit {
     }
     if (!records.hasKeyIdsFor(request.changes())) {
       return new WriteResult.Refused(WriteResult.Cause.SHARD_FULL);
+    }
+    if (request.sourcePosition() == null && records.putsCollection(request.changes())) {
+      return new WriteResult.Refused(WriteResult.Cause.COLLECTION_KEY);
     }
     Version version =
         request.precondition().isSatisfiedBy(records) ? apply(request, records) : null;
@@ -212,6 +217,10 @@ final class GroupCommit {
 
   ShardMetadata getMetadata() {
     return metadata;
+  }
+
+  CollectionCatalog getCollectionCatalog() {
+    return collectionCatalog;
   }
 
   SealedChanges getChanges() {

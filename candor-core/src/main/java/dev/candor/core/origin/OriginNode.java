@@ -6,6 +6,7 @@ import dev.candor.core.broadcast.DeltaSource;
 import dev.candor.core.broadcast.Publisher;
 import dev.candor.core.causal.EpochChain;
 import dev.candor.core.causal.Position;
+import dev.candor.core.collection.CollectionDefinition;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.fill.FillObserver;
 import dev.candor.core.fill.PushPolicy;
@@ -59,6 +60,8 @@ public final class OriginNode implements StateMachine {
   /** The last time passed in, for calls that have none. An earlier stamp is always safe. */
   private long lastNanos = Stamps.NONE;
 
+  private List<CollectionDefinition> routeCollections = List.of();
+
   public OriginNode(
       Peer self,
       OriginSettings settings,
@@ -77,6 +80,7 @@ public final class OriginNode implements StateMachine {
             shard -> topology.origins().get(shard).get(getLeaderIndex(shard)),
             new TickClock(settings),
             () -> new WriteIndexes(settings.shard(), random.nextLong(), settings.keyIndexBytes()),
+            () -> routeCollections,
             this::onSealed);
     leaders = new LeaderDirectory(self.address(), context);
     startupWait = new StartupWait(context, settings.minStartupWaitNanos());
@@ -192,6 +196,11 @@ public final class OriginNode implements StateMachine {
   /** Sets the function that returns a key's push policy. Without one, every key has the default. */
   public void setPushPolicies(Function<String, PushPolicy> pushPolicies) {
     fillService.setPushPolicies(pushPolicies);
+  }
+
+  /** Sets the collections of stored keys, which the leader commits within half a second. */
+  public void setRouteCollections(List<CollectionDefinition> definitions) {
+    routeCollections = definitions;
   }
 
   public FillService getFillService() {

@@ -2,10 +2,11 @@ package dev.candor.core.origin;
 
 import dev.candor.client.Keys;
 import dev.candor.client.Version;
+import dev.candor.core.collection.CollectionDefinition;
+import dev.candor.core.collection.WildcardPattern;
 import dev.candor.core.origin.values.SealedChanges;
 import dev.candor.core.page.PurgeKeys;
 import dev.candor.core.wire.WireReader;
-import dev.candor.core.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -13,20 +14,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
-import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
-/** Converts the changes of one commit to records, and assigns and frees their key IDs. */
+/** Converts the changes of one commit to records. */
 final class RecordWriter {
-
-  /** Bounds a commit's search for the keys of a withheld pattern to about 20 ms. */
-  private static final int MAX_SCAN_WEIGHT = 16 << 20;
-
-  private static final int RECORD_WEIGHT = 512;
-
-  /** A key ID is an int, and so is the end of its page of ticks. */
-  static final int MAX_KEY_ID = Integer.MAX_VALUE - (1 << 16);
 
   private static final int TAG_DELETES_PER_COMMIT = 256;
 
@@ -43,14 +34,9 @@ final class RecordWriter {
   private final CommitChanges changes;
 
   private final Map<Integer, PurgeBucket> purgeBuckets = new HashMap<>();
-  private final Int2ObjectHashMap<Version> versionsByAbsentSlot = new Int2ObjectHashMap<>();
-  private final IntArrayList changedIds;
-  private final IntArrayList freedIds = new IntArrayList();
-  private final WireWriter writer = new WireWriter();
+  private final KeyIds keyIds;
+  private final CollectionWriter collections;
   private WithheldKeys withheldKeys;
-
-  /** The rules of this commit have invalidated every lower ID. */
-  private int invalidatedEndId;
 
   /** Creates a writer that applies at most {@code maxChangeCount} changes, all of one tick. */
   RecordWriter(
@@ -61,7 +47,8 @@ final class RecordWriter {
       Mutations mutations,
       int maxChangeCount) {
     changes = new CommitChanges(maxChangeCount, keyIndex);
-    changedIds = new IntArrayList(maxChangeCount, IntArrayList.DEFAULT_NULL_VALUE);
+    keyIds = new KeyIds(view, metadata, mutations, maxChangeCount);
+    collections = new CollectionWriter(view, keyIds, mutations);
     this.keyIndex = keyIndex;
     this.shard = shard;
     this.view = view;
@@ -77,8 +64,7 @@ final class RecordWriter {
 
   /** Returns whether there is a key ID for each key that {@code requested} creates. */
   boolean hasKeyIdsFor(ChangeBatch requested) {
-    long idCount = (long) MAX_KEY_ID - metadata.nextKeyId;
-    idCount = Math.max(0, idCount) + metadata.freeIdCount + freedIds.size();
+    long idCount = keyIds.countAvailableIds();
     return requested.size() <= idCount
         || IntStream.range(0, requested.size())
                 .filter(
@@ -87,6 +73,22 @@ final class RecordWriter {
                             && findRecord(requested.getKey(index)) == null)
                 .count()
             <= idCount;
+  }
+
+  /** Returns whether {@code requested} puts a value under the key of a collection. */
+  boolean putsCollection(ChangeBatch requested) {
+    CollectionCatalog catalog = collections.getCatalog();
+    return !catalog.indexes.isEmpty()
+        && IntStream.range(0, requested.size())
+            .anyMatch(
+                index ->
+                    requested.getBodyArray(index) != null
+                        && catalog.findIndex(requested.getKey(index)) != null);
+  }
+
+  /** Returns the catalog after this commit. Must follow {@link #finish}. */
+  CollectionCatalog getCollectionCatalog() {
+    return collections.getCatalog();
   }
 
   /**
@@ -102,7 +104,7 @@ final class RecordWriter {
           recordKeys.add(recordKey);
           mutations.delete(recordKey);
           keyIndex.lookUp(recordKey).remove(0);
-          freedIds.addInt(KeyRecord.decode(new WireReader(encoded)).keyId());
+          keyIds.freeId(KeyRecord.decode(new WireReader(encoded)).keyId());
           return recordKeys.size() < TAG_DELETES_PER_COMMIT;
         });
     return recordKeys.size() < TAG_DELETES_PER_COMMIT ? null : recordKeys.getLast();
@@ -127,20 +129,20 @@ final class RecordWriter {
    */
   int[] finish() {
     purgeBuckets.values().forEach(bucket -> bucket.save(mutations));
-    for (int index = 0; index < freedIds.size(); index++) {
-      writer.clear();
-      writer.writeInt(freedIds.getInt(index));
-      mutations.put(StoreKeys.forFreeId(metadata.freeIdCount++), writer);
+    if (changes.size() > 0) {
+      collections.finish(changes, changes.getVersion(changes.size() - 1));
     }
-    changes.putRecords(mutations, TRAILING_BYTES + Integer.BYTES * changedIds.size());
+    int[] changedIds = keyIds.finish();
+    changes.putRecords(mutations, TRAILING_BYTES + Integer.BYTES * changedIds.length);
     for (int index = 0; index < changes.size(); index++) {
-      if (withheldKeys.isWithheld(changes.getKey(index))) {
+      String key = changes.getKey(index);
+      if (withheldKeys.isWithheld(key) || collections.getCatalog().findIndex(key) != null) {
         changes.hide(index);
       } else if (changes.isVisible(index) && changes.isDelete(index)) {
         changes.setVersion(index, findDeleteVersion(index));
       }
     }
-    return changedIds.toIntArray();
+    return changedIds;
   }
 
   /** Returns the applied changes. Must follow {@link #finish}. */
@@ -148,12 +150,24 @@ final class RecordWriter {
     return changes;
   }
 
-  /** Applies a withholding or a purge. Returns false if {@code change} is neither. */
+  /** Applies a withholding, definitions or a purge. Returns false for any other change. */
   private boolean applyControlChange(Change change, int index) {
     Version version = changes.getVersion(index);
     WithheldKeys.Rule rule = WithheldKeys.parseChange(change, version.tick());
     if (rule != null) {
       applyRule(rule);
+      return true;
+    }
+    CollectionCatalog.Source source = CollectionCatalog.parseSource(change.key());
+    if (source != null) {
+      var reader = new WireReader(Objects.requireNonNull(change.body()));
+      List<CollectionDefinition> definitions = reader.readList(CollectionDefinition::decode);
+      for (WildcardPattern keys :
+          collections.replaceDefinitions(source, definitions, version.tick())) {
+        // The keys are ordinary again, and their versions must not precede the collections'.
+        setRule(new WithheldKeys.Rule(keys, version.tick(), withheldKeys.findReason(keys)));
+        keyIds.invalidatePrefix(keys.getPrefix());
+      }
       return true;
     }
     if (!PurgeKeys.isPurgeKey(change.key())) {
@@ -163,7 +177,7 @@ final class RecordWriter {
     purgeBuckets
         .computeIfAbsent(absentId, _ -> new PurgeBucket(view, absentId))
         .addPurge(change.key(), version);
-    changedIds.addInt(absentId);
+    keyIds.invalidateId(absentId);
     changes.markApplied(index, absentId);
     return true;
   }
@@ -180,70 +194,39 @@ final class RecordWriter {
     }
     if (changes.isDelete(index)) {
       lookups.remove(index);
-      changes.markApplied(
-          index, deleteRecord(StoreKeys.forRecord(key), keyId, changes.getVersion(index)));
+      byte[] recordKey = StoreKeys.forRecord(key);
+      changes.markApplied(index, keyIds.deleteKey(recordKey, keyId, changes.getVersion(index)));
+      if (keyId != KeyIndex.ABSENT) {
+        mutations.delete(recordKey);
+      }
       return;
     }
-    // A create invalidates the key's cached 404s. Their stored version stays valid for the other
-    // keys under the absent-key ID, whose revalidation therefore finds them unchanged.
     if (keyId == KeyIndex.ABSENT) {
-      changedIds.addInt(
-          StoreKeys.toAbsentId(StoreKeys.computeAbsentSlot(StoreKeys.forRecord(key))));
-      keyId = allocateKeyId();
+      keyId = keyIds.createKey(StoreKeys.forRecord(key));
     }
     if (keyId != indexedId) {
       lookups.put(index, keyId);
     }
     changes.markApplied(index, keyId);
-    changedIds.addInt(keyId);
+    keyIds.invalidateId(keyId);
   }
 
-  /** Markers are cached under the absent-key IDs, like the 404s that they replace. */
   private void applyRule(WithheldKeys.Rule rule) {
     byte[] previousReason = withheldKeys.findReason(rule.pattern());
     if (Arrays.equals(previousReason, rule.reason())) {
       return;
     }
+    setRule(rule);
+    if (previousReason == null) {
+      keyIds.invalidatePrefix(rule.pattern().getPrefix());
+    }
+  }
+
+  private void setRule(WithheldKeys.Rule rule) {
     withheldKeys = withheldKeys.withRule(rule);
     withheldKeys.save(mutations);
-    int endId =
-        previousReason != null || invalidateMatchingKeys(rule)
-            ? StoreKeys.FIRST_KEY_ID
-            : metadata.nextKeyId;
-    changedIds.ensureCapacity(changedIds.size() + Math.max(0, endId - invalidatedEndId));
-    while (invalidatedEndId < endId) {
-      changedIds.addInt(invalidatedEndId++);
-    }
-  }
-
-  /** Returns false if there are too many to visit; then edges must revalidate the whole shard. */
-  private boolean invalidateMatchingKeys(WithheldKeys.Rule rule) {
-    long[] remainingWeight = {MAX_SCAN_WEIGHT};
-    view.scanWhile(
-        StoreKeys.forRecord(rule.getPrefix()),
-        StoreKeys.forRecord(rule.getPrefix() + Character.MAX_VALUE),
-        (_, encoded) -> {
-          changedIds.addInt(KeyRecord.decode(new WireReader(encoded)).keyId());
-          remainingWeight[0] -= RECORD_WEIGHT + encoded.length;
-          return remainingWeight[0] > 0;
-        });
-    return remainingWeight[0] > 0;
-  }
-
-  /** Returns the ID under which the key is now cached as absent. */
-  private int deleteRecord(byte[] recordKey, int keyId, Version version) {
-    int absentSlot = StoreKeys.computeAbsentSlot(recordKey);
-    writer.clear();
-    KeyRecord.encode(absentSlot, version.tick(), version.index(), writer);
-    mutations.put(StoreKeys.forAbsentSlot(absentSlot), writer);
-    versionsByAbsentSlot.put(absentSlot, version);
-    changedIds.addInt(StoreKeys.toAbsentId(absentSlot));
-    if (keyId != KeyIndex.ABSENT) {
-      mutations.delete(recordKey);
-      changedIds.addInt(keyId);
-      freedIds.addInt(keyId);
-    }
-    return StoreKeys.toAbsentId(absentSlot);
+    keyIds.invalidateAbsentKeys();
+    collections.invalidateMembers(rule.pattern());
   }
 
   /**
@@ -256,19 +239,7 @@ final class RecordWriter {
         ? Objects.requireNonNull(purgeBuckets.get(changes.getKeyId(index)))
             .getRecord(key)
             .toVersion(shard, metadata.minimumTick)
-        : Objects.requireNonNull(
-            versionsByAbsentSlot.get(StoreKeys.computeAbsentSlot(StoreKeys.forRecord(key))));
-  }
-
-  private int allocateKeyId() {
-    if (!freedIds.isEmpty()) {
-      return freedIds.popInt();
-    }
-    if (metadata.freeIdCount == 0) {
-      return metadata.nextKeyId++;
-    }
-    byte[] encoded = view.get(StoreKeys.forFreeId(--metadata.freeIdCount));
-    return new WireReader(Objects.requireNonNull(encoded)).readInt();
+        : keyIds.getDeleteVersion(StoreKeys.forRecord(key));
   }
 
   private @Nullable KeyRecord findRecord(String key) {

@@ -3,6 +3,7 @@ package dev.candor.core.origin;
 import dev.candor.client.Version;
 import dev.candor.core.causal.EpochChain;
 import dev.candor.core.causal.Position;
+import dev.candor.core.collection.CollectionDefinition;
 import dev.candor.core.delta.CommitTimes;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.delta.Dependencies;
@@ -68,6 +69,7 @@ final class Sequencer {
   private final WriteQueue queue;
   private final SnapshotHistory history;
   private final PurgeService purges;
+  private final RecentCollections recentCollections = new RecentCollections();
 
   private final ChangeIndex changeIndex;
   private WriteIndexes indexes;
@@ -94,6 +96,7 @@ final class Sequencer {
   private final List<Runnable> grantCallbacks = new ArrayList<>();
   private long reservedTick;
   private boolean isReserving;
+  private boolean isUpdatingCollections;
   private boolean isClosed;
 
   Sequencer(ShardContext context, Storage storage, StampAuthority authority, EpochStart start) {
@@ -118,6 +121,10 @@ final class Sequencer {
     context.clock().advanceTo(firstDelta.toTick(), nowNanos);
     history.add(firstDelta.toTick(), snapshot, nowNanos);
     seal(firstDelta.toTick(), firstDelta.keyIds(), firstDelta.dependencies(), nowNanos);
+    if (!context.routeCollections().get().isEmpty()) {
+      // No write or read needs to wait for the first commit to learn of a new collection.
+      readStore(CollectionCatalog::load, catalog -> updateCollections(catalog, nowNanos), nowNanos);
+    }
     KeyIndex keyIndex = indexes.keyIndex;
     storage.runBetweenCommits(
         view -> {
@@ -219,7 +226,8 @@ final class Sequencer {
         Storage.ReadKind.LOOKUP,
         entries -> {
           VersionReader reader =
-              new VersionReader(context.shard(), minimumTick, seal.tick(), entries);
+              new VersionReader(
+                  context.shard(), minimumTick, seal.tick(), entries, recentCollections);
           return new ShardReader.Result(seal, reader.readPrefix(lookups));
         },
         result -> callback.accept(isClosed ? null : result),
@@ -483,6 +491,7 @@ final class Sequencer {
     metadata = commit.getMetadata();
     if (!commit.hasWrites()) {
       history.renewLast(snapshot, nowNanos);
+      updateCollections(commit.getCollectionCatalog(), nowNanos);
       return;
     }
     lineage = new Lineage(lineage.incarnation(), lineage.epoch(), metadata.writeCount);
@@ -491,6 +500,23 @@ final class Sequencer {
     seal(commit.getTick(), commit.getKeyIds(), commit.getDependencies(), nowNanos);
     sealedChanges = SealedChanges.NONE;
     commit.completeWrites();
+    updateCollections(commit.getCollectionCatalog(), nowNanos);
+  }
+
+  /** Commits the routes' definitions, and repeats that while an index is being built or deleted. */
+  private void updateCollections(@Nullable CollectionCatalog catalog, long nowNanos) {
+    List<CollectionDefinition> definitions = context.routeCollections().get();
+    if (catalog == null
+        || isClosed
+        || isUpdatingCollections
+        || (!catalog.hasWork()
+            && catalog.hasDefinitions(CollectionCatalog.Source.ROUTES, definitions))) {
+      return;
+    }
+    isUpdatingCollections = true;
+    Change change = CollectionCatalog.createChange(CollectionCatalog.Source.ROUTES, definitions);
+    write(
+        new WriteRequest(List.of(change), List.of()), _ -> isUpdatingCollections = false, nowNanos);
   }
 
   private void seal(long tick, KeySet keyIds, Dependencies tickDependencies, long nowNanos) {

@@ -1,9 +1,11 @@
 package dev.candor.core.origin;
 
+import dev.candor.core.collection.CollectionDefinition;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Network;
 import dev.candor.core.node.Topology;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
@@ -16,4 +18,5 @@ record ShardContext(
     IntFunction<Address> leaderAddresses,
     TickClock clock,
     Supplier<WriteIndexes> indexesFactory,
+    Supplier<List<CollectionDefinition>> routeCollections,
     ObjLongConsumer<Delta> sealListener) {}

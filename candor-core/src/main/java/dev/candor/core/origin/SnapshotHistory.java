@@ -21,6 +21,7 @@ final class SnapshotHistory {
     final long tick;
     final StoreSnapshot snapshot;
     private volatile @Nullable WithheldKeys withheldKeys;
+    private volatile @Nullable CollectionCatalog collectionCatalog;
     private long expiryNanos = Long.MAX_VALUE;
 
     /** The running reads that may use this entry and later ones. */
@@ -37,6 +38,16 @@ final class SnapshotHistory {
       if (loaded == null) {
         loaded = WithheldKeys.load(snapshot);
         withheldKeys = loaded;
+      }
+      return loaded;
+    }
+
+    /** Reads the store at the first call. Thread-safe. */
+    CollectionCatalog getCollectionCatalog() {
+      CollectionCatalog loaded = collectionCatalog;
+      if (loaded == null) {
+        loaded = CollectionCatalog.load(snapshot);
+        collectionCatalog = loaded;
       }
       return loaded;
     }

@@ -129,6 +129,25 @@ public final class StoreKeys {
     return createKey('m', 1);
   }
 
+  /** Maps to the {@link CollectionCatalog}. */
+  static byte[] forCollectionCatalog() {
+    return createKey('m', 23);
+  }
+
+  /** Maps to the record of a collection that has members; see {@link CollectionUpdate}. */
+  static byte[] forCollection(long indexId, String key) {
+    return createIndexKey(indexId, "c" + key);
+  }
+
+  static byte[] forEndOfCollections(long indexId) {
+    return createIndexKey(indexId, "d");
+  }
+
+  /** Maps to a node of the collection's tree. */
+  static byte[] forCollectionNode(long indexId, String key, long nodeId) {
+    return createIndexKey(indexId, "n" + key + " " + nodeId);
+  }
+
   static byte[] forWithheldKeys() {
     return new byte[] {'w'};
   }
@@ -185,6 +204,14 @@ public final class StoreKeys {
   /** Returns the tick or index of a key that has one. */
   public static long getNumber(byte[] storeKey) {
     return ByteBuffer.wrap(storeKey).getLong(1);
+  }
+
+  private static byte[] createIndexKey(long indexId, String suffix) {
+    byte[] bytes = suffix.getBytes(StandardCharsets.UTF_8);
+    return ByteBuffer.allocate(1 + Long.BYTES + bytes.length)
+        .put(createKey('x', indexId))
+        .put(bytes)
+        .array();
   }
 
   private static byte[] createKey(char table, long number) {

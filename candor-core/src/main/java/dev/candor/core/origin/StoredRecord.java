@@ -32,7 +32,7 @@ public record StoredRecord(int keyId, Change content) {
     return keyIds;
   }
 
-  private static StoredRecord decode(String key, byte[] encoded) {
+  static StoredRecord decode(String key, byte[] encoded) {
     WireReader reader = new WireReader(encoded);
     return new StoredRecord(
         KeyRecord.decode(reader).keyId(),

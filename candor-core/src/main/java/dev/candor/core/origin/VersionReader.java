@@ -17,7 +17,11 @@ import org.jspecify.annotations.Nullable;
  * @param history oldest first; the last entry is current through {@code sealedTick}
  */
 record VersionReader(
-    int shard, long minimumTick, long sealedTick, List<SnapshotHistory.Entry> history) {
+    int shard,
+    long minimumTick,
+    long sealedTick,
+    List<SnapshotHistory.Entry> history,
+    RecentCollections recentCollections) {
   /** Older versions of a key count as not retained once the newer ones have this size. */
   private static final int MAX_HISTORY_BYTES = 8 << 20;
 
@@ -44,12 +48,11 @@ record VersionReader(
     long byteCount = 0;
     for (SnapshotHistory.Entry entry : history.reversed()) {
       if (entry.tick <= tick) {
+        CollectionCatalog.Index index = entry.getCollectionCatalog().findIndex(lookup.key());
         versions.addFirst(
-            readVersion(
-                entry.snapshot,
-                lookup.key(),
-                entry.getWithheldKeys().findRule(lookup.key()),
-                tick));
+            index == null
+                ? readVersion(entry, lookup.key(), tick)
+                : readCollection(entry, index, lookup.key(), tick));
         tick = versions.getFirst().value().version().tick() - 1;
         byteCount += versions.getFirst().value().getBodyLength();
         if (tick < lookup.fromTick() || byteCount >= MAX_HISTORY_BYTES) {
@@ -71,33 +74,16 @@ record VersionReader(
         : KeyRecord.decode(new WireReader(encoded));
   }
 
-  private StoredVersion readVersion(
-      StoreView view, String key, WithheldKeys.@Nullable Rule rule, long currentThrough) {
-    long lowestTick = rule == null ? minimumTick : Math.max(minimumTick, rule.tick());
+  private StoredVersion readVersion(SnapshotHistory.Entry entry, String key, long currentThrough) {
+    WithheldKeys.Rule rule = entry.getWithheldKeys().findRule(key);
+    long lowestTick = getLowestTick(rule);
     if (rule != null && rule.reason() != null) {
-      Value marker =
-          new Value(new Version(shard, lowestTick, 0), Value.WITHHELD_CONTENT_TYPE, rule.reason());
-      return new StoredVersion(StoreKeys.computeAbsentId(key), marker, currentThrough);
+      return createMarker(key, lowestTick, rule.reason(), currentThrough);
     }
-
-    byte[] encoded = PurgeKeys.isPurgeKey(key) ? null : view.get(StoreKeys.forRecord(key));
+    byte[] encoded =
+        PurgeKeys.isPurgeKey(key) ? null : entry.snapshot.get(StoreKeys.forRecord(key));
     if (encoded == null) {
-      int absentId = StoreKeys.computeAbsentId(key);
-      KeyRecord header = readLastDelete(view, key, absentId);
-      KeyOwnership ownership = view.getOwnership();
-      Version version = header.toVersion(shard, lowestTick);
-      if (version.tick() < ownership.sinceTick()) {
-        // That tick has no write, and may be among those of lost ones.
-        version = new Version(shard, ownership.sinceTick(), Version.WHOLE_TICK_INDEX);
-      }
-      Value absent =
-          ownership.ownedKeys().test(key)
-              ? new Value(version, "", null)
-              : new Value(
-                  version,
-                  Value.WITHHELD_CONTENT_TYPE,
-                  KeyOwnership.REFUSAL_REASON.getBytes(StandardCharsets.UTF_8));
-      return new StoredVersion(absentId, absent, currentThrough);
+      return readAbsentKey(entry.snapshot, key, lowestTick, null, currentThrough);
     }
     WireReader reader = new WireReader(encoded);
     KeyRecord header = KeyRecord.decode(reader);
@@ -107,5 +93,79 @@ record VersionReader(
             reader.readString(),
             reader.readRawBytes(reader.getRemainingBytes()));
     return new StoredVersion(header.keyId(), value, currentThrough);
+  }
+
+  private StoredVersion readCollection(
+      SnapshotHistory.Entry entry, CollectionCatalog.Index index, String key, long currentThrough) {
+    StoreView view = entry.snapshot;
+    WithheldKeys.Rule memberRule = entry.getWithheldKeys().findRule(index.definition.members());
+    long lowestTick = Math.max(index.tick, getLowestTick(memberRule));
+    lowestTick = Math.max(lowestTick, getLowestTick(entry.getWithheldKeys().findRule(key)));
+    if (memberRule != null && memberRule.reason() != null) {
+      return createMarker(key, lowestTick, memberRule.reason(), currentThrough);
+    }
+    String refusal = index.findRefusal();
+    if (refusal != null) {
+      return createMarker(
+          key, lowestTick, refusal.getBytes(StandardCharsets.UTF_8), currentThrough);
+    }
+    byte[] hiddenRecord = view.get(StoreKeys.forRecord(key));
+    if (hiddenRecord != null) {
+      KeyRecord hidden = KeyRecord.decode(new WireReader(hiddenRecord));
+      Value marker =
+          Value.createMarker(
+              hidden.toVersion(shard, lowestTick),
+              "the key is a collection, but has a stored value; delete that, or the collection");
+      return new StoredVersion(hidden.keyId(), marker, currentThrough);
+    }
+    byte[] encoded = view.get(StoreKeys.forCollection(index.id, key));
+    if (encoded == null) {
+      return readAbsentKey(view, key, lowestTick, new byte[] {'[', ']'}, currentThrough);
+    }
+    WireReader reader = new WireReader(encoded);
+    KeyRecord header = KeyRecord.decode(reader);
+    Version version = header.toVersion(shard, lowestTick);
+    Value value =
+        recentCollections.getValue(
+            key,
+            version,
+            () ->
+                CollectionBody.buildValue(
+                    index.definition,
+                    CollectionUpdate.openTree(view, index.id, key, reader),
+                    memberKey -> readVersion(entry, memberKey, currentThrough).value(),
+                    version));
+    return new StoredVersion(header.keyId(), value, currentThrough);
+  }
+
+  /** {@code emptyCollection} is the body if the key is a collection. */
+  private StoredVersion readAbsentKey(
+      StoreView view,
+      String key,
+      long lowestTick,
+      byte @Nullable [] emptyCollection,
+      long currentThrough) {
+    int absentId = StoreKeys.computeAbsentId(key);
+    KeyOwnership ownership = view.getOwnership();
+    Version version = readLastDelete(view, key, absentId).toVersion(shard, lowestTick);
+    if (version.tick() < ownership.sinceTick()) {
+      // That tick has no write, and may be among those of lost ones.
+      version = new Version(shard, ownership.sinceTick(), Version.WHOLE_TICK_INDEX);
+    }
+    String contentType = emptyCollection == null ? "" : Value.COLLECTION_CONTENT_TYPE;
+    Value value =
+        ownership.ownedKeys().test(key)
+            ? new Value(version, contentType, emptyCollection)
+            : Value.createMarker(version, KeyOwnership.REFUSAL_REASON);
+    return new StoredVersion(absentId, value, currentThrough);
+  }
+
+  private StoredVersion createMarker(String key, long tick, byte[] reason, long currentThrough) {
+    Value marker = new Value(new Version(shard, tick, 0), Value.WITHHELD_CONTENT_TYPE, reason);
+    return new StoredVersion(StoreKeys.computeAbsentId(key), marker, currentThrough);
+  }
+
+  private long getLowestTick(WithheldKeys.@Nullable Rule rule) {
+    return rule == null ? minimumTick : Math.max(minimumTick, rule.tick());
   }
 }

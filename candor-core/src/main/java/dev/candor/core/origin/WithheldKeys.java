@@ -1,11 +1,12 @@
 package dev.candor.core.origin;
 
-import dev.candor.client.Keys;
+import dev.candor.core.collection.WildcardPattern;
 import dev.candor.core.fill.Value;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,28 +24,7 @@ public final class WithheldKeys {
   private static final WithheldKeys NONE = new WithheldKeys(List.of());
 
   /** The state of {@code pattern} since {@code tick}. {@code reason} is null after a release. */
-  record Rule(String pattern, long tick, byte @Nullable [] reason) {
-    boolean matches(String key) {
-      int offset = 0;
-      for (int index = 0; index < pattern.length(); index++) {
-        int start = offset;
-        if (pattern.charAt(index) == '*') {
-          int slashOffset = key.indexOf('/', offset);
-          offset = slashOffset < 0 ? key.length() : slashOffset;
-        } else if (offset < key.length() && key.charAt(offset) == pattern.charAt(index)) {
-          offset++;
-        }
-        if (offset == start) {
-          return false;
-        }
-      }
-      return offset == key.length() && !Keys.isReserved(key);
-    }
-
-    String getPrefix() {
-      return pattern.substring(0, pattern.indexOf('*'));
-    }
-  }
+  record Rule(WildcardPattern pattern, long tick, byte @Nullable [] reason) {}
 
   private final List<Rule> rules;
 
@@ -65,7 +45,10 @@ public final class WithheldKeys {
   /** Returns the rule that {@code change} sets at {@code tick}, or null if it changes a key. */
   static @Nullable Rule parseChange(Change change, long tick) {
     return change.key().startsWith(CHANGE_PREFIX)
-        ? new Rule(change.key().substring(CHANGE_PREFIX.length()), tick, change.body())
+        ? new Rule(
+            new WildcardPattern(change.key().substring(CHANGE_PREFIX.length())),
+            tick,
+            change.body())
         : null;
   }
 
@@ -78,7 +61,7 @@ public final class WithheldKeys {
                 .readList(
                     reader ->
                         new Rule(
-                            reader.readString(),
+                            new WildcardPattern(reader.readString()),
                             reader.readVarLong(),
                             reader.readBoolean() ? reader.readBytes() : null)));
   }
@@ -88,7 +71,7 @@ public final class WithheldKeys {
     writer.writeList(
         rules,
         (rule, output) -> {
-          output.writeString(rule.pattern);
+          output.writeString(rule.pattern.text());
           output.writeVarLong(rule.tick);
           output.writeBoolean(rule.reason != null);
           if (rule.reason != null) {
@@ -107,7 +90,7 @@ public final class WithheldKeys {
   }
 
   /** Returns why {@code pattern} is withheld, or null if it is served. */
-  byte @Nullable [] findReason(String pattern) {
+  byte @Nullable [] findReason(WildcardPattern pattern) {
     for (Rule rule : rules) {
       if (rule.pattern.equals(pattern)) {
         return rule.reason;
@@ -120,10 +103,19 @@ public final class WithheldKeys {
    * Returns the latest tick of the rules that match {@code key}, with the reason of any of them.
    */
   @Nullable Rule findRule(String key) {
+    return rules.isEmpty() ? null : combineRules(pattern -> pattern.matches(key));
+  }
+
+  /** As {@link #findRule(String)}, for the rules that match any key of {@code keys}. */
+  @Nullable Rule findRule(WildcardPattern keys) {
+    return combineRules(keys::overlaps);
+  }
+
+  private @Nullable Rule combineRules(Predicate<WildcardPattern> filter) {
     Rule latest = null;
     for (int index = 0; index < rules.size(); index++) {
       Rule rule = rules.get(index);
-      if (rule.matches(key)) {
+      if (filter.test(rule.pattern)) {
         if (rule.reason != null) {
           return latest == null ? rule : new Rule(rule.pattern, latest.tick, rule.reason);
         }

@@ -11,6 +11,7 @@ public sealed interface WriteResult {
     UNKNOWN_DEPENDENCY("Candor-After names a tick that its shard has not reached"),
     LOST_VERSION(
         "Candor-After names a write that this shard's store lacks: restart the origin on its current data directory, or begin a new session"),
+    COLLECTION_KEY("the key is a collection, which only its members change"),
     SHARD_FULL("the shard has no free key ID; it holds about 2^31 keys"),
     UNCONFIRMED_DEPENDENCY("Candor-After names a future tick, and its shard did not confirm it"),
     WRITE_EXPIRED(

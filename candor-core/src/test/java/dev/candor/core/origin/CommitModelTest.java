@@ -68,7 +68,11 @@ class CommitModelTest {
                 .toList());
     var reader =
         new VersionReader(
-            0, 0, tick, List.of(new SnapshotHistory.Entry(tick, store.openSnapshot())));
+            0,
+            0,
+            tick,
+            List.of(new SnapshotHistory.Entry(tick, store.openSnapshot())),
+            new RecentCollections());
     for (Fill push : pushes) {
       Change expected = expectedByKey.get(push.key()).change;
       ShardReader.StoredVersion stored =

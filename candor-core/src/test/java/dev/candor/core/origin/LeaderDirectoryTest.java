@@ -45,7 +45,7 @@ class LeaderDirectoryTest {
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
       for (Address address : ORIGINS.get(shard)) {
         var context =
-            new ShardContext(shard, topology, createNetwork(address), null, null, null, null);
+            new ShardContext(shard, topology, createNetwork(address), null, null, null, null, null);
         directories.put(address, new LeaderDirectory(address, context));
       }
     }

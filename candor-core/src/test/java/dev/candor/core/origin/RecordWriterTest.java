@@ -83,7 +83,11 @@ class RecordWriterTest {
     assertThat(storedValues).filteredOn(Objects::nonNull).hasSize(expectedLength == null ? 0 : 1);
     byte[] body =
         new VersionReader(
-                0, 0, TICK, List.of(new SnapshotHistory.Entry(TICK, store.openSnapshot())))
+                0,
+                0,
+                TICK,
+                List.of(new SnapshotHistory.Entry(TICK, store.openSnapshot())),
+                new RecentCollections())
             .readPrefix(List.of(new ShardReader.Lookup("/key", TICK)))
             .getFirst()
             .getLast()
@@ -134,7 +138,7 @@ class RecordWriterTest {
 
     var history = List.of(new SnapshotHistory.Entry(TICK, store.openSnapshot()));
     List<Version> storedVersions =
-        new VersionReader(0, 0, TICK, history)
+        new VersionReader(0, 0, TICK, history, new RecentCollections())
                 .readPrefix(keys.stream().map(key -> new ShardReader.Lookup(key, TICK)).toList())
                 .stream()
                 .map(versions -> versions.getLast().value().version())

@@ -54,6 +54,7 @@ class SequencerTest {
             null,
             clock,
             () -> new WriteIndexes(0, 1, 1 << 17),
+            List::of,
             (delta, _) -> deltas.add(delta));
     long epoch = deltas.size() + 1L;
     leadership =

@@ -75,7 +75,7 @@ class WithheldKeysTest {
   }
 
   private ShardReader.StoredVersion readVersion(String key) {
-    return new VersionReader(0, 0, tick, history)
+    return new VersionReader(0, 0, tick, history, new RecentCollections())
         .readPrefix(List.of(new ShardReader.Lookup(key, ShardReader.Lookup.LATEST)))
         .getFirst()
         .getLast();

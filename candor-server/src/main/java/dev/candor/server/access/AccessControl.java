@@ -2,12 +2,14 @@ package dev.candor.server.access;
 
 import dev.candor.core.node.Role;
 import dev.candor.server.config.AccessConfig;
+import dev.candor.server.config.CollectionRules;
 import dev.candor.server.config.ConfigException;
 import dev.candor.server.config.ConfigLoader;
 import dev.candor.server.config.JwtConfig;
 import dev.candor.server.config.NodeConfig;
 import dev.candor.server.config.PathPattern;
 import dev.candor.server.config.Ports;
+import dev.candor.server.config.PostgresConfig;
 import dev.candor.server.config.RouteConfig;
 import dev.candor.server.http.DirectRequest;
 import dev.candor.server.http.Problem;
@@ -60,6 +62,10 @@ public final class AccessControl implements AutoCloseable {
 
   private final LocalSenders localSenders;
   private final boolean allowsAnonymous;
+
+  /** The running tables, which a reload does not change. */
+  private final @Nullable PostgresConfig postgres;
+
   private final @Nullable FileReloader<TokenSet> writeTokens;
   private final @Nullable FileReloader<TokenSet> adminTokens;
   private volatile RouteTable routes;
@@ -71,6 +77,8 @@ public final class AccessControl implements AutoCloseable {
     routes = new RouteTable(config.routes());
     hasPrivateRoutes = !listClaims(config.routes()).isEmpty();
     allowsAnonymous = access.allowAnonymous();
+    postgres = config.postgres();
+    new CollectionRules(config.routes(), postgres).checkAccess(allowsAnonymous);
     ConfigException.require(
         !allowsAnonymous || config.isLoopbackOnly(),
         "access.allow_anonymous",
@@ -104,9 +112,11 @@ public final class AccessControl implements AutoCloseable {
    * them more than once.
    *
    * @param commit runs its argument under that condition, or throws
-   * @throws ConfigException if the routes need credentials that are missing
+   * @throws ConfigException if the routes need credentials that are missing, or let a collection
+   *     leak
    */
   public void replaceRoutes(List<RouteConfig> configs, Consumer<Runnable> commit) {
+    new CollectionRules(configs, postgres).checkAccess(allowsAnonymous);
     RouteTable newRoutes = new RouteTable(configs);
     FileReloader<JwtVerifier> oldVerifier = verifier;
     FileReloader<JwtVerifier> newVerifier = loadVerifier(configs);

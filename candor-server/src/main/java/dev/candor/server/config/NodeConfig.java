@@ -61,6 +61,7 @@ public record NodeConfig(
         "postgres.shards",
         "must list one JDBC URL for each of the " + shards.size() + " shards");
     var _ = new Placement(shards.size(), routes);
+    new CollectionRules(routes, postgres).checkSettings(shards.size());
   }
 
   /** Returns {@code cluster_id}, which has no default because two clusters would share it. */

@@ -40,7 +40,12 @@ public record PostgresConfig(
    * @param columns the columns of the body; empty for all
    * @param shards the shards whose databases have the table; empty for all that can own its keys
    */
-  public record Table(String table, PathPattern key, List<String> columns, List<Integer> shards) {
+  public record Table(
+      String table,
+      PathPattern key,
+      List<String> columns,
+      List<Integer> shards,
+      @Default("[]") List<CollectionConfig> collections) {
     public Table {
       ConfigException.require(
           !key.getVariables().isEmpty() && !key.toString().contains("*"),
@@ -52,6 +57,15 @@ public record PostgresConfig(
           columns.isEmpty() || columns.containsAll(key.getVariables()),
           "columns",
           "must include the key's columns " + key.getVariables());
+      for (CollectionConfig collection : collections) {
+        ConfigException.require(
+            columns.isEmpty() || columns.containsAll(collection.listUsedColumns()),
+            "columns",
+            "must include the columns "
+                + collection.listUsedColumns()
+                + " of the collection "
+                + collection.key());
+      }
     }
   }
 

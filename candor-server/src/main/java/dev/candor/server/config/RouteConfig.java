@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *     without cookies
  * @param responseTimeout replaces {@code pages.response_timeout}
  * @param cacheWithCookies whether the application's responses are known not to depend on Cookie
+ * @param collection whether each of these keys lists the stored keys one segment below it
  */
 public record RouteConfig(
     PathPattern path,
@@ -30,7 +31,8 @@ public record RouteConfig(
     @Default("recent") PushPolicy push,
     @Default("[]") List<String> corsOrigins,
     @Nullable Duration responseTimeout,
-    @Default("false") boolean cacheWithCookies) {
+    @Default("false") boolean cacheWithCookies,
+    @Default("false") boolean collection) {
   /** Who may read a route. */
   public enum Access {
     PUBLIC,
@@ -50,6 +52,11 @@ public record RouteConfig(
     }
     ConfigException.require(
         upstream != null || !cacheWithCookies, "cache_with_cookies", "needs an upstream");
+    ConfigException.require(
+        !collection
+            || (upstream == null && !path.matchesSuffix() && !path.toString().endsWith("/")),
+        "collection",
+        "needs a route without an upstream, whose path ends with neither ** nor /");
     if (responseTimeout != null) {
       ConfigException.require(upstream != null, "response_timeout", "needs an upstream");
       PagesConfig.requireTimeout(responseTimeout, "response_timeout");

@@ -48,13 +48,15 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
   private final Topology topology;
   private final AccessControl access;
   private final LocalShard localShard;
+  private final CollectionKeys collectionKeys;
   private final OriginForwarder forwarder;
   private final long maxForwardedBytes;
   private final ExecutorService parserThreads = StorageThreads.createPool("batch-parser", 2);
 
   private final BatchBudget budget = new BatchBudget(Runtime.getRuntime().maxMemory() / 8);
 
-  BatchHandler(NodeContext context, LocalShard localShard) {
+  BatchHandler(NodeContext context, LocalShard localShard, CollectionKeys collectionKeys) {
+    this.collectionKeys = collectionKeys;
     this.context = context;
     this.topology = context.config().toTopology();
     this.access = context.access();
@@ -104,6 +106,7 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
       access.checkRouted(key);
       localShard.checkUnmapped(key);
     }
+    collectionKeys.checkBatch(batch.getKeys());
     String fingerprint = fields.headers().get(OriginForwarder.COMPLETION_HEADER);
     if (fields.isForwarded() && fields.idempotencyKey() != null && fingerprint != null) {
       if (!fingerprint.equals(Long.toString(context.config().computePlacementFingerprint()))) {

@@ -13,6 +13,7 @@ import dev.candor.server.admin.ManagedNode;
 import dev.candor.server.admin.NodeContext;
 import dev.candor.server.admin.ResourceStack;
 import dev.candor.server.config.ClusterId;
+import dev.candor.server.config.CollectionRules;
 import dev.candor.server.config.ConfigException;
 import dev.candor.server.config.NodeConfig;
 import dev.candor.server.config.OriginConfig;
@@ -49,6 +50,7 @@ public final class OriginServer implements ManagedNode {
   private final OriginNode node;
   private final ShardStore store;
   private final LocalShard localShard;
+  private final CollectionKeys collectionKeys;
   private final HttpHandler httpHandler;
   private final StoreAdmin storeAdmin;
   private final ClusterId clusterId;
@@ -77,7 +79,8 @@ public final class OriginServer implements ManagedNode {
             context.transport(),
             createFillObserver(config.origin(), metrics),
             new SecureRandom());
-    node.setPushPolicies(RouteConfig.createPushPolicies(config.routes()));
+    collectionKeys = new CollectionKeys(config.postgres());
+    applyRoutes(config.routes());
     store = resources.push(openStore(context, directory));
     node.setAcceptedLossIds(store::getAcceptedLossId);
     node.setHistoryCheck(bootstrap.getIdentity()::hasHistory);
@@ -90,7 +93,8 @@ public final class OriginServer implements ManagedNode {
             : resources.push(new PostgresSource(config, context.clock(), context.metrics()));
 
     localShard = new LocalShard(context, node, store, threads, metrics, source);
-    BatchHandler batchHandler = resources.push(new BatchHandler(context, localShard));
+    BatchHandler batchHandler =
+        resources.push(new BatchHandler(context, localShard, collectionKeys));
     httpHandler =
         new OriginHandler(
             context,
@@ -142,8 +146,7 @@ public final class OriginServer implements ManagedNode {
 
   @Override
   public Runnable prepareRoutes(List<RouteConfig> routes) {
-    return () ->
-        meshExecutor.execute(() -> node.setPushPolicies(RouteConfig.createPushPolicies(routes)));
+    return () -> meshExecutor.execute(() -> applyRoutes(routes));
   }
 
   @Override
@@ -251,6 +254,12 @@ public final class OriginServer implements ManagedNode {
   private @Nullable Problem findConflict() {
     Problem problem = admissionGate.findProblem();
     return problem != null ? problem : placementGate.findProblem();
+  }
+
+  private void applyRoutes(List<RouteConfig> routes) {
+    node.setPushPolicies(RouteConfig.createPushPolicies(routes));
+    collectionKeys.setRoutes(routes);
+    node.setRouteCollections(CollectionRules.listDefinitions(routes));
   }
 
   private static OriginSettings createSettings(NodeContext context) {

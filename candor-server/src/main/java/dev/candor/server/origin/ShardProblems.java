@@ -52,6 +52,8 @@ final class ShardProblems {
       case NOT_SERVING -> describeUnavailability(status);
       case PRECONDITION_FAILED ->
           new Problem(HttpResponseStatus.PRECONDITION_FAILED, label, cause.getDescription());
+      case COLLECTION_KEY ->
+          new Problem(HttpResponseStatus.CONFLICT, label, cause.getDescription());
       case UNKNOWN_DEPENDENCY -> Problem.createBadRequest(label, cause.getDescription());
       case IDEMPOTENCY_KEY_REUSED -> createKeyReused();
       case UNCONFIRMED_DEPENDENCY,

@@ -43,6 +43,7 @@ public final class DatabaseCheck {
       check.getFindings().stream()
           .filter(finding -> !findings.contains(finding))
           .forEach(findings::add);
+      findings.addAll(check.checkCollections());
       Optional.ofNullable(check.findSchema()).ifPresent(tables::add);
     }
     Optional.ofNullable(publication.findProblem(tables)).ifPresent(this::addShardError);

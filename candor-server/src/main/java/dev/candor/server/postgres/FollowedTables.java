@@ -46,18 +46,25 @@ final class FollowedTables {
 
   private final Publication publication;
   private final CatalogWatch watch;
+  private final CollectionPublisher collections;
   private final DeferredRowWriter rowWriter;
   private final List<FollowedTable> tables;
   private final PartitionAncestry ancestry;
 
   private @Nullable Index index;
   private boolean isWatchCurrent;
+  private boolean areCollectionsCurrent;
   private boolean hasTrigger;
 
   /** The snapshot of the last {@link CatalogProbe}. */
   private @Nullable XidSnapshot probedXids;
 
-  FollowedTables(SourceContext context, Publication publication, MisplacedRows misplacedRows) {
+  FollowedTables(
+      SourceContext context,
+      Publication publication,
+      MisplacedRows misplacedRows,
+      CollectionPublisher collections) {
+    this.collections = collections;
     this.publication = publication;
     watch = new CatalogWatch(publication);
     ancestry = new PartitionAncestry(publication.connection(), context.clock());
@@ -86,6 +93,7 @@ final class FollowedTables {
     for (FollowedTable table : tables) {
       table.resumeTable(stored.get(table.getKeyPattern()), transaction);
     }
+    publishCollections(transaction);
   }
 
   /** Applies all DDL that has returned, and returns the transactions that were visible before. */
@@ -206,6 +214,7 @@ final class FollowedTables {
     for (FollowedTable table : getIndex().pending) {
       table.applyFence(startNanos, transaction);
     }
+    publishCollections(transaction);
   }
 
   /** See {@link FollowedTable#skipMarker}. */
@@ -226,6 +235,14 @@ final class FollowedTables {
   private void recordChange(boolean hasNewSchema) {
     index = null;
     isWatchCurrent &= !hasNewSchema;
+    areCollectionsCurrent &= !hasNewSchema;
+  }
+
+  private void publishCollections(TransactionBuffer transaction) {
+    if (!areCollectionsCurrent) {
+      collections.publishDefinitions(listSchemas(getIndex().served), transaction);
+      areCollectionsCurrent = true;
+    }
   }
 
   private void checkAncestry(WalMessage.Relation relation, TransactionBuffer transaction)

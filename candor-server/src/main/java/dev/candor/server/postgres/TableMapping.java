@@ -37,7 +37,8 @@ public record TableMapping(PostgresConfig postgres, List<RouteConfig> routes) {
   }
 
   /**
-   * Hashes all templates, and the names and columns of the tables of {@code shard}, in any order.
+   * Hashes all templates, and the names, columns and collections of the tables of {@code shard}, in
+   * any order.
    */
   long computeFingerprint(int shard) {
     return Hashing.komihash5_0()
@@ -50,7 +51,8 @@ public record TableMapping(PostgresConfig postgres, List<RouteConfig> routes) {
                                     + "\0"
                                     + table.table()
                                     + "\0"
-                                    + new TreeSet<>(table.columns())),
+                                    + new TreeSet<>(table.columns())
+                                    + (table.collections().isEmpty() ? "" : table.collections())),
                     listMarkerPatterns(shard).stream())
                 .sorted()
                 .collect(Collectors.joining("\0")));

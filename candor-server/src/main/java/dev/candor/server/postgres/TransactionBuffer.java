@@ -110,6 +110,11 @@ final class TransactionBuffer implements ChangeSink {
     }
   }
 
+  /** Adds a change that is stored together with the transaction's releases. */
+  void addFinalChange(Change change) {
+    finalChanges.add(change);
+  }
+
   /**
    * Seals the withholdings so far at the previous transaction's instant. The DDL that caused them
    * returned after that transaction had committed, and may have no transaction in the stream.

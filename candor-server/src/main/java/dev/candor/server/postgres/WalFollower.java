@@ -64,7 +64,8 @@ final class WalFollower implements AutoCloseable {
       ShardWriter writer,
       WalReader reader,
       SqlConnection connection,
-      FenceWriter fences) {
+      FenceWriter fences)
+      throws InterruptedException {
     this.context = context;
     this.writer = writer;
     this.reader = reader;
@@ -74,7 +75,9 @@ final class WalFollower implements AutoCloseable {
         new PendingFences(fences.standbys(), context.status(), context.clock().getAsLong());
     misplacedRows = new MisplacedRows(context);
     publication = new Publication(connection, context.database());
-    tables = new FollowedTables(context, publication, misplacedRows);
+    tables =
+        new FollowedTables(
+            context, publication, misplacedRows, new CollectionPublisher(context, writer));
     preparedRows = new PreparedRows(context, tables::findDirectMapper);
   }
 

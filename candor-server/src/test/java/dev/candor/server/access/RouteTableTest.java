@@ -118,6 +118,7 @@ class RouteTableTest {
         PushPolicy.NEVER,
         List.of(),
         null,
+        false,
         false);
   }
 

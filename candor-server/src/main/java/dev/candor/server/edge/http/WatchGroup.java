@@ -1,7 +1,6 @@
 package dev.candor.server.edge.http;
 
 import dev.candor.client.Version;
-import dev.candor.client.VersionVector;
 import dev.candor.core.cache.Entry;
 import dev.candor.core.fill.Value;
 import dev.candor.core.lease.Stamps;
@@ -9,13 +8,11 @@ import dev.candor.core.read.ReadRequest;
 import dev.candor.core.read.ReadResult;
 import dev.candor.server.http.Problem;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +29,6 @@ final class WatchGroup {
   private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final long MIN_RENEWAL_GAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-  private static final int MAX_EVENT_BYTES = 4 << 20;
 
   private final WatchSource source;
   private final ReadRequest request;
@@ -200,40 +196,34 @@ final class WatchGroup {
       return;
     }
     isStale = false;
-    // Watchers that took the same event hold the same list.
-    var receiversByBase = new IdentityHashMap<List<Version>, List<Watcher>>();
+    // Watchers that took the same event hold the same instance.
+    var receiversByBase = new IdentityHashMap<WatchEvent.Base, List<Watcher>>();
     for (Watcher watcher : watchers) {
       if (watcher.offerVersions(versions, previousStampNanos)) {
-        receiversByBase
-            .computeIfAbsent(watcher.getBaseVersions(), _ -> new ArrayList<>())
-            .add(watcher);
+        receiversByBase.computeIfAbsent(watcher.getBase(), _ -> new ArrayList<>()).add(watcher);
       }
     }
-    receiversByBase.forEach((base, receivers) -> sendEvent(base, values, receivers));
+    if (!receiversByBase.isEmpty()) {
+      WatchEvent.Base current = WatchEvent.Base.of(versions, values);
+      receiversByBase.forEach(
+          (base, receivers) ->
+              sendEvent(
+                  WatchEvent.encodeParts(request.keys(), values, base, current),
+                  current,
+                  receivers));
+    }
   }
 
-  private void sendEvent(List<Version> base, List<Value> values, List<Watcher> receivers) {
-    int[] indexes =
-        IntStream.range(0, values.size())
-            .filter(index -> base.isEmpty() || !base.get(index).equals(versions.get(index)))
-            .toArray();
-    byte[][] event =
-        new SnapshotBody(
-                Arrays.stream(indexes).mapToObj(request.keys()::get).toList(),
-                Arrays.stream(indexes).mapToObj(values::get).toList())
-            .encodeParts(
-                (base.isEmpty() ? "event: snapshot" : "event: changes")
-                    + ("\nid: " + new VersionVector(versions) + "\ndata: "),
-                "\n\n",
-                MAX_EVENT_BYTES);
+  private void sendEvent(
+      byte @Nullable [][] event, WatchEvent.Base current, List<Watcher> receivers) {
     if (event == null) {
       Problem problem =
           Problem.createBadRequest(
               "event_too_large",
-              "the snapshot exceeds the limit of " + MAX_EVENT_BYTES + " bytes for a watch");
+              "the snapshot exceeds the limit of " + WatchEvent.MAX_BYTES + " bytes for a watch");
       receivers.forEach(watcher -> watcher.endWatch(problem));
     } else {
-      receivers.forEach(watcher -> watcher.sendSnapshot(versions, event, stampNanos));
+      receivers.forEach(watcher -> watcher.sendSnapshot(current, event, stampNanos));
     }
   }
 

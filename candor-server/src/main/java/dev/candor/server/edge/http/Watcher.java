@@ -58,6 +58,10 @@ final class Watcher {
 
   private Runnable lagListener = () -> {};
   private List<Version> sentVersions = List.of();
+
+  /** What the client holds, if it takes changes. */
+  private WatchEvent.Base base = WatchEvent.Base.NONE;
+
   private int pendingWriteCount;
   private boolean isPacingDelayActive;
   private boolean hasSkippedSnapshot;
@@ -101,12 +105,13 @@ final class Watcher {
     return isNeeded && canTakeSnapshot();
   }
 
-  /** Returns the versions that the next event may omit. It is empty if that must have all. */
-  List<Version> getBaseVersions() {
-    return acceptsChanges ? sentVersions : List.of();
+  /** Returns what the next event may omit. */
+  WatchEvent.Base getBase() {
+    return base;
   }
 
-  void sendSnapshot(List<Version> versions, byte[][] event, long stampNanos) {
+  void sendSnapshot(WatchEvent.Base snapshot, byte[][] event, long stampNanos) {
+    List<Version> versions = snapshot.versions();
     if (!checkToken()) {
       return;
     }
@@ -117,6 +122,7 @@ final class Watcher {
     } else {
       cancelExpiry();
       sentVersions = versions;
+      base = acceptsChanges ? snapshot : WatchEvent.Base.NONE;
       isStale = false;
       snapshotWrite = written;
       trackWrite(written);
@@ -131,6 +137,7 @@ final class Watcher {
     if (!isStale && !isEnded) {
       isStale = true;
       sentVersions = List.of();
+      base = WatchEvent.Base.NONE;
       sendText(formatStale(describeCause(cause), ""));
     }
   }

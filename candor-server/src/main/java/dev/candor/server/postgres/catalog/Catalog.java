@@ -65,6 +65,13 @@ public final class Catalog {
       WHERE partrelid = ANY (?::oid[]) AND coalesce(attname, '') <> ALL (?::name[]) ORDER BY 1
       """;
 
+  private static final String PRIMARY_KEY_QUERY =
+      """
+      SELECT attname FROM pg_constraint CROSS JOIN unnest(conkey) WITH ORDINALITY part(number, position)
+        JOIN pg_attribute ON attrelid = conrelid AND attnum = number
+      WHERE conrelid = ?::oid AND contype = 'p' ORDER BY position
+      """;
+
   private static final String PUBLICATION_QUERY =
       """
       SELECT coalesce(max((p.oid, p.xmin, r.oid)::text), '')
@@ -171,6 +178,9 @@ public final class Catalog {
         relations,
         readTypes(connection, columns),
         partitionColumns,
+        mapping.collections().isEmpty()
+            ? List.of()
+            : connection.queryRows(PRIMARY_KEY_QUERY, row -> row.getString(1), oid),
         connection.queryRows(UNIQUE_QUERY, row -> row.getLong(1), oid, uniqueColumns).getFirst(),
         connection.queryText(PUBLICATION_QUERY, publication.database().getPublicationName(), oid),
         hasTextKey && connection.getRowEncoding().isAmbiguous(),
@@ -196,6 +206,7 @@ public final class Catalog {
         row.getInt(3),
         row.getLong(4),
         row.getLong(5),
+        row.getLong(6),
         JsonFormat.forType(row.getLong(6)),
         row.getString(7),
         row.getLong(6) >= FIRST_USER_OID ? row.getLong(6) : 0,

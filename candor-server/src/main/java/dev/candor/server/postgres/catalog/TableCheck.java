@@ -73,6 +73,19 @@ public final class TableCheck {
     return findings;
   }
 
+  /** Returns the errors that refuse one collection, and not the table. */
+  public List<Finding> checkCollections() {
+    return Optional.ofNullable(schema).stream()
+        .flatMap(table -> TableCollections.define(table).stream())
+        .flatMap(
+            definition -> Stream.ofNullable(Objects.requireNonNull(definition.rows()).problem()))
+        .map(
+            problem ->
+                Finding.createError(
+                    "invalid_collection", problem, "-- correct postgres.tables[].collections"))
+        .toList();
+  }
+
   /** Returns null unless the name is that of an ordinary or partitioned table. */
   public @Nullable TableSchema findSchema() {
     return schema != null && "rp".contains(schema.relations().getFirst().kind()) ? schema : null;

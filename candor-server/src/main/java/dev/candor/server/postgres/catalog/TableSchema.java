@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
  * @param relations the table, followed by its partitions at every level
  * @param partitionColumns the columns by which it is partitioned, other than those of the key. A
  *     unique constraint must include them, so if there are any, two rows can have one key
+ * @param primaryKey its columns in order; empty if there is none, or the table has no collection
  * @param uniqueOid the constraint or index within those columns and the key's; 0 if there is none
  * @param publicationState changes with the table's entry in the publication; empty unless all of
  *     its changes are published
@@ -25,6 +26,7 @@ public record TableSchema(
     List<Relation> relations,
     Types types,
     List<String> partitionColumns,
+    List<String> primaryKey,
     long uniqueOid,
     String publicationState,
     boolean hasAmbiguousKeys,
@@ -34,6 +36,7 @@ public record TableSchema(
    * A column. In an array, {@code format} applies to the elements.
    *
    * @param xmin the transaction that last altered it
+   * @param baseTypeOid its type without domains and arrays
    * @param delimiters see {@link JsonFormat#writeColumn}
    * @param userTypeOid its underlying type, or 0 if that is built in
    */
@@ -43,6 +46,7 @@ public record TableSchema(
       int number,
       long xmin,
       long typeOid,
+      long baseTypeOid,
       JsonFormat format,
       String delimiters,
       long userTypeOid,
@@ -216,6 +220,7 @@ public record TableSchema(
         newRelations,
         types,
         partitionColumns,
+        primaryKey,
         uniqueOid,
         publicationState,
         hasAmbiguousKeys,

@@ -1,0 +1,153 @@
+package dev.candor.core.origin;
+
+import dev.candor.core.collection.CollectionDefinition;
+import dev.candor.core.wire.WireReader;
+import dev.candor.core.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The collection definitions that a shard has committed, and the state of their indexes. Only the
+ * commit that has loaded an instance changes it.
+ */
+public final class CollectionCatalog {
+  /** No key that a client can name has this prefix. */
+  private static final String CHANGE_PREFIX = "collections:";
+
+  /** The settings from which definitions come. */
+  public enum Source {
+    ROUTES,
+    TABLES;
+
+    static Source of(CollectionDefinition definition) {
+      return definition.rows() == null ? ROUTES : TABLES;
+    }
+  }
+
+  /** One definition and its index. */
+  static final class Index {
+    /** Is never reused, and begins each of the index's store keys. */
+    final long id;
+
+    final CollectionDefinition definition;
+
+    /** When {@link #findRefusal} last changed; the lowest version of its collections. */
+    long tick;
+
+    /** The members up to this key are indexed. It is null once all are. */
+    @Nullable String lastIndexedKey = "";
+
+    /** The number of withheld members whose collection is unknown. */
+    long unknownMemberCount;
+
+    Index(long id, CollectionDefinition definition) {
+      this.id = id;
+      this.definition = definition;
+    }
+
+    boolean isIndexed(String memberKey) {
+      return lastIndexedKey == null || memberKey.compareTo(lastIndexedKey) <= 0;
+    }
+
+    /** Returns why none of its collections can be served, or null. */
+    @Nullable String findRefusal() {
+      CollectionDefinition.Rows rows = definition.rows();
+      if (rows != null && rows.problem() != null) {
+        return rows.problem();
+      }
+      if (lastIndexedKey != null) {
+        return "the collection is new or changed, and its members are being indexed";
+      }
+      return unknownMemberCount == 0
+          ? null
+          : "a row that may be in the collection is withheld; 'candor status' names it";
+    }
+  }
+
+  final List<Index> indexes = new ArrayList<>();
+
+  /** The removed indexes that still have records. */
+  final List<Long> droppedIds = new ArrayList<>();
+
+  long nextId;
+
+  /**
+   * Returns the change that replaces all definitions of {@code source}. It also advances the
+   * indexes that are being built or deleted.
+   */
+  public static Change createChange(Source source, List<CollectionDefinition> definitions) {
+    WireWriter writer = new WireWriter();
+    writer.writeList(definitions, CollectionDefinition::encode);
+    return new Change(CHANGE_PREFIX + source, "", writer.toByteArray());
+  }
+
+  /** Returns the source that a change of {@code key} defines, or null if it is no such change. */
+  static @Nullable Source parseSource(String key) {
+    return key.startsWith(CHANGE_PREFIX)
+        ? Source.valueOf(key.substring(CHANGE_PREFIX.length()))
+        : null;
+  }
+
+  public static CollectionCatalog load(StoreView view) {
+    CollectionCatalog catalog = new CollectionCatalog();
+    byte[] encoded = view.get(StoreKeys.forCollectionCatalog());
+    if (encoded != null) {
+      WireReader reader = new WireReader(encoded);
+      catalog.nextId = reader.readVarLong();
+      catalog.droppedIds.addAll(reader.readList(WireReader::readVarLong));
+      catalog.indexes.addAll(reader.readList(CollectionCatalog::decodeIndex));
+    }
+    return catalog;
+  }
+
+  /** Returns whether exactly {@code definitions} are those of {@code source}, in any order. */
+  public boolean hasDefinitions(Source source, List<CollectionDefinition> definitions) {
+    List<CollectionDefinition> own =
+        indexes.stream()
+            .map(index -> index.definition)
+            .filter(definition -> Source.of(definition) == source)
+            .toList();
+    return own.size() == definitions.size() && own.containsAll(definitions);
+  }
+
+  /** Returns whether an index is being built or deleted. */
+  boolean hasWork() {
+    return !droppedIds.isEmpty()
+        || indexes.stream().anyMatch(index -> index.lastIndexedKey != null);
+  }
+
+  /** Returns the index of the collection {@code key}, or null if that is no collection. */
+  @Nullable Index findIndex(String key) {
+    for (int position = 0; position < indexes.size(); position++) {
+      if (indexes.get(position).definition.keys().matches(key)) {
+        return indexes.get(position);
+      }
+    }
+    return null;
+  }
+
+  void save(Mutations mutations) {
+    WireWriter writer = new WireWriter();
+    writer.writeVarLong(nextId);
+    writer.writeList(droppedIds, (id, output) -> output.writeVarLong(id));
+    writer.writeList(indexes, CollectionCatalog::encodeIndex);
+    mutations.put(StoreKeys.forCollectionCatalog(), writer);
+  }
+
+  private static Index decodeIndex(WireReader reader) {
+    Index index = new Index(reader.readVarLong(), CollectionDefinition.decode(reader));
+    index.tick = reader.readVarLong();
+    index.lastIndexedKey = reader.readOptional(WireReader::readString);
+    index.unknownMemberCount = reader.readVarLong();
+    return index;
+  }
+
+  private static void encodeIndex(Index index, WireWriter writer) {
+    writer.writeVarLong(index.id);
+    index.definition.encode(writer);
+    writer.writeVarLong(index.tick);
+    writer.writeOptional(index.lastIndexedKey, (key, output) -> output.writeString(key));
+    writer.writeVarLong(index.unknownMemberCount);
+  }
+}

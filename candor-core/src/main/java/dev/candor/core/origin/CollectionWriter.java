@@ -1,0 +1,216 @@
+package dev.candor.core.origin;
+
+import dev.candor.client.Version;
+import dev.candor.core.collection.CollectionDefinition;
+import dev.candor.core.collection.Membership;
+import dev.candor.core.collection.WildcardPattern;
+import dev.candor.core.fill.Value;
+import dev.candor.core.origin.CollectionCatalog.Index;
+import dev.candor.core.wire.WireReader;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Changes the collections in the commit that changes their members. It runs after all of that
+ * commit's writes, and compares each member's last change with the store.
+ */
+final class CollectionWriter {
+  /** Bounds a commit's building or deleting of indexes to about 800 records. */
+  private static final int MAX_STEP_WEIGHT = 1 << 19;
+
+  private record CollectionId(long indexId, String key) {}
+
+  private final StoreView view;
+  private final KeyIds keyIds;
+  private final Mutations mutations;
+  private final CollectionCatalog catalog;
+  private final Map<CollectionId, CollectionUpdate> updates = new LinkedHashMap<>();
+  private boolean isStepDue;
+  private boolean isCatalogChanged;
+  private long remainingStepWeight = MAX_STEP_WEIGHT;
+
+  CollectionWriter(StoreView view, KeyIds keyIds, Mutations mutations) {
+    this.view = view;
+    this.keyIds = keyIds;
+    this.mutations = mutations;
+    catalog = CollectionCatalog.load(view);
+  }
+
+  CollectionCatalog getCatalog() {
+    return catalog;
+  }
+
+  /** Replaces the definitions of {@code source}, and returns the keys of the removed ones. */
+  List<WildcardPattern> replaceDefinitions(
+      CollectionCatalog.Source source, List<CollectionDefinition> definitions, long tick) {
+    List<CollectionDefinition> added = new ArrayList<>(definitions);
+    List<WildcardPattern> removedKeys = new ArrayList<>();
+    for (Index index : List.copyOf(catalog.indexes)) {
+      if (CollectionCatalog.Source.of(index.definition) == source
+          && !added.remove(index.definition)) {
+        catalog.indexes.remove(index);
+        catalog.droppedIds.add(index.id);
+        removedKeys.add(index.definition.keys());
+        invalidateCollections(index);
+      }
+    }
+    for (CollectionDefinition definition : added) {
+      Index index = new Index(catalog.nextId++, definition);
+      index.tick = tick;
+      catalog.indexes.add(index);
+      keyIds.invalidateAbsentKeys();
+      keyIds.invalidatePrefix(definition.keys().getPrefix());
+    }
+    isStepDue = true;
+    return removedKeys;
+  }
+
+  /** Invalidates the collections whose members are withheld or released by {@code pattern}. */
+  void invalidateMembers(WildcardPattern pattern) {
+    for (Index index : catalog.indexes) {
+      if (index.definition.members().overlaps(pattern)) {
+        invalidateCollections(index);
+      }
+    }
+  }
+
+  /** Applies the last change of each key. Changed collections get {@code lastVersion}. */
+  void finish(CommitChanges changes, Version lastVersion) {
+    for (Index index : catalog.indexes) {
+      String previousRefusal = index.findRefusal();
+      // The store has the members as they were before this commit, so this must come first.
+      if (isStepDue && index.lastIndexedKey != null && remainingStepWeight > 0) {
+        indexMembers(index, index.lastIndexedKey);
+      }
+      for (int position = 0; position < changes.size(); position++) {
+        if (changes.isVisible(position)) {
+          applyChange(index, changes, position);
+        }
+      }
+      if (!Objects.equals(previousRefusal, index.findRefusal())) {
+        index.tick = lastVersion.tick();
+        invalidateCollections(index);
+      }
+    }
+    updates.values().forEach(update -> update.save(lastVersion, keyIds, mutations));
+    if (isStepDue && !catalog.droppedIds.isEmpty() && remainingStepWeight > 0) {
+      deleteRecords(catalog.droppedIds.getFirst());
+    }
+    if (isStepDue || isCatalogChanged) {
+      catalog.save(mutations);
+    }
+  }
+
+  private void applyChange(Index index, CommitChanges changes, int position) {
+    String key = changes.getKey(position);
+    if (index.definition.members().matches(key) && index.isIndexed(key)) {
+      StoredRecord previous = StoredRecord.find(view, key);
+      replaceMember(
+          index, previous == null ? null : previous.content(), changes.getChange(position));
+    } else if (index.definition.keys().matches(key)) {
+      // A value that was stored under the collection's own key no longer hides it.
+      getUpdate(index, key).raiseVersion();
+    }
+  }
+
+  private void replaceMember(Index index, @Nullable Change previous, Change current) {
+    CollectionDefinition definition = index.definition;
+    Membership removed = previous == null ? null : findMembership(definition, previous);
+    Membership added = current.body() == null ? null : findMembership(definition, current);
+    if (removed != null && added != null && removed.isSameAs(added)) {
+      if (!looksUnchanged(definition, Objects.requireNonNull(previous), current)) {
+        getUpdate(index, Objects.requireNonNull(added.collectionKey())).changeMember(added.entry());
+      }
+      return;
+    }
+    if (removed != null && removed.collectionKey() != null) {
+      getUpdate(index, removed.collectionKey()).removeMember(removed.entry());
+    } else if (removed != null) {
+      index.unknownMemberCount--;
+      isCatalogChanged = true;
+    }
+    if (added != null && added.collectionKey() != null) {
+      getUpdate(index, added.collectionKey()).addMember(added.entry());
+    } else if (added != null) {
+      index.unknownMemberCount++;
+      isCatalogChanged = true;
+    }
+  }
+
+  /** A collection of stored keys shows their versions, so each write changes it. */
+  private static boolean looksUnchanged(
+      CollectionDefinition definition, Change previous, Change current) {
+    byte[] previousBody = findServedBody(previous);
+    byte[] currentBody = findServedBody(current);
+    return definition.rows() != null
+        && previousBody != null
+        && currentBody != null
+        && Arrays.equals(
+            definition.selectColumns(previousBody), definition.selectColumns(currentBody));
+  }
+
+  private static @Nullable Membership findMembership(CollectionDefinition definition, Change put) {
+    return definition.findMembership(put.key(), findServedBody(put));
+  }
+
+  private static byte @Nullable [] findServedBody(Change put) {
+    return put.contentType().equals(Value.WITHHELD_CONTENT_TYPE) ? null : put.body();
+  }
+
+  private void indexMembers(Index index, String lastIndexedKey) {
+    WildcardPattern members = index.definition.members();
+    String prefix = members.getPrefix();
+    List<Change> found = new ArrayList<>();
+    view.scanWhile(
+        StoreKeys.forRecord(lastIndexedKey.isEmpty() ? prefix : lastIndexedKey + '\0'),
+        StoreKeys.forRecord(prefix + Character.MAX_VALUE),
+        (recordKey, encoded) -> {
+          String key = new String(recordKey, 1, recordKey.length - 1, StandardCharsets.UTF_8);
+          if (members.matches(key)) {
+            found.add(StoredRecord.decode(key, encoded).content());
+          }
+          index.lastIndexedKey = key;
+          remainingStepWeight -= KeyIds.RECORD_WEIGHT + encoded.length;
+          return remainingStepWeight > 0;
+        });
+    if (remainingStepWeight > 0) {
+      index.lastIndexedKey = null;
+    }
+    found.forEach(member -> replaceMember(index, null, member));
+  }
+
+  private void deleteRecords(long indexId) {
+    byte[] endOfCollections = StoreKeys.forEndOfCollections(indexId);
+    view.scanWhile(
+        StoreKeys.forCollection(indexId, ""),
+        StoreKeys.forCollection(indexId + 1, ""),
+        (storeKey, encoded) -> {
+          mutations.delete(storeKey);
+          if (Arrays.compareUnsigned(storeKey, endOfCollections) < 0) {
+            keyIds.freeId(KeyRecord.decodeKeyId(new WireReader(encoded)));
+          }
+          remainingStepWeight -= KeyIds.RECORD_WEIGHT;
+          return remainingStepWeight > 0;
+        });
+    if (remainingStepWeight > 0) {
+      catalog.droppedIds.removeFirst();
+    }
+  }
+
+  private void invalidateCollections(Index index) {
+    keyIds.invalidateAbsentKeys();
+    keyIds.invalidateRecords(
+        StoreKeys.forCollection(index.id, ""), StoreKeys.forEndOfCollections(index.id));
+  }
+
+  private CollectionUpdate getUpdate(Index index, String key) {
+    return updates.computeIfAbsent(
+        new CollectionId(index.id, key), _ -> new CollectionUpdate(view, index, key));
+  }
+}

@@ -1,0 +1,247 @@
+package dev.candor.core.origin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.candor.client.Version;
+import dev.candor.core.collection.CollectionDefinition;
+import dev.candor.core.collection.SortColumn;
+import dev.candor.core.collection.WildcardPattern;
+import dev.candor.core.fill.ShardReader;
+import dev.candor.core.fill.Value;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares collections with a map of their rows, as an edge that follows the deltas sees them. */
+class CollectionModelTest {
+  private static final String REFUSED = "refused";
+  private static final String ABSENT = "absent";
+  private static final List<String> BOOKS = List.of("/books/A", "/books/B", "/books/C");
+
+  /** A row without a symbol is withheld. */
+  private record Row(int id, String symbol, int price, int size) {
+    Change toChange() {
+      return symbol == null
+          ? new Change("/orders/" + id, Value.WITHHELD_CONTENT_TYPE, new byte[] {'?'})
+          : createPut(
+              "/orders/" + id,
+              "{\"id\":%d,\"symbol\":\"%s\",\"price\":%d,\"size\":%d}"
+                  .formatted(id, symbol, price, size));
+    }
+  }
+
+  private final MemoryStore store = new MemoryStore();
+  private final ShardMetadata metadata = new ShardMetadata();
+  private final KeyIndex keyIndex = new KeyIndex(1, 1 << 20);
+  private final List<SnapshotHistory.Entry> history = new ArrayList<>();
+  private final Map<Integer, Row> rows = new HashMap<>();
+  private final Map<String, ShardReader.StoredVersion> cached = new HashMap<>();
+  private CollectionCatalog catalog = new CollectionCatalog();
+  private long tick = 10;
+  private int lastMutationBytes;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void everyTickShowsTheRowsOfThatTick(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    int limit = 0;
+    boolean isTableWithheld = false;
+    int servedCount = 0;
+    for (int step = 0; step < 400; step++) {
+      List<Change> changes = new ArrayList<>();
+      // The table grows, empties and grows again.
+      int deletePercent = step / 100 == 2 ? 99 : 15;
+      for (int count = random.nextInt(step % 2 == 0 ? 3 : 200); count > 0; count--) {
+        changes.add(changeRandomRow(random, deletePercent));
+      }
+      if (step == 50 || random.nextInt(60) == 0) {
+        limit =
+            step == 50
+                ? 7
+                : List.of(0, 1, 40, CollectionDefinition.NO_LIMIT).get(random.nextInt(4));
+        changes.add(random.nextInt(changes.size() + 1), createDefinition(limit));
+      } else if (random.nextInt(isTableWithheld ? 3 : 50) == 0) {
+        isTableWithheld = !isTableWithheld;
+        changes.add(
+            isTableWithheld
+                ? WithheldKeys.createWithholding("/orders/*", "copying")
+                : WithheldKeys.createRelease("/orders/*"));
+      } else if (catalog.hasWork()) {
+        changes.add(createDefinition(limit));
+      }
+      commitChanges(changes);
+      boolean isRefused =
+          isTableWithheld
+              || catalog.indexes.stream().anyMatch(index -> index.lastIndexedKey != null)
+              || rows.values().stream().anyMatch(row -> row.symbol == null);
+      for (String book : BOOKS) {
+        String expected = limit == 0 ? ABSENT : isRefused ? REFUSED : formatBook(book, limit);
+        assertThat(readThroughCache(book)).as("step %d, %s", step, book).isEqualTo(expected);
+        servedCount += expected.startsWith("[") ? 1 : 0;
+      }
+    }
+    assertThat(servedCount).isGreaterThan(200);
+
+    do {
+      commitChanges(List.of(createDefinition(0)));
+    } while (catalog.hasWork());
+    assertThat(metadata.getKeyCount()).isEqualTo(rows.size());
+    store
+        .openSnapshot()
+        .scan(new byte[] {'x'}, new byte[] {'y'}, (key, _) -> assertThat(key).isNull());
+  }
+
+  @Test
+  void changeBeyondTheLimitOrOutsideTheColumnsKeepsTheVersionAndWritesOneLeaf() {
+    List<Change> changes = new ArrayList<>(List.of(createDefinition(2)));
+    for (int id = 0; id < 20_000; id++) {
+      changes.add(new Row(id, "A", id, 1).toChange());
+    }
+    commitChanges(changes);
+    Version version = readVersions("/books/A", tick).getLast().value().version();
+
+    commitChanges(List.of(new Row(20_000, "A", 5, 1).toChange()));
+    assertThat(lastMutationBytes).isLessThan(4_000);
+    commitChanges(List.of(new Row(19_999, "A", 19_999, 2).toChange()));
+    assertThat(readVersions("/books/A", tick).getLast().value().version()).isEqualTo(version);
+
+    commitChanges(List.of(Change.createDelete("/orders/19999")));
+    assertThat(readVersions("/books/A", tick - 1))
+        .map(stored -> describeValue(stored.value()))
+        .containsExactly(
+            "[{\"id\":19999,\"price\":19999},{\"id\":19998,\"price\":19998}]",
+            "[{\"id\":19998,\"price\":19998},{\"id\":19997,\"price\":19997}]");
+  }
+
+  @Test
+  void storedKeysAreListedAsEntriesUnlessTheyAreTooLargeOrHidden() {
+    commitChanges(List.of(createPut("/lists/hidden", "value"), createPut("/lists/a/10", "\"é")));
+    assertThat(readThroughCache("/lists/hidden")).isEqualTo("value");
+    commitChanges(
+        List.of(
+            CollectionCatalog.createChange(
+                CollectionCatalog.Source.ROUTES,
+                List.of(CollectionDefinition.forStoredKeys("/lists/*"))),
+            new Change("/lists/a/1", "", new byte[] {-1}),
+            createPut("/lists/a/1/deeper", "no member"),
+            createPut("/lists/hidden/1", "1"),
+            createPut("/lists/large/1", "x".repeat(Value.MAX_BODY_BYTES))));
+
+    assertThat(readThroughCache("/lists/a"))
+        .isEqualTo(
+            "[{\"key\":\"/lists/a/1\",\"version\":\"0:12:0\",\"value_base64\":\"/w==\"},"
+                + "{\"key\":\"/lists/a/10\",\"version\":\"0:11:0\",\"value\":\"\\\"é\"}]");
+    assertThat(readThroughCache("/lists/none")).isEqualTo("[]");
+    assertThat(readThroughCache("/lists/large")).isEqualTo(REFUSED);
+    assertThat(readThroughCache("/lists/hidden")).isEqualTo(REFUSED);
+    commitChanges(
+        List.of(Change.createDelete("/lists/hidden"), Change.createDelete("/lists/large/1")));
+    assertThat(readThroughCache("/lists/hidden")).contains("/lists/hidden/1");
+    assertThat(readThroughCache("/lists/large")).isEqualTo("[]");
+  }
+
+  private Change changeRandomRow(SplittableRandom random, int deletePercent) {
+    Row marker = rows.values().stream().filter(row -> row.symbol == null).findAny().orElse(null);
+    int id = marker != null && random.nextInt(50) == 0 ? marker.id : random.nextInt(1_500);
+    if (random.nextInt(100) < deletePercent) {
+      rows.remove(id);
+      return Change.createDelete("/orders/" + id);
+    }
+    String symbol =
+        random.nextInt(2_000) == 0 ? null : List.of("A", "A", "A", "B").get(random.nextInt(4));
+    rows.put(id, new Row(id, symbol, random.nextInt(-50, 50), random.nextInt(3)));
+    return rows.get(id).toChange();
+  }
+
+  private String formatBook(String book, int limit) {
+    return new TreeMap<>(rows)
+        .values().stream()
+            .filter(row -> book.equals("/books/" + row.symbol))
+            .sorted(Comparator.comparingInt(Row::price).reversed())
+            .limit(limit)
+            .map(row -> "{\"id\":%d,\"price\":%d}".formatted(row.id, row.price))
+            .collect(Collectors.joining(",", "[", "]"));
+  }
+
+  /** A limit of 0 removes the definition. */
+  private static Change createDefinition(int limit) {
+    List<SortColumn> order =
+        List.of(
+            new SortColumn("price", SortColumn.Type.NUMBER, true),
+            new SortColumn("id", SortColumn.Type.NUMBER, false));
+    var rows =
+        new CollectionDefinition.Rows(
+            List.of("symbol"), List.of("id"), order, limit, List.of("price", "id"), null);
+    var definition =
+        new CollectionDefinition(
+            new WildcardPattern("/books/*"), new WildcardPattern("/orders/*"), rows);
+    return CollectionCatalog.createChange(
+        CollectionCatalog.Source.TABLES, limit == 0 ? List.of() : List.of(definition));
+  }
+
+  /** A changed version must be higher, and an unchanged one must have the same body. */
+  private String readThroughCache(String key) {
+    ShardReader.StoredVersion current = readVersions(key, tick).getLast();
+    ShardReader.StoredVersion held = cached.put(key, current);
+    if (held != null) {
+      Version version = current.value().version();
+      assertThat(version).isGreaterThanOrEqualTo(held.value().version());
+      if (held.keyId() >= 0) {
+        assertThat(version)
+            .as("a version that no delta announced")
+            .isEqualTo(held.value().version());
+      }
+      if (version.equals(held.value().version())) {
+        assertThat(current.value().body()).isEqualTo(held.value().body());
+      }
+    }
+    return describeValue(current.value());
+  }
+
+  private static String describeValue(Value value) {
+    if (value.isWithheld()) {
+      return REFUSED;
+    }
+    return value.body() == null ? ABSENT : new String(value.body(), StandardCharsets.UTF_8);
+  }
+
+  private void commitChanges(List<Change> changes) {
+    Mutations mutations = new Mutations();
+    var records =
+        new RecordWriter(0, store.openSnapshot(), keyIndex, metadata, mutations, changes.size());
+    records.apply(ChangeBatch.of(changes), new Version(0, ++tick, 0));
+    BitSet changedIds = new BitSet();
+    for (int keyId : records.finish()) {
+      changedIds.set(keyId);
+    }
+    catalog = records.getCollectionCatalog();
+    lastMutationBytes = mutations.getByteCount();
+    store.apply(mutations);
+    history.add(new SnapshotHistory.Entry(tick, store.openSnapshot()));
+    cached.replaceAll(
+        (_, held) ->
+            held.keyId() >= 0 && changedIds.get(held.keyId())
+                ? new ShardReader.StoredVersion(-1, held.value(), held.currentThrough())
+                : held);
+  }
+
+  private List<ShardReader.StoredVersion> readVersions(String key, long fromTick) {
+    return new VersionReader(0, 0, tick, history, new RecentCollections())
+        .readPrefix(List.of(new ShardReader.Lookup(key, fromTick)))
+        .getFirst();
+  }
+
+  private static Change createPut(String key, String body) {
+    return new Change(key, "application/json", body.getBytes(StandardCharsets.UTF_8));
+  }
+}

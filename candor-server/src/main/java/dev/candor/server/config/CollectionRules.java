@@ -1,0 +1,181 @@
+package dev.candor.server.config;
+
+import dev.candor.core.collection.CollectionDefinition;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Refuses the settings under which a collection would miss a member, or show one to a stranger. */
+public final class CollectionRules {
+  private static final String ANYONE = "anyone";
+  private static final String WRITERS = "only writers";
+
+  /** A collection and its members, as templates in which one variable has one value. */
+  private record Pair(String setting, PathPattern keys, PathPattern members, boolean hasColumns) {}
+
+  private final List<RouteConfig> routes;
+  private final List<PostgresConfig.Table> tables;
+
+  public CollectionRules(List<RouteConfig> routes, @Nullable PostgresConfig postgres) {
+    this.routes = routes;
+    tables = postgres == null ? List.of() : postgres.tables();
+  }
+
+  /** Returns the definitions of the routes that have {@code collection: true}. */
+  public static List<CollectionDefinition> listDefinitions(List<RouteConfig> routes) {
+    return routes.stream()
+        .filter(RouteConfig::collection)
+        .map(route -> new KeyTemplate(nameWildcards(route.path())).formatWildcards())
+        .map(CollectionDefinition::forStoredKeys)
+        .toList();
+  }
+
+  /**
+   * Checks who may read, once it is known who may read a key without a route.
+   *
+   * @throws ConfigException if a reader of a collection may not read one of its members
+   */
+  public void checkAccess(boolean allowsAnonymous) {
+    String unrouted = allowsAnonymous ? ANYONE : WRITERS;
+    listPairs().forEach(pair -> checkReaders(pair, unrouted, unrouted));
+  }
+
+  /** Checks what is wrong under any {@code access.allow_anonymous}, which a launcher may set. */
+  void checkSettings(int shardCount) {
+    List<PathPattern> usedKeys =
+        new ArrayList<>(tables.stream().map(PostgresConfig.Table::key).toList());
+    for (Pair pair : listPairs()) {
+      for (PathPattern other : usedKeys) {
+        ConfigException.require(
+            !new KeyTemplate(pair.keys).overlaps(other),
+            pair.setting,
+            "can produce the same keys as " + other);
+      }
+      usedKeys.add(pair.keys);
+      checkPlacement(pair, shardCount);
+      checkReaders(pair, WRITERS, ANYONE);
+    }
+  }
+
+  private List<Pair> listPairs() {
+    List<Pair> pairs = new ArrayList<>();
+    for (int tableIndex = 0; tableIndex < tables.size(); tableIndex++) {
+      PostgresConfig.Table table = tables.get(tableIndex);
+      for (int index = 0; index < table.collections().size(); index++) {
+        CollectionConfig collection = table.collections().get(index);
+        String setting = "postgres.tables[%d].collections[%d].key".formatted(tableIndex, index);
+        pairs.add(
+            new Pair(setting, collection.key(), table.key(), !collection.columns().isEmpty()));
+      }
+    }
+    for (int index = 0; index < routes.size(); index++) {
+      if (routes.get(index).collection()) {
+        String setting = "routes[" + index + "].collection";
+        PathPattern keys = nameWildcards(routes.get(index).path());
+        for (RouteConfig earlier : routes.subList(0, index)) {
+          ConfigException.require(
+              !new KeyTemplate(keys).overlaps(earlier.path()),
+              setting,
+              "the earlier route " + earlier.path() + " matches its keys; put this route first");
+        }
+        pairs.add(new Pair(setting, keys, nameWildcards(new PathPattern(keys + "/*")), false));
+      }
+    }
+    return pairs;
+  }
+
+  private void checkPlacement(Pair pair, int shardCount) {
+    Set<String> rules = describeRoutes(pair.keys, route -> describePlacement(route, pair.keys));
+    rules.addAll(describeRoutes(pair.members, route -> describePlacement(route, pair.members)));
+    ConfigException.require(
+        shardCount == 1 || rules.size() == 1,
+        pair.setting,
+        "%s and its members %s must be on one shard, but are placed by %s; give the routes of both the same placement, by one shard or by a variable that both have"
+            .formatted(pair.keys, pair.members, rules.stream().sorted().toList()));
+  }
+
+  private void checkReaders(Pair pair, String unroutedKeyReaders, String unroutedMemberReaders) {
+    if (pair.hasColumns) {
+      return;
+    }
+    Set<String> readers = listReaders(pair.keys, unroutedKeyReaders);
+    readers.remove(WRITERS);
+    for (String allowed : listReaders(pair.members, unroutedMemberReaders)) {
+      for (String reader : readers) {
+        ConfigException.require(
+            allowed.equals(ANYONE) || allowed.equals(reader),
+            pair.setting,
+            "%s may read %s, but its members %s are for %s; give both the same access, or for a table list the collection's own columns"
+                .formatted(reader, pair.keys, pair.members, allowed));
+      }
+    }
+  }
+
+  /** Describes each route that can be the first to match a key of {@code template}, or none. */
+  private Set<String> describeRoutes(
+      PathPattern template, Function<Optional<RouteConfig>, String> describer) {
+    Set<String> descriptions = new HashSet<>();
+    KeyTemplate keys = new KeyTemplate(template);
+    for (RouteConfig route : routes) {
+      if (keys.overlaps(route.path())) {
+        descriptions.add(describer.apply(Optional.of(route)));
+        // Only a wildcard matches "*", so such a route covers every key.
+        if (route.path().matches(keys.formatWildcards())) {
+          return descriptions;
+        }
+      }
+    }
+    descriptions.add(describer.apply(Optional.empty()));
+    return descriptions;
+  }
+
+  private static String describePlacement(Optional<RouteConfig> route, PathPattern template) {
+    PlacementConfig placement = route.map(RouteConfig::placement).orElse(null);
+    if (placement == null) {
+      return "the hash of " + template;
+    }
+    if (placement.shard() != null) {
+      return "shard " + placement.shard();
+    }
+    String variable =
+        placement.hash() != null ? placement.hash() : Objects.requireNonNull(placement.modulo());
+    return (placement.hash() != null ? "the hash of " : "the modulo of ")
+        + template.getSegments().get(route.orElseThrow().path().findVariable(variable));
+  }
+
+  private Set<String> listReaders(PathPattern template, String unroutedReaders) {
+    return describeRoutes(
+        template,
+        route -> route.map(found -> describeReaders(found, template)).orElse(unroutedReaders));
+  }
+
+  private static String describeReaders(RouteConfig route, PathPattern template) {
+    if (route.upstream() != null) {
+      return WRITERS;
+    }
+    return route.access() == RouteConfig.Access.PUBLIC
+        ? ANYONE
+        : "a JWT whose %s is %s"
+            .formatted(route.claim(), template.getSegments().get(route.findOwnerSegment()));
+  }
+
+  /** Gives each {@code *} a name, so that it counts as a variable. */
+  private static PathPattern nameWildcards(PathPattern pattern) {
+    List<String> segments = pattern.getSegments();
+    return new PathPattern(
+        IntStream.range(0, segments.size())
+            .mapToObj(
+                index ->
+                    segments.get(index).equals("*")
+                        ? "{segment_" + (index + 1) + "}"
+                        : segments.get(index))
+            .collect(Collectors.joining("/", "/", "")));
+  }
+}

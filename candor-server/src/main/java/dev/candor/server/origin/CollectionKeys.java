@@ -1,0 +1,47 @@
+package dev.candor.server.origin;
+
+import dev.candor.core.collection.CollectionDefinition;
+import dev.candor.core.collection.WildcardPattern;
+import dev.candor.server.config.CollectionRules;
+import dev.candor.server.config.PostgresConfig;
+import dev.candor.server.config.RouteConfig;
+import dev.candor.server.http.Problem;
+import dev.candor.server.postgres.catalog.TableCollections;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The collections of this origin's settings. Only a key's shard has the committed ones, but its
+ * refusal would come after the other parts of a batch are written. Thread-safe.
+ */
+final class CollectionKeys {
+  private final List<PostgresConfig.Table> tables;
+  private volatile List<WildcardPattern> patterns = List.of();
+
+  CollectionKeys(@Nullable PostgresConfig postgres) {
+    tables = postgres == null ? List.of() : postgres.tables();
+  }
+
+  void setRoutes(List<RouteConfig> routes) {
+    patterns =
+        Stream.concat(
+                CollectionRules.listDefinitions(routes).stream(),
+                tables.stream().flatMap(table -> TableCollections.defineUnordered(table).stream()))
+            .map(CollectionDefinition::keys)
+            .toList();
+  }
+
+  /** Throws a {@code ProblemException} if one of {@code keys} is a collection. */
+  void checkBatch(List<String> keys) {
+    for (WildcardPattern pattern : patterns) {
+      for (String key : keys) {
+        if (pattern.matches(key)) {
+          String detail = "key " + key + " is a collection, which only its members change";
+          throw new Problem(HttpResponseStatus.CONFLICT, "collection_key", detail).toException();
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package dev.candor.server.postgres;
+
+import dev.candor.core.collection.CollectionDefinition;
+import dev.candor.core.origin.CollectionCatalog;
+import dev.candor.core.origin.StoreSnapshot;
+import dev.candor.server.config.PostgresConfig;
+import dev.candor.server.postgres.catalog.TableCollections;
+import dev.candor.server.postgres.catalog.TableSchema;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Commits the definitions of the tables' collections whenever they differ from the store's. A
+ * column's type changes only with a copy, so its new order is stored with that copy's release.
+ */
+final class CollectionPublisher {
+  private final Map<PostgresConfig.Table, List<CollectionDefinition>> definitionsByTable =
+      new LinkedHashMap<>();
+  private final CollectionCatalog initialCatalog;
+  private @Nullable List<CollectionDefinition> published;
+
+  CollectionPublisher(SourceContext context, ShardWriter writer) throws InterruptedException {
+    for (PostgresConfig.Table table : context.config().tables()) {
+      definitionsByTable.put(table, TableCollections.defineUnordered(table));
+    }
+    try (StoreSnapshot stored = writer.openSnapshot()) {
+      initialCatalog = CollectionCatalog.load(stored);
+    }
+  }
+
+  void publishDefinitions(List<TableSchema> servedTables, TransactionBuffer transaction) {
+    servedTables.forEach(
+        table -> definitionsByTable.put(table.mapping(), TableCollections.define(table)));
+    List<CollectionDefinition> definitions =
+        definitionsByTable.values().stream().flatMap(List::stream).toList();
+    if (published == null
+        ? !initialCatalog.hasDefinitions(CollectionCatalog.Source.TABLES, definitions)
+        : !published.equals(definitions)) {
+      transaction.addFinalChange(
+          CollectionCatalog.createChange(CollectionCatalog.Source.TABLES, definitions));
+    }
+    published = definitions;
+  }
+}

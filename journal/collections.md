@@ -1,0 +1,45 @@
+# Collections
+
+## Problem
+
+A page could depend only on rows that exist, so a new position never reached a cached portfolio. A revision row kept by a trigger worked, but cut the database's inserts from about 11,000 a second to 1,300.
+A collection is an ordinary key, so deltas, the read rule and snapshots needed nothing new. The decisions are all in the origin.
+
+## Where membership comes from
+
+| Option | Outcome |
+| --- | --- |
+| The PostgreSQL source sends each row's collection and sort key | Not built. Adding a collection would need a copy, which refuses the table, and every spool and marker would carry the extra data. |
+| A side record for each member | Not built. It costs a write, and saves no read. |
+| A function of the member's key and stored body (chosen) | A delete reads the old body. A new definition is built from the store, and the rows keep their versions. Stored keys use the same code. |
+
+The price: a collection's columns must be in the table's body, and a withheld row has no body. Unless its key names its collection, it withholds all collections of that definition.
+The source supplies only the column types, as part of the committed definition.
+
+## The index
+
+| Option | Outcome |
+| --- | --- |
+| Store the body at each commit | Not built. A write would cost the collection's size. |
+| One store key for each member, read by a range scan | Not built or measured. An order book deletes at its head, so each read would skip the tombstones since the last compaction. |
+| A tree in the leader's memory | Not built. A new leader would refuse until it has rebuilt it, and old ticks need old trees. |
+| A B+ tree whose nodes are store values (chosen) | It needs only gets. Snapshots, undo, replication and backups cover it unchanged. A change rewrites a leaf of about 1 KB. |
+
+All changes of a tick are applied once, at the end of its commit, under the tick's last version. With a `limit`, the version stays if every changed entry follows the last one shown.
+
+## Cost
+
+`PostgresCollectionsBenchmark`: one book with `limit: 50`, 10,000 changes a second, a single copy and one edge, one run each, on a machine at a load of 80 to 110 on 32 cores.
+Half of the changes reprice rows anywhere, and half add and remove the best ones. The CPU time is the whole origin's. The database runs nothing new.
+
+| Rows | Origin CPU a change: without; with | COMMIT until a poll shows it, p50 and p99 in ms: a row; the book |
+| --- | --- | --- |
+| 100,000 | 53; 104 us | 13, 24; 31, 53 |
+| 1,000,000 | 51; 131 us | 14, 25; 32, 56 |
+
+Ten times the rows cost a quarter more. A row's new value is pushed, and a book's is requested, after its owner has waited for a push that does not come. The stale window itself was not measured; it is that of the same delta.
+
+## Not built
+
+- Pushes of collections. They need a body from the store, which the mesh thread may not read. A hot book therefore costs each region a round trip for each version that it reads.
+- `candor check` does not know collections. `PostgresCollectionsIT` compares a watch with the database's own queries, and `CollectionModelTest` compares each tick with a map.
