@@ -5,7 +5,6 @@ import dev.candor.core.causal.CausalState;
 import dev.candor.core.causal.Invalidator;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.fill.ShardReader.StoredVersion;
-import dev.candor.core.read.HeldValues;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

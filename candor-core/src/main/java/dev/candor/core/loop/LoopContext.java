@@ -2,10 +2,10 @@ package dev.candor.core.loop;
 
 import dev.candor.core.cache.EntryCache;
 import dev.candor.core.cache.EntryStore;
+import dev.candor.core.cache.HeldValues;
 import dev.candor.core.causal.CausalState;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.Topology;
-import dev.candor.core.read.HeldValues;
 import dev.candor.core.read.HitPath;
 import dev.candor.core.read.HolderRoutes;
 import java.util.function.Supplier;

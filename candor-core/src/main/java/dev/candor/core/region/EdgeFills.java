@@ -2,6 +2,7 @@ package dev.candor.core.region;
 
 import dev.candor.core.cache.EntryCache;
 import dev.candor.core.cache.EntryStore;
+import dev.candor.core.cache.HeldValues;
 import dev.candor.core.causal.CausalState;
 import dev.candor.core.fill.FillMessage;
 import dev.candor.core.fill.LogMessage;
@@ -14,7 +15,6 @@ import dev.candor.core.node.Network;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.StateMachine;
 import dev.candor.core.node.Topology;
-import dev.candor.core.read.HeldValues;
 import dev.candor.core.read.HolderRoutes;
 import dev.candor.core.wire.Message;
 import java.util.List;

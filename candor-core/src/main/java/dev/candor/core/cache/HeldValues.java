@@ -1,4 +1,4 @@
-package dev.candor.core.read;
+package dev.candor.core.cache;
 
 import dev.candor.core.fill.ShardReader.StoredVersion;
 import org.jspecify.annotations.Nullable;
