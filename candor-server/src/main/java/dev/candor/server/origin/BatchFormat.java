@@ -151,7 +151,13 @@ final class BatchFormat {
           "a content type is at most " + MAX_CONTENT_TYPE_LENGTH + " printable ASCII characters";
       throw Problem.createBadRequest("malformed_content_type", detail).toException();
     }
-    return contentType.strip();
+    String stripped = contentType.strip();
+    if (stripped.equals(Value.COLLECTION_CONTENT_TYPE)) {
+      // A watch sends such a value as splices, which reproduce only an array in canonical form.
+      String detail = "the content type '" + stripped + "' is reserved for collections";
+      throw Problem.createBadRequest("malformed_content_type", detail).toException();
+    }
+    return stripped;
   }
 
   /** The parser accepts overlong UTF-8, and replaces an unpaired surrogate of UTF-16. */

@@ -48,6 +48,7 @@ class BatchFormatTest {
           {"key": "/a", "value": "", "if_none_match": "x"}     | entity tags
           {"key": "/a", "value_base64": "*"}                   | not base64
           {"key": "/a", "value": "", "content_type": "a\\nb"}  | printable ASCII
+          {"key": "/a", "value": "", "content_type": " application/json; candor=collection"} | reserved
           """)
   void namesTheInvalidLine(String line, String expectedDetail) {
     byte[] body = ("{\"key\": \"/a\", \"value\": \"\"}\n" + line).getBytes(StandardCharsets.UTF_8);
