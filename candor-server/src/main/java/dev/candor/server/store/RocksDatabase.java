@@ -87,6 +87,8 @@ final class RocksDatabase implements AutoCloseable {
           .setCompressionType(CompressionType.NO_COMPRESSION)
           .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
           .setAllowFAllocate(false)
+          // After a full disk, RocksDB resumes once this much is free.
+          .setWriteBufferSize(8 << 20)
           // A compaction rewrites nearly the whole shard, so it waits for about 360 MB of input.
           .setLevel0FileNumCompactionTrigger(12)
           .setMaxBytesForLevelBase(512 << 20)
