@@ -47,6 +47,21 @@ ignores the tick through which it has forgotten, after a join or an overflow of 
 | `BatchScanner` accepts a second key in a line | `BatchFormatTest.namesTheInvalidLine`, `BatchScannerTest` |
 | `JsonCursor` accepts an unpaired low surrogate | `BatchScannerTest` |
 
+## The write buffer
+
+The simulator has no real store, so these ran against unit tests only.
+
+| Mutation | A test that failed |
+| --- | --- |
+| A snapshot reads a key's newest version | `WriteBufferTest.snapshotsAgreeWithTheMemoryStoreAcrossFlushes` |
+| A checkpoint does not flush | `RocksStoreTest.restoresOnlyAnIntactBackupAndNeverOverAStore` |
+| A retry drops the buffer of a failed flush | `SingleCopyCrashTest.failedFlushKeepsTheLogAndRefusesWritesUntilARetry` |
+| A replay accepts a gap between segments | `SingleCopyCrashTest.damageBeforeTheLastSegmentIsRefusedEvenWithoutTheBound` |
+| A replay ignores the synced bound | `DamagedStoreTest.damagedWriteAheadLogIsRefusedAndPreserved` |
+| The daily compaction does not wait for snapshots | `SingleCopyCrashTest.compactionRemovesAValueThatTheBufferDeletedUnderARecentSnapshot` |
+| An idle shard keeps its last snapshot | `SequencerTest.idleShardReadsFromARecentSnapshot` |
+| Batches ignore the backlog | `SequencerTest.backloggedStoreDelaysBatchesButNoSingleOrSourcedWrite` |
+
 ## What the sweeps found in the real code
 
 Thousands of seeds missed a wrong answer: with three or more entries under one key ID, a delta skipped some of
