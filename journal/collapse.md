@@ -20,7 +20,7 @@ Removing the first loop was not enough. The simulator now counts packets between
 
 | Loop | Packets a second | Bound now |
 | --- | --- | --- |
-| Pings of every route | 18,000 to 31,000 | A host's edges share 200 pings a second. While the budget is spent the detector's clock stops, so verdicts are later but not wrong |
+| Pings of every route | 18,000 to 31,000 | A host's edges share 200 pings a second. When the budget is low, each wait gets one ping in 3 s, and when it is spent no wait starts |
 | Every late edge followed its peers on other hosts, and each host pulled about 26 streams | 6,500 to 12,000 | Only a packed host's root and first reserve follow other hosts, and they leave one that answers late |
 | Ever later reserves turned to the origins, on hosts whose links were already full | 62 acting reserves among 448 edges | The second edge of a packed host waits 7 s, and the third 29 s |
 | Joining edges dialed three more seeds with each attempt, and served alone after 6 s | 7 to 18 dials an edge (measured) | One seed more per attempt, none while one is busy; a seed's answer extends the wait |
@@ -30,6 +30,12 @@ Removing the first loop was not enough. The simulator now counts packets between
 A full queue delays a round trip by more than a lease, so a host recovers only if its demand **with every lease lapsed** is below its rate. That demand is the figure to watch.
 `PackedRegionTest` overloads three hosts of 32 edges at 2,500 packets a second. With the pings bounded, it was about 3,000, and no read was served 8 s after the overload.
 With the second and third rows, every read was.
+
+At first only those two edges could ever look outside their host. An independent sweep then cut just them off, and the host's other edges refused for 20 s, or for ever
+behind a delay. Further reserves now join them at doubling intervals, so twice the lag adds one edge.
+
+The first budget stopped the detector's clock while it was spent, which seemed safe: verdicts only came later. But late replies then looked timely, and a host that was
+1.2 s from the others refused reads for over 30 s instead of 7. A ping on TCP is evidence until it is answered, so the clock can run and only the repeats are withheld.
 
 ## Control traffic inside the host
 

@@ -111,3 +111,12 @@ Each mutation of [the loops' rule](read-loops.md) was compiled in front of the c
 | A lost `Candor-After` is not checked again | `versionThatIsFoundLostDuringTheFetchIsNotIgnored` |
 | An entry is cached as current beyond `received` | `cachedAnswerIgnoresNoDeltaAboveTheStream` |
 | The control thread starts a read at an earlier time | `lapsedLeaseGoesToTheControlThreadAtNoEarlierTime` |
+
+## Derived sessions
+
+| Mutation | The test that failed |
+| --- | --- |
+| An introduction's counter is not compared | `SessionKeysTest.replayedAndOutdatedIntroductionsAreRefused` |
+| Its tag is not compared | `SessionKeysTest.introductionWithAnotherKeyRunOrCounterIsRefusedAndChangesNothing` |
+| The receiver accepts membership messages | `DerivedSessionTest.receiverDropsARepeatedPacketAndAMembershipMessage` |
+| Sessions are derived right after a reload | `DerivedSessionTest.memberNeedsAHandshakeAfterAReload` |

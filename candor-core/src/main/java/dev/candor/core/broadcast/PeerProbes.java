@@ -39,6 +39,7 @@ final class PeerProbes {
   private List<Address> peers = List.of();
   private List<Address> connectedPeers = List.of();
   private int roundCount;
+  private int routineProbeCount;
   private int nextIndex;
 
   PeerProbes(int stripe, EdgeContext context, PeerFilter filter) {
@@ -95,11 +96,8 @@ final class PeerProbes {
     nextIndex %= Math.max(1, peers.size());
   }
 
-  /**
-   * Runs once per renewal interval, and probes one of {@code parents} and the peers in turn. The
-   * parent's digest brings the detours down the tree.
-   */
-  void sendRoutineProbes(List<Address> parents, boolean includesAll, long nowNanos) {
+  /** Runs once per renewal interval. */
+  void keepConnections(long nowNanos) {
     roundCount++;
     List<Address> previous = connectedPeers;
     connectedPeers = peers.subList(0, Math.min(CONNECTED_PEER_COUNT, peers.size()));
@@ -109,10 +107,17 @@ final class PeerProbes {
         context.sendProbe(peer, stripe, Lane.LIVE, nowNanos);
       }
     }
+  }
+
+  /**
+   * Probes one of {@code parents} and the peers in turn. The parent's digest brings the detours
+   * down the tree.
+   */
+  void sendRoutineProbe(List<Address> parents, boolean includesAll, long nowNanos) {
     List<Address> targets = new ArrayList<>(parents.subList(0, Math.min(1, parents.size())));
     targets.addAll(includesAll ? peers : connectedPeers);
     if (!targets.isEmpty()) {
-      probePeer(targets.get(Math.floorMod(roundCount, targets.size())), nowNanos);
+      probePeer(targets.get(Math.floorMod(++routineProbeCount, targets.size())), nowNanos);
     }
   }
 

@@ -6,6 +6,7 @@ import dev.candor.core.node.Peer;
 import dev.candor.core.node.Rendezvous;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * @param turnRank the rank by which this edge waits before it turns to the origins. It is far
  *     higher after the first edge of a packed host, where a second stream would congest the same
  *     link.
+ * @param isPacked whether this edge's host is packed, and the region has another
+ * @param hostRank 0 for the root and the first reserve of that host, and otherwise the number of
+ *     its edges that precede this one
  * @param uniformPeers the substitutes for the neighbors that a small region lacks
  */
 record ReservePosition(
@@ -31,7 +35,8 @@ record ReservePosition(
     long weight,
     int rank,
     int turnRank,
-    HostRole hostRole,
+    boolean isPacked,
+    int hostRank,
     TreePosition tree,
     @Nullable Address fallback,
     List<Address> nearerPeers,
@@ -43,17 +48,11 @@ record ReservePosition(
   /** The second edge of a packed host then waits 7 s for its turn, and the third 29 s. */
   private static final int TURN_RANKS_PER_LOCAL_RANK = 24;
 
-  /** What an edge does about the other hosts. */
-  enum HostRole {
-    /** Its host is not packed, or the region has no other. */
-    UNRESTRICTED,
-    /**
-     * The root of a packed host, or its first reserve. It follows other hosts that answer in time.
-     */
-    HEAD,
-    /** It probes and follows another host only if its own sources are silent, and not just late. */
-    FOLLOWER
-  }
+  /** The further reserves of a packed host that have peers on other hosts. */
+  private static final int MAX_HEAD_RANK = 10;
+
+  /** The wait of a packed host's next reserve doubles with its rank, from twice this. */
+  private static final long HEAD_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   static ReservePosition compute(
       Address self,
@@ -75,11 +74,8 @@ record ReservePosition(
     int otherLocalCount = listOnHost(self, others).size();
     boolean isPacked = 1 + otherLocalCount >= MemberView.PACKED_HOST_EDGE_COUNT;
     boolean hasOtherHost = otherLocalCount < others.size();
-    boolean isHead =
-        local.isEmpty()
-            || tree.parents().stream()
-                .limit(1)
-                .noneMatch(parent -> parent.host().equals(self.host()));
+    boolean isRoot =
+        tree.parents().stream().limit(1).noneMatch(parent -> parent.host().equals(self.host()));
     List<Peer> choices = isPacked && local.size() >= NEARER_PEER_COUNT ? local : preceding;
     int count = choices.size();
     List<Peer> nearer =
@@ -92,9 +88,8 @@ record ReservePosition(
         weight,
         rank,
         rank + (isPacked && hasOtherHost ? TURN_RANKS_PER_LOCAL_RANK * local.size() : 0),
-        !isPacked || !hasOtherHost
-            ? HostRole.UNRESTRICTED
-            : isHead ? HostRole.HEAD : HostRole.FOLLOWER,
+        isPacked && hasOtherHost,
+        isRoot ? 0 : local.size(),
         tree,
         selectFallback(self, tree, others, previous == null ? null : previous.fallback),
         Stream.concat(kept, Rendezvous.selectTop(nearer, weight, NEARER_PEER_COUNT).stream())
@@ -113,8 +108,9 @@ record ReservePosition(
 
   /** Lists the edges whose digests this edge requests, best first. */
   List<Address> listPeers(List<Address> neighbors) {
-    // A head's neighbors are on its own host, so half of them give way to peers on any host.
-    int neighborCount = hostRole == HostRole.HEAD ? UNIFORM_PEER_COUNT / 2 : UNIFORM_PEER_COUNT;
+    // On a packed host the neighbors are local, so half of them give way to peers on any host.
+    int neighborCount =
+        isPacked && hostRank <= MAX_HEAD_RANK ? UNIFORM_PEER_COUNT / 2 : UNIFORM_PEER_COUNT;
     return Stream.of(
             Stream.ofNullable(fallback),
             nearerPeers.stream(),
@@ -125,6 +121,14 @@ record ReservePosition(
         .filter(address -> tree.parents().indexOf(address) != 0)
         .distinct()
         .toList();
+  }
+
+  /**
+   * Returns whether this edge of a packed host may look for the stream on other hosts, after it has
+   * lagged for {@code lagNanos}. Twice the lag adds one such edge.
+   */
+  boolean isHead(long lagNanos) {
+    return hostRank == 0 || (hostRank <= MAX_HEAD_RANK && lagNanos >= HEAD_WAIT_NANOS << hostRank);
   }
 
   /** Returns whether the edge at {@code address} has its turn at the origins before this one. */

@@ -1,6 +1,5 @@
 package dev.candor.core.broadcast;
 
-import dev.candor.core.broadcast.ReservePosition.HostRole;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
@@ -22,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 /** One stripe on an edge: its sources, and the probes that find better ones. */
 final class Stripe {
   private static final int MAX_DETOURS = 4;
+
+  /** On a packed host, a current edge other than a head probes in one renewal interval of these. */
+  private static final int PACKED_PROBE_PERIOD = 4;
 
   /** The long gaps that a gateway fetches at a time. They fit its socket's buffer together. */
   private static final int MAX_LONG_GAP_COUNT = 16;
@@ -49,6 +51,9 @@ final class Stripe {
   private long startupEndNanos;
   private int roundCount;
   private int turnCount;
+
+  /** The length of the rounds since no shard was lagging, or another host answered late. */
+  private long lagNanos;
 
   /** While this holds, silent peers are more likely late than gone. */
   private boolean wasLastAnswerLate;
@@ -200,26 +205,26 @@ final class Stripe {
         nowNanos - TimeUnit.MILLISECONDS.toNanos(digest.echoMillis()) > context.getSilenceNanos();
     if (isRestricted(peer, nowNanos) && isLate) {
       selector.dropPeer(peer, nowNanos);
+      lagNanos = 0;
     } else if (mayProbe(peer, nowNanos)) {
       selector.onPeerDigest(peer, digest, nowNanos);
     }
   }
 
   private boolean mayProbe(Address peer, long nowNanos) {
-    return !isRestricted(peer, nowNanos) || getHostRole() == HostRole.HEAD;
+    return !isRestricted(peer, nowNanos)
+        || Objects.requireNonNull(reserve).isHead(lagNanos)
+        || selector.listSources().contains(peer);
   }
 
   /**
    * Returns whether {@code peer} is outside this edge's packed host, and its parent still sends.
    */
   private boolean isRestricted(Address peer, long nowNanos) {
-    return getHostRole() != HostRole.UNRESTRICTED
+    return reserve != null
+        && reserve.isPacked()
         && !peer.host().equals(host)
         && !selector.isParentSilent(nowNanos);
-  }
-
-  private HostRole getHostRole() {
-    return reserve == null ? HostRole.UNRESTRICTED : reserve.hostRole();
   }
 
   void addContacts(List<Address> addresses, long nowNanos) {
@@ -268,6 +273,7 @@ final class Stripe {
         monitor.listLaggingShards(nowNanos).stream()
             .filter(shard -> monitor.lacksTick(shard, Long.MAX_VALUE, nowNanos))
             .toList();
+    lagNanos = laggingShards.isEmpty() ? 0 : lagNanos + context.getRoundNanos();
     // A shard that is down must not keep every edge probing at the full rate.
     boolean isUrgent =
         laggingShards.stream().anyMatch(shard -> !context.isFarBehind(shard, nowNanos));
@@ -283,7 +289,14 @@ final class Stripe {
     }
     if (renews) {
       roundCount++;
-      probes.sendRoutineProbes(position.parents(), !laggingShards.isEmpty(), nowNanos);
+      probes.keepConnections(nowNanos);
+      // Inside a packed host, a path has no delay of its own that only a comparison would show.
+      if (!laggingShards.isEmpty()
+          || current.isHead(0)
+          || !current.isPacked()
+          || roundCount % PACKED_PROBE_PERIOD == 0) {
+        probes.sendRoutineProbe(position.parents(), !laggingShards.isEmpty(), nowNanos);
+      }
     }
     if (isUrgent) {
       probePeers(2 * laggingShards.size() > shards.size(), nowNanos);

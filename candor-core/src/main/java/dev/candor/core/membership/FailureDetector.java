@@ -32,8 +32,8 @@ final class FailureDetector {
   /** Extra rounds for a new neighbor: its first datagram may need a handshake and a route. */
   private static final int FIRST_CONTACT_ROUNDS = 4;
 
-  /** Monitors probe less often, since each of their packets crosses between hosts. */
-  private static final int MONITOR_INTERVAL_ROUNDS = 4;
+  /** An edge of a packed host is probed less often, but by eight edges at different times. */
+  private static final int PACKED_INTERVAL_ROUNDS = 4;
 
   private static final int INDIRECT_PROBE_COUNT = 3;
   private static final int MAX_HEALTH_MULTIPLIER = 3;
@@ -51,6 +51,7 @@ final class FailureDetector {
   private final Address selfAddress;
   private final BiConsumer<Address, Body> output;
   private final Predicate<Address> isBusy;
+  private final Predicate<Address> hasMonitors;
   private final Map<Address, Link> links = new LinkedHashMap<>();
   private int healthMultiplier = 1;
 
@@ -58,7 +59,11 @@ final class FailureDetector {
   private int falseAlarmCount;
 
   FailureDetector(
-      Address selfAddress, BiConsumer<Address, Body> output, Predicate<Address> isBusy) {
+      Address selfAddress,
+      BiConsumer<Address, Body> output,
+      Predicate<Address> isBusy,
+      Predicate<Address> hasMonitors) {
+    this.hasMonitors = hasMonitors;
     this.isBusy = isBusy;
     this.selfAddress = selfAddress;
     this.output = output;
@@ -84,7 +89,7 @@ final class FailureDetector {
     List<Address> unresponsive = new ArrayList<>();
     for (Address neighbor : targets) {
       Link link = links.computeIfAbsent(neighbor, _ -> new Link());
-      int skippedRoundCount = monitored.contains(neighbor) ? MONITOR_INTERVAL_ROUNDS - 1 : 1;
+      int skippedRoundCount = hasMonitors.test(neighbor) ? PACKED_INTERVAL_ROUNDS - 1 : 1;
       if (link.wasHeard && link.idleRoundCount++ < skippedRoundCount) {
         continue;
       }

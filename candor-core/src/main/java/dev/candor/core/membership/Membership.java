@@ -68,7 +68,9 @@ public final class Membership implements StateMachine, MemberView {
     this.self = self;
     this.network = network;
     table = new MemberTable(self.address());
-    detector = new FailureDetector(self.address(), this::sendBody, network::isBusy);
+    detector =
+        new FailureDetector(
+            self.address(), this::sendBody, network::isBusy, table.rings::isMonitored);
     updater = new ViewUpdater(self, table, clock, detector);
     discovery = new SeedDiscovery(self, seeds, this::sendBody, network, random);
   }

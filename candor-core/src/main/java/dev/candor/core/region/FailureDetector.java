@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * Pings the edges that this one waits for, and gives each a {@link Verdict}. An edge that nobody
  * waits for has no {@link PeerRecord}, and is not pinged (journal/failure-detector.md).
  *
- * <p>While the {@link PingBudget} is exhausted, the clock of all waits stops and no wait starts.
- * Verdicts then come later, but none rests on a ping that was withheld.
+ * <p>While the {@link PingBudget} is low, a wait gets only the pings that its verdict needs. While
+ * it is exhausted, no wait starts.
  */
 final class FailureDetector {
   /** An edge counts as cut off once all its peers have answered slowly for this long. */
@@ -48,7 +48,7 @@ final class FailureDetector {
     return records.isEmpty();
   }
 
-  /** Reads a clock that stops while this edge is paused, or may send no ping. */
+  /** Reads a clock that stops while this edge is paused, and so receives nothing. */
   long getRunningNanos() {
     return runningNanos;
   }
@@ -66,8 +66,8 @@ final class FailureDetector {
 
   /** Pings {@code peer} until it answers, or its verdict has not been needed for 8 s. */
   void probePeer(Peer peer) {
-    if (mayProbe(peer) && getOrCreateRecord(peer).awaitReply(runningNanos)) {
-      budget.spend(1);
+    if (mayProbe(peer)) {
+      getOrCreateRecord(peer).awaitReply(runningNanos);
     }
   }
 
@@ -143,7 +143,7 @@ final class FailureDetector {
     for (int offset = 0; offset < Math.min(MAX_PROBED_PEER_COUNT, peers.size()); offset++) {
       Peer peer = peers.get((firstIndex + offset) % peers.size());
       if (offset == 0 && !isOwnAddress(peer)) {
-        // This ping is routine, so it is outside the budget.
+        // This ping is routine, so it is sent also if the budget is exhausted.
         getOrCreateRecord(peer).awaitReply(runningNanos);
       }
       probePeer(peer);
@@ -194,7 +194,7 @@ final class FailureDetector {
   void advanceClock(long nowNanos) {
     long elapsedNanos = Math.clamp(nowNanos - pollNanos, 0, PeerRecord.PING_INTERVAL_NANOS);
     budget.refill(elapsedNanos);
-    runningNanos += budget.isExhausted() ? 0 : elapsedNanos;
+    runningNanos += elapsedNanos;
     pollNanos = nowNanos;
   }
 

@@ -46,6 +46,9 @@ final class PeerRecord {
    */
   private static final long PROBATION_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /** The interval while the budget is low. Two such pings fit into {@link #LATE_FAILED_NANOS}. */
+  private static final long SPARSE_PING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private static final long NOT_WAITING = Long.MAX_VALUE;
 
   private final Consumer<RegionMessage.Ping> output;
@@ -99,20 +102,16 @@ final class PeerRecord {
   PeerRecord(Consumer<RegionMessage.Ping> output, PingBudget budget) {
     this.output = output;
     this.budget = budget;
+    budget.spend(PingBudget.DIAL_PING_COUNT);
   }
 
-  /**
-   * Starts to wait for a reply, and returns whether that took a ping. It is a datagram, because TCP
-   * may cost a handshake.
-   */
-  boolean awaitReply(long nowNanos) {
+  /** Starts to wait for a reply. The first ping is a datagram, because TCP may cost a handshake. */
+  void awaitReply(long nowNanos) {
     neededNanos = nowNanos;
-    boolean isDue = !isUnanswered() && nowNanos - datagramPingNanos >= PING_INTERVAL_NANOS;
-    if (isDue) {
+    if (!isUnanswered() && nowNanos - datagramPingNanos >= PING_INTERVAL_NANOS) {
       unansweredSinceNanos = nowNanos;
       sendPing(false, nowNanos);
     }
-    return isDue;
   }
 
   void awaitFillMessage(long nowNanos) {
@@ -151,6 +150,10 @@ final class PeerRecord {
     }
     if (reply.sentNanos() < unansweredSinceNanos) {
       return false;
+    }
+    if (nowNanos - reply.sentNanos() < PING_INTERVAL_NANOS) {
+      // A prompt reply shows that its ping congested nothing.
+      budget.spend(-1);
     }
     echoNanos = reply.sentNanos();
     slowRepliesSinceNanos = isTimely ? NOT_WAITING : Math.min(slowRepliesSinceNanos, nowNanos);
@@ -236,7 +239,11 @@ final class PeerRecord {
     Verdict lateness = getLatenessVerdict(nowNanos);
     lateSuspectNanos = lateness != Verdict.HEALTHY ? nowNanos : lateSuspectNanos;
     lateFailedNanos = lateness == Verdict.FAILED ? nowNanos : lateFailedNanos;
-    return !isWaiting() && nowNanos - neededNanos > 2 * PING_INTERVAL_NANOS;
+    boolean isUnused = !isWaiting() && nowNanos - neededNanos > 2 * PING_INTERVAL_NANOS;
+    if (isUnused && tcpPingNanos == Stamps.NONE) {
+      budget.spend(-PingBudget.DIAL_PING_COUNT);
+    }
+    return isUnused;
   }
 
   /**
@@ -245,6 +252,13 @@ final class PeerRecord {
    * intervals grow while the edge sends nothing.
    */
   void sendPings(long nowNanos) {
+    // The kernel repeats a ping on TCP, so one for each wait is evidence enough.
+    boolean hasEvidence =
+        tcpPingNanos >= getLatestStartNanos()
+            && nowNanos - tcpPingNanos < SPARSE_PING_INTERVAL_NANOS;
+    if (hasEvidence && !budget.hasReserve()) {
+      return;
+    }
     long backoffNanos =
         Math.min(
             measureWaitNanos(
@@ -262,14 +276,21 @@ final class PeerRecord {
     }
     if (fillSilentSinceNanos != NOT_WAITING
         && nowNanos - datagramPingNanos >= Math.max(LANE_PING_INTERVAL_NANOS, backoffNanos)) {
-      budget.spend(1);
       sendPing(false, nowNanos);
     }
   }
 
+  /** Returns when the last of the waits for a first reply began. */
+  private long getLatestStartNanos() {
+    return Math.max(
+        isUnanswered() ? unansweredSinceNanos : Stamps.NONE,
+        fillSilentSinceNanos != NOT_WAITING ? fillSilentSinceNanos : Stamps.NONE);
+  }
+
   private void sendPing(boolean usesTcp, long nowNanos) {
+    // The acknowledgements double the packets of a ping on TCP.
+    budget.spend(usesTcp ? 2 : 1);
     if (usesTcp) {
-      budget.spend(tcpPingNanos == Stamps.NONE ? PingBudget.DIAL_PING_COUNT : 1);
       tcpPingNanos = nowNanos;
     } else {
       datagramPingNanos = nowNanos;

@@ -7,7 +7,10 @@ import java.util.concurrent.TimeUnit;
  * region that is late as a whole cannot keep its network congested with them (journal/collapse.md).
  */
 final class PingBudget {
-  /** The cost of a peer's first ping on TCP, whose handshake takes about 20 packets. */
+  /**
+   * The cost of a handshake of about 20 packets. Each new peer takes it in advance, and returns it
+   * if no ping on TCP was needed.
+   */
   static final int DIAL_PING_COUNT = 8;
 
   private static final int HOST_PINGS_PER_SECOND = 200;
@@ -36,7 +39,7 @@ final class PingBudget {
     availableCount -= pingCount;
   }
 
-  /** Returns whether pings that are only a precaution leave enough for a failure. */
+  /** Returns whether pings that no verdict needs would leave enough for new waits. */
   boolean hasReserve() {
     return availableCount >= MIN_BURST_COUNT * 3 / 4.0;
   }

@@ -146,6 +146,15 @@ class FailureDetectorTest implements MemberView {
   }
 
   @Test
+  void latePathFailsAsSoonOnAPackedHost() {
+    members = IntStream.rangeClosed(1, 200).mapToObj(port -> createPeer(port, port)).toList();
+    setRoundTripMillis(2_400);
+
+    assertThat(runUntil(Verdict.FAILED, Expectation.TIMELY_PATH)).isEqualTo(7_150);
+    assertThat(pingCount).isLessThanOrEqualTo(32);
+  }
+
+  @Test
   void edgeOfAPackedHostStopsPingingAPeerThatIsTimelyAgain() {
     members = IntStream.rangeClosed(1, 200).mapToObj(port -> createPeer(port, port)).toList();
     setRoundTripMillis(600);

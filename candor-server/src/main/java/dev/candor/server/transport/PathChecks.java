@@ -10,7 +10,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Runs the checks of suspect paths, which {@link PathProbe} describes. Congestion makes all paths
- * suspect at once, so a node dials for only one in 0.5 to 4 s, until it has found one blocked.
+ * suspect at once, so a node dials for only one in 0.5 to 4 s, until it has found one blocked. A
+ * refused dial costs no handshake, and is not limited.
  */
 final class PathChecks {
   private static final long MIN_DIAL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -40,7 +41,9 @@ final class PathChecks {
     for (Link link : dueLinks) {
       Connection connection = link.findConnection(Lane.LIVE);
       if (connection == null
-          && (hasBlockedLink || dialBackoff.tryRun(MIN_DIAL_INTERVAL_NANOS, sweepNanos))) {
+          && (hasBlockedLink
+              || link.isRefusing()
+              || dialBackoff.tryRun(MIN_DIAL_INTERVAL_NANOS, sweepNanos))) {
         link.checkDialNanos = sweepNanos;
         connection = links.ensureConnection(link, Lane.LIVE);
       }

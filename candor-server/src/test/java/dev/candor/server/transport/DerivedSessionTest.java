@@ -3,14 +3,23 @@ package dev.candor.server.transport;
 import static dev.candor.server.transport.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.candor.core.MessageCodec;
+import dev.candor.core.membership.Member;
 import dev.candor.core.membership.MembershipMessage;
+import dev.candor.core.node.Peer;
 import dev.candor.core.node.Role;
 import dev.candor.core.wire.Lane;
+import dev.candor.core.wire.Message;
+import dev.candor.core.wire.WireWriter;
 import dev.candor.server.security.Credentials;
 import dev.candor.server.security.TestAuthority;
 import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -106,6 +115,42 @@ class DerivedSessionTest {
     sendUntilRefused();
 
     assertThat(holder.receivedIndexes).isEmpty();
+  }
+
+  @Test
+  void receiverDropsARepeatedPacketAndAMembershipMessage() throws IOException {
+    Peer peer = mesh.createPeer(Role.EDGE, TestMesh.findFreeAddress());
+    SessionKeys keys = new SessionKeys(peer);
+    holder.members.put(peer.address(), Member.createAlive(peer, 1, true, keys.publicKey));
+    SessionKeys.Derivation session = keys.initiateSession(holder.self, holder.key);
+    byte[] prefix = new Introduction(peer.address(), session.counter(), session.tag()).encode();
+    PacketCodec codec = PacketCodec.create(session.local(), session.remote(), true);
+    byte[] first = sealPacket(prefix, codec, new TestMessage(Lane.DATAGRAM, 1, 0));
+    byte[] membership =
+        sealPacket(prefix, codec, new MembershipMessage(0, new MembershipMessage.Discover()));
+    byte[] last = sealPacket(prefix, codec, new TestMessage(Lane.DATAGRAM, 2, 0));
+
+    try (DatagramSocket socket = new DatagramSocket()) {
+      for (byte[] packet : List.of(first, first, membership, last)) {
+        socket.send(
+            new DatagramPacket(
+                packet, packet.length, TestMesh.toSocketAddress(holder.self.address())));
+      }
+    }
+    waitUntil(() -> holder.receivedIndexes.contains(2L));
+
+    assertThat(holder.receivedIndexes).containsExactly(1L, 2L);
+    assertThat(holder.getErrorCount("invalid_datagram")).isEqualTo(2);
+  }
+
+  private static byte[] sealPacket(byte[] prefix, PacketCodec codec, Message message) {
+    WireWriter encoded = new WireWriter();
+    MessageCodec.encode(message, encoded);
+    WireWriter payload = new WireWriter();
+    payload.writeBytes(encoded.toByteArray());
+    byte[] sealed = new byte[PacketCodec.MAX_PACKET_BYTES];
+    int length = codec.seal(payload.getBuffer(), payload.size(), sealed);
+    return ByteBuffer.allocate(prefix.length + length).put(prefix).put(sealed, 0, length).array();
   }
 
   private void sendUntilRefused() {

@@ -43,7 +43,7 @@ final class TestNode implements StateMachine {
   /** The membership from which the transport derives sessions. */
   final Map<Address, Member> members = new ConcurrentHashMap<>();
 
-  private final MemberKey key;
+  final MemberKey key;
   private final LinkShaper shaper;
   private final PrometheusRegistry registry = new PrometheusRegistry();
 

@@ -4,13 +4,21 @@ import static dev.candor.simulator.engine.Scheduler.MILLISECOND;
 import static dev.candor.simulator.engine.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.candor.simulator.engine.Host;
 import dev.candor.simulator.engine.LinkFault;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** The packets between hosts that have many edges each. */
 class PackedRegionTest {
-  private static final int EDGES_PER_HOST = 32;
+  private static final int EDGES_PER_HOST = 16;
 
   private final PackedRegion region = new PackedRegion(3, EDGES_PER_HOST, 2, 1);
 
@@ -67,8 +75,78 @@ class PackedRegionTest {
     return region.runReads(6, 1).sumPacketRates("");
   }
 
+  /** The three edges that are nearest to the stream have a bad path to everything outside. */
+  @ParameterizedTest
+  @MethodSource("listPathFaults")
+  void edgesBehindTheHeadsOfTheirHostFindAnotherPath(LinkFault.Effect effect, int seed) {
+    PackedRegion small = new PackedRegion(3, 10, 2, seed);
+    small.cluster.startEdges();
+    small.scheduler.runFor(10 * SECOND);
+    List<SimulatedEdge> edges = small.hosts.get(seed % 3);
+    List<Host> heads =
+        edges.stream()
+            .sorted(
+                Comparator.comparingInt(
+                    edge ->
+                        edge.getNode().getDisseminator().getStatus().stripes().getFirst().depth()))
+            .limit(3)
+            .map(SimulatedEdge::getHost)
+            .toList();
+    BiPredicate<Host, Host> isLeaving =
+        (from, to) ->
+            heads.contains(from) && !to.getAddress().host().equals(from.getAddress().host());
+    small
+        .cluster
+        .getNetwork()
+        .injectFault(
+            new LinkFault(isLeaving.or((from, to) -> isLeaving.test(to, from)), effect),
+            100 * SECOND);
+    small.scheduler.runFor(8 * SECOND);
+
+    assertThat(
+            small.scheduler.runUntil(
+                () ->
+                    edges.stream()
+                        .anyMatch(edge -> !heads.contains(edge.getHost()) && edge.hasLapsedLease()),
+                5 * SECOND))
+        .isFalse();
+  }
+
+  @Test
+  void hostThatIsFarFromTheOthersServesAgain() {
+    PackedRegion small = new PackedRegion(3, 10, 2, 2);
+    small.cluster.startEdges();
+    small.scheduler.runFor(10 * SECOND);
+    String address = small.hosts.getLast().getFirst().getHost().getAddress().host();
+    small
+        .cluster
+        .getNetwork()
+        .injectFault(
+            new LinkFault(
+                (from, to) ->
+                    from.getRegionIndex() == to.getRegionIndex()
+                        && from.getAddress().host().equals(address)
+                            != to.getAddress().host().equals(address),
+                new LinkFault.Delay(1_200 * MILLISECOND, 0)),
+            100 * SECOND);
+
+    small.runReads(10, 4);
+    PackedRegion.Period converged = small.runReads(4, 2);
+
+    assertThat(converged.servedCount()).isEqualTo(converged.readCount());
+  }
+
+  static Stream<Arguments> listPathFaults() {
+    return Stream.of(new LinkFault.Cut(), new LinkFault.Delay(1_200 * MILLISECOND, 0))
+        .flatMap(
+            effect ->
+                IntStream.rangeClosed(1, Integer.getInteger("packed.seeds", 3))
+                    .mapToObj(seed -> Arguments.of(effect, seed)));
+  }
+
   @Test
   void joiningEdgeGetsItsStateOnItsHost() {
+    PackedRegion region = new PackedRegion(3, 32, 2, 1);
     List<SimulatedEdge> joiners = region.hosts.getLast().subList(1, 9);
     region.cluster.getEdges().stream()
         .filter(edge -> !joiners.contains(edge))
