@@ -10,6 +10,7 @@ import dev.candor.core.read.ReadRequest;
 import dev.candor.core.read.ReadResult;
 import dev.candor.server.edge.http.EdgeReader;
 import dev.candor.server.transport.LoopEndpoint;
+import dev.candor.server.transport.LoopPacer;
 import dev.candor.server.transport.MeshTransport;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -82,6 +83,7 @@ final class MeshReader implements EdgeReader {
     if (cachesFirst) {
       loop.reads.readOnControl(request, delivery, clock.readNanos());
     } else {
+      LoopPacer.getCurrent().recordFillEvent();
       loop.reads.read(request, delivery, clock.readNanos());
     }
   }

@@ -1,5 +1,6 @@
 package dev.candor.server.http;
 
+import dev.candor.server.transport.LoopPacer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -368,6 +369,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     timer.recordProgress();
     requestComplete = false;
+    LoopPacer.getCurrent().recordRequest();
     HttpExchange exchange = new HttpExchange(this, request);
     exchanges.add(exchange);
     updateActivity();

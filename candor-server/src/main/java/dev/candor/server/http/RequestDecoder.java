@@ -1,5 +1,6 @@
 package dev.candor.server.http;
 
+import dev.candor.server.transport.LoopPacer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -126,6 +127,7 @@ final class RequestDecoder extends HttpRequestDecoder {
       } else if (!response.isDeferred()) {
         break;
       }
+      LoopPacer.getCurrent().recordRequest();
       offset = end;
     } while (offset < length
         && connection.acceptsDirectRequest()

@@ -46,7 +46,8 @@ public final class EventLoops {
   public static EventLoopGroup createGroup(ThreadFactory threads, int threadCount) {
     IoHandlerFactory factory =
         HAS_EPOLL ? PersistentEpollHandler.createFactory() : NioIoHandler.newFactory();
-    return new MultiThreadIoEventLoopGroup(threadCount, threads, factory) {
+    return new MultiThreadIoEventLoopGroup(
+        threadCount, threads, PacedIoHandler.wrapFactory(factory)) {
       @Override
       protected IoEventLoop newChild(
           Executor executor, IoHandlerFactory handlerFactory, Object... arguments) {

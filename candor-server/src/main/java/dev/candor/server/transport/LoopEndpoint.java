@@ -62,6 +62,7 @@ public final class LoopEndpoint implements Network {
   /** The socket thread takes a message that needs a new session, or TCP because UDP is blocked. */
   @Override
   public void send(Address destination, Message message) {
+    LoopPacer.getCurrent().recordFillEvent();
     int flowIndex = DatagramFlow.FIRST_LOOP + ((LoopMessage) message).loopIndex();
     if (datagrams.trySend(destination, flowIndex, message)) {
       return;
