@@ -1,5 +1,6 @@
 package dev.candor.core.loop;
 
+import dev.candor.core.cache.Entry;
 import dev.candor.core.causal.EpochChain;
 import dev.candor.core.causal.ShardStream;
 import dev.candor.core.fill.Report;
@@ -59,6 +60,10 @@ final class LoopFetches {
     long sentNanos;
     long retryNanos;
     long checkNanos;
+
+    /** An answer for an earlier tick has arrived, which the stream may show to be still current. */
+    boolean mayBeCached;
+
     boolean isOnControl;
     boolean countsAsLate;
     boolean isEnded;
@@ -94,13 +99,12 @@ final class LoopFetches {
   }
 
   /** Returns false if the fetch needs the control thread, whose queue is full. */
-  @SuppressWarnings("ReferenceEquality")
   boolean tryFetch(ReadInput input, long nowNanos) {
     Fetch first = fetchesByKey.get(input.key);
     Fetch fetch = first;
     while (fetch != null
         && (fetch.input.tick != input.tick
-            || fetch.input.chain != input.chain
+            || !fetch.input.hasChain(input.chain)
             || fetch.input.read.isSnapshot() != input.read.isSnapshot())) {
       fetch = fetch.nextOfKey;
     }
@@ -122,34 +126,42 @@ final class LoopFetches {
     return true;
   }
 
+  /**
+   * An answer whose fetch has expired is still cached, so that the read's next attempt finds it.
+   */
   void onAnswer(LoopMessage.Answer answer, long nowNanos) {
+    String key = answer.fill().key();
     StoredVersion stored = answer.fill().stored();
-    boolean isInstalled = false;
-    for (Fetch fetch = fetchesByKey.get(answer.fill().key());
-        fetch != null;
-        fetch = fetch.nextOfKey) {
-      ReadInput input = fetch.input;
-      if (fetch.isEnded
-          || input.shard != answer.shard()
-          || answer.fill().isBodyOmitted()
-          || !input.isCoveredBy(stored.value().version(), stored.currentThrough())) {
-        continue;
-      }
-      answeredSentNanos[input.shard] = Math.max(answeredSentNanos[input.shard], fetch.sentNanos);
-      EpochChain chain = input.getChain();
-      // A later version needs its position recorded, which detects a rollback.
-      if (chain.incarnation() != answer.incarnation()
-          || chain.getCurrentEpoch() != answer.epoch()
-          || stored.value().version().tick() > input.stream.getReceivedTick()) {
-        endFetch(fetch, Outcome.DELEGATE, null, nowNanos);
-        continue;
-      }
-      if (!isInstalled) {
-        isInstalled = true;
-        loops.installs.add(input.key, chain, stored);
-      }
-      endFetch(fetch, Outcome.ENDED, stored, nowNanos);
+    if (answer.fill().isBodyOmitted() || loops.context.topology().getShard(key) != answer.shard()) {
+      return;
     }
+    EpochChain chain = findChain(answer);
+    if (chain != null) {
+      loops.installs.add(key, chain, stored);
+    }
+    for (Fetch fetch = fetchesByKey.get(key); fetch != null; fetch = fetch.nextOfKey) {
+      ReadInput input = fetch.input;
+      fetch.mayBeCached = true;
+      if (!fetch.isEnded && input.isCoveredBy(stored.value().version(), stored.currentThrough())) {
+        answeredSentNanos[input.shard] = Math.max(answeredSentNanos[input.shard], fetch.sentNanos);
+        endFetch(fetch, input.hasChain(chain) ? Outcome.ENDED : Outcome.DELEGATE, stored, nowNanos);
+      }
+    }
+  }
+
+  /**
+   * Returns the stream's chain if the answer is of its epoch, or else null. A version above {@code
+   * received} also gives null: the control thread must record its position, to detect a rollback.
+   */
+  private @Nullable EpochChain findChain(LoopMessage.Answer answer) {
+    ShardStream stream = loops.context.state().getStream(answer.shard());
+    EpochChain chain = stream.getChain();
+    return chain != null
+            && chain.incarnation() == answer.incarnation()
+            && chain.getCurrentEpoch() == answer.epoch()
+            && answer.fill().getVersion().tick() <= stream.getReceivedTick()
+        ? chain
+        : null;
   }
 
   void onRefusal(Address sender, LoopMessage.Refusal refusal, long nowNanos) {
@@ -193,11 +205,20 @@ final class LoopFetches {
       listener.onFetchLate(input, nowNanos);
       isAwaited |= input.read.isActive();
     }
-    if (!isAwaited || nowNanos >= fetch.expiryNanos) {
-      endFetch(fetch, Outcome.ENDED, null, nowNanos);
+    StoredVersion cached = fetch.mayBeCached && !fetch.isEnded ? findCached(fetch.input) : null;
+    if (cached != null || !isAwaited || nowNanos >= fetch.expiryNanos) {
+      endFetch(fetch, Outcome.ENDED, cached, nowNanos);
     } else if (!fetch.isOnControl && nowNanos >= fetch.retryNanos) {
       retryFetch(fetch, Objects.requireNonNull(fetch.holder), nowNanos);
     }
+  }
+
+  private @Nullable StoredVersion findCached(ReadInput input) {
+    Entry entry = loops.context.cache().get(input.key);
+    StoredVersion stored = entry == null ? null : loops.context.store().toStoredVersion(entry);
+    return stored != null && input.isCoveredBy(stored.value().version(), stored.currentThrough())
+        ? stored
+        : null;
   }
 
   private void retryFetch(Fetch fetch, Address holder, long nowNanos) {
@@ -245,7 +266,6 @@ final class LoopFetches {
         + Math.clamp(stream.getLeaseAgeNanos(nowNanos), 0, Report.SILENCE_NANOS);
   }
 
-  @SuppressWarnings("ReferenceEquality")
   private void fetchOnControl(Fetch fetch) {
     ReadInput input = fetch.input;
     fetch.isOnControl = true;
@@ -256,7 +276,7 @@ final class LoopFetches {
           if (status == FillStatus.OVERLOADED) {
             endFetch(fetch, Outcome.OVERLOADED, null, nowNanos);
           } else if (!fetch.isEnded) {
-            boolean isUsable = stored == null || chain == input.chain;
+            boolean isUsable = stored == null || input.hasChain(chain);
             endFetch(fetch, isUsable ? Outcome.ENDED : Outcome.DELEGATE, stored, nowNanos);
           }
         });

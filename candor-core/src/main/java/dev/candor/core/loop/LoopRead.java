@@ -274,7 +274,6 @@ final class LoopRead {
   }
 
   /** Returns null if it has set the input's value. */
-  @SuppressWarnings("ReferenceEquality")
   private @Nullable Step lookUpValue(ReadInput input) {
     PendingInstalls.Install install = installs.find(input.key);
     Entry cached = context.cache().get(input.key);
@@ -288,7 +287,7 @@ final class LoopRead {
         return hasGap && cached.isInvalidated() ? Step.DELEGATE : null;
       }
     }
-    if (install != null && install.chain == input.chain) {
+    if (install != null && input.hasChain(install.chain)) {
       StoredVersion stored = install.stored;
       if (!hasGap && input.isCoveredBy(stored.value().version(), stored.currentThrough())) {
         input.setValue(stored.value(), stored.currentThrough());

@@ -51,9 +51,13 @@ final class ReadInput {
   }
 
   /** Returns whether the stream still follows {@link #chain}. */
-  @SuppressWarnings("ReferenceEquality")
   boolean isChainCurrent() {
-    return stream.getChain() == chain;
+    return hasChain(stream.getChain());
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  boolean hasChain(@Nullable EpochChain other) {
+    return other == chain;
   }
 
   /** Returns whether a version that is current through {@code throughTick} answers this input. */

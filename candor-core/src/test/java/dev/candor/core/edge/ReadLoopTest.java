@@ -66,6 +66,17 @@ class ReadLoopTest {
   }
 
   @Test
+  void answerOfAnExpiredFetchServesTheNextAttempt() {
+    List<Object> read = fixture.startRead(PRICE);
+    fixture.runMillis(950);
+    fixture.receiveAnswer(PRICE, 7, 50, 100);
+    fixture.runThreads();
+    assertThat(edge.findHitTick(PRICE)).isEqualTo(50);
+    fixture.runMillis(100);
+    assertThat(read).containsExactly(50L, MISS);
+  }
+
+  @Test
   void confirmedVersionIsARevalidation() {
     edge.receiveFill(PRICE, 7, 50, 100);
     edge.receiveDelta(0, 100, 110, 7);

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotBody implements Iterator<ByteBuf> {
   private static final int MIN_CHUNK_BYTES = 48 << 10;
 
+  private static final int ENTRY_OVERHEAD_BYTES = 80;
+
   /** A multiple of 3, so that Base64 slices concatenate without padding. */
   private static final int VALUE_SLICE_BYTES = 3 << 10;
 
@@ -36,6 +38,7 @@ final class SnapshotBody implements Iterator<ByteBuf> {
   private int entryIndex;
   private int valueOffset;
   private boolean isText;
+  private boolean isAscii;
 
   /** Creates the body for at least one normalized key, which needs no JSON escaping. */
   SnapshotBody(List<String> keys, List<Value> values) {
@@ -53,7 +56,7 @@ final class SnapshotBody implements Iterator<ByteBuf> {
     if (!hasNext()) {
       throw new NoSuchElementException();
     }
-    ByteBuf chunk = Unpooled.buffer(1 << 10);
+    ByteBuf chunk = Unpooled.buffer(Math.min(estimateRemainingBytes(), MIN_CHUNK_BYTES));
     while (hasNext() && chunk.readableBytes() < MIN_CHUNK_BYTES) {
       Value value = values.get(entryIndex);
       if (valueOffset == 0) {
@@ -71,11 +74,7 @@ final class SnapshotBody implements Iterator<ByteBuf> {
 
   /** Returns the whole document, or null if it needs more than one chunk. */
   byte @Nullable [] encodeIfSmall() {
-    int byteCount = 0;
-    for (Value value : values) {
-      byteCount += value.getBodyLength();
-    }
-    if (byteCount > MIN_CHUNK_BYTES) {
+    if (estimateRemainingBytes() > MIN_CHUNK_BYTES) {
       return null;
     }
     ByteBuf chunk = next();
@@ -113,6 +112,16 @@ final class SnapshotBody implements Iterator<ByteBuf> {
     return parts.toArray(byte[][]::new);
   }
 
+  /** Stops counting above the size of a chunk. */
+  private int estimateRemainingBytes() {
+    int byteCount = -valueOffset;
+    for (int index = entryIndex; index < keys.size() && byteCount <= MIN_CHUNK_BYTES; index++) {
+      byteCount +=
+          ENTRY_OVERHEAD_BYTES + keys.get(index).length() + values.get(index).getBodyLength();
+    }
+    return byteCount;
+  }
+
   private byte[] encodeValue(byte[] body) {
     ByteBuf text = Unpooled.buffer(body.length);
     writeValue(text, body);
@@ -134,17 +143,24 @@ final class SnapshotBody implements Iterator<ByteBuf> {
 
   private void writeEntryStart(ByteBuf chunk, Value value) {
     byte[] body = value.body();
+    isAscii = body != null && isPrintableAscii(body);
     isText =
-        body == null || ByteBufUtil.isText(Unpooled.wrappedBuffer(body), StandardCharsets.UTF_8);
+        body == null
+            || isAscii
+            || ByteBufUtil.isText(Unpooled.wrappedBuffer(body), StandardCharsets.UTF_8);
     ByteBufUtil.writeAscii(chunk, entryIndex == 0 ? "{\"entries\":[{\"key\":\"" : "{\"key\":\"");
-    ByteBufUtil.writeAscii(chunk, keys.get(entryIndex) + "\",\"version\":\"" + value.version());
+    ByteBufUtil.writeAscii(chunk, keys.get(entryIndex));
+    ByteBufUtil.writeAscii(chunk, "\",\"version\":\"");
+    ByteBufUtil.writeAscii(chunk, value.version().toString());
     ByteBufUtil.writeAscii(chunk, isText ? "\",\"value\":" : "\",\"value_base64\":");
     ByteBufUtil.writeAscii(chunk, body == null ? "null" : "\"");
   }
 
   private void writeValueSlice(ByteBuf chunk, byte[] body) {
     int end = Math.min(body.length, valueOffset + VALUE_SLICE_BYTES);
-    if (isText) {
+    if (isAscii) {
+      writeAsciiSlice(chunk, body, valueOffset, end);
+    } else if (isText) {
       while (end < body.length && isContinuationByte(body[end])) {
         end++;
       }
@@ -155,6 +171,26 @@ final class SnapshotBody implements Iterator<ByteBuf> {
           Base64.getEncoder().encode(ByteBuffer.wrap(body, valueOffset, end - valueOffset)));
     }
     valueOffset = end;
+  }
+
+  private static boolean isPrintableAscii(byte[] body) {
+    int signBits = 0;
+    for (byte octet : body) {
+      signBits |= octet - ' ';
+    }
+    return signBits >= 0;
+  }
+
+  /** Copies the runs between quotes and backslashes, which are all that such a body escapes. */
+  private static void writeAsciiSlice(ByteBuf chunk, byte[] body, int start, int end) {
+    int runStart = start;
+    for (int offset = start; offset < end; offset++) {
+      if (body[offset] == '"' || body[offset] == '\\') {
+        chunk.writeBytes(body, runStart, offset - runStart).writeByte('\\');
+        runStart = offset;
+      }
+    }
+    chunk.writeBytes(body, runStart, end - runStart);
   }
 
   private static boolean isContinuationByte(byte octet) {

@@ -15,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.constraints.CharRange;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.Size;
 import net.jqwik.api.constraints.StringLength;
@@ -49,6 +50,18 @@ class SnapshotCodecTest {
               : entry.get("value").asText().getBytes(StandardCharsets.UTF_8);
       assertThat(actual).isEqualTo(expected);
     }
+  }
+
+  @Property(seed = "3", tries = 100)
+  void asciiBodyRoundTrips(
+      @ForAll @StringLength(max = 20) @CharRange(from = '\u001e', to = '\u007f') String text,
+      @ForAll @IntRange(max = 500) int repeatCount)
+      throws IOException {
+    String expected = (text + "\"\\").repeat(repeatCount);
+    Value value = new Value(new Version(0, 1, 2), "", expected.getBytes(StandardCharsets.UTF_8));
+    byte[] json = new SnapshotBody(List.of("/a"), List.of(value)).encodeIfSmall();
+    assertThat(new ObjectMapper().readTree(json).at("/entries/0/value").asText())
+        .isEqualTo(expected);
   }
 
   @Property(seed = "2", tries = 100)
