@@ -185,11 +185,6 @@
         <artifactId>archunit</artifactId>
         <version>1.5.1</version>
       </dependency>
-      <dependency>
-        <groupId>org.jetbrains.lincheck</groupId>
-        <artifactId>lincheck</artifactId>
-        <version>3.7</version>
-      </dependency>
     </dependencies>
   </dependencyManagement>
 

@@ -91,7 +91,10 @@ sweep. A small answer still waits behind a large one of an earlier batch.
 
 ## On the HTTP loops
 
-Each mutation of [the loops' rule](read-loops.md) was compiled in front of the classes, one at a time. The first six are orders of loads, which Lincheck finds within 100 interleavings.
+Each mutation of [the loops' rule](read-loops.md) was compiled in front of the classes, one at a time. The first seven are orders of loads and stores.
+
+Lincheck found those at first. After the stream and the slots were rewritten, the six of loads survived, and so did one of `HitPath`: it saw no point at which to switch threads, and passed after three runs. Under load it also reported hangs, by its wall-clock timeout.
+`Race` replaced it. It preempts each task once at every memory access in turn, on one thread. That is exhaustive for one preemption, and covers no interleaving with two, nor a reordering by the processor.
 
 | Mutation | Test that failed |
 | --- | --- |
@@ -101,6 +104,7 @@ Each mutation of [the loops' rule](read-loops.md) was compiled in front of the c
 | A snapshot of hits has no second pass | `snapshotOfHitsNeverHasAnEffectBesideItsStaleCause` |
 | A snapshot loads the applied vector for each key | `snapshotNeverMixesTwoAppliedVectors` |
 | A loop that begins to wait does not check for a publication again | `blockedReadNeverMissesItsPublication` |
+| The stamp is published before its tick | `renewedLeaseNeverVouchesForAnEarlierTick` |
 | An answer leaves before it is applied | `ReadLoopTest.effectWaitsForItsCause` |
 | The floor is ignored | `missingCauseFencesItsShard` |
 | An answer may be 10 ticks too old | `supersededAnswerServesEarlierReadsOnly` |

@@ -3,27 +3,23 @@ package dev.candor.core.edge;
 import static dev.candor.core.edge.EdgeFixture.BALANCE;
 import static dev.candor.core.edge.EdgeFixture.PRICE;
 
+import dev.candor.core.concurrency.Race;
+import dev.candor.core.concurrency.SwitchPoints;
 import dev.candor.core.delta.DeltaRow;
 import dev.candor.core.delta.KeySet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import org.jetbrains.lincheck.Lincheck;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 
-/** Explores the interleavings of an HTTP thread's hits with the mesh thread, by model checking. */
+/** Explores the interleavings of an HTTP thread's hits with the mesh thread. */
+@ExtendWith(SwitchPoints.class)
 class HitPathConcurrencyTest {
-  private static final int INTERLEAVING_COUNT = 600;
 
-  // Encoded outside the model, because Lincheck 3.7 fails on a store through a byte array view.
   private static final KeySet PRICE_IDS = KeySet.of(7);
   private static final KeySet BALANCE_IDS = KeySet.of(1);
-
-  /**
-   * Lincheck switches threads only at objects that it sees escape, and it cannot see into a lambda.
-   */
-  static volatile EdgeFixture sharedEdge;
 
   @Test
   void renewedLeaseNeverVouchesForTheEntryThatItsDeltaInvalidates() {
@@ -96,27 +92,14 @@ class HitPathConcurrencyTest {
       Consumer<EdgeFixture> setup,
       Function<EdgeFixture, Runnable> meshTask,
       Predicate<EdgeFixture> violation) {
-    Lincheck.runConcurrentTest(
-        INTERLEAVING_COUNT,
+    Race.checkInterleavings(
         () -> {
           EdgeFixture edge = new EdgeFixture(2);
           edge.receiveFill(PRICE, 7, 50, 100);
           setup.accept(edge);
-          sharedEdge = edge;
           AtomicBoolean isViolated = new AtomicBoolean();
-          Thread meshThread = new Thread(meshTask.apply(edge));
-          Thread httpThread = new Thread(() -> isViolated.set(violation.test(edge)));
-          meshThread.start();
-          httpThread.start();
-          try {
-            meshThread.join();
-            httpThread.join();
-          } catch (InterruptedException e) {
-            throw new IllegalStateException(e);
-          }
-          if (isViolated.get()) {
-            throw new AssertionError("the hit path served a replaced version");
-          }
+          return new Race(
+              meshTask.apply(edge), () -> isViolated.set(violation.test(edge)), isViolated::get);
         });
   }
 }

@@ -5,30 +5,24 @@ import static dev.candor.core.edge.EdgeFixture.MILLISECOND;
 import static dev.candor.core.edge.EdgeFixture.PRICE;
 
 import dev.candor.client.Version;
-import dev.candor.core.delta.Delta;
+import dev.candor.core.concurrency.Race;
+import dev.candor.core.concurrency.SwitchPoints;
+import dev.candor.core.delta.DeltaRow;
 import dev.candor.core.delta.KeySet;
 import dev.candor.core.loop.LoopMessage;
 import dev.candor.core.read.ReadResult;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import org.jetbrains.lincheck.Lincheck;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 
-/** Explores the interleavings of a loop with the control thread, by model checking. */
+/** Explores the interleavings of a loop with the control thread. */
+@ExtendWith(SwitchPoints.class)
 class ReadLoopConcurrencyTest {
-  private static final int INTERLEAVING_COUNT = 60;
   private static final long[] NO_DEPENDENCIES = {};
 
-  // Encoded outside the model, because Lincheck 3.7 fails on a store through a byte array view.
   private static final KeySet PRICE_IDS = KeySet.of(7);
   private static final KeySet BALANCE_IDS = KeySet.of(1);
-
-  /** Lincheck switches threads only at objects that it sees escape. */
-  static volatile LoopFixture sharedFixture;
-
-  /** {@code isViolated} runs after both tasks. */
-  private record Race(Runnable controlTask, Runnable loopTask, BooleanSupplier isViolated) {}
 
   @Test
   void renewedLeaseNeverVouchesForAnEarlierTick() {
@@ -85,13 +79,11 @@ class ReadLoopConcurrencyTest {
     checkRace(
         fixture -> {
           EdgeFixture edge = fixture.edge;
-          Delta effect = edge.createDelta(1, 100, 110, new long[] {110}, BALANCE_IDS);
-          Runnable priceChange = createPriceChange(fixture);
+          edge.receiver.acceptRow(
+              DeltaRow.of(edge.createDelta(1, 100, 110, new long[] {110}, BALANCE_IDS)),
+              edge.nowNanos);
           return new Race(
-              () -> {
-                edge.receiver.acceptDelta(effect, edge.nowNanos);
-                priceChange.run();
-              },
+              createPriceChange(fixture),
               () -> fixture.startRead("/0/other", BALANCE),
               () -> fixture.listQueriedTicks().equals(List.of(100L, 110L)));
         });
@@ -117,35 +109,21 @@ class ReadLoopConcurrencyTest {
 
   private static Runnable createPriceChange(LoopFixture fixture) {
     EdgeFixture edge = fixture.edge;
-    Delta delta = edge.createDelta(0, 100, 110, NO_DEPENDENCIES, PRICE_IDS);
+    // The decision touches nothing that a loop loads, so it is taken outside the race.
+    edge.receiver.acceptRow(
+        DeltaRow.of(edge.createDelta(0, 100, 110, NO_DEPENDENCIES, PRICE_IDS)), edge.nowNanos);
     return () -> {
-      edge.receiver.acceptDelta(delta, edge.nowNanos);
+      edge.receiver.finishRows(edge.nowNanos);
       edge.state.publishApplied();
     };
   }
 
   private static void checkRace(Function<LoopFixture, Race> setup) {
-    Lincheck.runConcurrentTest(
-        INTERLEAVING_COUNT,
+    Race.checkInterleavings(
         () -> {
           EdgeFixture edge = new EdgeFixture(2);
           edge.receiveFill(PRICE, 7, 50, 100);
-          LoopFixture fixture = new LoopFixture(edge);
-          Race race = setup.apply(fixture);
-          sharedFixture = fixture;
-          Thread controlThread = new Thread(race.controlTask);
-          Thread loopThread = new Thread(race.loopTask);
-          controlThread.start();
-          loopThread.start();
-          try {
-            controlThread.join();
-            loopThread.join();
-          } catch (InterruptedException e) {
-            throw new IllegalStateException(e);
-          }
-          if (race.isViolated.getAsBoolean()) {
-            throw new AssertionError("the loop broke the read rule; it sent " + fixture.sent);
-          }
+          return setup.apply(new LoopFixture(edge));
         });
   }
 }

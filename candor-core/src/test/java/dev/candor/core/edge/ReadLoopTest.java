@@ -198,12 +198,13 @@ class ReadLoopTest {
 
   @Test
   void answerOfAReplacedHistoryIsNeitherServedNorCached() {
-    List<Object> read = fixture.startRead(PRICE);
+    List<Object> read = fixture.startRead(PRICE, BALANCE);
+    fixture.receiveAnswer(PRICE, 7, 50, 100);
     edge.receiver.acceptChain(
         0,
         new EpochChain(0, List.of(EdgeFixture.FIRST_LINK, new EpochChain.Link(9, 200, 5))),
         edge.nowNanos);
-    fixture.receiveAnswer(PRICE, 7, 50, 100);
+    fixture.receiveAnswer(BALANCE, 1, 50, 100);
     assertDelegated(read);
     assertThat(edge.findHitTick(PRICE)).isZero();
   }
