@@ -1,5 +1,7 @@
 # The cost of a miss
 
+The shared loop and the batching of misses in this entry were replaced by [misses on their HTTP loops](read-loops.md).
+
 The targets: 150 us of CPU over all nodes for a regional miss at 1,000 a second, and twice nginx's page misses on one core. `candor-bench/misses/measure.py regional` and `pages` measure them. "Busy" marks a 32-core virtual machine at a load average of 40 to 90, where the same build varies by a factor of 1.7.
 
 ## Roofline

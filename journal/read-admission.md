@@ -1,5 +1,21 @@
 # Admitting reads
 
+## One rule, from the loop's own time
+
+The limiter below took the network's delay for its own overload: when two of eight shards had a slow, lossy path, edges with idle cores refused thousands of reads. It also could not see the queue in the sockets, so at three times the peak, pipelined answers took 4 s.
+With [misses on their loops](read-loops.md), `ReadAdmission` replaced it. Its only input is the duration of the loop's iterations. Waiting keys are bounded for each shard (`ShardBudget`), and so for each holder. `ReadQueue`, `ReadLimiter` and their tests are deleted.
+
+| Choice | Why |
+| --- | --- |
+| Hits are never refused | That is documented. The prototype refused requests unparsed, which is cheaper: with a refusal at r times a read's cost, at most (1 - 3r) / (1 - r) of the peak is served at three times the peak. |
+| The limit is at least 1,024 misses an iteration | One connection that pipelines a bulk read into a cold JVM looks like a flood. |
+| A connection's share is at least 16 | An unpipelined or HTTP/2 refusal costs nearly as much as an answer. Such a flood gets timeouts, where the limiter gave `overloaded`. |
+| Four long iterations start the limit | A first version counted 200 ms of long iterations, which one pause and its backlog satisfy. |
+
+The rest of this entry describes the limiter of 0.7.0 and earlier.
+
+## The earlier limiter
+
 The target: overload costs only the excess reads, refusals take at most 100 ms, and hits keep a p99 of 50 ms. `candor-bench/misses/measure.py overload --rate 30000` sends an open-loop flood of unknown keys over 64 pipelined connections to an edge on one core. The figures in the table are from a machine with a load average of 50 to 90, so only their order means anything.
 
 | Design | Result |

@@ -13,3 +13,5 @@ An edge that does not keep up must refuse the excess, or let every read time out
 
 **Test.** `ReadQueueTest.coldEdgeOnSharedProcessorsAdmitsItsLoadAfterTenSeconds` is expected to fail. It runs the real limiter on a virtual clock, with a cost per read that falls from 8 to 2 ms.
 It models the compilers and does not run them, because their duration on real processes depends on the machine and its load. Its control admits every read once the cost has fallen.
+
+**Later.** The limiter and `ReadQueueTest` were [replaced](../read-admission.md#one-rule-from-the-loops-own-time). Whether a cold cluster still refuses, now as `timeout`, was not measured.

@@ -11,3 +11,5 @@
 **Tests.** `ReadQueueTest.limitEndsWithTimeAlthoughOnlyBurstsFollowTheOverload` and `limitEndsAlthoughBurstsOverlapALowLoad`.
 
 **Cost.** An overload after an idle second has to start the limit again, which [starved edges did too late](starved-edge-limits-reads-too-late.md).
+
+**Later.** The limiter and `ReadQueueTest` were [replaced](../read-admission.md#one-rule-from-the-loops-own-time).

@@ -38,3 +38,5 @@ An earlier fix was undone because starved edges seemed to stop shedding load. Th
 | --- | --- | --- | --- | --- |
 | Before | 13,900 | 40 | 108 | 47 |
 | After | 24,100 | 107 | 323 | 72 |
+
+**Later.** The limiter and `ReadQueueTest` were [replaced](../read-admission.md#one-rule-from-the-loops-own-time).

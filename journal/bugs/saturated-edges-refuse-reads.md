@@ -68,3 +68,5 @@ One fleet run's history was not kept, so 58 of its 63 violations can never be tr
 writes are in no history, so each read of one is a violation. That was the run's only known unrecorded writer, and the next run of the same build had none.
 `CollectorTest.runWaitsForAStragglerThatPreloads` covers the benchmark's fix. The runs above kept their histories, and have no violation of integrity.
 The other unexplained runs left no logs.
+
+**Later.** The limiter and `ReadQueueTest` were [replaced](../read-admission.md#one-rule-from-the-loops-own-time). The new rule sees the backlog in the sockets (`ReadAdmissionTest`). The refusals in storms remain open.

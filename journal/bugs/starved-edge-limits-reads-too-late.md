@@ -15,3 +15,5 @@ behind it on pipelined connections. Version 0.3.0 left none unanswered, probably
 A task quantum of 100 ms instead of 1 ms for the HTTP threads made no clear difference, and was dropped.
 
 **Cost.** On a host that is short of CPU time, a paused owner can start the limit at 1,024 waiting keys instead of 4,096.
+
+**Later.** The limiter and `ReadQueueTest` were [replaced](../read-admission.md#one-rule-from-the-loops-own-time).
