@@ -82,7 +82,11 @@ final class Connectivity {
     BitSet pending = (BitSet) sources.clone();
     for (int vertex = pending.nextSetBit(0); vertex >= 0; vertex = pending.nextSetBit(0)) {
       pending.clear(vertex);
-      if (sources.get(vertex) || vertices.get(vertex).shard() == null) {
+      Node node = vertices.get(vertex);
+      // An aggregator forwards no fill, so it can extend a lease, but connects no edge.
+      if (sources.get(vertex)
+          || node.shard() == null
+          || (Boolean.TRUE.equals(node.aggregates()) && !isTwoWay)) {
         BitSet neighbors = getNeighbors(vertex, isTwoWay);
         neighbors.andNot(reached);
         reached.or(neighbors);

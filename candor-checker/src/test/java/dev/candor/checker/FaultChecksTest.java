@@ -55,6 +55,19 @@ class FaultChecksTest {
   }
 
   @Test
+  void allowsPathThroughAggregatorUntilItDies() {
+    history
+        .add(Node.createOrigin("aggregator", "east", 2, /* aggregates= */ true))
+        .addFault(1_000, 9_000, CUT, "origin-0", "west")
+        .addFault(1_000, 9_000, KILL, "north-0")
+        .addFault(5_000, 9_000, KILL, "aggregator")
+        .addRead(4_000, "west-0", A)
+        .assertValid()
+        .addRead(7_000, "west-0", A)
+        .assertViolates(NO_BLIND_SERVING);
+  }
+
+  @Test
   void rejectsRefusalTenSecondsAfterHeal() {
     history
         .addFault(1_000, 5_000, PARTITION, "west")

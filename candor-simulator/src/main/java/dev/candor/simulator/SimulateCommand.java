@@ -62,6 +62,9 @@ public final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--sql", description = "Write to simulated databases, and check commit order.")
   boolean hasDatabases;
 
+  @Option(names = "--aggregators", description = "Use aggregators, however few the shards.")
+  boolean hasAggregators;
+
   @Option(
       names = "--seeds",
       paramLabel = "N",
@@ -105,7 +108,8 @@ public final class SimulateCommand implements Callable<Integer> {
             duration,
             profile,
             hasPages,
-            hasDatabases);
+            hasDatabases,
+            hasAggregators);
     boolean hasPassed = seedCount == 1 ? runSeed(scenario) : runSweep(scenario);
     return hasPassed ? 0 : 1;
   }

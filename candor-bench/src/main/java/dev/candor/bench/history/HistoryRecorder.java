@@ -15,6 +15,7 @@ import dev.candor.checker.Preload;
 import dev.candor.checker.Read;
 import dev.candor.checker.Write;
 import dev.candor.client.Version;
+import dev.candor.core.broadcast.BroadcastSettings;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Consumer;
@@ -29,9 +30,12 @@ public record HistoryRecorder(Consumer<Event> events, int samplingPeriod) {
   public void declareCluster(Cluster cluster) {
     events.accept(new Preload("/bench/", List.of()));
     events.accept(new Exclusion(Exclusion.Cause.SHORT_PAUSE));
+    boolean aggregates = BroadcastSettings.DEFAULT.usesAggregators(cluster.getShardCount());
     cluster
         .origins()
-        .forEach(node -> events.accept(createOrigin(node.name(), node.region(), node.shard())));
+        .forEach(
+            node ->
+                events.accept(createOrigin(node.name(), node.region(), node.shard(), aggregates)));
     cluster.edges().forEach(node -> events.accept(createEdge(node.name(), node.region())));
   }
 

@@ -58,7 +58,7 @@ public final class SyntheticOrigins implements AutoCloseable {
               null);
       MeshTransport transport = new MeshTransport(settings, loop, clock);
       SyntheticOrigin origin =
-          new SyntheticOrigin(self, shard, transport, load, random.split(), startTick);
+          new SyntheticOrigin(self, shard, topology, transport, load, random.split(), startTick);
       rateSetters.add(rate -> transport.execute(() -> origin.setWriteRate(rate)));
       transport.start(origin);
       // A site's shards tick together, and their commits take up to a tenth of a tick longer than

@@ -175,8 +175,58 @@ public sealed interface BroadcastMessage extends Message {
     }
   }
 
+  /**
+   * Subscribes a gateway to the {@link Aggregator} of an origin.
+   *
+   * @param needsRedundancy whether pushes need repeats and parity
+   */
+  record AggregatedSubscribe(Subscribe subscribe, boolean needsRedundancy)
+      implements BroadcastMessage {
+    private static final int TYPE = 8;
+
+    @Override
+    public void encode(WireWriter writer) {
+      writer.writeByte(TYPE);
+      subscribe.encode(writer);
+      writer.writeBoolean(needsRedundancy);
+    }
+  }
+
+  /** A {@link Push} or a {@link Fragment} from the {@link Aggregator} of an origin. */
+  record AggregatedPush(BroadcastMessage content) implements BroadcastMessage {
+    private static final int TYPE = 9;
+
+    @Override
+    public void encode(WireWriter writer) {
+      writer.writeByte(TYPE);
+      content.encode(writer);
+    }
+
+    @Override
+    public Lane lane() {
+      return content.lane();
+    }
+
+    @Override
+    public TrafficKind trafficKind() {
+      return content.trafficKind();
+    }
+  }
+
   static BroadcastMessage decode(WireReader reader) {
+    return decode(reader.readByte(), reader);
+  }
+
+  private static BroadcastMessage decodeNested(WireReader reader, Integer... expectedTypes) {
     int type = reader.readByte();
+    if (!List.of(expectedTypes).contains(type)) {
+      throw new MalformedMessageException(
+          "nested broadcast message type " + type + "; expected one of " + List.of(expectedTypes));
+    }
+    return decode(type, reader);
+  }
+
+  private static BroadcastMessage decode(int type, WireReader reader) {
     return switch (type) {
       case Push.TYPE ->
           new Push(
@@ -212,6 +262,11 @@ public sealed interface BroadcastMessage extends Message {
               reader.readEnum(TrafficKind.values()),
               reader.readVarLong(),
               ErasureCode.Symbol.decode(reader));
+      case AggregatedSubscribe.TYPE ->
+          new AggregatedSubscribe(
+              (Subscribe) decodeNested(reader, Subscribe.TYPE), reader.readBoolean());
+      case AggregatedPush.TYPE ->
+          new AggregatedPush(decodeNested(reader, Push.TYPE, Fragment.TYPE));
       default -> throw new MalformedMessageException("unknown broadcast message type " + type);
     };
   }

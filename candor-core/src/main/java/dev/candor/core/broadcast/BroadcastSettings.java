@@ -14,12 +14,15 @@ import java.util.Map;
  * @param gatewayCount edges per region and stripe that subscribe to the origins
  * @param groupsByHost whether one edge of each host receives a stripe for the host's other edges.
  *     With 10 edges a host, the network carries a tenth of the packets (journal/mesh-tuning.md). It
- *     true, 7 * MILLISECOND,
+ *     costs up to two hops.
+ * @param bundleNanos the longest time for which a row waits for those of other shards
  * @param silenceNanos the silence after which an edge follows a peer that is ahead
  * @param renewNanos the time between an edge's acknowledgements, clock samples and digests on each
  *     link
  * @param repeatCount how often a live delta is repeated on a datagram path
  * @param wanBitsPerSecond the pacing rate of one shard on a datagram path
+ * @param minAggregatedShardCount the shards from which on gateways use aggregators. With fewer,
+ *     they save too few packets to be worth a hop (journal/aggregators.md).
  */
 public record BroadcastSettings(
     int stripeCount,
@@ -31,7 +34,8 @@ public record BroadcastSettings(
     long renewNanos,
     WanPath wanPath,
     int repeatCount,
-    long wanBitsPerSecond) {
+    long wanBitsPerSecond,
+    int minAggregatedShardCount) {
 
   /** How deltas travel from an origin or between regions. See journal/wan-path.md. */
   public enum WanPath {
@@ -58,7 +62,8 @@ public record BroadcastSettings(
           200 * MILLISECOND,
           WanPath.DATAGRAM,
           1,
-          12 * MEGABIT);
+          12 * MEGABIT,
+          16);
 
   private static final List<String> NAMES =
       List.of(
@@ -71,7 +76,8 @@ public record BroadcastSettings(
           "renew-ms",
           "wan-path",
           "wan-repeats",
-          "wan-mbit");
+          "wan-mbit",
+          "aggregate-from");
 
   /** Returns the defaults, with each of {@code overrides} applied by {@link #with}. */
   public static BroadcastSettings parse(Map<String, String> overrides) {
@@ -103,7 +109,14 @@ public record BroadcastSettings(
         key.equals("renew-ms") ? parseInteger(name, value, 100, 500) * MILLISECOND : renewNanos,
         key.equals("wan-path") ? parseWanPath(name, value) : wanPath,
         key.equals("wan-repeats") ? parseInteger(name, value, 0, 8) : repeatCount,
-        key.equals("wan-mbit") ? parseInteger(name, value, 1, 10_000) * MEGABIT : wanBitsPerSecond);
+        key.equals("wan-mbit") ? parseInteger(name, value, 1, 10_000) * MEGABIT : wanBitsPerSecond,
+        key.equals("aggregate-from")
+            ? parseInteger(name, value, 2, 10_000)
+            : minAggregatedShardCount);
+  }
+
+  public boolean usesAggregators(int shardCount) {
+    return shardCount >= minAggregatedShardCount;
   }
 
   /** Returns the longest time for which a relay sends nothing to a child. */

@@ -8,6 +8,7 @@ import java.util.List;
  *
  * @param subscriberCount the edges that this one relays to
  * @param detourCount the shards that this gateway receives through another region
+ * @param aggregatedShardCount the shards that this gateway receives through aggregators alone
  * @param failoverCount the times that this edge began to follow a peer or the origins because they
  *     were ahead
  * @param duplicateCount received deltas that contained nothing new
@@ -19,6 +20,7 @@ public record BroadcastStatus(
     List<Stripe> stripes,
     int subscriberCount,
     int detourCount,
+    int aggregatedShardCount,
     long failoverCount,
     long repairRequestCount,
     long duplicateCount,

@@ -59,6 +59,7 @@ final class DatagramChannel implements PushChannel {
   private long intervalNanos;
   private long sentNanos = Stamps.NONE;
   private long previousDelayNanos;
+  private boolean isRedundant = true;
   private boolean usesTcp;
   private long tcpEndNanos;
   private long repeatDeadlineNanos;
@@ -90,6 +91,11 @@ final class DatagramChannel implements PushChannel {
   }
 
   @Override
+  public void setRedundant(boolean isRedundant) {
+    this.isRedundant = isRedundant;
+  }
+
+  @Override
   public void onRepairsLost(long nowNanos) {
     usesTcp = true;
     tcpEndNanos = nowNanos + TCP_FALLBACK_NANOS;
@@ -103,11 +109,11 @@ final class DatagramChannel implements PushChannel {
       return;
     }
     if (push.estimateBytes() <= Lane.MAX_DATAGRAM_BYTES) {
-      repeats.add(new Repeat(push, 1 + settings.repeatCount()));
+      repeats.add(new Repeat(push, isRedundant ? 1 + settings.repeatCount() : 1));
       sendRepeats(nowNanos);
       return;
     }
-    fragments.addAll(fragmenter.split(push));
+    fragments.addAll(fragmenter.split(push, isRedundant));
     if (fragments.isEmpty()) {
       // Later datagrams would overtake it, and so declare it lost.
       onRepairsLost(nowNanos);

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Detour {
   /** The time for a new detour to deliver, and for a restored direct path to hold. */
-  private static final long TRIAL_NANOS = Stamps.LEASE_NANOS * 3 / 4;
+  static final long TRIAL_NANOS = Stamps.LEASE_NANOS * 3 / 4;
 
   /** Whether the last direct delta came over TCP, where each loss costs a round trip. */
   boolean isDirectPathTcp;

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An edge's side of dissemination: it obtains the stream of every shard for a {@link DeltaSink},
@@ -40,6 +41,7 @@ public final class Disseminator implements StateMachine {
   private final Relay relay;
   private final Upstreams upstreams;
   private final Reassembler reassembler = new Reassembler();
+  private final Reassembler aggregatedReassembler = new Reassembler();
   private final List<Stripe> stripes = new ArrayList<>();
   private final List<ShardReceiver> receivers = new ArrayList<>();
   private final Backoff treeBackoff = Backoff.createAtMaximum();
@@ -98,6 +100,15 @@ public final class Disseminator implements StateMachine {
           acceptPush(sender, push, Lane.DATAGRAM, nowNanos);
         }
       }
+      case BroadcastMessage.AggregatedPush(BroadcastMessage content) -> {
+        BroadcastMessage.Push push =
+            content instanceof BroadcastMessage.Fragment fragment
+                ? aggregatedReassembler.add(sender, fragment, nowNanos)
+                : (BroadcastMessage.Push) content;
+        if (push != null) {
+          acceptAggregatedPush(sender, push, content.lane(), nowNanos);
+        }
+      }
       case BroadcastMessage.Referral referral ->
           getStripe(referral.shard()).addContacts(referral.gateways(), nowNanos);
       case BroadcastMessage.PositionQuery(int shard, int queryId) when shard < receivers.size() ->
@@ -135,7 +146,6 @@ public final class Disseminator implements StateMachine {
     if (upstream == null) {
       return;
     }
-    hasReceivedPush = true;
     upstream.isLocal = relay.isLocal(sender);
     long transferNanos = upstream.recordPush(sender, push, context.settings(), nowNanos);
     if (!push.frames().isEmpty()) {
@@ -149,27 +159,62 @@ public final class Disseminator implements StateMachine {
       }
     }
     for (DeltaFrame remote : push.frames()) {
-      // After a freeze of both local clocks, earlier samples translate a stamp into the future.
-      DeltaFrame frame =
-          remote.withBaseStamp(
-              Math.min(nowNanos, context.clocks().translate(sender, remote.getBaseStampNanos())));
+      DeltaFrame frame = Upstream.translateFrame(remote, sender, context.clocks(), nowNanos);
       int rowCount = frame.findEndRow(receivers.size() - 1);
       for (int index = 0; index < rowCount; index++) {
-        DeltaRow row = frame.getRow(index);
-        unsupportedCount += row.isSupported() ? 0 : 1;
-        int shard = row.shard();
-        Stripe stripe = getStripe(shard);
-        upstream.deliveredTicks[shard] = Math.max(upstream.deliveredTicks[shard], row.toTick());
-        upstream.stampsNanos[shard] = Math.max(upstream.stampsNanos[shard], row.stampNanos());
-        if (row.isLarge()) {
-          stripe.selector.recordLargeRow(row, nowNanos);
-        }
-        if (sender.role() == Role.ORIGIN) {
-          stripe.getDetour(shard).recordDirectDelta(lane != Lane.DATAGRAM, nowNanos);
-        }
-        receivers.get(shard).acceptRow(row, upstream, stripe, nowNanos);
+        acceptRow(frame.getRow(index), sender, upstream, lane, nowNanos);
       }
     }
+    finishPush(nowNanos);
+  }
+
+  /** Takes each row and chain as if its leader had sent it, so the leader is asked for any gap. */
+  private void acceptAggregatedPush(
+      Peer sender, BroadcastMessage.Push push, Lane lane, long nowNanos) {
+    AggregatorLink link = upstreams.aggregators.findLink(sender.address());
+    if (link == null) {
+      return;
+    }
+    link.upstream.recordPush(sender, push, context.settings(), nowNanos);
+    for (BroadcastMessage.ShardChain entry : push.chains()) {
+      Upstream leader = findLeader(entry.shard(), entry.chain().getCurrentEpoch());
+      if (leader != null) {
+        receivers.get(entry.shard()).acceptChain(entry.chain(), leader, nowNanos);
+      }
+    }
+    for (DeltaFrame remote : push.frames()) {
+      for (DeltaRow row :
+          Upstream.translateFrame(remote, sender, context.clocks(), nowNanos).listRows()) {
+        Upstream leader = findLeader(row.shard(), row.epoch());
+        if (leader != null) {
+          link.recordRow(row);
+          acceptRow(row, sender, leader, lane, nowNanos);
+        }
+      }
+    }
+    link.finishPush();
+    finishPush(nowNanos);
+  }
+
+  private @Nullable Upstream findLeader(int shard, long epoch) {
+    return shard < receivers.size() ? upstreams.find(context.getLeader(shard, epoch)) : null;
+  }
+
+  private void acceptRow(DeltaRow row, Peer sender, Upstream upstream, Lane lane, long nowNanos) {
+    Stripe stripe = getStripe(row.shard());
+    unsupportedCount += row.isSupported() ? 0 : 1;
+    upstream.recordRow(row);
+    if (row.isLarge()) {
+      stripe.selector.recordLargeRow(row, nowNanos);
+    }
+    if (sender.role() == Role.ORIGIN) {
+      stripe.getDetour(row.shard()).recordDirectDelta(lane != Lane.DATAGRAM, nowNanos);
+    }
+    receivers.get(row.shard()).acceptRow(row, upstream, stripe, nowNanos);
+  }
+
+  private void finishPush(long nowNanos) {
+    hasReceivedPush = true;
     context.sink().finishRows(nowNanos);
     relay.finishRows(nowNanos);
     upstreams.sendDueAcknowledgements(stripes, nowNanos);
@@ -279,6 +324,10 @@ public final class Disseminator implements StateMachine {
     }
     boolean renews = nowNanos + context.getRoundNanos() / 2 >= nextRenewalNanos;
     stripes.forEach(stripe -> stripe.maintain(renews, nowNanos));
+    // After a stall, the aggregators' pushes may be in this edge's own backlog.
+    if (nowNanos - stallEndNanos >= context.settings().silenceNanos()) {
+      upstreams.aggregators.checkShards(stripes, nowNanos);
+    }
     relay.isRelay = stripes.stream().anyMatch(Stripe::isRelay);
     if (renews) {
       // The origins' window allows a gateway no longer interval.
@@ -289,6 +338,7 @@ public final class Disseminator implements StateMachine {
                   : context.getRenewNanos());
       upstreams.renewSubscriptions(stripes, nowNanos);
       reassembler.expireTransfers(nowNanos);
+      aggregatedReassembler.expireTransfers(nowNanos);
     }
   }
 
@@ -353,13 +403,15 @@ public final class Disseminator implements StateMachine {
         stripes.stream().map(Stripe::getStatus).toList(),
         relay.getSubscribers().size(),
         stripes.stream().mapToInt(Stripe::countDetours).sum(),
+        upstreams.aggregators.countAggregatedShards(),
         stripes.stream().mapToLong(stripe -> stripe.selector.getFailoverCount()).sum(),
         receivers.stream().mapToLong(ShardReceiver::getRequestCount).sum(),
         receivers.stream().mapToLong(ShardReceiver::getDuplicateCount).sum(),
         unsupportedCount,
         receivers.stream().mapToLong(ShardReceiver::getRetainedBytes).sum()
             + relay.feed.log.getRetainedBytes()
-            + reassembler.getRetainedBytes(),
+            + reassembler.getRetainedBytes()
+            + aggregatedReassembler.getRetainedBytes(),
         TimeUnit.NANOSECONDS.toMillis(context.pushInterval().getNanos()));
   }
 

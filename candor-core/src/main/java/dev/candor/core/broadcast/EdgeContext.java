@@ -1,6 +1,7 @@
 package dev.candor.core.broadcast;
 
 import dev.candor.core.causal.DeltaSink;
+import dev.candor.core.delta.Lineage;
 import dev.candor.core.lease.PeerClocks;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Network;
@@ -62,6 +63,12 @@ record EdgeContext(
    */
   boolean isFarBehind(int shard, long nowNanos) {
     return nowNanos - sink.getStampNanos(shard) > Relay.EXPIRY_NANOS;
+  }
+
+  /** Returns the replica of {@code shard} that leads {@code epoch}. */
+  Address getLeader(int shard, long epoch) {
+    List<Address> replicas = topology.origins().get(shard);
+    return replicas.get(Lineage.getReplicaIndex(epoch) % replicas.size());
   }
 
   long findHighestTick() {

@@ -147,7 +147,7 @@ public final class ErasureCode {
     return symbols;
   }
 
-  private static int countFragments(int messageBytes) {
+  static int countFragments(int messageBytes) {
     return Math.ceilDiv(messageBytes, MAX_FRAGMENT_BYTES);
   }
 

@@ -11,7 +11,7 @@ final class Fragmenter {
   private long lastPushId;
 
   /** Returns the datagrams of {@code push}, or none if it is too large for the erasure code. */
-  List<BroadcastMessage.Fragment> split(BroadcastMessage.Push push) {
+  List<BroadcastMessage.Fragment> split(BroadcastMessage.Push push, boolean includesParity) {
     if (!push.equals(lastPush)) {
       WireWriter writer = new WireWriter();
       push.encode(writer);
@@ -25,6 +25,9 @@ final class Fragmenter {
               .map(symbol -> new BroadcastMessage.Fragment(push.trafficKind(), lastPushId, symbol))
               .toList();
     }
-    return lastFragments;
+    return includesParity
+        ? lastFragments
+        : lastFragments.subList(
+            0, ErasureCode.countFragments(lastFragments.getFirst().symbol().messageBytes()));
   }
 }

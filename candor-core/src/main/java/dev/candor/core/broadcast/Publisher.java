@@ -4,12 +4,16 @@ import dev.candor.core.causal.EpochChain;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.delta.DeltaRow;
 import dev.candor.core.delta.Dependencies;
+import dev.candor.core.lease.PeerClocks;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Network;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.Rendezvous;
+import dev.candor.core.node.Role;
 import dev.candor.core.node.StateMachine;
+import dev.candor.core.node.Topology;
 import dev.candor.core.repair.RepairMessage;
+import dev.candor.core.wire.Lane;
 import dev.candor.core.wire.Message;
 import java.util.List;
 import java.util.Objects;
@@ -31,36 +35,54 @@ public final class Publisher implements StateMachine {
   private final DeltaSource source;
   private final Relay relay;
   private final Feed feed;
+  private final Aggregator aggregator;
 
   private final PublishedDependencies publishedDependencies;
 
   private boolean isLoading;
   private long stampNanos = Stamps.NONE;
+  private long stormEndNanos = Stamps.NONE;
   private long nextLoadNanos = Stamps.NONE;
   private long nextReferralNanos = Stamps.NONE;
 
   public Publisher(
-      Peer self, int shard, Network network, DeltaSource source, BroadcastSettings settings) {
+      Peer self,
+      int shard,
+      Topology topology,
+      Network network,
+      PeerClocks clocks,
+      DeltaSource source,
+      BroadcastSettings settings) {
     this.shard = shard;
     this.network = network;
     this.source = source;
     this.publishedDependencies = new PublishedDependencies(source::getSeenTick);
     this.relay = new Relay(self, network, settings, shard, shard + 1);
     this.feed = relay.feed;
+    this.aggregator = new Aggregator(self, topology, network, clocks, settings);
   }
 
   /** Sends a sealed delta of the source's current epoch to every subscriber. */
   public void publish(Delta delta, long nowNanos) {
     refreshChain(nowNanos);
     Dependencies increases = publishedDependencies.extractNew(delta.dependencies());
-    relay.appendRow(
-        DeltaRow.of(delta.withDependencies(increases)), /* isBundled= */ false, nowNanos);
+    DeltaRow row = DeltaRow.of(delta.withDependencies(increases));
+    // Rows that fill datagrams gain nothing from an aggregator, and would delay its other shards.
+    if (row.estimateWireBytes() > Lane.MAX_DATAGRAM_BYTES && SourceSelector.isStormRow(row)) {
+      stormEndNanos = nowNanos + Stamps.LEASE_NANOS;
+    }
+    relay.setBypassesAggregators(nowNanos < stormEndNanos);
+    relay.appendRow(row, /* isBundled= */ false, nowNanos);
     stampNanos = delta.stampNanos();
     relay.poll(nowNanos);
+    if (!relay.bypassesAggregators) {
+      aggregator.acceptOwnRow(row, feed.getChain(shard), nowNanos);
+    }
   }
 
+  /** Returns the number of edges that subscribe to this shard. */
   public int getSubscriberCount() {
-    return relay.getSubscribers().size();
+    return listGateways().size();
   }
 
   @Override
@@ -84,8 +106,19 @@ public final class Publisher implements StateMachine {
                 List.of(),
                 List.of()));
       }
-    } else {
+    } else if (message instanceof BroadcastMessage.AggregatedSubscribe subscribe) {
+      aggregator.onSubscribe(sender, subscribe, nowNanos);
+    } else if (message instanceof BroadcastMessage.Push push) {
+      aggregator.onPush(sender, push, nowNanos);
+    } else if (message instanceof BroadcastMessage.Fragment fragment) {
+      aggregator.onFragment(sender, fragment, nowNanos);
+    } else if (message instanceof BroadcastMessage.Subscribe) {
       relay.onMessage(sender, message, nowNanos);
+      Subscriber subscriber = relay.findSubscriber(sender.address());
+      if (subscriber != null && subscriber.isStandbyRequested() && feed.getChain(shard) != null) {
+        // It shares the packet of the answers to the renewal.
+        sendReferral(sender, listGateways(), nowNanos);
+      }
     }
   }
 
@@ -107,7 +140,7 @@ public final class Publisher implements StateMachine {
         source.loadChangesSince(missingTick, this::onLoaded);
       }
     }
-    return relay.poll(nowNanos);
+    return Math.min(relay.poll(nowNanos), aggregator.poll(nowNanos));
   }
 
   private void onLoaded(@Nullable Delta delta) {
@@ -128,7 +161,10 @@ public final class Publisher implements StateMachine {
   }
 
   private List<Peer> listGateways() {
-    return relay.getSubscribers().stream().map(subscriber -> subscriber.peer).toList();
+    return relay.getSubscribers().stream()
+        .map(subscriber -> subscriber.peer)
+        .filter(peer -> peer.role() == Role.EDGE)
+        .toList();
   }
 
   /**
@@ -145,19 +181,24 @@ public final class Publisher implements StateMachine {
     }
   }
 
-  /** Gives each gateway a changing sample of the gateways of other regions. */
   private void sendReferrals(long nowNanos) {
     List<Peer> gateways = listGateways();
-    for (Peer gateway : gateways) {
-      List<Peer> others =
-          gateways.stream().filter(other -> !other.region().equals(gateway.region())).toList();
-      if (!others.isEmpty()) {
-        List<Peer> sample =
-            Rendezvous.selectTop(others, nowNanos ^ gateway.bootId(), REFERRAL_COUNT);
-        network.send(
-            gateway.address(),
-            new BroadcastMessage.Referral(shard, sample.stream().map(Peer::address).toList()));
+    for (Subscriber subscriber : relay.getSubscribers()) {
+      if (subscriber.peer.role() == Role.EDGE && !subscriber.isStandbyRequested()) {
+        sendReferral(subscriber.peer, gateways, nowNanos);
       }
+    }
+  }
+
+  /** Gives {@code gateway} a changing sample of the {@code gateways} of other regions. */
+  private void sendReferral(Peer gateway, List<Peer> gateways, long nowNanos) {
+    List<Peer> others =
+        gateways.stream().filter(other -> !other.region().equals(gateway.region())).toList();
+    if (!others.isEmpty()) {
+      List<Peer> sample = Rendezvous.selectTop(others, nowNanos ^ gateway.bootId(), REFERRAL_COUNT);
+      network.send(
+          gateway.address(),
+          new BroadcastMessage.Referral(shard, sample.stream().map(Peer::address).toList()));
     }
   }
 }

@@ -16,6 +16,9 @@ interface PushChannel {
   /** Reports how long pushes wait in queues, according to an acknowledgement. */
   default void onQueueingDelay(long delayNanos) {}
 
+  /** Sets whether pushes get repeats and parity, as they do at first. */
+  default void setRedundant(boolean isRedundant) {}
+
   /** Sends what is due, and returns the next deadline. */
   long poll(int shardCount, long nowNanos);
 

@@ -45,6 +45,9 @@ final class Relay implements StateMachine {
   /** Whether the log must serve children, and not only a failover. */
   boolean isRelay;
 
+  /** Whether this origin sends to its standby gateways, and not to aggregators. */
+  boolean bypassesAggregators;
+
   final Feed feed;
   private final Peer self;
   private final Network network;
@@ -92,6 +95,17 @@ final class Relay implements StateMachine {
 
   boolean hasSubscriber(Peer peer) {
     return subscribers.containsKey(peer.address());
+  }
+
+  @Nullable Subscriber findSubscriber(Address address) {
+    return subscribers.get(address);
+  }
+
+  void setBypassesAggregators(boolean bypasses) {
+    if (bypasses != bypassesAggregators) {
+      bypassesAggregators = bypasses;
+      subscribers.values().forEach(Subscriber::updateStandby);
+    }
   }
 
   Collection<Subscriber> getSubscribers() {

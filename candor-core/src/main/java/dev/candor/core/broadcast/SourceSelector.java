@@ -192,9 +192,13 @@ final class SourceSelector {
     extendLead(originLead, transferNanos, nowNanos);
   }
 
+  /** Returns whether {@code row} has far more IDs a tick than the reference load. */
+  static boolean isStormRow(DeltaRow row) {
+    return row.getIdCount() > STORM_IDS_PER_TICK * (row.toTick() - row.fromTick());
+  }
+
   void recordLargeRow(DeltaRow row, long nowNanos) {
-    if (row.getIdCount() > STORM_IDS_PER_TICK * (row.toTick() - row.fromTick())
-        || FrameLog.isBulk(row)) {
+    if (isStormRow(row) || FrameLog.isBulk(row)) {
       stormEndNanos = nowNanos + Stamps.LEASE_NANOS;
     }
   }

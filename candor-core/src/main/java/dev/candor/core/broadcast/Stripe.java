@@ -127,6 +127,17 @@ final class Stripe {
     return directShards.get(shard) && selector.listOtherGateways().contains(source);
   }
 
+  /** Returns this edge's index among the stripe's gateways, or -1. A reserve has none. */
+  int findGatewayRank() {
+    return reserve != null && position.depth() == 0 ? position.rank() : -1;
+  }
+
+  /** Returns whether neither the origins of {@code shard} nor its aggregator keep it current. */
+  boolean isDirectPathLate(int shard, long nowNanos) {
+    return getDetour(shard).isDirectPathSilent(context.settings(), nowNanos)
+        || monitor.isLagging(shard, nowNanos);
+  }
+
   /** Returns a gateway that can repair a gap without a round trip to the origin. */
   @Nullable Upstream findOtherGateway() {
     List<Address> gateways = selector.listOtherGateways();
@@ -155,6 +166,8 @@ final class Stripe {
     if (sender.role() == Role.ORIGIN) {
       if (digest.ticks().size() == 1 && digest.stripe() < receivers.size()) {
         getDetour(digest.stripe()).forwarder.onDirectAnswer(nowNanos);
+        upstreams.aggregators.onLeaderDigest(
+            digest.stripe(), digest.ticks().getFirst(), digest.estimateStampNanos(0), nowNanos);
         selector.onOriginDigest(
             sender.address(),
             digest.stripe(),

@@ -8,6 +8,7 @@ import dev.candor.core.delta.DeltaRow;
 import dev.candor.core.delta.FrameBuilder;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Peer;
+import dev.candor.core.node.Role;
 import dev.candor.core.repair.Cursor;
 import dev.candor.core.repair.FrameLog;
 import dev.candor.core.wire.TrafficKind;
@@ -17,6 +18,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +59,10 @@ final class Subscriber {
   private @Nullable Subscription[] subscriptionsByShard;
   private List<Subscription> subscriptions = List.of();
   private final Relay relay;
+
+  /** As {@link #intervalNanos}, on an origin, whose other subscribers must not wait. */
+  private long ownIntervalNanos;
+
   private int availableBytes = WINDOW_BYTES;
   private boolean isAcceptingLiveDeltas;
   private int nextRepairIndex;
@@ -109,9 +115,29 @@ final class Subscriber {
       }
     }
     needsHeartbeats = relay.isLocal(peer) && !isStandby;
-    long requestedNanos =
-        relay.isLocal(peer) ? TimeUnit.MILLISECONDS.toNanos(message.intervalMillis()) : 0;
-    intervalNanos = isStandby ? Long.MAX_VALUE : requestedNanos;
+    updateStandby();
+    long requestedNanos = TimeUnit.MILLISECONDS.toNanos(message.intervalMillis());
+    if (relay.isOrigin()) {
+      ownIntervalNanos = Math.min(requestedNanos, PushInterval.MAX_NANOS);
+    } else {
+      intervalNanos = isStandby ? Long.MAX_VALUE : relay.isLocal(peer) ? requestedNanos : 0;
+    }
+  }
+
+  /** Follows the cursors, or {@link Relay#bypassesAggregators}. */
+  void updateStandby() {
+    for (Subscription subscription : subscriptions) {
+      subscription.setStandby(
+          relay.bypassesAggregators ? peer.role() == Role.ORIGIN : subscription.isStandbyRequested);
+    }
+  }
+
+  boolean isStandbyRequested() {
+    return subscriptions.stream().allMatch(subscription -> subscription.isStandbyRequested);
+  }
+
+  IntStream streamShards() {
+    return subscriptions.stream().mapToInt(subscription -> subscription.shard);
   }
 
   int getShardCount() {
@@ -145,7 +171,7 @@ final class Subscriber {
 
   /** Sends repairs while the window and the channel have room. */
   void sendRepairs(long nowNanos) {
-    isAcceptingLiveDeltas = isWritable(nowNanos);
+    isAcceptingLiveDeltas = isWritable(nowNanos) && !isThrottled(nowNanos);
     if (!isAcceptingLiveDeltas || !needsRepair()) {
       return;
     }
@@ -234,6 +260,13 @@ final class Subscriber {
     if (channel.isWritable(nowNanos)) {
       channel.send(relay.createPush(TrafficKind.CONTROL, List.of(), List.of()), nowNanos);
     }
+  }
+
+  /** A request is answered at once, and a storm is not held back. */
+  private boolean isThrottled(long nowNanos) {
+    return nowNanos - lastPushNanos < ownIntervalNanos
+        && !relay.bypassesAggregators
+        && subscriptions.stream().allMatch(subscription -> subscription.missingTick == 0);
   }
 
   private boolean isWritable(long nowNanos) {

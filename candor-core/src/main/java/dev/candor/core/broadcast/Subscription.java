@@ -20,9 +20,10 @@ final class Subscription {
   /** How many answers to the same request were lost. */
   int lostAnswerCount;
 
-  boolean isStandby;
+  boolean isStandbyRequested;
 
   private final Feed feed;
+  private boolean isStandby;
   private long sentTick;
   private long answeredTick;
   private long answerSequence;
@@ -42,14 +43,20 @@ final class Subscription {
   void acknowledge(Cursor cursor, long sequence, boolean isOnOrigin) {
     epoch = cursor.epoch();
     long flushedTick = feed.flushedTicks[shard];
-    sentTick = isStandby ? flushedTick : Math.min(Math.max(sentTick, cursor.tick()), flushedTick);
-    isStandby = cursor.isStandby();
+    sentTick = Math.min(Math.max(sentTick, cursor.tick()), flushedTick);
+    isStandbyRequested = cursor.isStandby();
     if (isOnOrigin && feed.getChain(shard) == null) {
       // A replica that does not serve tracks the cursor, to continue from it once it leads.
       missingTick = cursor.tick();
     } else if (cursor.missingTick() == 0 || sequence >= answerSequence) {
       missingTick = cursor.missingTick();
     }
+  }
+
+  /** Stops the live rows, or resumes them at the head. */
+  void setStandby(boolean isNowStandby) {
+    sentTick = isStandby ? feed.flushedTicks[shard] : sentTick;
+    isStandby = isNowStandby;
   }
 
   boolean needsRepair() {

@@ -1,5 +1,8 @@
 package dev.candor.core.broadcast;
 
+import dev.candor.core.delta.DeltaFrame;
+import dev.candor.core.delta.DeltaRow;
+import dev.candor.core.lease.PeerClocks;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
@@ -9,6 +12,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** The receiver's state for one node to which it subscribes. */
 final class Upstream {
@@ -34,14 +38,20 @@ final class Upstream {
   /** When the last repair of any shard arrived. */
   long repairNanos = Stamps.NONE;
 
-  private final List<Upstream> dueUpstreams;
+  private final Consumer<Upstream> acknowledgementScheduler;
   private List<Integer> sourceRanks = List.of();
   private long bootId;
   private long sequence;
   private int unacknowledgedBytes;
 
-  Upstream(Address address, int shardCount, List<Upstream> dueUpstreams, long nowNanos) {
-    this.dueUpstreams = dueUpstreams;
+  /** Creates an upstream that is acknowledged only by renewals. */
+  Upstream(Address address, int shardCount, long nowNanos) {
+    this(address, shardCount, _ -> {}, nowNanos);
+  }
+
+  Upstream(
+      Address address, int shardCount, Consumer<Upstream> acknowledgementScheduler, long nowNanos) {
+    this.acknowledgementScheduler = acknowledgementScheduler;
     this.address = address;
     this.deliveredTicks = new long[shardCount];
     this.activeNanos = nowNanos;
@@ -71,9 +81,24 @@ final class Upstream {
     return transferNanos;
   }
 
+  /** Returns {@code frame} with its stamps on this node's clock. */
+  static DeltaFrame translateFrame(
+      DeltaFrame frame, Peer sender, PeerClocks clocks, long nowNanos) {
+    // After a freeze of both local clocks, earlier samples translate a stamp into the future.
+    return frame.withBaseStamp(
+        Math.min(nowNanos, clocks.translate(sender, frame.getBaseStampNanos())));
+  }
+
+  /** Takes a row whose stamp is on this node's clock. */
+  void recordRow(DeltaRow row) {
+    int shard = row.shard();
+    deliveredTicks[shard] = Math.max(deliveredTicks[shard], row.toTick());
+    stampsNanos[shard] = Math.max(stampsNanos[shard], row.stampNanos());
+  }
+
   void scheduleAcknowledgement() {
     isAcknowledgementDue = true;
-    dueUpstreams.add(this);
+    acknowledgementScheduler.accept(this);
   }
 
   int getSourceRank(int stripe) {

@@ -3,6 +3,7 @@ package dev.candor.core.broadcast;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Address;
 import dev.candor.core.repair.Cursor;
+import dev.candor.core.wire.Lane;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -19,6 +20,7 @@ final class Upstreams {
   /** A replica that does not lead is renewed in one round of this many. */
   private static final int IDLE_RENEWAL_PERIOD = 3;
 
+  final AggregatorSelector aggregators;
   private final EdgeContext context;
   private final List<ShardReceiver> receivers;
   private final Relay relay;
@@ -32,6 +34,7 @@ final class Upstreams {
     this.context = context;
     this.relay = relay;
     this.receivers = receivers;
+    aggregators = new AggregatorSelector(context, this::requestUpdate);
   }
 
   @Nullable Upstream find(@Nullable Address address) {
@@ -63,7 +66,7 @@ final class Upstreams {
       for (Address address : stripes.get(shard % stripes.size()).listSources(shard)) {
         shardsByAddress.computeIfAbsent(address, _ -> new BitSet()).set(shard);
         upstreams.computeIfAbsent(
-            address, _ -> new Upstream(address, receivers.size(), dueUpstreams, nowNanos));
+            address, _ -> new Upstream(address, receivers.size(), dueUpstreams::add, nowNanos));
       }
     }
     for (Upstream upstream : upstreams.values()) {
@@ -73,6 +76,7 @@ final class Upstreams {
       upstream.liveShards = new BitSet();
       upstream.shards.stream()
           .filter(shard -> !stripes.get(shard % stripes.size()).isStandby(upstream.address, shard))
+          .filter(shard -> !aggregators.isStandby(upstream.address, shard))
           .forEach(upstream.liveShards::set);
       if (previousShards.isEmpty()) {
         sendPingAndSeenPosition(upstream, highestTick, nowNanos);
@@ -95,6 +99,9 @@ final class Upstreams {
               upstream.address,
               new BroadcastMessage.SeenPosition(
                   shard, context.sink().getSeenPosition(shard), highestTick));
+      if (aggregators.isStandby(upstream.address, shard)) {
+        context.sendProbe(upstream.address, 0, Lane.DATAGRAM, nowNanos);
+      }
     }
   }
 
@@ -108,6 +115,7 @@ final class Upstreams {
       }
       turn++;
     }
+    aggregators.renewSubscriptions(stripes, nowNanos);
   }
 
   /** Returns whether {@code upstream} is an origin that sends nothing while its shard advances. */
@@ -146,14 +154,6 @@ final class Upstreams {
           stripe.selector.isActingReserve()
               && context.topology().origins().get(shard).contains(upstream.address);
     }
-    // No edge gets fewer pushes than it has requested because a relay above it is late.
-    long intervalNanos =
-        Math.min(
-            context.pushInterval().getNanos(),
-            relay.findIntervalNanos(
-                subscriber ->
-                    !subscriber.peer.address().equals(upstream.address)
-                        && subscriber.hasAnyShard(upstream.shards)));
     context
         .network()
         .send(
@@ -162,7 +162,22 @@ final class Upstreams {
                 messageCount++,
                 isReserve,
                 isUnserved,
-                (int) TimeUnit.NANOSECONDS.toMillis(intervalNanos),
+                (int) TimeUnit.NANOSECONDS.toMillis(getIntervalNanos(upstream)),
                 cursors));
+  }
+
+  /** Returns the least time between pushes to request from {@code upstream}. */
+  private long getIntervalNanos(Upstream upstream) {
+    int shard = upstream.shards.nextSetBit(0);
+    if (shard >= 0 && context.topology().origins().get(shard).contains(upstream.address)) {
+      return upstream.liveShards.get(shard) ? aggregators.getDirectIntervalNanos(shard) : 0;
+    }
+    // No edge gets fewer pushes than it has requested because a relay above it is late.
+    return Math.min(
+        context.pushInterval().getNanos(),
+        relay.findIntervalNanos(
+            subscriber ->
+                !subscriber.peer.address().equals(upstream.address)
+                    && subscriber.hasAnyShard(upstream.shards)));
   }
 }

@@ -41,6 +41,11 @@ public record Lineage(long incarnation, long epoch, long writeCount) {
 
   /** Returns the index of the replica that leads this epoch. */
   public int replicaIndex() {
+    return getReplicaIndex(epoch);
+  }
+
+  /** Returns the index of the replica that leads {@code epoch}. */
+  public static int getReplicaIndex(long epoch) {
     return (int) (epoch & ((1 << REPLICA_BITS) - 1));
   }
 

@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Pings watched peers, and translates their stamps into this node's clock. The same samples give
@@ -28,6 +29,8 @@ public final class PeerClocks implements StateMachine {
     long usedNanos;
     boolean isWatched;
     long lastPongNanos;
+    @Nullable Peer responder;
+    long respondedNanos;
 
     /** The highest {@code pingNanos - pongNanos} of the samples. */
     long maxSkewNanos;
@@ -104,6 +107,12 @@ public final class PeerClocks implements StateMachine {
         : Math.max(0, Math.min(nowNanos, nextPingNanos) - link.lastPongNanos);
   }
 
+  /** Returns the node at {@code address} if it has answered within {@link #WATCH_NANOS}. */
+  public @Nullable Peer findResponder(Address address, long nowNanos) {
+    Link link = links.get(address);
+    return link == null || nowNanos - link.respondedNanos > WATCH_NANOS ? null : link.responder;
+  }
+
   /** Returns the lowest recent round trip, or {@code defaultNanos} without a sample. */
   public long getRoundTripNanos(Address address, long defaultNanos) {
     Link link = links.get(address);
@@ -141,6 +150,8 @@ public final class PeerClocks implements StateMachine {
         link.maxSkewNanos = Math.max(link.maxSkewNanos, sample.pingNanos - sample.pongNanos);
       }
       link.lastPongNanos = nowNanos;
+      link.responder = sender;
+      link.respondedNanos = nowNanos;
     }
   }
 

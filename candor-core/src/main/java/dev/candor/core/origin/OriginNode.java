@@ -71,7 +71,16 @@ public final class OriginNode implements StateMachine {
       RandomGenerator random) {
     this.settings = settings;
     this.random = random;
-    publisher = new Publisher(self, settings.shard(), network, sealedShard, settings.broadcast());
+    peerClocks = new PeerClocks(self, network);
+    publisher =
+        new Publisher(
+            self,
+            settings.shard(),
+            topology,
+            network,
+            peerClocks,
+            sealedShard,
+            settings.broadcast());
     context =
         new ShardContext(
             settings.shard(),
@@ -86,7 +95,6 @@ public final class OriginNode implements StateMachine {
     startupWait = new StartupWait(context, settings.minStartupWaitNanos());
     leaderProbe = new ServingLeaderProbe(self.address(), context);
     survey = new ShardSurvey(context);
-    peerClocks = new PeerClocks(self, network);
     fillService =
         new FillService(settings.shard(), network, sealedShard, sealedShard, fillObserver);
   }

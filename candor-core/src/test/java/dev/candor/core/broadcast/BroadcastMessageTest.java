@@ -54,6 +54,10 @@ class BroadcastMessageTest {
             new BroadcastMessage.PositionAnswer(shard, shard + 1, new Position(lineage, tick)),
             new BroadcastMessage.Referral(shard, addresses),
             new BroadcastMessage.Fragment(kind, tick, ErasureCode.encode(payload).getLast()),
+            new BroadcastMessage.AggregatedSubscribe(
+                new BroadcastMessage.Subscribe(tick, 0, false, List.of(cursor)), true),
+            new BroadcastMessage.AggregatedPush(
+                new BroadcastMessage.Fragment(kind, tick, ErasureCode.encode(payload).getFirst())),
             new RepairMessage.Probe(lane, shard, shard + 1, -tick),
             new RepairMessage.Digest(
                 lane,

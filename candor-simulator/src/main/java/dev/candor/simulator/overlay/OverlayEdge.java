@@ -68,11 +68,14 @@ final class OverlayEdge implements StateMachine, Invalidator {
 
   /** Returns the age of the oldest lease. */
   long getLeaseAgeNanos() {
-    long stampNanos = Long.MAX_VALUE;
-    for (SyntheticShard shard : fleet.shards) {
-      stampNanos = Math.min(stampNanos, sink.getStampNanos(shard.shard));
-    }
-    return host.getLeaseClock().readNanos() - stampNanos;
+    return fleet.shards.stream()
+        .mapToLong(shard -> getLeaseAgeNanos(shard.shard))
+        .max()
+        .orElseThrow();
+  }
+
+  long getLeaseAgeNanos(int shard) {
+    return host.getLeaseClock().readNanos() - sink.getStampNanos(shard);
   }
 
   boolean holdsLease(int shard) {

@@ -32,7 +32,7 @@ final class OverlayFleet {
   final List<SyntheticShard> shards = new ArrayList<>();
   final List<OverlayEdge> edges = new ArrayList<>();
   final SplittableRandom random;
-  private final Topology topology;
+  final Topology topology;
   private final Set<Host> excludedHosts = new HashSet<>();
   private int edgeHostCount;
 
@@ -44,7 +44,6 @@ final class OverlayFleet {
     for (int shard = 0; shard < spec.shardCount(); shard++) {
       Host host = network.addHost("origin-" + shard, Role.ORIGIN, shard % 3, COSTS);
       shards.add(new SyntheticShard(shard, host, spec, scheduler, random.split()));
-      shards.getLast().start(network);
     }
     List<Host> hosts = new ArrayList<>();
     while (hosts.size() < spec.regionCount() * spec.edgesPerRegion()) {
@@ -55,6 +54,7 @@ final class OverlayFleet {
             shards.stream().map(shard -> List.of(shard.host.getAddress())).toList(),
             hosts.stream().limit(2L * spec.regionCount()).map(Host::getAddress).toList(),
             _ -> 0);
+    shards.forEach(shard -> shard.start(network, topology));
     for (Host host : hosts) {
       startEdge(host);
       scheduler.runFor(SECOND / hosts.size() + random.nextLong(100 * MICROSECOND));

@@ -14,6 +14,7 @@ import dev.candor.core.lease.PeerClocks;
 import dev.candor.core.node.Network;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.StateMachine;
+import dev.candor.core.node.Topology;
 import dev.candor.core.wire.Message;
 import dev.candor.core.wire.Protocol;
 import dev.candor.simulator.engine.Host;
@@ -77,9 +78,10 @@ final class SyntheticShard {
   }
 
   /** Starts the origin in a new epoch. */
-  void start(SimulatedNetwork network) {
+  void start(SimulatedNetwork network, Topology topology) {
     links.add(new EpochChain.Link(Lineage.createEpoch(random, 0), sealedTick, writeCount));
-    subscriberCounter = network.startNode(host, Run::new).publisher::getSubscriberCount;
+    subscriberCounter =
+        network.startNode(host, output -> new Run(output, topology)).publisher::getSubscriberCount;
   }
 
   /** Forgets every epoch, as an origin with an empty disk would. */
@@ -151,9 +153,10 @@ final class SyntheticShard {
     private final Publisher publisher;
     private long nextSealNanos = random.nextLong(spec.tickMillis() * MILLISECOND);
 
-    Run(Network network) {
+    Run(Network network, Topology topology) {
       clocks = new PeerClocks(host.getPeer(), network);
-      publisher = new Publisher(host.getPeer(), shard, network, this, spec.settings());
+      publisher =
+          new Publisher(host.getPeer(), shard, topology, network, clocks, this, spec.settings());
     }
 
     @Override

@@ -148,10 +148,13 @@ final class RecordingClient {
   }
 
   private void declareNodes() {
+    boolean aggregates =
+        cluster.getSpec().edgeSettings().broadcast().usesAggregators(cluster.getShards().size());
     for (SimulatedShard shard : cluster.getShards()) {
       for (Host host : shard.getHosts()) {
         history.accept(
-            Node.createOrigin(host.getName(), host.getPeer().region(), shard.getIndex()));
+            Node.createOrigin(
+                host.getName(), host.getPeer().region(), shard.getIndex(), aggregates));
       }
     }
     for (Host host : cluster.getNetwork().listHosts()) {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param duration the period in which faults occur
  * @param hasPages whether clients also read and purge rendered pages
  * @param hasDatabases whether the writers commit to databases that the origins follow
+ * @param hasAggregators whether gateways use aggregators; 2 more shards are drawn then
  */
 public record Scenario(
     long seed,
@@ -27,11 +28,34 @@ public record Scenario(
     @Nullable Duration duration,
     @Nullable Profile profile,
     boolean hasPages,
-    boolean hasDatabases) {
+    boolean hasDatabases,
+    boolean hasAggregators) {
+
+  /** Creates a scenario with the default rule for aggregators, which its few shards do not meet. */
+  public Scenario(
+      long seed,
+      @Nullable Integer edgeCount,
+      @Nullable Integer regionCount,
+      @Nullable Integer shardCount,
+      @Nullable Duration duration,
+      @Nullable Profile profile,
+      boolean hasPages,
+      boolean hasDatabases) {
+    this(
+        seed, edgeCount, regionCount, shardCount, duration, profile, hasPages, hasDatabases, false);
+  }
 
   public Scenario withSeed(long newSeed) {
     return new Scenario(
-        newSeed, edgeCount, regionCount, shardCount, duration, profile, hasPages, hasDatabases);
+        newSeed,
+        edgeCount,
+        regionCount,
+        shardCount,
+        duration,
+        profile,
+        hasPages,
+        hasDatabases,
+        hasAggregators);
   }
 
   /** Returns the command that repeats this run. */
@@ -44,7 +68,8 @@ public record Scenario(
         + (duration == null ? "" : " --duration " + duration.toMillis() + "ms")
         + (profile == null ? "" : " --faults " + profile.name().toLowerCase(Locale.ROOT))
         + (hasPages ? " --pages" : "")
-        + (hasDatabases ? " --sql" : "");
+        + (hasDatabases ? " --sql" : "")
+        + (hasAggregators ? " --aggregators" : "");
   }
 
   ClusterSpec drawClusterSpec(Choices choices, Profile drawnProfile) {
@@ -52,7 +77,8 @@ public record Scenario(
     int regions = Objects.requireNonNullElse(regionCount, choices.drawInt(1, maxRegionCount));
     int edges = Objects.requireNonNullElse(edgeCount, regions + choices.drawInt(1, 8));
     int shards =
-        Objects.requireNonNullElse(shardCount, choices.drawElement(List.of(1, 2, 3, 3, 4)));
+        Objects.requireNonNullElse(
+            shardCount, choices.drawElement(List.of(1, 2, 3, 3, 4)) + (hasAggregators ? 2 : 0));
     var origins =
         new ClusterSpec.Origins(
             shards,
@@ -71,7 +97,7 @@ public record Scenario(
         ClusterSpec.spreadEdges(edges, regions),
         origins,
         new Geography(choices.drawElement(List.of(0.1, 0.5, 1.0)), 250_000_000, 0),
-        new EdgeSettings(broadcast),
+        new EdgeSettings(hasAggregators ? broadcast.with("aggregate-from", "2") : broadcast),
         // An eviction at a former owner permits a refetch, but the new owner cannot report it.
         choices.drawChance(0.25)
                 && drawnProfile != Profile.CHURN

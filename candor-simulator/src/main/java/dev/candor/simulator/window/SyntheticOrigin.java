@@ -19,6 +19,7 @@ import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Network;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.StateMachine;
+import dev.candor.core.node.Topology;
 import dev.candor.core.origin.StoreKeys;
 import dev.candor.core.origin.values.FillService;
 import dev.candor.core.origin.values.MemoryGrantStore;
@@ -66,6 +67,7 @@ public final class SyntheticOrigin implements StateMachine, DeltaSource, ShardRe
   public SyntheticOrigin(
       Peer self,
       int shard,
+      Topology topology,
       Network network,
       WindowOptions options,
       RandomGenerator random,
@@ -79,7 +81,9 @@ public final class SyntheticOrigin implements StateMachine, DeltaSource, ShardRe
     chain = new EpochChain(1, List.of(new EpochChain.Link(epoch, startTick, storedKeyCount)));
     seal = new Seal(new Lineage(1, epoch, storedKeyCount), startTick, Stamps.NONE);
     clocks = new PeerClocks(self, network);
-    publisher = new Publisher(self, shard, network, this, options.parseBroadcastSettings());
+    publisher =
+        new Publisher(
+            self, shard, topology, network, clocks, this, options.parseBroadcastSettings());
     fills = new FillService(shard, network, this, new MemoryGrantStore(), (_, _, _, _, _) -> {});
   }
 

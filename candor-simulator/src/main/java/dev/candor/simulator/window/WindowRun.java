@@ -105,7 +105,13 @@ public final class WindowRun {
     Function<Network, SyntheticOrigin> factory =
         network ->
             new SyntheticOrigin(
-                host.getPeer(), shard.getIndex(), network, options, random.split(), startTick);
+                host.getPeer(),
+                shard.getIndex(),
+                cluster.getTopology(),
+                network,
+                options,
+                random.split(),
+                startTick);
     SyntheticOrigin origin = cluster.getNetwork().startNode(host, factory);
     origins.add(origin);
     long commitNanos = cluster.getSpec().origins().commitNanos();

@@ -412,7 +412,7 @@ class DisseminationTest {
     shard.host.killNode();
     fleet.scheduler.runFor(3 * SECOND);
     assertThat(fleet.edges).noneMatch(OverlayEdge::holdsEveryLease);
-    shard.start(fleet.network);
+    shard.start(fleet.network, fleet.topology);
     assertThat(fleet.scheduler.runUntil(fleet::holdsEveryLease, 700 * MILLISECOND)).isTrue();
     assertThat(shard.peerPositions).isEmpty();
   }
@@ -422,7 +422,7 @@ class DisseminationTest {
     OverlayFleet fleet = startFleet(2, 5);
     SyntheticShard shard = fleet.shards.getFirst();
     shard.eraseChain();
-    shard.start(fleet.network);
+    shard.start(fleet.network, fleet.topology);
     fleet.scheduler.runFor(250 * MILLISECOND);
     assertThat(shard.peerPositions).isNotEmpty();
     fleet.scheduler.runFor(2 * SECOND);

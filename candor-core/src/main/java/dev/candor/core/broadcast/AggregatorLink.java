@@ -1,0 +1,52 @@
+package dev.candor.core.broadcast;
+
+import dev.candor.core.delta.DeltaRow;
+import dev.candor.core.node.Address;
+
+/**
+ * A gateway's subscription to one aggregator, and the loss on that path. The region's other gateway
+ * repairs a lost push within a tick, so repeats and parity are worth their packets only when both
+ * would often lose the same one: above about 1% loss.
+ */
+final class AggregatorLink {
+  /** A lost push adds this to the score, and each other push subtracts 1. */
+  private static final int LOSS_SCORE = 100;
+
+  private static final int MAX_SCORE = 3 * LOSS_SCORE;
+
+  /**
+   * Redundancy hides the loss, so it ends after this many pushes, and the loss is measured anew.
+   */
+  private static final int REDUNDANT_PUSH_COUNT = 3_000;
+
+  final Upstream upstream;
+  private boolean hasGap;
+  private int score;
+  private int remainingRedundantCount;
+
+  AggregatorLink(Address address, int shardCount, long nowNanos) {
+    upstream = new Upstream(address, shardCount, nowNanos);
+  }
+
+  void recordRow(DeltaRow row) {
+    long deliveredTick = upstream.deliveredTicks[row.shard()];
+    hasGap |= deliveredTick > 0 && row.fromTick() > deliveredTick;
+    upstream.recordRow(row);
+  }
+
+  /** Follows the rows of one push. */
+  void finishPush() {
+    score = Math.max(0, score + (hasGap ? LOSS_SCORE : -1));
+    hasGap = false;
+    if (score > MAX_SCORE) {
+      score = 0;
+      remainingRedundantCount = REDUNDANT_PUSH_COUNT;
+    } else if (remainingRedundantCount > 0) {
+      remainingRedundantCount--;
+    }
+  }
+
+  boolean isLossy() {
+    return remainingRedundantCount > 0;
+  }
+}
