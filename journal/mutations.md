@@ -62,6 +62,13 @@ The simulator has no real store, so these ran against unit tests only.
 | An idle shard keeps its last snapshot | `SequencerTest.idleShardReadsFromARecentSnapshot` |
 | Batches ignore the backlog | `SequencerTest.backloggedStoreDelaysBatchesButNoSingleOrSourcedWrite` |
 
+## Aggregators
+
+| Mutation | A default test that failed |
+| --- | --- |
+| `Aggregator` stamps each row on arrival | The simulator's `AggregatorTest.aggregatorTranslatesTheStampsOfLateRows` |
+| `Aggregator` keeps its log across epochs | The core's `AggregatorTest.mergeNeverSpansTwoEpochs` |
+
 ## What the sweeps found in the real code
 
 Thousands of seeds missed a wrong answer: with three or more entries under one key ID, a delta skipped some of

@@ -6,13 +6,14 @@ import dev.candor.core.node.Address;
 /**
  * A gateway's subscription to one aggregator, and the loss on that path. The region's other gateway
  * repairs a lost push within a tick, so repeats and parity are worth their packets only when both
- * would often lose the same one: above about 1% loss.
+ * would often lose the same one: once two of 300 pushes are lost.
  */
 final class AggregatorLink {
   /** A lost push adds this to the score, and each other push subtracts 1. */
-  private static final int LOSS_SCORE = 100;
+  private static final int LOSS_SCORE = 300;
 
-  private static final int MAX_SCORE = 3 * LOSS_SCORE;
+  /** A longer gap is a storm, an outage or a new leader, which redundancy would not prevent. */
+  private static final int MAX_LOST_TICK_COUNT = 100;
 
   /**
    * Redundancy hides the loss, so it ends after this many pushes, and the loss is measured anew.
@@ -29,8 +30,8 @@ final class AggregatorLink {
   }
 
   void recordRow(DeltaRow row) {
-    long deliveredTick = upstream.deliveredTicks[row.shard()];
-    hasGap |= deliveredTick > 0 && row.fromTick() > deliveredTick;
+    long gapTicks = row.fromTick() - upstream.deliveredTicks[row.shard()];
+    hasGap |= gapTicks > 0 && gapTicks <= MAX_LOST_TICK_COUNT;
     upstream.recordRow(row);
   }
 
@@ -38,7 +39,7 @@ final class AggregatorLink {
   void finishPush() {
     score = Math.max(0, score + (hasGap ? LOSS_SCORE : -1));
     hasGap = false;
-    if (score > MAX_SCORE) {
+    if (score > LOSS_SCORE) {
       score = 0;
       remainingRedundantCount = REDUNDANT_PUSH_COUNT;
     } else if (remainingRedundantCount > 0) {

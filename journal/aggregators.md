@@ -1,0 +1,37 @@
+# Aggregators
+
+## The problem
+
+Each shard sent a datagram a tick to every gateway and acting reserve. With 64 shards that is 6,400 packets a second at one host, on
+virtual machines whose network saturates near 10,000 ([time-breakdown.md](time-breakdown.md)). For 30 regions, a leader sent 6,000.
+A tick of all shards is about 8.6 kB, so the floor at a gateway is 800 packets a second.
+
+## Options
+
+These were compared by arithmetic, for 64 shards, 30 regions and 1,200-byte datagrams. Only the last was built.
+
+| Option | Packets a second | Why not |
+| --- | --- | --- |
+| The gateways of the origins' region aggregate | 6,400 at each of them, if the origins have one site | It gains nothing for one region, and a site needs edges |
+| Two origins of each site, with parity | 1,200 at a gateway; 14,100 at an aggregator with three sites; 5,600 inbound with one | The aggregator's host saturates |
+| Two origins for each 8 shards, with repeats | 1,700 at a gateway; 6,800 at an aggregator | The region's other gateway already repairs a loss within a tick |
+| **Two origins for each 8 shards, with redundancy only above 1% loss** | 800 to 900 at a gateway; 3,800 at an aggregator; 200 from a leader | |
+
+## Decisions
+
+- **Gateways compute the plan.** Any origin relays what it is asked for, so there is no election, and a disagreement costs only copies.
+- **Gateways keep a standby cursor at each leader.** Rollback detection, fitness, repairs, detours and forwarders then need no change, and an aggregator
+  needs no store, no validation and no repair. The cost is three packets for each replica every 600 ms: 320 a second for 64 replicas, and 960 for 192.
+- **The fallback has a reduced rate.** A late gateway cannot tell itself from a late aggregator. Asking the leader first who is ahead takes a second round trip,
+  which lapses a lease at 260 ms. So the gateway subscribes at once, to pushes 40 ms apart: at most 50 packets a second a shard, with repeats. Reserves get the same.
+- **Storms bypass them.** An aggregator would send 16,000 packets for one tick of a storm, where each leader sends 3,900. The leader decides, since it knows first.
+- **No new time constant.** The rules reuse the silence timeout, the heartbeat, a detour's trial, the lease and the expiry of clock samples.
+
+## What we got wrong
+
+The first 150 seeds had one violation of "no blind serving": an edge that was cut from a leader still had its lease, through an aggregator.
+The stamp was true. The checker's paths led only through edges, so a history now declares which origins may relay. They count for that check alone.
+
+## Measurements
+
+MEASUREMENTS
