@@ -15,7 +15,7 @@ These were compared by arithmetic, for 64 shards, 30 regions and 1,200-byte data
 | The gateways of the origins' region aggregate | 6,400 at each of them, if the origins have one site | It gains nothing for one region, and a site needs edges |
 | Two origins of each site, with parity | 1,200 at a gateway; 14,100 at an aggregator with three sites; 5,600 inbound with one | The aggregator's host saturates |
 | Two origins for each 8 shards, with repeats | 1,700 at a gateway; 6,800 at an aggregator | The region's other gateway already repairs a loss within a tick |
-| **Two origins for each 8 shards, with redundancy only above 1% loss** | 800 to 900 at a gateway; 3,800 at an aggregator; 200 from a leader | |
+| **Two origins for each 8 shards, with redundancy only after losses** | 800 to 900 at a gateway; 3,800 at an aggregator; 200 from a leader | |
 
 ## Decisions
 
@@ -34,4 +34,15 @@ The stamp was true. The checker's paths led only through edges, so a history now
 
 ## Measurements
 
-MEASUREMENTS
+Simulated (`candor simulate window`, 64 shards in three sites, 8 regions, 250,000 writes/s, one seed each). Direct is `--broadcast aggregate_from=10000`.
+
+| Edges; loss | Last edge's excess p99, ms: direct; aggregated | Messages a second at an edge | Bytes an invalidation |
+| --- | --- | --- | --- |
+| 32, half of them gateways; none | 8.5; 10.5 | 3,950; 1,255 | 5.8; 3.4 |
+| 16, all gateways; 0.2% | 3.5; 12.8 | 7,282; 1,960 | 8.3; 4.1 |
+| 16, all gateways; 1% | 11.4; 13.2 | 7,246; 2,473 | 8.3; 5.9 |
+
+The second bundle costs about 2 ms. At a low loss, a lost push costs its 8 shards a tick, and with 8 regions that reaches the p99.
+Redundancy first began only after four losses in about 100 pushes: at 1% loss and 32 edges, the p99 was then 48 ms against 18, and the maximum 188.
+
+Of 2,000 seeds with `--aggregators`, 4 broke "one refetch", all in the `stalls` profile and with the reason `owner_changed`. Without aggregators, 5 of 120 seeds of that profile with 5 shards break it too.
