@@ -131,3 +131,22 @@ Lincheck found those at first. After the stream and the slots were rewritten, th
 | Its tag is not compared | `SessionKeysTest.introductionWithAnotherKeyRunOrCounterIsRefusedAndChangesNothing` |
 | The receiver accepts membership messages | `DerivedSessionTest.receiverDropsARepeatedPacketAndAMembershipMessage` |
 | Sessions are derived right after a reload | `DerivedSessionTest.memberNeedsAHandshakeAfterAReload` |
+
+## Frames
+
+Each of these was put into a scratch copy of `DeltaReceiver`, `DeltaApplier` or their neighbors ([frames.md](frames.md)), with the unit tests only.
+
+| Mutation | A test that failed |
+| --- | --- |
+| Ages without the drift allowance | `DeltaFrameTest.ageCoversTheDriftOfAnyOtherClock` |
+| A frame stamped on arrival | `DelayedStreamTest.steadyStreamOfLateDeltasRenewsNoLease` |
+| A row with an unknown field is applied | `EdgeStreamTest.otherUnknownFieldStopsTheCursorLeaseAndRelayingOfItsShardOnly` |
+| A chain is not checked against fills; a fill is not checked against a queued chain | `DeltaQueueTest.rollbackThatOnlyAFillProvesRenewsNoLeaseAndIsReported`; `fillThatAQueuedChainLacksIsRefused` |
+| A chain that has dropped the stream's epoch continues it | `DeltaQueueTest.cacheJoinsAgainWithTheStreamIfOnlyAFillLinksItToTheChain` |
+| A join does not raise the floor; does not wait for the drop | `ReadRuleTest.joiningAStreamFencesTheShardsThatAreBehindIt`; `EntryStoreTest.replacedHistoryIsDroppedInStepsBeforeItsStreamIsJoined` |
+| A dependency is dropped once it is received | `ReadRuleTest.effectWaitsForItsTransitiveCause` |
+| A receipt lacks the packed IDs | `ReadRuleTest.supersededFillAnswersEarlierReadsOnly` |
+| An ID that is added during a rebuild misses the new filter | `ResidencyFilterTest.rebuildsMissNoIdAndForgetTheRemovedOnes` |
+| A deferred join takes an older row (survived at first) | `DeltaQueueTest.cacheThatIsDroppingTheShardJoinsAtNoEarlierTickThanTheStream` |
+| A receipt lacks a large set; a row beyond a gap is forgotten (both survived at first) | `DeltaApplierTest.rowsInAndOutOfOrderOvertakeTheFillsOfTheirIds` |
+| A tick is published before its invalidation (survived at first) | `DeltaApplierTest.nothingOfARowIsPublishedBeforeItsIdsAreInvalidated` |

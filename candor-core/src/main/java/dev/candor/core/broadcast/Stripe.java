@@ -59,7 +59,10 @@ final class Stripe {
   private boolean wasLastAnswerLate;
 
   private String host = "";
-  private List<Peer> members = List.of();
+  /** Whether a detour or a forwarder may be left from this edge's time as a gateway. */
+ private boolean hasDetours;
+
+ private List<Peer> members = List.of();
 
   Stripe(int index, EdgeContext context, List<ShardReceiver> receivers, Upstreams upstreams) {
     this.index = index;
@@ -264,22 +267,7 @@ final class Stripe {
     }
     ReservePosition current = reserve;
     selector.checkReturn(nowNanos);
-    for (int shard : shards) {
-      Detour detour = getDetour(shard);
-      boolean isImpaired =
-          isGateway()
-              && (detour.isDirectPathSilent(context.settings(), nowNanos)
-                  || !selector.isOriginCurrent(shard, nowNanos));
-      if (detour.getAddress() != null && detour.checkReturn(isImpaired, nowNanos)) {
-        upstreams.requestUpdate();
-      }
-      if (isGateway()) {
-        updateDirectShard(shard, isImpaired, nowNanos);
-      }
-      if (renews) {
-        updateForwarder(shard, nowNanos);
-      }
-    }
+    if (isGateway() || hasDetours) { maintainDetours(renews, nowNanos); }
     monitor.takeSample(nowNanos);
     // No digest matters for a shard whose long gap is on its way.
     List<Integer> laggingShards =
@@ -337,6 +325,27 @@ final class Stripe {
       }
     } else if (renews) {
       probeNext(contacts.listAll(), roundCount, nowNanos);
+    }
+  }
+
+  private void maintainDetours(boolean renews, long nowNanos) {
+    hasDetours = isGateway();
+    for (int shard : shards) {
+      Detour detour = getDetour(shard);
+      boolean isImpaired =
+          isGateway()
+              && (detour.isDirectPathSilent(context.settings(), nowNanos)
+                  || !selector.isOriginCurrent(shard, nowNanos));
+      if (detour.getAddress() != null && detour.checkReturn(isImpaired, nowNanos)) {
+        upstreams.requestUpdate();
+      }
+      if (isGateway()) {
+        updateDirectShard(shard, isImpaired, nowNanos);
+      }
+      if (renews) {
+        updateForwarder(shard, nowNanos);
+      }
+      hasDetours |= detour.getAddress() != null || detour.forwarder.getAddress() != null;
     }
   }
 

@@ -1,0 +1,45 @@
+# One frame a tick
+
+An edge spent 19% of a core on a fleet to follow 250,000 writes a second from 64 shards, and 191 edges on 8 cores have 4% each
+([time-breakdown.md](time-breakdown.md)). A leaf woke 1,000 times a second. It decoded each shard's delta into objects, decided twice what it meant, once on
+each thread, and encoded it again for its log and its children.
+
+## Roofline
+
+A program that only wakes every 10 ms, reads and decrypts 8.6 kB, decodes 2,496 IDs and tests them against a filter took 1.1% of a core with 20,000 objects
+(48 us to wake and read, 23 to decrypt, 6 to decode, 36 to filter), and 2.1% with a million. A prototype of frames, without tests, reached 3.3% to 3.7% for the mean edge of a shared JVM.
+
+## Decisions
+
+| Choice | Rejected, and why |
+| --- | --- |
+| A frame is the only form on the wire and in the log. A column has a minimum and a width, so any delta fits | The prototype's 16 bytes a row fell back to lists of deltas for storms, databases and over 64 shards, and converted frames back at each irregularity. That is two paths through the safety rule |
+| Each row has its epoch, in 8 bytes | One hash of all epochs saves 6% of the bytes, but makes a frame all or nothing, so one shard's failover would stop 63 others |
+| IDs are distances at one width a row, after a first ID in a column | Rice codes are about 6% smaller, but a relay must decode them to validate them. Any bits of a fixed width are valid |
+| A row's payload is byte-aligned and refers to nothing else, and a push has a list of frames | One ID column for the frame would make each merge a bit copy. Now rows are merged by `arraycopy`, and the frames of sites are forwarded side by side |
+| Whoever builds a frame adds the drift allowance to the ages | Adding it at each hop needs no new bytes either, but compounds nothing and so gains nothing. Without it, a slow gateway's ages would be 18% too short on a fast leaf |
+| The stream's thread decides what a row means, and the control state only carries that out | Both used to decide, because a fill can prove a rollback that the stream cannot see. The chain and the fills' position now share one short monitor (`ShardHistory`). Deciding chains under the control lock would let a read delay a failover |
+| The stream's thread applies a frame after its pushes have left, if the control lock is free | Always applying would let a heal of a million objects, or thousands of installs, delay the next frame. Those go to the control thread |
+| One Bloom filter for all shards, rebuilt in steps | A filter for each shard and segment was 44% of the control thread's time: five cold objects a row before the first bit |
+
+## Measurements
+
+MEASUREMENTS
+
+## A long gap, once
+
+With one stripe a gateway receives every shard's gap, and a slow one stalls twice as long. `slowEdgesReceiveALongGapOnce` then failed for all of 12 seeds; with two stripes it had failed for 3.
+
+1. A stalled subscriber's subscription expired, so its next request looked new. The sender now keeps it for 8 s after a long gap.
+2. An edge timed its request out while the answer was in its own backlog. Its stalls no longer count.
+3. A stalled sender answered a request that its child had long since taken to the origins. After a stall of 1 s it answers only a request that acknowledges a later push.
+4. A log with two copies of a gap sent both. A read now starts at the last row that reaches back far enough.
+
+Changes 1 and 2 alone passed 5 of 12 seeds with two stripes, and none with one. The simulator also charged a gateway for merging each gap that it had received as fragments, 1.3 s a shard, which no edge does.
+With all four and that correction, every edge got each gap exactly once in 18 of 20 runs, and in 16 of 16 on a later commit. The tests now count gaps. Their byte limit had included digests, was 41 bytes from failing, and missed a duplicate below a gateway.
+
+## What failed
+
+- **We expected the control lock to show in the total.** It moved the work from one thread to the other and saved 100 wake-ups a second, but deleting `ReadCoalescer` doubled a gateway's wake-ups, and in a region of 24 the two cancel.
+- Pongs and digests still travel in their own packets. Holding them for the next frame would save 6 of a leaf's wake-ups a second, about 0.03% of a core by estimate, and needs a queue for each subscriber. Not built.
+- Lincheck no longer finds a tick that is published before its invalidation, even in 6,000 interleavings. We did not find out why. `DeltaApplierTest` checks that order directly.
