@@ -217,7 +217,6 @@ public final class Disseminator implements StateMachine {
     hasReceivedPush = true;
     context.sink().finishRows(nowNanos);
     relay.finishRows(nowNanos);
-    upstreams.sendDueAcknowledgements(stripes, nowNanos);
   }
 
   private void sendDigest(Peer prober, RepairMessage.Probe probe, long nowNanos) {
@@ -292,6 +291,7 @@ public final class Disseminator implements StateMachine {
     if (!areRanksCurrent) {
       relay.sourceRanks = stripes.stream().map(stripe -> stripe.selector.getSourceRank()).toList();
     }
+    upstreams.sendDueAcknowledgements(stripes, nowNanos);
     upstreams.updateSubscriptions(stripes, nowNanos);
     return Math.min(deadlineNanos, relay.poll(nowNanos));
   }

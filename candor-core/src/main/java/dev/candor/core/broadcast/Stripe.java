@@ -59,10 +59,11 @@ final class Stripe {
   private boolean wasLastAnswerLate;
 
   private String host = "";
-  /** Whether a detour or a forwarder may be left from this edge's time as a gateway. */
- private boolean hasDetours;
 
- private List<Peer> members = List.of();
+  /** Whether a detour or a forwarder may be left from this edge's time as a gateway. */
+  private boolean hasDetours;
+
+  private List<Peer> members = List.of();
 
   Stripe(int index, EdgeContext context, List<ShardReceiver> receivers, Upstreams upstreams) {
     this.index = index;
@@ -267,7 +268,9 @@ final class Stripe {
     }
     ReservePosition current = reserve;
     selector.checkReturn(nowNanos);
-    if (isGateway() || hasDetours) { maintainDetours(renews, nowNanos); }
+    if (isGateway() || hasDetours) {
+      maintainDetours(renews, nowNanos);
+    }
     monitor.takeSample(nowNanos);
     // No digest matters for a shard whose long gap is on its way.
     List<Integer> laggingShards =

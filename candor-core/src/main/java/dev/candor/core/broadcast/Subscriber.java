@@ -31,6 +31,9 @@ final class Subscriber {
 
   private static final int MAX_LOST_ANSWER_COUNT = 3;
 
+  /** The merges of several shards share a push until it has this size. */
+  private static final int MAX_JOINED_REPAIR_BYTES = 16 << 10;
+
   /**
    * The ticks of all shards that one push resends. Even with a full row for each tick, that is
    * within the limit of a message.
@@ -179,6 +182,9 @@ final class Subscriber {
     while (hasShortGaps && isWritable(nowNanos)) {
       hasShortGaps = resendFrames(nowNanos);
     }
+    List<ShardChain> chains = new ArrayList<>();
+    List<DeltaRow> rows = new ArrayList<>();
+    int byteCount = 0;
     // The shards take turns, so that none waits for the window indefinitely.
     for (int count = 0; count < subscriptions.size() && isWritable(nowNanos); count++) {
       nextRepairIndex = (nextRepairIndex + 1) % subscriptions.size();
@@ -195,12 +201,28 @@ final class Subscriber {
           // A subscriber that stalls on this answer would otherwise be new, and get it again.
           expiryNanos = nowNanos + 2 * EdgeContext.LONG_GAP_NANOS;
         }
-        List<ShardChain> chains = new ArrayList<>();
         addMissingChain(subscription, chains);
-        sendPush(
-            relay.createPush(TrafficKind.REPAIR, chains, FrameBuilder.packRows(repair)), nowNanos);
+        rows.addAll(repair);
+        byteCount += repair.stream().mapToInt(DeltaRow::estimateWireBytes).sum();
+        // Between regions, a loss must not cost the repairs of several shards.
+        if (!relay.isLocal(peer) || byteCount >= MAX_JOINED_REPAIR_BYTES) {
+          sendRepair(chains, rows, nowNanos);
+          byteCount = 0;
+        }
       }
     }
+    if (!rows.isEmpty()) {
+      sendRepair(chains, rows, nowNanos);
+    }
+  }
+
+  /** Sends and clears {@code chains} and {@code rows}. */
+  private void sendRepair(List<ShardChain> chains, List<DeltaRow> rows, long nowNanos) {
+    sendPush(
+        relay.createPush(TrafficKind.REPAIR, List.copyOf(chains), FrameBuilder.packRows(rows)),
+        nowNanos);
+    chains.clear();
+    rows.clear();
   }
 
   /**

@@ -28,6 +28,7 @@ final class ResidencyFilter {
   private record Table(int shard, Int2ObjectHashMap<?> entriesById) {}
 
   private final List<Table> tables = new ArrayList<>();
+  private final long[] block = new long[Long.SIZE];
   private long[] words = new long[MIN_WORD_COUNT];
   private long idCount;
 
@@ -72,10 +73,16 @@ final class ResidencyFilter {
 
   private long testBlock(int shard, int[] keyIds, int offset, int count) {
     long[] filterWords = words;
+    // The loop of loads is kept so short that the processor starts many of them at once.
+    for (int index = 0; index < count; index++) {
+      block[index] = getWordIndex(filterWords, computeHash(shard, keyIds[offset + index]));
+    }
+    for (int index = 0; index < count; index++) {
+      block[index] = filterWords[(int) block[index]];
+    }
     long candidates = 0;
     for (int index = 0; index < count; index++) {
-      long hash = computeHash(shard, keyIds[offset + index]);
-      long missingBits = computeMask(hash) & ~filterWords[getWordIndex(filterWords, hash)];
+      long missingBits = computeMask(computeHash(shard, keyIds[offset + index])) & ~block[index];
       // The count of leading zeros is 64 exactly if no bit is missing.
       candidates |= (long) (Long.numberOfLeadingZeros(missingBits) >>> 6) << index;
     }

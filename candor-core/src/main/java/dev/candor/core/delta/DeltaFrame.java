@@ -29,7 +29,7 @@ public final class DeltaFrame {
   /** Stamps are rounded down to 2^20 ns, about 1 ms. */
   public static final int STAMP_SHIFT = 20;
 
-  static final int MAX_ROW_COUNT = 4_096;
+  public static final int MAX_ROW_COUNT = 4_096;
 
   // The columns.
   static final int SHARD = 0;

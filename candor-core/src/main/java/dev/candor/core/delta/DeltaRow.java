@@ -1,7 +1,11 @@
 package dev.candor.core.delta;
 
+import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Topology;
+import java.nio.IntBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +28,39 @@ public record DeltaRow(
   /** Returns the only row of a new frame. */
   public static DeltaRow of(Delta delta) {
     return FrameBuilder.createFrame(delta).getRow(0);
+  }
+
+  /**
+   * As {@link Delta#merge}, but packed IDs and dependencies are only copied before one sort. A row
+   * without ticks adds only its stamp.
+   */
+  public static DeltaRow merge(List<DeltaRow> rows) {
+    int[] keyIds = new int[rows.stream().mapToInt(DeltaRow::getIdCount).sum()];
+    IntBuffer addedIds = IntBuffer.wrap(keyIds);
+    int[] packedIds = new int[MAX_PACKED_ID_COUNT];
+    long[] ticksByShard = new long[Topology.MAX_SHARD_COUNT];
+    List<Delta> headers = new ArrayList<>(rows.size());
+    long stampNanos = Stamps.NONE;
+    for (DeltaRow row : rows) {
+      addedIds.put(packedIds, 0, row.readIds(packedIds));
+      row.getLargeKeySet().forEachBatch((batch, count) -> addedIds.put(batch, 0, count));
+      row.raiseToDependencies(ticksByShard);
+      stampNanos = Math.max(stampNanos, row.stampNanos);
+      if (headers.isEmpty() || row.toTick > headers.getLast().toTick()) {
+        headers.add(row.toDelta(KeySet.EMPTY, Dependencies.NONE));
+      }
+    }
+    Delta merged = Delta.merge(headers);
+    return of(
+        new Delta(
+            merged.shard(),
+            merged.lineage(),
+            merged.fromTick(),
+            merged.toTick(),
+            createKeySet(keyIds),
+            Dependencies.of(ticksByShard),
+            stampNanos,
+            merged.commitTimes()));
   }
 
   public long getWriteCount() {
@@ -102,37 +139,38 @@ public record DeltaRow(
         + (fields == null ? 0 : fields.estimateWireBytes());
   }
 
-  /** Converts this row for a merge. Fields of a later release are dropped. */
+  /** Converts this row. Fields of a later release are dropped. */
   public Delta toDelta() {
-    // No key has the highest ID, which a set cannot hold.
-    return toDelta(
-        isLarge()
-            ? getLargeKeySet()
-            : KeySet.of(Arrays.stream(listIds()).filter(id -> id < Integer.MAX_VALUE).toArray()));
+    return toDelta(isLarge() ? getLargeKeySet() : createKeySet(listIds()));
   }
 
   /** Converts this row with {@code keyIds} instead of its own. */
   public Delta toDelta(KeySet keyIds) {
+    long[] ticksByShard =
+        new long
+            [getDependencyCount() == 0 ? 0 : RowPayload.getShardLimit(getCount(DeltaFrame.WIDTHS))];
+    raiseToDependencies(ticksByShard);
+    return toDelta(keyIds, Dependencies.of(ticksByShard));
+  }
+
+  private Delta toDelta(KeySet keyIds, Dependencies dependencies) {
+    return new Delta(
+        shard, getLineage(), fromTick, toTick, keyIds, dependencies, stampNanos, getCommitTimes());
+  }
+
+  private void raiseToDependencies(long[] ticksByShard) {
     long[] dependencies = new long[getDependencyCount()];
     readDependencies(dependencies);
-    int shardCount = 0;
-    for (long dependency : dependencies) {
-      shardCount = Math.clamp((int) dependency + 1L, shardCount, Topology.MAX_SHARD_COUNT);
-    }
-    long[] ticksByShard = new long[shardCount];
     for (long dependency : dependencies) {
       ticksByShard[(int) dependency] =
           Math.max(ticksByShard[(int) dependency], toTick - (dependency >> Integer.SIZE));
     }
-    return new Delta(
-        shard,
-        getLineage(),
-        fromTick,
-        toTick,
-        keyIds,
-        Dependencies.of(ticksByShard),
-        stampNanos,
-        getCommitTimes());
+  }
+
+  /** Only a malformed row has the highest ID, which a set cannot hold. */
+  private static KeySet createKeySet(int[] keyIds) {
+    Arrays.setAll(keyIds, index -> Math.min(keyIds[index], Integer.MAX_VALUE - 1));
+    return KeySet.of(keyIds);
   }
 
   private int[] listIds() {

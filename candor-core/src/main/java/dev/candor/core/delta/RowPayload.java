@@ -82,6 +82,11 @@ final class RowPayload {
     }
   }
 
+  /** Returns a number above the shard of every dependency. */
+  static int getShardLimit(int widths) {
+    return 1 << getShardBits(widths);
+  }
+
   private static int countIdBytes(int idCount, int widths) {
     return Math.ceilDiv(Math.max(0, idCount - 1) * getDistanceBits(widths), Byte.SIZE);
   }

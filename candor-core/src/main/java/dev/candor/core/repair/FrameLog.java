@@ -1,16 +1,17 @@
 package dev.candor.core.repair;
 
-import dev.candor.core.delta.Delta;
 import dev.candor.core.delta.DeltaFrame;
 import dev.candor.core.delta.DeltaRow;
 import dev.candor.core.delta.FrameBuilder;
-import dev.candor.core.lease.Stamps;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The frames that a node has relayed. For each shard their rows are a contiguous suffix of its
@@ -38,18 +39,37 @@ public final class FrameLog {
 
   private static final int BULK_BYTES = 8 << 10;
 
+  private static final int ROW_BITS = Integer.numberOfTrailingZeros(DeltaFrame.MAX_ROW_COUNT);
+  private static final long NO_ADDRESS = -1;
+
+  /**
+   * A row's address is {@code number of its frame << ROW_BITS | index}.
+   *
+   * @param previousAddresses by row, the address of the previous row of its shard
+   */
+  private record Entry(DeltaFrame frame, long[] previousAddresses) {}
+
+  /** A row of over {@link #SLACK_TICKS}, which alone has the ticks after {@code previousTick}. */
+  private record LongRow(long fromTick, long previousTick, long toTick) {}
+
   private record Backfill(DeltaRow row, long expiryRowCount) {}
 
   private final int shardCount;
   private final long maxBytes;
-  private final ArrayDeque<DeltaFrame> frames = new ArrayDeque<>();
+  private final Map<Integer, ArrayDeque<LongRow>> longRowsByShard = new HashMap<>();
   private final Map<Integer, Backfill> backfillsByShard = new HashMap<>();
   private List<DeltaRow> openRows = new ArrayList<>();
+
+  /** A ring of the frames {@code [firstNumber, frameCount)}, whose length is a power of two. */
+  private @Nullable Entry[] entries = new Entry[256];
+
+  private long firstNumber;
 
   // By shard: the suffix is the ticks (tailTicks, headTicks], in the frames from firstNumbers on.
   private final long[] tailTicks;
   private final long[] headTicks;
   private final long[] firstNumbers;
+  private final long[] lastAddresses;
 
   /** By shard, the end of the last row that has many IDs or ticks. */
   private final long[] largeTicks;
@@ -71,6 +91,8 @@ public final class FrameLog {
     tailTicks = new long[endShard];
     headTicks = new long[endShard];
     firstNumbers = new long[endShard];
+    lastAddresses = new long[endShard];
+    Arrays.fill(lastAddresses, NO_ADDRESS);
     largeTicks = new long[endShard];
   }
 
@@ -82,9 +104,13 @@ public final class FrameLog {
 
   /** Returns whether {@code row} advances {@code tick} without starting much earlier. */
   public static boolean continues(DeltaRow row, long tick) {
-    return row.fromTick() <= tick
-        && tick < row.toTick()
-        && tick - row.fromTick() <= SLACK_TICKS + (row.toTick() - tick) / 8;
+    return continues(row.fromTick(), row.toTick(), tick);
+  }
+
+  private static boolean continues(long fromTick, long toTick, long tick) {
+    return fromTick <= tick
+        && tick < toTick
+        && tick - fromTick <= SLACK_TICKS + (toTick - tick) / 8;
   }
 
   /** Returns whether {@code row} may be appended without a {@link #clear}. */
@@ -102,6 +128,12 @@ public final class FrameLog {
     if (row.isLarge() || row.toTick() - row.fromTick() > SLACK_TICKS) {
       largeTicks[shard] = row.toTick();
     }
+    if (row.toTick() - row.fromTick() > SLACK_TICKS) {
+      ArrayDeque<LongRow> longRows =
+          longRowsByShard.computeIfAbsent(shard, _ -> new ArrayDeque<>());
+      longRows.removeIf(old -> old.toTick <= tailTicks[shard]);
+      longRows.add(new LongRow(row.fromTick(), headTicks[shard], row.toTick()));
+    }
     headTicks[shard] = row.toTick();
     openRows.add(row);
   }
@@ -118,17 +150,13 @@ public final class FrameLog {
    */
   public List<DeltaFrame> sealRows(boolean isRelay) {
     List<DeltaFrame> sealed = FrameBuilder.packRows(openRows);
-    for (DeltaFrame frame : sealed) {
-      frames.add(frame);
-      byteCount += frame.estimateHeapBytes();
-    }
-    frameCount += sealed.size();
+    sealed.forEach(this::addFrame);
     rowCount += openRows.size();
     sealedRowCount += openRows.size();
     // A list that is kept would make the collector scan it for each row that it holds.
     openRows = new ArrayList<>(openRows.size());
-    while (frames.size() > sealed.size()
-        && rowCount - frames.getFirst().getRowCount()
+    while (frameCount - firstNumber > sealed.size()
+        && rowCount - getEntry(firstNumber).frame.getRowCount()
             >= (long) shardCount
                 * (isRelay && byteCount <= maxBytes ? MAX_ROW_COUNT : MIN_ROW_COUNT)) {
       removeOldestFrame();
@@ -151,6 +179,8 @@ public final class FrameLog {
     tailTicks[shard] = 0;
     largeTicks[shard] = 0;
     firstNumbers[shard] = frameCount;
+    lastAddresses[shard] = NO_ADDRESS;
+    longRowsByShard.remove(shard);
     backfillsByShard.remove(shard);
   }
 
@@ -166,9 +196,10 @@ public final class FrameLog {
     return retainedBytes;
   }
 
-  /** Returns whether {@link #readSince} has an answer for {@code tick}. */
+  /** Returns whether {@link #readSince} has an answer for {@code tick}. It reads no frame. */
   public boolean reaches(int shard, long tick) {
-    return isShortGap(shard, tick) || !listRows(shard, tick).isEmpty();
+    Backfill backfill = backfillsByShard.get(shard);
+    return isInSuffix(shard, tick) || (backfill != null && continues(backfill.row, tick));
   }
 
   /** Returns whether the ticks after {@code tick} are a few small rows, for {@link #readFrames}. */
@@ -183,25 +214,15 @@ public final class FrameLog {
    * in which 0 means no gap. A frame that lies inside the gaps is returned as it is.
    */
   public List<DeltaFrame> readFrames(long[] ticksByShard) {
-    long[] openTicks = ticksByShard.clone();
-    long openCount = Arrays.stream(openTicks).filter(tick -> tick > 0).count();
-    List<DeltaRow> rows = new ArrayList<>();
-    for (DeltaFrame frame : frames.reversed()) {
-      for (int index = frame.getRowCount() - 1; index >= 0 && openCount > 0; index--) {
-        int shard = frame.getShard(index);
-        if (openTicks[shard] > 0) {
-          rows.add(frame.getRow(index));
-          if (rows.getLast().fromTick() <= openTicks[shard]) {
-            openTicks[shard] = 0;
-            openCount--;
-          }
-        }
-      }
-      if (openCount == 0) {
-        break;
+    LongArrayList addresses = new LongArrayList();
+    for (int shard = 0; shard < ticksByShard.length; shard++) {
+      if (ticksByShard[shard] > 0) {
+        addAddresses(shard, ticksByShard[shard], addresses);
       }
     }
-    return FrameBuilder.packRows(rows.reversed());
+    long[] sortedAddresses = addresses.toLongArray();
+    Arrays.sort(sortedAddresses);
+    return FrameBuilder.packRows(Arrays.stream(sortedAddresses).mapToObj(this::getRow).toList());
   }
 
   /**
@@ -231,7 +252,7 @@ public final class FrameLog {
 
   /** Lists the suffix after {@code tick}, or else the backfill, if either continues that tick. */
   private List<DeltaRow> listRows(int shard, long tick) {
-    if (tick >= tailTicks[shard] && tick < headTicks[shard]) {
+    if (isInSuffix(shard, tick)) {
       List<DeltaRow> rows = listSuffix(shard, tick);
       if (!rows.isEmpty() && continues(rows.getFirst(), tick)) {
         return rows;
@@ -249,48 +270,73 @@ public final class FrameLog {
         rows.add(row);
       }
     }
-    long number = frameCount;
-    for (DeltaFrame frame : frames.reversed()) {
-      if (--number < firstNumbers[shard]) {
-        break;
-      }
-      for (int index = frame.findEndRow(shard) - 1;
-          index >= 0 && frame.getShard(index) == shard;
-          index--) {
-        if (frame.getToTick(index) <= tick) {
-          return rows.reversed();
-        }
-        rows.add(frame.getRow(index));
-        // A row that reaches back to the tick makes the earlier ones redundant.
-        if (continues(rows.getLast(), tick)) {
-          return rows.reversed();
-        }
-      }
-    }
+    LongArrayList addresses = new LongArrayList();
+    addAddresses(shard, tick, addresses);
+    addresses.forEachOrderedLong(address -> rows.add(getRow(address)));
     return rows.reversed();
   }
 
-  /** A row without ticks adds only its stamp to a merge. */
-  private static List<DeltaRow> mergeRun(List<DeltaRow> run) {
-    if (run.size() < MIN_MERGE_COUNT) {
-      return run;
-    }
-    List<Delta> deltas = new ArrayList<>();
-    long stampNanos = Stamps.NONE;
-    for (DeltaRow row : run) {
-      stampNanos = Math.max(stampNanos, row.stampNanos());
-      if (deltas.isEmpty() || row.toTick() > deltas.getLast().toTick()) {
-        deltas.add(row.toDelta());
+  /** Adds the sealed rows after {@code tick}, newest first, up to one that continues that tick. */
+  private void addAddresses(int shard, long tick, LongArrayList addresses) {
+    for (long address = lastAddresses[shard]; address >> ROW_BITS >= firstNumber; ) {
+      DeltaRow row = getRow(address);
+      if (row.toTick() <= tick) {
+        return;
       }
+      addresses.addLong(address);
+      if (continues(row, tick)) {
+        return;
+      }
+      address = getEntry(address >> ROW_BITS).previousAddresses[row.index()];
     }
-    return List.of(DeltaRow.of(Delta.merge(deltas).withStamp(stampNanos)));
+  }
+
+  private boolean isInSuffix(int shard, long tick) {
+    if (tick < tailTicks[shard] || tick >= headTicks[shard]) {
+      return false;
+    }
+    ArrayDeque<LongRow> longRows = longRowsByShard.get(shard);
+    return longRows == null
+        || longRows.stream().noneMatch(row -> row.previousTick <= tick && tick < row.toTick)
+        || longRows.stream().anyMatch(row -> continues(row.fromTick, row.toTick, tick));
+  }
+
+  private static List<DeltaRow> mergeRun(List<DeltaRow> run) {
+    return run.size() < MIN_MERGE_COUNT ? run : List.of(DeltaRow.merge(run));
+  }
+
+  private DeltaRow getRow(long address) {
+    return getEntry(address >> ROW_BITS).frame.getRow((int) address & ((1 << ROW_BITS) - 1));
+  }
+
+  private Entry getEntry(long number) {
+    return Objects.requireNonNull(entries[(int) number & (entries.length - 1)]);
+  }
+
+  private void addFrame(DeltaFrame frame) {
+    if (frameCount - firstNumber == entries.length) {
+      @Nullable Entry[] larger = new Entry[2 * entries.length];
+      for (long number = firstNumber; number < frameCount; number++) {
+        larger[(int) number & (larger.length - 1)] = getEntry(number);
+      }
+      entries = larger;
+    }
+    long[] previousAddresses = new long[frame.getRowCount()];
+    for (int index = 0; index < previousAddresses.length; index++) {
+      int shard = frame.getShard(index);
+      previousAddresses[index] = lastAddresses[shard];
+      lastAddresses[shard] = frameCount << ROW_BITS | index;
+    }
+    entries[(int) frameCount++ & (entries.length - 1)] = new Entry(frame, previousAddresses);
+    byteCount += frame.estimateHeapBytes() + (long) Long.BYTES * frame.getRowCount();
   }
 
   private void removeOldestFrame() {
-    long number = frameCount - frames.size();
-    DeltaFrame oldest = frames.removeFirst();
+    long number = firstNumber++;
+    DeltaFrame oldest = getEntry(number).frame;
+    entries[(int) number & (entries.length - 1)] = null;
     rowCount -= oldest.getRowCount();
-    byteCount -= oldest.estimateHeapBytes();
+    byteCount -= oldest.estimateHeapBytes() + (long) Long.BYTES * oldest.getRowCount();
     for (int index = 0; index < oldest.getRowCount(); index++) {
       int shard = oldest.getShard(index);
       if (number >= firstNumbers[shard]) {

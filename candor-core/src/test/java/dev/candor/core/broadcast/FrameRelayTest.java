@@ -46,7 +46,9 @@ class FrameRelayTest {
         .hasSize(20)
         .allSatisfy(
             push ->
-                assertThat(push.frames()).map(DeltaFrame::getRowCount).containsExactly(SHARD_COUNT));
+                assertThat(push.frames())
+                    .map(DeltaFrame::getRowCount)
+                    .containsExactly(SHARD_COUNT));
   }
 
   @Test
@@ -67,7 +69,8 @@ class FrameRelayTest {
     for (int count = 0; count < 12; count++) {
       nowMillis += 10;
       frames.addAll(
-          FrameBuilder.packRows(IntStream.range(0, SHARD_COUNT).mapToObj(this::createRow).toList()));
+          FrameBuilder.packRows(
+              IntStream.range(0, SHARD_COUNT).mapToObj(this::createRow).toList()));
       frames.getLast().listRows().forEach(row -> relay.appendRow(row, false, getNowNanos()));
       relay.poll(getNowNanos());
       assertThat(takePushes()).flatMap(Push::frames).containsExactly(frames.getLast());
@@ -104,7 +107,9 @@ class FrameRelayTest {
 
   private void subscribeChild(long missingTick) {
     List<Cursor> cursors =
-        IntStream.range(0, SHARD_COUNT).mapToObj(shard -> new Cursor(shard, 0, 0, missingTick)).toList();
+        IntStream.range(0, SHARD_COUNT)
+            .mapToObj(shard -> new Cursor(shard, 0, 0, missingTick))
+            .toList();
     relay.onMessage(
         CHILD,
         new BroadcastMessage.Subscribe(nowMillis, Long.MAX_VALUE, false, cursors),

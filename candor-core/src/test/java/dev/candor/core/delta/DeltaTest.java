@@ -91,6 +91,10 @@ class DeltaTest {
             Dependencies.of(ticks),
             stampNanos);
     assertThat(Delta.merge(deltas)).isEqualTo(expected);
+    if (deltas.stream().allMatch(delta -> delta.fromTick() < delta.toTick())) {
+      assertThat(DeltaRow.merge(deltas.stream().map(DeltaRow::of).toList()).toDelta())
+          .isEqualTo(expected);
+    }
     assertThat(
             Delta.merge(List.of(deltas.getFirst(), Delta.merge(deltas.subList(1, deltas.size())))))
         .isEqualTo(expected);

@@ -85,8 +85,8 @@ class DeltaQueueTest {
     }
 
     offerDelta(new Lineage(2, 8, 3), 3, 1);
- queue.applyUpdates(1);
- assertThat(state.getStream(0).getReceivedTick()).isZero();
+    queue.applyUpdates(1);
+    assertThat(state.getStream(0).getReceivedTick()).isZero();
     offerDelta(new Lineage(2, 8, 6), 6, 1);
     queue.applyUpdates(1);
     assertThat(state.getStream(0).getReceivedTick()).isEqualTo(6);

@@ -131,6 +131,21 @@ class FrameLogTest {
         .containsExactly(200L, 1L << 40);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void reachesExactlyTheTicksThatAReadAnswers(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    long headTick = 10_000;
+    for (int count = 0; count < 400; count++) {
+      long fromTick = headTick - (random.nextInt(20) == 0 ? random.nextInt(2_000) : 0);
+      headTick += random.nextInt(20) == 0 ? random.nextInt(3_000) : 10;
+      appendDelta(createDelta(0, fromTick, headTick, KeySet.of(count)), false);
+      long tick = headTick - random.nextInt(8_000);
+
+      assertThat(log.reaches(0, tick)).isEqualTo(!log.readSince(0, tick).isEmpty());
+    }
+  }
+
   @Test
   void clearedRowsAreNeverRead() {
     appendRange(100, 200, true);
