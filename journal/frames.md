@@ -17,14 +17,20 @@ A program that only wakes every 10 ms, reads and decrypts 8.6 kB, decodes 2,496 
 | Each row has its epoch, in 8 bytes | One hash of all epochs saves 6% of the bytes, but makes a frame all or nothing, so one shard's failover would stop 63 others |
 | IDs are distances at one width a row, after a first ID in a column | Rice codes are about 6% smaller, but a relay must decode them to validate them. Any bits of a fixed width are valid |
 | A row's payload is byte-aligned and refers to nothing else, and a push has a list of frames | One ID column for the frame would make each merge a bit copy. Now rows are merged by `arraycopy`, and the frames of sites are forwarded side by side |
-| Whoever builds a frame adds the drift allowance to the ages | Adding it at each hop needs no new bytes either, but compounds nothing and so gains nothing. Without it, a slow gateway's ages would be 18% too short on a fast leaf |
+| Whoever builds a frame adds the drift allowance to the ages | Without it, a slow gateway's ages would be 18% too short on a fast leaf |
 | The stream's thread decides what a row means, and the control state only carries that out | Both used to decide, because a fill can prove a rollback that the stream cannot see. The chain and the fills' position now share one short monitor (`ShardHistory`). Deciding chains under the control lock would let a read delay a failover |
 | The stream's thread applies a frame after its pushes have left, if the control lock is free | Always applying would let a heal of a million objects, or thousands of installs, delay the next frame. Those go to the control thread |
 | One Bloom filter for all shards, rebuilt in steps | A filter for each shard and segment was 44% of the control thread's time: five cold objects a row before the first bit |
 
+## A late edge
+
+On seven hosts of 191 edges that were short of CPU, the first log took 27% to 44% of the mesh threads' samples. To find one shard's rows it searched every frame, and it did so for each
+shard of each request, even to learn whether it had an answer. Merges took 17%, and acknowledgements 10%: each shard's merge was a push, and each push was answered with all 64 cursors.
+Rows now link to their shard's previous row, `reaches` reads no frame, a merge sorts its IDs once, merges share a push, and a batch gets one acknowledgement.
+
 ## Measurements
 
-MEASUREMENTS
+
 
 ## A long gap, once
 
