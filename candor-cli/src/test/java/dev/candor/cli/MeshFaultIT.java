@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.candor.cli.cluster.ClusterManifest.Node;
+import dev.candor.core.broadcast.BroadcastSettings;
 import dev.candor.server.admin.Json;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -88,7 +89,13 @@ class MeshFaultIT {
       }
     }
     // The sources of the start or of a fault are dropped after their hold time.
-    await().atMost(Duration.ofSeconds(60)).until(() -> countGateways() == 2 * 2);
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .until(
+            () ->
+                countGateways()
+                    == (long) BroadcastSettings.DEFAULT.stripeCount()
+                        * BroadcastSettings.DEFAULT.gatewayCount());
   }
 
   private long countGateways() throws IOException {

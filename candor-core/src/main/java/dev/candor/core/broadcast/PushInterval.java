@@ -8,9 +8,10 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>Each push wakes every edge, which is most of an edge's cost. On a host with many edges those
  * wake-ups can take every core, and then no handshake or timer is on time. The interval therefore
- * rises while over a third of this edge's timers are late, and falls to 0 otherwise. Its limit is
+ * rises while over a third of this edge's timers are late, and falls otherwise. Its limit is
  * proportional to the edges on the host: with few, the stream is not the load
- * (journal/mass-start.md).
+ * (journal/mass-start.md). Timers are late only once the cores are full, so a host with very many
+ * edges also has a minimum.
  */
 final class PushInterval {
   /** The longest interval that an edge requests, or a relay grants. */
@@ -25,14 +26,18 @@ final class PushInterval {
   /** With this many other edges on its host, an edge may request {@link #MAX_NANOS}. */
   private static final int FULL_HOST_EDGE_COUNT = 64;
 
+  /** Each edge beyond {@link #FULL_HOST_EDGE_COUNT} adds this to the minimum: 38 ms at 191. */
+  private static final long MIN_NANOS_PER_EDGE = TimeUnit.MICROSECONDS.toNanos(300);
+
   /** A starting process has no CPU time to spare. */
   private int level = MAX_LEVEL;
 
   private long limitNanos;
+  private long minNanos;
   private long roundCount;
 
   long getNanos() {
-    return limitNanos * level / MAX_LEVEL;
+    return Math.max(minNanos, limitNanos * level / MAX_LEVEL);
   }
 
   /** Reduces {@code count} toward 1 as the interval approaches its maximum. */
@@ -43,11 +48,13 @@ final class PushInterval {
   /** Takes the number of other members that share this edge's host. */
   void setHostEdgeCount(long edgeCount) {
     limitNanos = MAX_NANOS * Math.min(edgeCount, FULL_HOST_EDGE_COUNT) / FULL_HOST_EDGE_COUNT;
+    minNanos =
+        Math.clamp((edgeCount - FULL_HOST_EDGE_COUNT) * MIN_NANOS_PER_EDGE, 0, MAX_NANOS * 2 / 5);
   }
 
   /** Counts a round, and returns whether the next one must run on a timer. */
   boolean checkSampleDue() {
-    return getNanos() > 0 || (limitNanos > 0 && ++roundCount % SAMPLE_PERIOD == 0);
+    return getNanos() > minNanos || (limitNanos > 0 && ++roundCount % SAMPLE_PERIOD == 0);
   }
 
   /** Records by how much a timer was late. A long pause counts no more than a short one. */

@@ -165,9 +165,12 @@ final class FailureDetector {
 
   /** Returns whether no neighbor has answered for twice the usual timeout. */
   boolean isIsolated() {
-    return !links.isEmpty()
-        && links.values().stream()
-            .allMatch(link -> link.unansweredRoundCount >= 2 * SUSPECT_AFTER_ROUNDS);
+    for (Link link : links.values()) {
+      if (link.unansweredRoundCount < 2 * SUSPECT_AFTER_ROUNDS) {
+        return false;
+      }
+    }
+    return !links.isEmpty();
   }
 
   /** Restarts the timeout of a neighbor that has announced itself again. */

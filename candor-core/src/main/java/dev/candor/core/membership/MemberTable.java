@@ -10,7 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The latest record of each address, and the view, digest and rings that follow from them. */
@@ -23,8 +23,7 @@ final class MemberTable {
 
   final Rings rings;
 
-  private final Map<Address, Member> records =
-      new ConcurrentSkipListMap<>(MemberTable::compareAddresses);
+  private final Map<Address, Member> records = new ConcurrentHashMap<>();
   private final Map<Address, Member> tombstones = new LinkedHashMap<>();
 
   // These follow each change, since a mass start brings as many changes as there are members.
@@ -46,7 +45,9 @@ final class MemberTable {
   }
 
   List<Member> copyRecords() {
-    return List.copyOf(records.values());
+    return records.values().stream()
+        .sorted(Comparator.comparing(Member::peer, PEER_ORDER))
+        .toList();
   }
 
   int getRecordCount() {

@@ -177,6 +177,11 @@ public final class Membership implements StateMachine, MemberView {
             : 0);
   }
 
+  /** Lists the live members that have yet to refute a suspicion. */
+  public List<Address> listSuspected() {
+    return updater.listSuspected();
+  }
+
   /** Returns the number of members and tombstones held. */
   public int getRecordCount() {
     return table.getRecordCount();

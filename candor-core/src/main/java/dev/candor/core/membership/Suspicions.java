@@ -32,6 +32,10 @@ final class Suspicions {
         && reporterBootIds.add(suspect.reporterBootId());
   }
 
+  List<Address> listSuspected() {
+    return List.copyOf(suspicions.keySet());
+  }
+
   void removeSuspicion(Address address) {
     suspicions.remove(address);
   }

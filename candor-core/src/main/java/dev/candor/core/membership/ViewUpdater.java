@@ -160,6 +160,10 @@ final class ViewUpdater {
     }
   }
 
+  List<Address> listSuspected() {
+    return suspicions.listSuspected();
+  }
+
   long getMaxSuspicionNanos(Address address) {
     return suspicions.getMaxAgeNanos(address);
   }

@@ -18,7 +18,7 @@ class PushIntervalTest {
 
   @Test
   void intervalRisesWhileTimersAreLateAndThenReturnsToZero() {
-    interval.setHostEdgeCount(190);
+    interval.setHostEdgeCount(64);
 
     assertThat(recordTimers(40, 0)).isZero();
     assertThat(recordTimers(1, 10_000 * MILLISECOND)).isLessThan(10 * MILLISECOND);
@@ -26,6 +26,16 @@ class PushIntervalTest {
     assertThat(interval.scaleDown(9)).isOne();
     assertThat(recordTimers(40, 0)).isZero();
     assertThat(interval.scaleDown(9)).isEqualTo(9);
+  }
+
+  @Test
+  void hostWithVeryManyEdgesKeepsAMinimumWhileTimersAreOnTime() {
+    interval.setHostEdgeCount(164);
+    assertThat(recordTimers(40, 0)).isEqualTo(30 * MILLISECOND);
+
+    interval.setHostEdgeCount(1_332);
+    assertThat(recordTimers(40, 0)).isEqualTo(40 * MILLISECOND);
+    assertThat(recordTimers(20, 5 * MILLISECOND)).isEqualTo(100 * MILLISECOND);
   }
 
   @Test

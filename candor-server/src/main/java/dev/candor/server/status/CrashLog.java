@@ -89,11 +89,8 @@ public final class CrashLog {
     }
     // A tombstone no longer says when the suspicion began.
     suspicionStarts = new HashMap<>();
-    for (Peer member : membership.getLiveMembers()) {
-      long suspicionNanos = membership.getSuspicionNanos(member.address());
-      if (suspicionNanos > 0) {
-        suspicionStarts.put(member.address(), nowNanos - suspicionNanos);
-      }
+    for (Address address : membership.listSuspected()) {
+      suspicionStarts.put(address, nowNanos - membership.getSuspicionNanos(address));
     }
     if (!crashes.isEmpty()) {
       membership.listLeavers(RETENTION_NANOS).forEach(peer -> crashes.remove(peer.address()));
