@@ -119,13 +119,21 @@ final class FlightRouter {
     if (context.environment().members().isSuspected(peer.address())) {
       context.peers().probePeer(peer);
     }
-    // Outside the pool, no report tells why an owner is late. A candidate finds that out instead.
-    boolean hasReports =
-        peer.equals(slot.getOwnership().owner()) && context.assignment().isInPool();
+    boolean hasReports = peer.equals(slot.getOwnership().owner()) && mayAskLeader();
     return context
         .peers()
         .getVerdict(
             peer, hasReports ? link.getOwnerExpectation(nowNanos) : Expectation.TIMELY_ANSWER);
+  }
+
+  /**
+   * Returns whether this edge reports to the leader to learn why the owner is late. Most of a large
+   * region is outside the pool, and leaves that to the candidates while one of them is timely.
+   */
+  private boolean mayAskLeader() {
+    return context.assignment().isInPool()
+        || slot.getCandidates().stream()
+            .noneMatch(peer -> context.peers().isHealthy(peer, Expectation.TIMELY_ANSWER));
   }
 
   private boolean isHealthy(Peer peer, long nowNanos) {
@@ -147,7 +155,7 @@ final class FlightRouter {
       return follower;
     }
     boolean isInPool = context.assignment().isInPool();
-    if (owner != null && isInPool && context.peers().isLate(owner)) {
+    if (owner != null && context.peers().isLate(owner) && mayAskLeader()) {
       // The answers to reports tell whether the owner itself is busy, so that no other path helps.
       link.markActive(nowNanos);
     }

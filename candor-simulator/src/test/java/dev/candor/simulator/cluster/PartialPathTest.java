@@ -324,6 +324,18 @@ class PartialPathTest {
     assertServed(isolated::contains);
   }
 
+  /** Of 12 edges in a region of this size, some are outside the pool of candidates. */
+  @Test
+  void edgesThatAreSlowTowardTheirWholeRegionFetchForThemselves() {
+    startCluster(0.5, 1, 48);
+    Host owner = findOwner();
+    List<Host> isolated = listRemoteHosts(edge -> !edge.getHost().equals(owner)).subList(10, 22);
+    injectBothWays(
+        new LinkFault.Delay(1_200 * MILLISECOND, 0),
+        (from, to) -> isolated.contains(from) && !to.equals(origin));
+    assertServed(isolated::contains);
+  }
+
   @Test
   void ownerThatIsSlowTowardItsRegionIsReplaced() {
     startCluster(0.5, 1, 3);
