@@ -1,4 +1,4 @@
-# Reads of large changing values time out on a long path (open)
+# Reads of large changing values time out on a long path
 
 **Found by** a model that tested the read path. Another traced it.
 
@@ -26,4 +26,21 @@ Small values are affected less. At 600 ms on real processes, with 450 writes a s
 Neither ends the timeouts on a lossy path, and both add traffic between regions for every workload, so neither was kept.
 Plain reads timed out only with loss, from a round trip of 400 ms, and about a quarter of them at worst.
 
-**Test.** `LargeValueReadTest.largeValueThatChangesOftenIsServed` is expected to fail. Its controls, a small value and an unchanged one, serve every read.
+**The cause above was partly wrong.** With 16 times the budget, 10% of the snapshots still timed out at 300 ms, although each makes about four attempts. That needs half of all values to be retransmitted, not 7%.
+`LogReceiver` used a parity segment only at the moment of its arrival. The simulated path reorders a burst, so the parity was rarely the last of its group, and was discarded.
+
+**Fix.** Snapshots served of 200, simulated, one run each. Each column adds one change to the one before it:
+
+| Round trip; loss; writes a second | The push budget follows the bytes read | The receiver keeps early parity | A snapshot's request gets the large versions of its tick and the newest, not all between |
+| --- | --- | --- | --- |
+| 300 ms; 0; 50 | 173 | 173 | 200 |
+| 300 ms; 1%; 10 | 180 | 200 | 200 |
+| 300 ms; 1%; 50 | 158 | 200 | 200 |
+| 600 ms; 0; 50 | 151 | 151 | 199 |
+| 600 ms; 1%; 10 | 100 | 200 | 200 |
+| 600 ms; 1%; 50 | 34 | 120 | 194 |
+
+**Cost.** A region that reads a large value is pushed up to 16 times the bytes that it reads, and at most 24 MiB a second for a shard. Other workloads send nothing more. About 60 lines were added.
+The last row still loses 3%, and nothing was measured on real processes.
+
+**Tests.** `LargeValueReadTest` no longer expects a failure, and has the rows with 50 writes a second at 300 ms. `LogTransportTest` has a parity that overtakes its group.

@@ -17,8 +17,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Snapshots of a rewritten value, over a round trip of 600 ms with 1% loss. */
+/** Snapshots of a rewritten value, by default over a round trip of 600 ms with 1% loss. */
 class LargeValueReadTest {
   private static final int LARGE_VALUE_BYTES = 200_000;
   private static final int READ_COUNT = 200;
@@ -38,13 +40,26 @@ class LargeValueReadTest {
     assertThat(countServedSnapshots(LARGE_VALUE_BYTES, 100 * MILLISECOND)).isEqualTo(READ_COUNT);
   }
 
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.01})
+  void largeValueThatChanges50TimesASecondIsServedAt300Millis(double lossRatio) {
+    assertThat(countServedSnapshots(LARGE_VALUE_BYTES, 20 * MILLISECOND, 2, lossRatio))
+        .isEqualTo(READ_COUNT);
+  }
+
   private static long countServedSnapshots(int valueBytes, long writeIntervalNanos) {
+    return countServedSnapshots(valueBytes, writeIntervalNanos, 4, 0.01);
+  }
+
+  private static long countServedSnapshots(
+      int valueBytes, long writeIntervalNanos, double distanceScale, double lossRatio) {
     var cluster =
         new Cluster(
             new ClusterSpec(
                 List.of(1, 3),
                 new ClusterSpec.Origins(1, 1, 1, 10, MILLISECOND),
-                new Geography(4, 1_000_000_000, 0.01, List.of(Site.VIRGINIA, Site.TOKYO)),
+                new Geography(
+                    distanceScale, 1_000_000_000, lossRatio, List.of(Site.VIRGINIA, Site.TOKYO)),
                 EdgeSettings.DEFAULT,
                 1_000,
                 CpuCosts.NONE),

@@ -121,13 +121,13 @@ final class RequestQueue {
         : ShardReader.Lookup.LATEST;
   }
 
-  /** Only a snapshot is worth a replaced version that is larger than a segment. */
+  /** A replaced version that is larger than a segment is sent only to a snapshot of its tick. */
   private static List<ShardReader.StoredVersion> selectVersions(
       FillQuery query, List<ShardReader.StoredVersion> versions) {
     List<ShardReader.StoredVersion> selected = new ArrayList<>(versions);
     selected.removeIf(
         stored ->
-            !query.isExact()
+            !(query.isExact() && stored.value().version().tick() <= query.tick())
                 && stored.currentThrough() < versions.getLast().currentThrough()
                 && stored.value().getBodyLength() > LogSender.MAX_FRAGMENT_BYTES);
     return selected;
