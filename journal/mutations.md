@@ -69,6 +69,18 @@ The simulator has no real store, so these ran against unit tests only.
 | `Aggregator` stamps each row on arrival | The simulator's `AggregatorTest.aggregatorTranslatesTheStampsOfLateRows` |
 | `Aggregator` keeps its log across epochs | The core's `AggregatorTest.mergeNeverSpansTwoEpochs` |
 
+## The slot log
+
+| Mutation | A test that failed |
+| --- | --- |
+| A lookup loads the received tick after the record's validity | `SlotLogConcurrencyTest.lookupNeverTakesAVersionForCurrentAtTheTickThatReplacedIt` |
+| A lookup does not check the tail after copying the body | `SlotLogConcurrencyTest.lookupNeverReturnsBytesOfAReusedPage` |
+| A delta closes only the first record under its ID | `SlotLogTest.logAndFollowerAgreeWithTheHistory` |
+| A moved record stays open, but is not indexed | the same |
+| A record is opened without asking the stream | `SlotLogTest.versionThatADeltaHasOvertakenIsNotOpened` |
+| A lookup compares only the key's hash and length | `SlotLogTest.keysWithOneHashAreToldApart` |
+| A cursor skips every moved record | `SlotLogTest.followerIsSentAMovedRecordOnlyIfTheTailOvertookIt` |
+
 ## What the sweeps found in the real code
 
 Thousands of seeds missed a wrong answer: with three or more entries under one key ID, a delta skipped some of

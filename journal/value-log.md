@@ -1,5 +1,7 @@
 # The value log
 
+Relays, the spare, pins and the fixed push budget, which this entry describes, were replaced later ([followers.md](followers.md), [slot-log.md](slot-log.md)).
+
 ## Problem
 
 On the reference fleet, 93% of reads missed, and most misses crossed the WAN over TCP: read p99 555 ms. Each key had one
