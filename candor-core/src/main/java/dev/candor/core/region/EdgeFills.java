@@ -17,6 +17,7 @@ import dev.candor.core.node.StateMachine;
 import dev.candor.core.node.Topology;
 import dev.candor.core.read.HolderRoutes;
 import dev.candor.core.wire.Message;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -31,10 +32,18 @@ import org.jspecify.annotations.Nullable;
 public final class EdgeFills implements StateMachine {
   private static final long STEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
+  /** The routes of idle slots are checked this often, unless this edge waits for a peer. */
+  private static final long ROUTES_INTERVAL_NANOS = 2 * Report.IDLE_INTERVAL_NANOS;
+
   private final RegionContext context;
   private final PageOwners pageOwners;
   private final @Nullable Slot[] slots;
+
+  /** The slots with flights, duties, a log or news. Most edges have none for most of the time. */
+  private final BitSet activeShards = new BitSet();
+
   private volatile HolderRoutes routes;
+  private long nextRoutesNanos = Stamps.NONE;
   private boolean hasPeer;
   private boolean hasSlot;
   private boolean isLeaving;
@@ -148,7 +157,9 @@ public final class EdgeFills implements StateMachine {
   /** Yields every slot to its standby. */
   public void leave() {
     isLeaving = true;
-    Stream.of(slots).filter(Objects::nonNull).forEach(Slot::leave);
+    IntStream.range(0, slots.length)
+        .filter(shard -> slots[shard] != null)
+        .forEach(shard -> getSlot(shard).leave());
   }
 
   /** Returns the versions that were copied to others, which rises while a handover progresses. */
@@ -178,8 +189,8 @@ public final class EdgeFills implements StateMachine {
 
   /** Returns whether a fill waits for ticks that have arrived since the last poll. */
   public boolean hasStreamAdvanced() {
-    for (Slot slot : slots) {
-      if (slot != null && slot.hasStreamAdvanced()) {
+    for (int shard = findActive(0); shard >= 0; shard = findActive(shard + 1)) {
+      if (getSlot(shard).hasStreamAdvanced()) {
         return true;
       }
     }
@@ -203,10 +214,8 @@ public final class EdgeFills implements StateMachine {
     // An edge that has neither read nor had a duty waits for no peer, and needs no timer.
     long checkNanos = hasSlot || !context.peers().isIdle() ? nextCheckNanos : Long.MAX_VALUE;
     long deadlineNanos = isDropping || isCompacting ? nowNanos + STEP_INTERVAL_NANOS : checkNanos;
-    for (Slot slot : slots) {
-      if (slot != null) {
-        deadlineNanos = Math.min(deadlineNanos, slot.poll(hasPeer, nowNanos));
-      }
+    for (int shard = findActive(0); shard >= 0; shard = findActive(shard + 1)) {
+      deadlineNanos = Math.min(deadlineNanos, getSlot(shard).poll(hasPeer, nowNanos));
     }
     context.answers().flush(nowNanos);
     return deadlineNanos;
@@ -214,33 +223,38 @@ public final class EdgeFills implements StateMachine {
 
   private void checkPeers(long nowNanos) {
     boolean isReassigned = context.assignment().update(nowNanos);
-    boolean isReporting = false;
-    for (int shard = 0; shard < slots.length; shard++) {
-      if (isReassigned && context.assignment().getCandidates(shard).contains(context.self())) {
+    for (int shard = 0; isReassigned && shard < slots.length; shard++) {
+      if (context.assignment().getCandidates(shard).contains(context.self())) {
         getSlot(shard).scheduleDuties();
-      }
-      if (slots[shard] != null) {
-        getSlot(shard).checkLog(nowNanos);
-        isReporting |= getSlot(shard).hasDuties();
       }
     }
     context.peers().sendPings();
-    publishRoutes(nowNanos);
-    hasPeer = !isReporting || context.peers().checkHasPeer();
-  }
-
-  private void publishRoutes(long nowNanos) {
+    boolean checksAllRoutes = nowNanos >= nextRoutesNanos || !context.peers().isIdle();
+    nextRoutesNanos = checksAllRoutes ? nowNanos + ROUTES_INTERVAL_NANOS : nextRoutesNanos;
+    boolean isReporting = false;
     HolderRoutes changed = routes;
     for (int shard = 0; shard < slots.length; shard++) {
       Slot slot = slots[shard];
-      if (slot != null) {
+      if (slot != null && (checksAllRoutes || activeShards.get(shard))) {
         changed = changed.withHolder(shard, slot.selectHolder(nowNanos), slot.getGeneration());
+      }
+      if (slot != null && activeShards.get(shard)) {
+        slot.checkLog(nowNanos);
+        isReporting |= slot.hasDuties();
+        activeShards.set(shard, !slot.isIdle());
       }
     }
     routes = changed;
+    hasPeer = !isReporting || context.peers().checkHasPeer();
   }
 
+  private int findActive(int fromShard) {
+    return activeShards.nextSetBit(fromShard);
+  }
+
+  /** Returns the slot, which is polled from now until it is idle. */
   private Slot getSlot(int shard) {
+    activeShards.set(shard);
     Slot slot = slots[shard];
     if (slot == null) {
       slot = new Slot(context, shard);

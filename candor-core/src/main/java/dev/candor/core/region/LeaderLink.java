@@ -121,6 +121,10 @@ final class LeaderLink {
     }
   }
 
+  boolean hasEarlyGrant() {
+    return earlyGrant != null;
+  }
+
   /** Applies an early grant once the stream has its epoch, and returns whether it did. */
   boolean tryApplyEarlyGrant(long nowNanos) {
     Grant received = earlyGrant;

@@ -37,6 +37,7 @@ final class Slot {
   private long dutyDueNanos = Stamps.NONE;
   private long dutyRevision;
   private boolean wasActive;
+  private boolean hasLog;
 
   /** The running time at which this edge last had a duty, or no live lease. */
   private long neededNanos;
@@ -80,6 +81,13 @@ final class Slot {
         && !(replication.isHandoverPending() && state.stream.isLeaseLive(nowNanos));
   }
 
+  /** Returns whether this slot needs no poll until its next message or fetch. */
+  boolean isIdle() {
+    return dueNanos == Long.MAX_VALUE
+        && !link.hasEarlyGrant()
+        && context.logs().findLog(state.shard) == null;
+  }
+
   boolean hasDuties() {
     return dutyDueNanos != Long.MAX_VALUE;
   }
@@ -92,7 +100,9 @@ final class Slot {
   void checkLog(long nowNanos) {
     SlotLog log = context.logs().findLog(state.shard);
     long runningNanos = context.peers().getRunningNanos();
-    if (log == null || hasDuties() || !state.stream.isLeaseLive(nowNanos)) {
+    boolean hadLog = hasLog;
+    hasLog = log != null;
+    if (log == null || !hadLog || hasDuties() || !state.stream.isLeaseLive(nowNanos)) {
       neededNanos = runningNanos;
     } else if (runningNanos - neededNanos > RETENTION_NANOS) {
       context.logs().dropLog(state.shard);
