@@ -1,5 +1,6 @@
 package dev.candor.core.cache;
 
+import dev.candor.core.fill.Copy;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -9,8 +10,6 @@ import java.util.BitSet;
  * repeat.
  */
 public final class EvictedKeys {
-  private static final int TOTAL_BIT_COUNT = 1 << 22;
-
   private final BitSet[] bitsByShard;
 
   EvictedKeys(int shardCount) {
@@ -32,6 +31,6 @@ public final class EvictedKeys {
   }
 
   private int getBitIndex(String key) {
-    return Math.floorMod(key.hashCode(), TOTAL_BIT_COUNT / bitsByShard.length);
+    return Math.floorMod(key.hashCode(), Copy.EVICTED_BIT_COUNT / bitsByShard.length);
   }
 }

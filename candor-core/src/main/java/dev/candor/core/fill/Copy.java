@@ -16,7 +16,8 @@ import java.util.List;
  *     replaced at or before this tick, and so must not request them
  * @param completedKeys keys that the receiver has asked for, of which the session now contains
  *     every version that the sender holds
- * @param evictedKeys the hashes of keys that the sender has evicted, once in a session
+ * @param evictedKeys the hashes of keys that the sender has evicted and the receiver may lack, each
+ *     once in a session
  */
 public record Copy(
     int shard,
@@ -31,6 +32,9 @@ public record Copy(
     implements RegionMessage {
   /** The time for which an owner delays the copy of a frequently written key. */
   public static final long MAX_DELAY_NANOS = 3 * Report.IDLE_INTERVAL_NANOS;
+
+  /** The bits for the evicted keys of all shards. */
+  public static final int EVICTED_BIT_COUNT = 1 << 22;
 
   /** No read accepts a version that was replaced more than this many ticks ago. */
   public static final long MAX_HISTORY_TICKS = 1_000;
@@ -108,7 +112,22 @@ public record Copy(
         Fill.decodeAll(
             shard, position.tick(), reader.readSlice(reader.readVarInt(Integer.MAX_VALUE))),
         reader.readList(WireReader::readString),
-        BitSet.valueOf(reader.readBytes()));
+        decodeBits(reader));
+  }
+
+  private static BitSet decodeBits(WireReader reader) {
+    BitSet bits = BitSet.valueOf(reader.readBytes());
+    reader.readList(in -> in.readVarInt(EVICTED_BIT_COUNT - 1)).forEach(bits::set);
+    return bits;
+  }
+
+  /** Writes a bitmap and a list of indexes, of which the one that would be longer is empty. */
+  private static void encodeBits(BitSet bits, WireWriter writer) {
+    boolean isSparse = bits.cardinality() * 32L < bits.length();
+    writer.writeBytes(isSparse ? new byte[0] : bits.toByteArray());
+    writer.writeList(
+        isSparse ? bits.stream().boxed().toList() : List.<Integer>of(),
+        (index, out) -> out.writeVarLong(index));
   }
 
   @Override
@@ -140,6 +159,6 @@ public record Copy(
     writer.writeVarLong(encoded.size());
     writer.writeRawBytes(encoded.getBuffer(), 0, encoded.size());
     writer.writeList(completedKeys, (key, out) -> out.writeString(key));
-    writer.writeBytes(evictedKeys.toByteArray());
+    encodeBits(evictedKeys, writer);
   }
 }

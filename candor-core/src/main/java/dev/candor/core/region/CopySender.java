@@ -66,6 +66,7 @@ final class CopySender {
   private final long incarnation;
   private final ArrayDeque<Copy> unacknowledged = new ArrayDeque<>();
   private final CopyProgress progress = new CopyProgress();
+  private final BitSet sentEvictedKeys = new BitSet(0);
 
   /** For each key that the receiver awaits, the versions that are yet to be sent. */
   private final LinkedHashMap<String, List<Version>> requestedKeys = new LinkedHashMap<>();
@@ -247,6 +248,8 @@ final class CopySender {
       boolean hasCursor =
           sentProgress.ownership().equals(current.ownership())
               && sentProgress.cursor() != Report.NO_CURSOR;
+      // The receiver must be able to state why it lacks a version that the tail took first.
+      areEvictedKeysDue |= cursor.isScanning();
       hasBacklog = cursor.readFills(pace.delaysHotKeys && hasCursor, spareBytes, fills, nowNanos);
     }
     Copy.Progress reached = progress.computeProgress(this::hasPassed);
@@ -282,12 +285,13 @@ final class CopySender {
 
   private void sendCopy(
       Copy.Progress reached, List<Fill> fills, List<String> completedKeys, long nowNanos) {
-    boolean isScanning = cursor != null && cursor.isScanning();
-    BitSet evictedKeys =
-        areEvictedKeysDue && !isScanning
-            ? (BitSet) context.logs().getEvictedKeys().getBits(slot.shard).clone()
-            : new BitSet(0);
-    areEvictedKeysDue &= isScanning;
+    BitSet evictedKeys = new BitSet(0);
+    if (areEvictedKeysDue || !completedKeys.isEmpty()) {
+      evictedKeys.or(context.logs().getEvictedKeys().getBits(slot.shard));
+      evictedKeys.andNot(sentEvictedKeys);
+      sentEvictedKeys.or(evictedKeys);
+      areEvictedKeysDue = false;
+    }
     copiedCount += fills.size();
     sentProgress = reached;
     sentNanos = nowNanos;

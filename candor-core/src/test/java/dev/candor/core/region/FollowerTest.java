@@ -132,6 +132,21 @@ class FollowerTest {
   }
 
   @Test
+  void followerLearnsOfAKeyThatWasEvictedBeforeItsCopy() {
+    RegionFixture region = new RegionFixture(2, 500);
+    RegionFixture.Edge owner = region.getOwner();
+    RegionFixture.Edge standby = region.getCandidate(1);
+    region.assertReads(owner, OTHER_KEY, 510);
+    List.of(KEY, "/1", "/2", "/3").forEach(key -> region.startRead(owner, key));
+    region.runMillis(300);
+    region.pauseEdge(owner);
+    region.fillLog.clear();
+
+    region.assertReads(standby, KEY, 1_000);
+    assertThat(region.fillLog).containsExactly("VALUE EVICTED");
+  }
+
+  @Test
   void edgeThatLosesItsDutyFreesItsPagesAndIsSentEverythingWhenItReturns() {
     RegionFixture region = createRegion(4);
     RegionFixture.Edge standby = region.getCandidate(1);
