@@ -54,3 +54,5 @@ Values take 2,300 of a host's budget of 5,000 packets. Reports and grants are 44
 - **No edge outside the pool ever asked the leader** in the first version. One whose paths to all candidates were slow then refused misses for ever, because only a grant can show that the owner is not merely busy.
   `PartialPathTest.edgesThatAreSlowTowardTheirWholeRegionFetchForThemselves` failed before the fix.
 - **A hot key's push waited 12 ms** whenever it did not fit the previous tick's remainder. A test had passed by the luck of its sizes, and failed when the budget changed slightly.
+- **Idle slots cost more than the reads.** On a fleet, an edge that read once a second spent 1.2% of a core on its control thread, half of it visiting 64 slots in each poll and their routes every 50 ms.
+  Only slots with work are polled now, and idle routes are checked once a second unless a peer is being pinged. The gain has not been measured.

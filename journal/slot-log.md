@@ -23,7 +23,17 @@ A record has a header of 64 B, and the two indexes take 21 to 43 B a key.
 
 ## Measurements
 
-MEASUREMENTS
+`candor-bench/slots/PushCost.java` runs an owner and two followers with 1.25 million keys each, without sockets or encryption. Old and new ran once, side by side on two cores each, while the
+machine's load average was 60 to 100. Only the ratios mean much.
+
+| | `94aecb1d` | The log |
+| --- | --- | --- |
+| A push with its copies and deltas at all three edges, us of their thread (four rounds) | 30.5 to 31.8 | 13.9 to 17.4 |
+| A full collection with three whole shards, ms of CPU | 20,780 | 90; 150 in a profiled run |
+| Heap, MB | 1,870 | 60 |
+
+**The collection meets its target of 0.1 s for one shard. The push misses its 6 us.** Over half of the samples are at loads from the indexes and from the replaced record, about six cache misses for each holder.
+A segment's lookups could overlap their misses, as `ResidencyFilter` does. That was not tried.
 
 ## Mutations
 
@@ -34,5 +44,7 @@ Each fails a test of `SlotLogTest` or, by model checking, `SlotLogConcurrencyTes
 - **A snapshot exhausted the heap.** Its budget counted only fetched values, because held ones used to be in the heap already. `LargeValuesIT` found it, after the change had been merged.
 - **A mutation that cannot be detected.** Without the check of the tail, a reader may use the old address of a moved record, which deltas no longer close. That is harmless: it loaded the received tick before it found that address.
 - **The randomized test never made a compaction overtake the cursor,** so skipping every moved record survived it. That has a direct test now.
+- **An eviction that the follower never saw.** The old queues carried every version to the standby, which then evicted it itself and could say so. A cursor skips what the tail has taken, so a new owner's refetch was logged
+  as `owner_changed`. That failed 5 of 120 seeds of `--faults stalls --shards 5`, and none of the 600 default seeds before the merge. A copy now carries the evicted keys whenever the tail has overtaken its cursor.
 - Lincheck cannot run a hash function that reads a byte array through a view, so keys are hashed as characters.
 - The simulator's logs first had 256 B for each entry of its caches. Large values then evicted keys in scenarios that assume no eviction, and one seed in 120 reported a repeated body. They have 4 KiB now.
