@@ -46,3 +46,17 @@ The second bundle costs about 2 ms. At a low loss, a lost push costs its 8 shard
 Redundancy first began only after four losses in about 100 pushes: at 1% loss and 32 edges, the p99 was then 48 ms against 18, and the maximum 188.
 
 Of 2,000 seeds with `--aggregators`, 4 broke "one refetch", all in the `stalls` profile and with the reason `owner_changed`. Without aggregators, 5 of 120 seeds of that profile with 5 shards break it too.
+
+On real processes, `bench stream --edges 4 --separate-edges 2 --objects 20000` ran 64 synthetic shards and the edges on three cores of a busy machine.
+
+| | Direct (one run) | Aggregated (one run) |
+| --- | --- | --- |
+| Bytes an invalidation at a gateway | 8.3 | 3.4 |
+| A gateway with two children, share of a core | 31% | 21% |
+| All origins, cores | 0.74 | 0.80 to 0.99 |
+
+With one region the origins pay for the hop and save no copy. The aggregated run needed the default warm-up of 60 s: in three runs with 20 s, the
+origins were still catching up on ticks that they had missed while starting, which they had not in two direct runs. We did not trace that.
+
+With `rehearse.py`, 16 real shards and two hosts of two edges, a gateway's host had 590 packets a second in all while idle, where the direct pushes alone are 1,600.
+Under load the three cores were saturated (write p50 2.3 s), its packets rose to 2,800, and reads timed out, 13 of which violate convergence. No answer was wrong.
