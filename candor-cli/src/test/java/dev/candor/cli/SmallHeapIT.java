@@ -48,11 +48,13 @@ class SmallHeapIT {
         sendFromStalledClients(edge, request);
         awaitServing(cluster, edge);
       }
+      String putHead = "PUT /other HTTP/1.1\r\nHost: a\r\nContent-Length: 1048576\r\n\r\n";
       for (String request :
           List.of(
-              "PUT /other HTTP/1.1\r\nHost: a\r\nContent-Length: 1048576\r\n\r\n"
-                  + LARGE_BODY.substring(1),
-              ("GET /large" + HEAD_END).repeat(10))) {
+              putHead + LARGE_BODY.substring(1),
+              ("GET /large" + HEAD_END).repeat(10),
+              // Each such body takes a page of 2 MiB.
+              putHead + LARGE_BODY.substring(0, 257 << 10))) {
         sendFromStalledClients(origin, request);
         awaitServing(cluster, origin);
       }

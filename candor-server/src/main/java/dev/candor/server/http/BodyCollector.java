@@ -41,7 +41,7 @@ final class BodyCollector implements BodyListener {
 
   /** Returns the body's share of the port's limit. */
   void release() {
-    budget.release(buffer.length);
+    budget.release(ByteBudget.getPaddedBytes(buffer.length));
     buffer = new byte[0];
   }
 
@@ -49,7 +49,7 @@ final class BodyCollector implements BodyListener {
   private void growBuffer(int minCapacity) {
     long maxCapacity = declaredBytes < 0 ? maxBytes : declaredBytes;
     int capacity = (int) Math.max(minCapacity, Math.min(2L * buffer.length, maxCapacity));
-    budget.reserve(capacity - buffer.length);
+    budget.reserve(ByteBudget.getPaddedBytes(capacity) - ByteBudget.getPaddedBytes(buffer.length));
     buffer = Arrays.copyOf(buffer, capacity);
   }
 

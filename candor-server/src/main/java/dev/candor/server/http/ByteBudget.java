@@ -1,5 +1,6 @@
 package dev.candor.server.http;
 
+import dev.candor.core.cache.HeapSize;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 final class ByteBudget {
   /** A collector may give an array of this size whole regions, which can double its cost. */
   private static final int HUMONGOUS_BYTES = 500 << 10;
+
+  private static final HeapSize HEAP = new HeapSize(Runtime.getRuntime().maxMemory());
 
   private final long maxBytes;
   private final AtomicLong reservedBytes = new AtomicLong();
@@ -111,7 +114,13 @@ final class ByteBudget {
     return tryReserve(computeHeapBytes(array)) ? 1 : null;
   }
 
+  /** Returns the heap that an array takes, which on a small heap is up to 8 times its length. */
+  static int getPaddedBytes(int length) {
+    return HEAP.getPaddedBytes(length);
+  }
+
   private static int computeHeapBytes(byte[] array) {
-    return array.length < HUMONGOUS_BYTES ? array.length : 2 * array.length;
+    return Math.max(
+        getPaddedBytes(array.length), array.length < HUMONGOUS_BYTES ? 0 : 2 * array.length);
   }
 }
