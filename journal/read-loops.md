@@ -24,6 +24,31 @@ At 5,000 reads a second the profile was flat: sends 21%, epoll 16%, the read rul
 
 **A mistake found by the simulator.** A read that the loop had handed over had no deadline until the control thread started it, so a starved edge broke the 2 s limit (`WriteStormReadTest`). The loop now refuses such a read itself.
 
+## Polling in batches
+
+A busy loop sleeps until 2 ms after its last poll (`LoopPacer`). A client that awaits each answer would lose most of its rate, so the loop compares its rate with an unpaced window, and backs off.
+The first trigger counted only queries and answers. It never fired at 5,000 reads a second, because hits, joined fetches and two loops divide that count.
+
+## Measured
+
+Three edges and three shards with TLS shared four cores, under about 8,000 writes a second. One edge, on one core, took all reads from a C generator; 5% were snapshots. Other jobs kept the machine's load at 90 to 190 on 32 cores, and the compilers were still active.
+These are two alternating runs of each build, not three. The later builds also have the stream's frames and the packed slots. CPU time is that of all edges' threads above idle, without the collector and the compiler.
+
+| | 0.7.0 | Loops | Loops and batches | Target |
+| --- | --- | --- | --- | --- |
+| 1,300 reads/s of 150 hot keys, 40% hits: us a read | 183; 174 | 165; 179 | 141; 161 | 120 |
+| 5,000 reads/s, 58% hits: us a read | 78; 86 | 91; 83 | 85; 72 | 55 |
+| its p50, ms | 0.2; 0.8 | 0.5; 0.4 | 2.5; 2.1 | |
+| Pipelined Zipf mix, 70% to 80% hits: reads/s | 20,500; 30,200 | 48,300; 53,800 | 45,500; 53,600 | 150,000 |
+| 200,000 offered: served a second | 33,100; 26,600 | 59,700; 29,700 | 48,900; 71,700 | 90% of the peak |
+| its p99, s | 4.1; 4.4 | 3.8; 4.4 | 4.1; 3.5 | 0.15 for refusals |
+
+**Every target is missed.** The loops double the saturated rate, and gain nothing at light load, where the shared loop had already removed the hand-offs. Batches gain about 10% there, which is near the noise, for 2 ms of latency.
+At 5,000 reads a second, system calls are over half of a loop's time. Saturated, the collector takes a fifth of the core, and the cache's lookups a tenth.
+The overload was mostly hits, which are never refused, so its queue stays in the sockets. Bounding it needs the prototype's refusal of unparsed requests.
+
+Not measured: more than one core, the reference's hit rate of 3% to 14%, HTTP/2, a slow shard on real processes, and the gains of the snapshot encoder and of caching late answers by themselves. Pages still pass the control thread.
+
 ## Rejected in the study
 
 | Option | Why |
