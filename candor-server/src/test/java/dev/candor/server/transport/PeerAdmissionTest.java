@@ -271,7 +271,7 @@ class PeerAdmissionTest {
         DatagramChannel.open().connect(TestMesh.toSocketAddress(mesh.originAddress))) {
       socket.write(packet.duplicate());
       socket.write(packet);
-      socket.write(sealPacket(codec, encodeMessage(3), new byte[] {-1}));
+      socket.write(sealPacket(codec, encodeMessage(3), new byte[] {127}));
       socket.write(sealPacket(codec, encodeMessage(4)));
     }
     waitUntil(() -> origin.receivedIndexes.contains(4L));
