@@ -30,7 +30,28 @@ Rows now link to their shard's previous row, `reaches` reads no frame, a merge s
 
 ## Measurements
 
+`candor bench stream --edges 24 --separate-edges 0 --objects 20000`, with 64 shards at three sites, on 4 cores of a machine at a load of 41 to 135. Figures are CPU time in percent of a core.
+**Each row is one run, and they did not alternate three times,** so only large differences count. 22 of these 24 edges hold slots; a region of 1,333 has 24 such edges.
 
+| Build | Mean edge, with GC | Median stream thread; its wake-ups a second | Mean control thread | Gateway's stream thread | Bytes an ID |
+| --- | --- | --- | --- | --- | --- |
+| `94aecb1d`, with this benchmark | 12.3 | 4.3; 457 | 3.6 | 9.9 (four of them) | 3.41 |
+| Frames, one stripe and one decision (under a profiler) | 8.2 | 2.5; 201 | 4.0 | 15.2 | 3.45 |
+| The control lock and shared wake-ups, without `ReadCoalescer` | 8.2 | 5.0; 185 | 1.2 | 20.3 | 3.46 |
+| One filter (under a profiler) | 7.4 | 4.3; 194 | 1.1 | 18.6 | 3.44 |
+| `fae51ec3`: overlapped filter loads, and other work such as aggregators | 5.5, and 7.6 in a run with a major collection and a backlog | 3.5; 189 | 0.8 | 9.7 | 3.13 |
+
+**The target of 2.2% is not met here.** On separate machines, 504 edges took 4.2% of a core each for everything, with an excess p99 of 31 ms.
+
+The filter alone, for one frame on cold memory, in a scratch loop:
+
+| Filter | One loop | Three loops: index, load, test | Reading the whole filter first |
+| --- | --- | --- | --- |
+| 80 kB | 66 us | **39 us** | 22 us; not built, since it pays only for small filters and needs a call for each frame |
+| 4 MB | 132 us | **64 us** | |
+
+**A storm of 3 million keys costs 130 to 267 ms an edge, against a target of 20** (`--edges 10 --separate-edges 0 --objects 20000 --storms 9`, one run, not profiled).
+Two of those ten edges are gateways and the others hold slots, whose logs are probed for every ID. A tick's 470 IDs of a shard are also too few to be probed with the cache's 312.
 
 ## A long gap, once
 
@@ -47,5 +68,6 @@ With all four and that correction, every edge got each gap exactly once in 18 of
 ## What failed
 
 - **We expected the control lock to show in the total.** It moved the work from one thread to the other and saved 100 wake-ups a second, but deleting `ReadCoalescer` doubled a gateway's wake-ups, and in a region of 24 the two cancel.
+- When the top two levels of 40 edges pause, and then their successors, a lease still lapses for 2 of 500 seeds (381 and 467, for up to 0.74 s). In seed 381, two edges have only each other as live peers. Letting an acting reserve probe random members while most shards lag changed neither, and was dropped.
 - Pongs and digests still travel in their own packets. Holding them for the next frame would save 6 of a leaf's wake-ups a second, about 0.03% of a core by estimate, and needs a queue for each subscriber. Not built.
 - Lincheck no longer finds a tick that is published before its invalidation, even in 6,000 interleavings. We did not find out why. `DeltaApplierTest` checks that order directly.
