@@ -56,3 +56,16 @@ Values take 2,300 of a host's budget of 5,000 packets. Reports and grants are 44
 - **A hot key's push waited 12 ms** whenever it did not fit the previous tick's remainder. A test had passed by the luck of its sizes, and failed when the budget changed slightly.
 - **Idle slots cost more than the reads.** On a fleet, an edge that read once a second spent 1.2% of a core on its control thread, half of it visiting 64 slots in each poll and their routes every 50 ms.
   Only slots with work are polled now, and idle routes are checked once a second unless a peer is being pinged. The gain has not been measured.
+
+## Open: an owner that is saturated from the start does not recover
+
+Simulated, one run each, with one core for each edge: `candor simulate hot-keys --edges 70 --shards 1 --keys 2000 --zipf --write-rate 3900 --read-rate N --warm-up 4s --duration 2s`.
+
+| Reads a second, from a cold start | With relays (`94aecb1d`) | With followers |
+| --- | --- | --- |
+| 12,000 | Not run | None refused; p99 1.9 ms |
+| 25,000 | None refused; p99 2.9 ms | **90% refused,** and 93% after 10 s |
+
+Relays existed before the load, and followers are added about a second after it. By then the owner is saturated. Its log carries about 200 segments a second, which is the minimum rate, so few values arrive, the followers pass
+nearly every query on, and the owner refuses it. The likely cause is that `RateController` takes the owner's backlog for a queue on the path. That was not traced, and a gradual rise of the load was not run.
+With the owner paused or its power cut in that state, the checker found no violation.
