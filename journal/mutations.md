@@ -162,3 +162,24 @@ Each of these was put into a scratch copy of `DeltaReceiver`, `DeltaApplier` or 
 | A deferred join takes an older row (survived at first) | `DeltaQueueTest.cacheThatIsDroppingTheShardJoinsAtNoEarlierTickThanTheStream` |
 | A receipt lacks a large set; a row beyond a gap is forgotten (both survived at first) | `DeltaApplierTest.rowsInAndOutOfOrderOvertakeTheFillsOfTheirIds` |
 | A tick is published before its invalidation (survived at first) | `DeltaApplierTest.nothingOfARowIsPublishedBeforeItsIdsAreInvalidated` |
+
+## Rejoining after a long gap
+
+Each mutation failed these tests of `RejoinTest`.
+
+| Mutation | Test |
+| --- | --- |
+| A hit ignores the missed ticks | `unconfirmedEntryServesOnlyAfterARevalidation` |
+| An unconfirmed entry is current through `received` | the same |
+| So is an unconfirmed record | `loggedVersionIsUnconfirmedUntilTheMissedTicksArrive` |
+| An invalidation confirms the entry through `received` | `liveDeltaInvalidatesAnUnconfirmedEntryAtItsLastConfirmedTick` |
+| The recent deltas vouch for the missed ticks | `fillFromBeforeTheMissedTicksIsNotCachedAfterThem` |
+| A row need not start at the first missed tick | `entryIsRestoredOnlyByRowsThatLeaveNoMissedTick` |
+| A part of the gap confirms all of it | the same |
+| A second gap replaces the first | `entryIsRestoredOnlyByBothOfTwoGaps` |
+| The gap's row may be of any history | `rowOfAnotherHistoryRestoresNothing` |
+| The floor does not rise | `rejoiningFencesTheShardsOnWhichTheMissedTicksMayDepend` |
+| The missed ticks have no dependencies and no copied rows | `missedTicksCountAsATableCopyAndAsCommitsOfAnyInstant` |
+| The range shrinks before the invalidations | `HitPathConcurrencyTest.missedTicksNeverConfirmTheEntryThatTheyInvalidate` |
+| A hit loads the entry's flag before the range | the same |
+| A hit loads the range before the lease | `HitPathConcurrencyTest.leaseOfARejoinedStreamNeverVouchesForAnUnconfirmedEntry` |

@@ -133,7 +133,7 @@ public final class Publisher implements StateMachine {
     // The previous backfill is sent before the next load can replace it.
     relay.poll(nowNanos);
     if (!isLoading && nowNanos >= nextLoadNanos) {
-      long missingTick = relay.findMissingTick(shard);
+      long missingTick = relay.findMissingTick(shard, 0);
       if (missingTick > 0) {
         isLoading = true;
         nextLoadNanos = nowNanos + LOAD_INTERVAL_NANOS;

@@ -158,10 +158,14 @@ final class Relay implements StateMachine {
   /**
    * Returns a tick since which subscribers need changes that the log lacks, or 0. It is the lowest
    * of the most recent group of such ticks, so that one answer serves that whole group.
+   *
+   * @param ownTick a tick since which this node needs changes itself, or 0
    */
-  long findMissingTick(int shard) {
-
+  long findMissingTick(int shard, long ownTick) {
     TreeSet<Long> ticks = new TreeSet<>();
+    if (ownTick > 0) {
+      ticks.add(ownTick);
+    }
     for (Subscriber subscriber : subscribers.values()) {
       long tick = subscriber.getMissingTick(shard);
       if (tick > 0 && tick < feed.log.getHeadTick(shard) && !feed.log.reaches(shard, tick)) {
@@ -172,7 +176,7 @@ final class Relay implements StateMachine {
   }
 
   void addBackfill(DeltaRow row) {
-    feed.log.setBackfill(row);
+    feed.log.addBackfill(row);
     flushDeadlineNanos = lastFlushNanos;
   }
 

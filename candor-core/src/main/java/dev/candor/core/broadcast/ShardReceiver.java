@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Every upstream sends live deltas, but only one at a time is asked for a gap, so an edge
  * receives a gap once. What a subscriber needs from before the log is requested in the same way,
- * and so reaches the origin if no relay has it.
+ * and so reaches the origin if no relay has it. So is a long gap that the sink has skipped.
  */
 final class ShardReceiver {
   private final int shard;
@@ -76,7 +76,10 @@ final class ShardReceiver {
   /** Takes a row whose stamp is on this node's clock. */
   void acceptRow(DeltaRow row, Upstream upstream, Stripe stripe, long nowNanos) {
     long previousTick = sink.getReceivedTick(shard);
-    if (backfillTick > 0 && FrameLog.continues(row, backfillTick) && isOfRelayedHistory(row)) {
+    if (backfillTick > 0 && isBackfill(row)) {
+      if (FrameLog.continues(row, sink.getMissedTick(shard))) {
+        sink.acceptMissedRow(row, nowNanos);
+      }
       relay.addBackfill(row);
       updateBackfillTick();
       upstream.scheduleAcknowledgement();
@@ -128,9 +131,12 @@ final class ShardReceiver {
     stalledNanos += durationNanos;
   }
 
-  /** Finds what subscribers need from before the log. The next upstream that delivers is asked. */
+  /**
+   * Finds what the sink or subscribers need from before the log. The next upstream that delivers is
+   * asked.
+   */
   void updateBackfillTick() {
-    backfillTick = relay.findMissingTick(shard);
+    backfillTick = relay.findMissingTick(shard, sink.getMissedTick(shard));
     isRepairing |= backfillTick > 0;
   }
 
@@ -199,9 +205,14 @@ final class ShardReceiver {
     return reorderBuffer.isEmpty() ? backfillTick > 0 : context.isFarBehind(shard, nowNanos);
   }
 
-  private boolean isOfRelayedHistory(DeltaRow row) {
+  private boolean isBackfill(DeltaRow row) {
     EpochChain chain = relay.feed.getChain(shard);
-    return chain != null && row.incarnation() == chain.incarnation() && row.isSupported();
+    long missedTick = sink.getMissedTick(shard);
+    return (FrameLog.continues(row, backfillTick)
+            || (missedTick > 0 && FrameLog.continues(row, missedTick)))
+        && chain != null
+        && row.incarnation() == chain.incarnation()
+        && row.isSupported();
   }
 
   private void offerRow(DeltaRow row, Stripe stripe, long nowNanos) {
@@ -210,6 +221,7 @@ final class ShardReceiver {
       case JOINED -> {
         relay.restartStream(shard, nowNanos);
         appendRow(row, stripe, nowNanos);
+        updateBackfillTick();
       }
       case ADVANCED -> {
         if (row.toTick() > previousTick || row.fromTick() == previousTick) {

@@ -18,6 +18,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,12 @@ import org.jspecify.annotations.Nullable;
 final class Subscriber {
   /** Holds a storm. With less, starved relays spend their time on merges (journal/cursors.md). */
   static final int WINDOW_BYTES = 4 << 20;
+
+  /**
+   * Inside a region, a backfill waits while this many bytes of repairs are unacknowledged. Live
+   * rows queue behind one shard's bitmap, for 40 ms if eight children share 250 Mbit/s.
+   */
+  private static final int BACKFILL_WINDOW_BYTES = 128 << 10;
 
   private static final int MAX_LOST_ANSWER_COUNT = 3;
 
@@ -40,7 +48,7 @@ final class Subscriber {
    */
   private static final int MAX_RESENT_TICK_COUNT = 12_000;
 
-  private record SentPush(long sequence, int byteCount, long sentNanos) {}
+  private record SentPush(long sequence, int byteCount, boolean isRepair, long sentNanos) {}
 
   final Peer peer;
   final PushChannel channel;
@@ -67,6 +75,7 @@ final class Subscriber {
   private long ownIntervalNanos;
 
   private int availableBytes = WINDOW_BYTES;
+  private int unacknowledgedRepairBytes;
   private boolean isAcceptingLiveDeltas;
   private int nextRepairIndex;
   private long lastNumber = -1;
@@ -97,6 +106,7 @@ final class Subscriber {
         && unacknowledgedPushes.getFirst().sequence <= message.sequence()) {
       SentPush acknowledged = unacknowledgedPushes.removeFirst();
       availableBytes += acknowledged.byteCount;
+      unacknowledgedRepairBytes -= acknowledged.isRepair ? acknowledged.byteCount : 0;
       roundTripNanos = Math.min(roundTripNanos, nowNanos - acknowledged.sentNanos);
     }
     channel.onQueueingDelay(getQueueingNanos(nowNanos));
@@ -182,16 +192,28 @@ final class Subscriber {
     while (hasShortGaps && isWritable(nowNanos)) {
       hasShortGaps = resendFrames(nowNanos);
     }
+    boolean mayBeOutdated = relay.precedesLongStall(acknowledgedSequence);
+    sendAnswers(
+        () -> isWritable(nowNanos),
+        subscription -> subscription.takeRepair(relay.getNextSequence(), mayBeOutdated),
+        nowNanos);
+    sendAnswers(
+        () -> admitsBackfill(nowNanos),
+        subscription -> subscription.takeBackfill(relay.getNextSequence(), mayBeOutdated),
+        nowNanos);
+  }
+
+  /** Sends the rows that {@code source} takes from each subscription, while {@code hasRoom}. */
+  private void sendAnswers(
+      BooleanSupplier hasRoom, Function<Subscription, List<DeltaRow>> source, long nowNanos) {
     List<ShardChain> chains = new ArrayList<>();
     List<DeltaRow> rows = new ArrayList<>();
     int byteCount = 0;
     // The shards take turns, so that none waits for the window indefinitely.
-    for (int count = 0; count < subscriptions.size() && isWritable(nowNanos); count++) {
+    for (int count = 0; count < subscriptions.size() && hasRoom.getAsBoolean(); count++) {
       nextRepairIndex = (nextRepairIndex + 1) % subscriptions.size();
       Subscription subscription = subscriptions.get(nextRepairIndex);
-      List<DeltaRow> repair =
-          subscription.takeRepair(
-              relay.getNextSequence(), relay.precedesLongStall(acknowledgedSequence));
+      List<DeltaRow> repair = source.apply(subscription);
       if (!repair.isEmpty()) {
         if (subscription.lostAnswerCount >= MAX_LOST_ANSWER_COUNT) {
           subscription.lostAnswerCount = 0;
@@ -253,6 +275,11 @@ final class Subscriber {
     }
   }
 
+  private boolean admitsBackfill(long nowNanos) {
+    return isWritable(nowNanos)
+        && (!relay.isLocal(peer) || unacknowledgedRepairBytes < BACKFILL_WINDOW_BYTES);
+  }
+
   /** Repairs short gaps with one push, and returns whether more may be left. */
   private boolean resendFrames(long nowNanos) {
     long[] ticksByShard = new long[subscriptionsByShard.length];
@@ -298,7 +325,9 @@ final class Subscriber {
   private void sendPush(Push push, long nowNanos) {
     int byteCount = push.estimateBytes();
     availableBytes -= byteCount;
-    unacknowledgedPushes.add(new SentPush(push.sequence(), byteCount, nowNanos));
+    boolean isRepair = push.trafficKind() == TrafficKind.REPAIR;
+    unacknowledgedRepairBytes += isRepair ? byteCount : 0;
+    unacknowledgedPushes.add(new SentPush(push.sequence(), byteCount, isRepair, nowNanos));
     lastPushNanos = nowNanos;
     channel.send(push, nowNanos);
   }

@@ -25,6 +25,10 @@ final class Subscription {
   private final Feed feed;
   private boolean isStandby;
   private long sentTick;
+
+  /** The subscriber's received tick. */
+  private long cursorTick;
+
   private long answeredTick;
   private long answerSequence;
 
@@ -42,6 +46,7 @@ final class Subscription {
    */
   void acknowledge(Cursor cursor, long sequence, boolean isOnOrigin) {
     epoch = cursor.epoch();
+    cursorTick = cursor.tick();
     long flushedTick = feed.flushedTicks[shard];
     sentTick = Math.min(Math.max(sentTick, cursor.tick()), flushedTick);
     isStandbyRequested = cursor.isStandby();
@@ -68,11 +73,11 @@ final class Subscription {
    * then sends the log's frames since that tick, from the push {@code sequence} on.
    */
   long takeShortGap(long sequence) {
-    long tick = missingTick > 0 ? missingTick : sentTick;
-    if (!feed.log.isShortGap(shard, tick)) {
+    long tick = requestsGap() ? missingTick : sentTick;
+    if (!(requestsGap() || isBehind()) || !feed.log.isShortGap(shard, tick)) {
       return 0;
     }
-    if (missingTick > 0) {
+    if (requestsGap()) {
       recordAnswer(sequence);
     }
     // The request may start after what a full window has held back, which the subscriber then has.
@@ -81,19 +86,14 @@ final class Subscription {
   }
 
   /**
-   * Returns the answer to the open request, or else what a full window has held back.
+   * Returns what the subscriber needs to advance: the answer to its request, or else what a full
+   * window has held back.
    *
    * @param mayBeOutdated whether a long gap must wait until the subscriber has repeated its request
    */
   List<DeltaRow> takeRepair(long sequence, boolean mayBeOutdated) {
-    List<DeltaRow> rows = missingTick == 0 ? List.of() : feed.readSince(shard, missingTick);
-    if (mayBeOutdated && rows.stream().anyMatch(FrameLog::isBulk)) {
-      missingTick = 0;
-      rows = List.of();
-    }
-    if (!rows.isEmpty()) {
-      recordAnswer(sequence);
-    } else if (isBehind()) {
+    List<DeltaRow> rows = requestsGap() ? takeAnswer(sequence, mayBeOutdated) : List.of();
+    if (rows.isEmpty() && isBehind()) {
       rows = feed.readSince(shard, sentTick);
       if (rows.isEmpty() || rows.stream().anyMatch(FrameLog::isBulk)) {
         sentTick = feed.flushedTicks[shard];
@@ -106,6 +106,11 @@ final class Subscription {
     return rows;
   }
 
+  /** As {@link #takeRepair}, for a request from before the subscriber's received tick. */
+  List<DeltaRow> takeBackfill(long sequence, boolean mayBeOutdated) {
+    return missingTick == 0 || requestsGap() ? List.of() : takeAnswer(sequence, mayBeOutdated);
+  }
+
   /** Returns whether the unflushed rows continue what was sent. */
   boolean takesLiveRows() {
     return !isStandby && (sentTick == feed.flushedTicks[shard] || feed.flushedTicks[shard] == 0);
@@ -113,6 +118,23 @@ final class Subscription {
 
   void recordSent(long tick) {
     sentTick = Math.min(Math.max(sentTick, tick), feed.log.getHeadTick(shard));
+  }
+
+  /** Returns whether the subscriber cannot advance without the answer to its request. */
+  private boolean requestsGap() {
+    return missingTick > 0 && missingTick >= cursorTick;
+  }
+
+  private List<DeltaRow> takeAnswer(long sequence, boolean mayBeOutdated) {
+    List<DeltaRow> rows = feed.readSince(shard, missingTick);
+    if (mayBeOutdated && rows.stream().anyMatch(FrameLog::isBulk)) {
+      missingTick = 0;
+      return List.of();
+    }
+    if (!rows.isEmpty()) {
+      recordAnswer(sequence);
+    }
+    return rows;
   }
 
   private boolean isBehind() {

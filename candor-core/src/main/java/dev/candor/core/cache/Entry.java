@@ -1,13 +1,15 @@
 package dev.candor.core.cache;
 
 import dev.candor.client.Version;
+import dev.candor.core.causal.MissedTicks;
+import dev.candor.core.causal.ShardStream;
 import dev.candor.core.fill.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One version of a key in an edge's memory. Until it is invalidated, it is current through {@code
- * max(validThrough, received)}; from then on, through {@code validThrough}. Other threads may load
- * the final and volatile fields.
+ * max(validThrough, received)}, unless {@link MissedTicks} leave it unconfirmed; from then on,
+ * through {@code validThrough}. Other threads may load the final and volatile fields.
  */
 public final class Entry {
   /** The approximate heap cost of an entry and its indexes, without its key and body. */
@@ -68,6 +70,23 @@ public final class Entry {
     return OVERHEAD_BYTES + key.length() + contentType.length() + bodyBytes;
   }
 
+  /**
+   * Returns whether it is current through the received tick of {@code stream}, its shard's, if that
+   * was loaded before this call.
+   */
+  public boolean isValid(ShardStream stream) {
+    return stream.getMissedTicks().isConfirmed(validThrough) && !isInvalidated;
+  }
+
+  /** Returns the highest tick of {@code stream} at which it is known to be current. */
+  long getCurrentThrough(ShardStream stream) {
+    // A delta invalidates before it publishes its tick, so the tick is loaded first.
+    long receivedTick = stream.getReceivedTick();
+    MissedTicks missed = stream.getMissedTicks();
+    return isInvalidated ? validThrough : missed.getCurrentThrough(validThrough, receivedTick);
+  }
+
+  /** Returns whether deltas no longer find it. False does not imply {@link #isValid}. */
   public boolean isInvalidated() {
     return isInvalidated;
   }

@@ -3,6 +3,7 @@ package dev.candor.core.cache;
 import dev.candor.client.Version;
 import dev.candor.core.causal.CausalState;
 import dev.candor.core.causal.Invalidator;
+import dev.candor.core.causal.ShardStream;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.fill.ShardReader.StoredVersion;
 import java.util.ArrayList;
@@ -49,9 +50,7 @@ public final class EntryStore implements Invalidator, HeldValues {
 
   /** Returns the highest tick at which {@code entry} is known to be current. Thread-safe. */
   public long getCurrentThrough(Entry entry) {
-    // A delta invalidates before it publishes its tick, so the tick is loaded first.
-    long receivedTick = state.getStream(entry.getShard()).getReceivedTick();
-    return entry.isInvalidated ? entry.validThrough : Math.max(entry.validThrough, receivedTick);
+    return entry.getCurrentThrough(state.getStream(entry.getShard()));
   }
 
   /** Returns {@code entry} with the tick through which it is known to be current. Thread-safe. */
@@ -146,7 +145,8 @@ public final class EntryStore implements Invalidator, HeldValues {
   }
 
   public HeldVersion toHeldVersion(Entry entry) {
-    return new HeldVersion(entry.getVersion(), getCurrentThrough(entry), !entry.isInvalidated);
+    ShardStream stream = state.getStream(entry.getShard());
+    return new HeldVersion(entry.getVersion(), getCurrentThrough(entry), entry.isValid(stream));
   }
 
   /**

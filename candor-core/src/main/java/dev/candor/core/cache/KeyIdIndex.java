@@ -47,8 +47,7 @@ final class KeyIdIndex {
     if (entry.isInvalidated) {
       return;
     }
-    long validThrough = Math.max(entry.validThrough, stream.getReceivedTick());
-    entry.validThrough = validThrough;
+    entry.validThrough = entry.getCurrentThrough(stream);
     entry.isInvalidated = true;
     entryCount--;
     Int2ObjectHashMap<Entry> heads = getSegment(entry.keyId);

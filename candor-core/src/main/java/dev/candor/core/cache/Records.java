@@ -3,6 +3,8 @@ package dev.candor.core.cache;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.candor.client.Version;
+import dev.candor.core.causal.MissedTicks;
+import dev.candor.core.causal.ShardStream;
 import dev.candor.core.fill.ShardReader.StoredVersion;
 import dev.candor.core.fill.Value;
 import java.util.Arrays;
@@ -48,6 +50,7 @@ final class Records {
   private static final int HEADER_BYTES = 64;
 
   private final int shard;
+  private final ShardStream stream;
   private final PagedLog log;
 
   /** Saves the decoding of the last content type. Threads may race, since its fields are final. */
@@ -56,7 +59,8 @@ final class Records {
   @SuppressWarnings("ArrayRecordComponent") // Never modified.
   private record ContentType(String text, byte[] bytes) {}
 
-  Records(int shard, PagedLog log) {
+  Records(int shard, ShardStream stream, PagedLog log) {
+    this.stream = stream;
     this.shard = shard;
     this.log = log;
   }
@@ -152,14 +156,20 @@ final class Records {
     return log.getLong(address + VALIDITY) < 0;
   }
 
+  /** Returns whether the record is open, and current through the received tick. */
+  boolean isValid(long address) {
+    return isOpen(address) && stream.getMissedTicks().isConfirmed(getValidThrough(address));
+  }
+
   /** Returns the tick through which a fill, or the stream until the closing, showed it current. */
   long getValidThrough(long address) {
     return log.getLong(address + VALIDITY) & ~OPEN;
   }
 
   long getCurrentThrough(long address, long receivedTick) {
+    MissedTicks missed = stream.getMissedTicks();
     long validity = log.getLong(address + VALIDITY);
-    return validity < 0 ? Math.max(validity & ~OPEN, receivedTick) : validity;
+    return validity < 0 ? missed.getCurrentThrough(validity & ~OPEN, receivedTick) : validity;
   }
 
   void setValidity(long address, long validThrough, boolean isOpen) {

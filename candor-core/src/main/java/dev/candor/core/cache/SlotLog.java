@@ -27,8 +27,9 @@ import org.jspecify.annotations.Nullable;
  *       descending order. The tail ends a list.
  *   <li>A record at or above the tail is open exactly if {@code openById} reaches it through {@code
  *       nextOpen}, in descending order of address. So a delta closes every record under its ID.
- *   <li>An open record is current through the shard's received tick. A record is opened only as it
- *       is appended, and only if the stream shows no change since its {@code currentThrough}.
+ *   <li>An open record is current through the shard's received tick, unless missed ticks leave it
+ *       unconfirmed. A record is opened only as it is appended, and only if the stream shows no
+ *       change since its {@code currentThrough}.
  * </ul>
  */
 public final class SlotLog {
@@ -59,7 +60,7 @@ public final class SlotLog {
   SlotLog(int shard, ShardStream stream, PagePool pool) {
     this.stream = stream;
     pages = new PagedLog(pool);
-    records = new Records(shard, pages);
+    records = new Records(shard, stream, pages);
     byKey = new AddressIndex(pool, pages);
     openById = new AddressIndex(pool, pages);
   }
@@ -89,7 +90,7 @@ public final class SlotLog {
         address = records.getTick(address) > fromTick ? records.getOlder(address) : NONE) {
       long currentThrough = records.getCurrentThrough(address, stream.getReceivedTick());
       versions.add(
-          new HeldVersion(records.getVersion(address), currentThrough, records.isOpen(address)));
+          new HeldVersion(records.getVersion(address), currentThrough, records.isValid(address)));
     }
     return versions;
   }
@@ -137,7 +138,7 @@ public final class SlotLog {
     long validThrough = Math.max(heldThrough, fill.currentThrough());
     if (isHeld && !isNews && (records.isOpen(held) || heldThrough == validThrough)) {
       records.setValidity(held, validThrough, records.isOpen(held));
-      return validThrough;
+      return records.getCurrentThrough(held, stream.getReceivedTick());
     }
     int flags = successor == NONE && held != NONE ? inheritFlags(held, isHeld, nowNanos) : 0;
     long address = records.appendRecord(keyBytes, fill, flags, source, nowNanos);

@@ -179,12 +179,13 @@ public final class CausalState {
   }
 
   /**
-   * Publishes a row that leaves no gap. Its keys must be invalidated already. If it has new ticks
-   * and is not large, they are {@code keyIds[0, idCount)}.
+   * Publishes a row that leaves no gap, or that joins the stream. Its keys must be invalidated
+   * already. If it has new ticks and is not large, they are {@code keyIds[0, idCount)}.
    */
   void advance(DeltaRow row, int[] keyIds, int idCount, long stampNanos, long nowNanos) {
     ShardStream stream = streams[row.shard()];
     long previousTick = stream.receivedTick;
+    boolean isJoin = previousTick == 0 || row.fromTick() > previousTick;
     boolean hasNewTicks = row.toTick() > previousTick;
     // The stamp of an earlier tick also holds for every later one.
     long tick = Math.max(previousTick, row.toTick());
@@ -192,15 +193,15 @@ public final class CausalState {
     stream.recentDeltas.addInOrder(tick, largeKeySet, keyIds, idCount, stampNanos, nowNanos);
     CommitTimes times = row.getCommitTimes();
     if (times != null) {
-      stream.addCommitTimes(row.toDelta(KeySet.EMPTY), times, stampNanos, nowNanos);
+      stream.addCommitTimes(row.toDelta(KeySet.EMPTY), times, isJoin, stampNanos, nowNanos);
     }
     if (row.getDependencyCount() > rowDependencies.length) {
       rowDependencies = new long[row.getDependencyCount()];
     }
     int dependencyCount = row.readDependencies(rowDependencies);
     if (hasNewTicks) {
-      dependencies.addRow(tick, rowDependencies, dependencyCount, previousTick == 0, nowNanos);
-      if (!stream.isLeaseLive(nowNanos) && (previousTick == 0 || row.getIdCount() > 0)) {
+      dependencies.addRow(tick, rowDependencies, dependencyCount, isJoin, nowNanos);
+      if (isJoin || (!stream.isLeaseLive(nowNanos) && row.getIdCount() > 0)) {
         stream.lapsedChangeNanos = nowNanos;
       }
     }

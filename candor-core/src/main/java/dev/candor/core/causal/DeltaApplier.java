@@ -57,6 +57,31 @@ final class DeltaApplier {
     stream.setChain(chain);
   }
 
+  /** Closes the unconfirmed versions that {@code row} names, which confirms the others further. */
+  void applyMissedRow(DeltaRow row) {
+    ShardStream stream = state.getStream(row.shard());
+    MissedTicks missed = stream.missedTicks;
+    // After a deferred join, this stream has missed fewer ticks than the receiver.
+    if (!missed.isContinuedBy(row)) {
+      return;
+    }
+    // The live stream had the later ticks, so a version that was fetched since then stays open.
+    long toTick = Math.min(row.toTick(), missed.toTick());
+    invalidator.invalidate(row.toDelta().withToTick(toTick));
+    stream.missedTicks = missed.removeThrough(toTick);
+    invalidationCount.setOpaque(invalidationCount.getPlain() + row.getIdCount());
+  }
+
+  /** Accounts for the ticks before {@code row}, which is yet to be published. */
+  private void joinStream(ShardStream stream, DeltaRow row) {
+    if (stream.receivedTick > 0) {
+      stream.missedTicks = stream.missedTicks.addGap(stream.receivedTick, row.fromTick());
+      stream.recentDeltas.forgetThrough(row.fromTick());
+    }
+    // The dependencies of earlier ticks are unknown, but none is above toTick.
+    state.raiseFloor(row.toTick());
+  }
+
   /** Returns the number of IDs that advanced a stream. */
   private int applyDecision(Decision decision, long nowNanos) {
     DeltaRow row = decision.row;
@@ -69,13 +94,16 @@ final class DeltaApplier {
       if (isGap || row.toTick() < decision.previousTick || invalidator.isDropping(row.shard())) {
         return 0;
       }
-      // The dependencies of earlier ticks are unknown, but none is above toTick.
-      state.raiseFloor(row.toTick());
       stream.recentDeltas.reset(row.toTick());
+      // Until the drop has ended, a reader may hold an unconfirmed entry of a replaced history.
+      stream.missedTicks = MissedTicks.NONE;
     } else if (hasNewTicks && row.isLarge()) {
       invalidator.invalidate(row.toDelta());
     } else if (hasNewTicks) {
       invalidator.invalidateIds(row.shard(), row.fromTick(), row.toTick(), keyIds, 0, packedCount);
+    }
+    if (stream.receivedTick == 0 || (!isGap && row.fromTick() > stream.receivedTick)) {
+      joinStream(stream, row);
     }
     if (isGap) {
       stream.recentDeltas.addOutOfOrder(row);

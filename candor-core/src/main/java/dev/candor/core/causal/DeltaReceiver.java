@@ -8,6 +8,7 @@ import dev.candor.core.lease.Stamps;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,12 +17,20 @@ import org.jspecify.annotations.Nullable;
  * the decisions out, and takes none of its own.
  */
 public final class DeltaReceiver implements DeltaSink {
+  /**
+   * A gap of more ticks and more time than this is skipped, and fetched behind the live stream. A
+   * shorter one arrives sooner than the revalidations that skipping it would cause. This exceeds
+   * the stalls of an overloaded edge, for which those would be further work.
+   */
+  public static final long DEFAULT_MAX_GAP_MILLIS = 10_000;
+
   /** Two ticks of a storm of 3 million keys a second. */
   private static final int MAX_QUICK_ID_COUNT = 65_536;
 
   private final ShardHistory[] histories;
   private final DeltaApplier applier;
   private final UpdateQueue updates;
+  private final long maxGapMillis;
   private final long startNanos;
 
   // By shard. A frame reads each array in order, where an object per shard would miss the cache.
@@ -33,19 +42,25 @@ public final class DeltaReceiver implements DeltaSink {
   private final long[] seenTicks;
   private final long[] seenEpochs;
   private final long[] seenWriteCounts;
+  private final MissedTicks[] missedTicks;
 
   private List<Decision> decisions = new ArrayList<>();
   private long largeIdCount;
 
   /** Creates a receiver for the thread that owns {@code state}. */
   public DeltaReceiver(CausalState state, Invalidator invalidator, long startNanos) {
-    this(state, invalidator, UpdateQueue.IMMEDIATE, startNanos);
+    this(state, invalidator, UpdateQueue.IMMEDIATE, DEFAULT_MAX_GAP_MILLIS, startNanos);
   }
 
   public DeltaReceiver(
-      CausalState state, Invalidator invalidator, UpdateQueue updates, long startNanos) {
+      CausalState state,
+      Invalidator invalidator,
+      UpdateQueue updates,
+      long maxGapMillis,
+      long startNanos) {
     int shardCount = state.getShardCount();
     this.updates = updates;
+    this.maxGapMillis = maxGapMillis;
     this.startNanos = startNanos;
     applier = new DeltaApplier(state, invalidator);
     histories = new ShardHistory[shardCount];
@@ -60,6 +75,8 @@ public final class DeltaReceiver implements DeltaSink {
     seenTicks = new long[shardCount];
     seenEpochs = new long[shardCount];
     seenWriteCounts = new long[shardCount];
+    missedTicks = new MissedTicks[shardCount];
+    Arrays.fill(missedTicks, MissedTicks.NONE);
   }
 
   /** Returns the key IDs in all rows that advanced a stream. Thread-safe. */
@@ -94,6 +111,9 @@ public final class DeltaReceiver implements DeltaSink {
         return Outcome.REJECTED;
       }
       outcome = Outcome.JOINED;
+    } else if (endsLongGap(row, stampNanos, nowNanos)) {
+      missedTicks[shard] = missedTicks[shard].addGap(receivedTick, row.fromTick());
+      outcome = Outcome.JOINED;
     } else if (row.toTick() > receivedTick) {
       outcome = row.fromTick() > receivedTick ? Outcome.GAP : Outcome.ADVANCED;
     } else if (stampNanos == stampsNanos[shard] || row.epoch() != epochs[shard]) {
@@ -112,6 +132,17 @@ public final class DeltaReceiver implements DeltaSink {
     largeIdCount += row.getLargeKeySet().size();
     decisions.add(new Decision(row, outcome == Outcome.GAP, receivedTick, stampNanos));
     return outcome;
+  }
+
+  @Override
+  public void acceptMissedRow(DeltaRow row, long nowNanos) {
+    MissedTicks missed = missedTicks[row.shard()];
+    if (missed.isContinuedBy(row) && row.isSupported() && isInHistory(row) && !updates.isFull()) {
+      missedTicks[row.shard()] = missed.removeThrough(row.toTick());
+      finishRows(nowNanos);
+      updates.addUpdate(
+          _ -> applier.applyMissedRow(row), 1, row.getIdCount() > MAX_QUICK_ID_COUNT, nowNanos);
+    }
   }
 
   @Override
@@ -142,6 +173,7 @@ public final class DeltaReceiver implements DeltaSink {
       receivedTicks[shard] = 0;
       stampsNanos[shard] = Stamps.NONE;
       seenTicks[shard] = 0;
+      missedTicks[shard] = MissedTicks.NONE;
     }
     chains[shard] = chain;
     incarnations[shard] = chain.incarnation();
@@ -168,6 +200,11 @@ public final class DeltaReceiver implements DeltaSink {
   }
 
   @Override
+  public long getMissedTick(int shard) {
+    return missedTicks[shard].fromTick();
+  }
+
+  @Override
   public long getStampNanos(int shard) {
     return stampsNanos[shard];
   }
@@ -175,6 +212,14 @@ public final class DeltaReceiver implements DeltaSink {
   @Override
   public Position getSeenPosition(int shard) {
     return histories[shard].getSeenPosition(getStreamPosition(shard));
+  }
+
+  /** Returns whether {@code row} follows a long gap, and would renew the lease. */
+  private boolean endsLongGap(DeltaRow row, long stampNanos, long nowNanos) {
+    int shard = row.shard();
+    return row.fromTick() - receivedTicks[shard] > maxGapMillis
+        && stampNanos - stampsNanos[shard] > TimeUnit.MILLISECONDS.toNanos(maxGapMillis)
+        && Stamps.isFresh(stampNanos, nowNanos);
   }
 
   private boolean isInHistory(DeltaRow row) {

@@ -10,7 +10,9 @@ import org.jspecify.annotations.Nullable;
 public interface DeltaSink {
   /** What a delta changed. */
   enum Outcome {
-    /** The first delta of a stream or of an incarnation. Earlier history is void. */
+    /**
+     * The first delta of a stream, of an incarnation, or after a long gap. It continues no other.
+     */
     JOINED,
     /** The position or the stamp advanced. */
     ADVANCED,
@@ -26,6 +28,9 @@ public interface DeltaSink {
 
   /** Takes a row whose stamp is already translated into this node's clock. */
   Outcome acceptRow(DeltaRow row, long nowNanos);
+
+  /** Takes a row that may continue {@link #getMissedTick}. It advances no position and no lease. */
+  void acceptMissedRow(DeltaRow row, long nowNanos);
 
   /** Passes the rows since the last call on to the cache, as one update. */
   void finishRows(long nowNanos);
@@ -43,8 +48,11 @@ public interface DeltaSink {
   /** Returns the last epoch of {@link #getChain}, or 0. */
   long getEpoch(int shard);
 
-  /** Returns the highest tick with no gap below it; 0 before the stream is joined. */
+  /** Returns the highest tick with no gap since the last join; 0 before the first. */
   long getReceivedTick(int shard);
+
+  /** Returns the tick after which the {@link MissedTicks} start, or 0 if there are none. */
+  long getMissedTick(int shard);
 
   /** Returns the stamp of {@link #getReceivedTick}, or {@code Stamps.NONE}. */
   long getStampNanos(int shard);

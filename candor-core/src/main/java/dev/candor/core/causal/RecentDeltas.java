@@ -56,6 +56,11 @@ final class RecentDeltas {
     forgottenThrough = tick;
   }
 
+  /** Records that any ID may have changed in the ticks through {@code tick}. */
+  void forgetThrough(long tick) {
+    forgottenThrough = Math.max(forgottenThrough, tick);
+  }
+
   void extendRetention() {
     isRetentionExtended = true;
   }
@@ -87,7 +92,7 @@ final class RecentDeltas {
       }
     }
     if (outOfOrder.size() == MAX_OUT_OF_ORDER_COUNT) {
-      forgottenThrough = Math.max(forgottenThrough, outOfOrder.removeFirst().toTick());
+      forgetThrough(outOfOrder.removeFirst().toTick());
     }
     outOfOrder.add(delta);
     hasOutOfOrder = true;

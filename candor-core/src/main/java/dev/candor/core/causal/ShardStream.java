@@ -36,6 +36,7 @@ public final class ShardStream {
   volatile long stampNanos = Stamps.NONE;
   volatile long resumedNanos = Stamps.NONE;
   volatile long highestTick;
+  volatile MissedTicks missedTicks = MissedTicks.NONE;
   long advancedNanos = Stamps.NONE;
 
   /** When the stream was joined, or last got changes while its lease was not live. */
@@ -57,9 +58,14 @@ public final class ShardStream {
     this.startNanos = startNanos;
   }
 
-  /** Returns the highest tick with no gap below it; 0 before the stream is joined. Thread-safe. */
+  /** Returns the highest tick with no gap since the last join; 0 before the first. Thread-safe. */
   public long getReceivedTick() {
     return receivedTick;
+  }
+
+  /** Thread-safe. Call it after loading the received tick, and before loading a validity. */
+  public MissedTicks getMissedTicks() {
+    return missedTicks;
   }
 
   /** Returns a lower bound of {@link CausalState#getAppliedTick}. Thread-safe. */
@@ -214,9 +220,10 @@ public final class ShardStream {
     this.chain = chain;
   }
 
-  void addCommitTimes(Delta delta, CommitTimes times, long newStampNanos, long nowNanos) {
+  void addCommitTimes(
+      Delta delta, CommitTimes times, boolean isJoin, long newStampNanos, long nowNanos) {
     CommitTimeline current = timeline;
-    if (current == null || receivedTick == 0) {
+    if (current == null || isJoin) {
       current = new CommitTimeline(delta, times);
       timeline = current;
     }

@@ -1,5 +1,6 @@
 package dev.candor.core.delta;
 
+import dev.candor.core.lease.Stamps;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +61,11 @@ public record Delta(
         Dependencies.merge(deltas.stream().map(Delta::dependencies).toList()),
         stampNanos,
         CommitTimes.merge(deltas));
+  }
+
+  /** Returns the same IDs for the ticks through {@code newToTick}, for an invalidation only. */
+  public Delta withToTick(long newToTick) {
+    return new Delta(shard, lineage, fromTick, newToTick, keyIds, Dependencies.NONE, Stamps.NONE);
   }
 
   public Delta withStamp(long newStampNanos) {

@@ -93,7 +93,8 @@ public final class EdgeNode implements StateMachine {
     fills = new EdgeFills(environment, state, cache);
 
     deltas = new DeltaQueue();
-    receiver = new DeltaReceiver(state, fills.getStore(), deltas, startNanos);
+    receiver =
+        new DeltaReceiver(state, fills.getStore(), deltas, settings.maxGapMillis(), startNanos);
     treeView = membership.createTreeView();
 
     stream =

@@ -1,6 +1,7 @@
 package dev.candor.core.edge;
 
 import dev.candor.core.broadcast.BroadcastSettings;
+import dev.candor.core.causal.DeltaReceiver;
 import dev.candor.core.fill.Value;
 import dev.candor.core.read.ReadRequest;
 
@@ -8,8 +9,9 @@ import dev.candor.core.read.ReadRequest;
  * The tunables of an edge's protocol.
  *
  * @param maxSnapshotBytes the weight of the fetched entries that all waiting snapshots may hold
+ * @param maxGapMillis the longest gap that a stream waits for, instead of rejoining beyond it
  */
-public record EdgeSettings(BroadcastSettings broadcast, long maxSnapshotBytes) {
+public record EdgeSettings(BroadcastSettings broadcast, long maxSnapshotBytes, long maxGapMillis) {
   /** What the largest snapshot needs, with its keys and overhead. */
   public static final long LARGEST_SNAPSHOT_BYTES =
       ReadRequest.MAX_KEY_COUNT * (Value.MAX_BODY_BYTES + 2_048L);
@@ -18,5 +20,9 @@ public record EdgeSettings(BroadcastSettings broadcast, long maxSnapshotBytes) {
 
   public EdgeSettings(BroadcastSettings broadcast) {
     this(broadcast, LARGEST_SNAPSHOT_BYTES);
+  }
+
+  public EdgeSettings(BroadcastSettings broadcast, long maxSnapshotBytes) {
+    this(broadcast, maxSnapshotBytes, DeltaReceiver.DEFAULT_MAX_GAP_MILLIS);
   }
 }

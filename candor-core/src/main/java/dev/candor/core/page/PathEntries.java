@@ -5,6 +5,7 @@ import dev.candor.client.Version;
 import dev.candor.core.cache.Entry;
 import dev.candor.core.cache.EntryStore;
 import dev.candor.core.causal.CausalState;
+import dev.candor.core.causal.ShardStream;
 import dev.candor.core.fill.ShardReader.StoredVersion;
 import dev.candor.core.fill.Value;
 import java.util.function.ToIntFunction;
@@ -40,12 +41,12 @@ final class PathEntries {
     String key = KEY_PREFIX + shard + "/" + keyId;
     long tick = path.throughTick();
     Entry entry = store.getNewest(key);
-    if ((entry == null || entry.isInvalidated())
-        && !state.getStream(shard).mayHaveChanged(keyId, tick)) {
+    ShardStream stream = state.getStream(shard);
+    if ((entry == null || !entry.isValid(stream)) && !stream.mayHaveChanged(keyId, tick)) {
       Value absent = new Value(new Version(shard, tick, 0), "", null);
       entry = store.install(key, new StoredVersion(keyId, absent, tick));
     }
-    return entry != null && !entry.isInvalidated() && entry.getVersion().tick() <= tick
+    return entry != null && entry.isValid(stream) && entry.getVersion().tick() <= tick
         ? entry
         : null;
   }

@@ -223,7 +223,9 @@ final class Validation {
   @Nullable List<Entry> getValidEntries() {
     List<Entry> entries = new ArrayList<>(lookups.size());
     for (Lookup lookup : lookups) {
-      if (lookup.entry == null || lookup.entry.isInvalidated() || lookup.isChanged()) {
+      if (lookup.entry == null
+          || !lookup.entry.isValid(state.getStream(lookup.shard))
+          || lookup.isChanged()) {
         return null;
       }
       entries.add(lookup.entry);

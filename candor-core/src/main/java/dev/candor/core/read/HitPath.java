@@ -56,7 +56,12 @@ public final class HitPath {
         && stream.isLeaseLive(nowNanos)
         && state.getFloor() <= stream.getReceivedTick()
         && !hasLostVersion(after)
-        && !entry.isInvalidated();
+        && entry.isValid(stream);
+  }
+
+  /** Returns whether {@code entry} is current. Load the stamp of its {@code shard} first. */
+  public boolean isValid(Entry entry, int shard) {
+    return entry.isValid(state.getStream(shard));
   }
 
   /** Returns whether each version's past on {@code shard} is received, or below the floor. */

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The frames that a node has relayed. For each shard their rows are a contiguous suffix of its
- * stream, before which there may be one older row from upstream: the backfill.
+ * stream, before which there may be contiguous older rows from upstream: the backfill.
  *
  * <p>Rows are appended one at a time, and {@link #sealRows} turns them into frames. That is the
  * frame in which they arrived, unless some of its rows were duplicates or they came in many.
@@ -52,7 +52,8 @@ public final class FrameLog {
   /** A row of over {@link #SLACK_TICKS}, which alone has the ticks after {@code previousTick}. */
   private record LongRow(long fromTick, long previousTick, long toTick) {}
 
-  private record Backfill(DeltaRow row, long expiryRowCount) {}
+  /** {@code startRowCount} is the {@link #sealedRowCount} when the last of the rows was added. */
+  private record Backfill(List<DeltaRow> rows, long startRowCount) {}
 
   private final int shardCount;
   private final long maxBytes;
@@ -162,15 +163,26 @@ public final class FrameLog {
       removeOldestFrame();
     }
     if (!backfillsByShard.isEmpty()) {
-      backfillsByShard.values().removeIf(backfill -> sealedRowCount > backfill.expiryRowCount);
+      long lifetimeRowCount = (long) shardCount * (isRelay ? MAX_ROW_COUNT : MIN_ROW_COUNT);
+      backfillsByShard
+          .values()
+          .removeIf(backfill -> sealedRowCount - backfill.startRowCount > lifetimeRowCount);
     }
     return sealed;
   }
 
-  /** Keeps an answer from upstream that starts before the suffix does. */
-  public void setBackfill(DeltaRow row) {
-    backfillsByShard.put(
-        row.shard(), new Backfill(row, sealedRowCount + (long) shardCount * MIN_ROW_COUNT));
+  /**
+   * Keeps an answer from upstream that starts before the suffix does. It replaces a backfill that
+   * it does not continue.
+   */
+  public void addBackfill(DeltaRow row) {
+    Backfill previous = backfillsByShard.get(row.shard());
+    List<DeltaRow> rows =
+        previous != null && continues(row, previous.rows.getLast().toTick())
+            ? previous.rows
+            : new ArrayList<>();
+    rows.add(row);
+    backfillsByShard.put(row.shard(), new Backfill(rows, sealedRowCount));
   }
 
   /** Discards the rows of {@code shard}, none of which may be open. */
@@ -191,7 +203,8 @@ public final class FrameLog {
   public long getRetainedBytes() {
     long retainedBytes = byteCount;
     for (Backfill backfill : backfillsByShard.values()) {
-      retainedBytes += backfill.row.frame().estimateHeapBytes();
+      retainedBytes +=
+          backfill.rows.stream().mapToLong(row -> row.frame().estimateHeapBytes()).sum();
     }
     return retainedBytes;
   }
@@ -199,7 +212,8 @@ public final class FrameLog {
   /** Returns whether {@link #readSince} has an answer for {@code tick}. It reads no frame. */
   public boolean reaches(int shard, long tick) {
     Backfill backfill = backfillsByShard.get(shard);
-    return isInSuffix(shard, tick) || (backfill != null && continues(backfill.row, tick));
+    return isInSuffix(shard, tick)
+        || (backfill != null && backfill.rows.stream().anyMatch(row -> continues(row, tick)));
   }
 
   /** Returns whether the ticks after {@code tick} are a few small rows, for {@link #readFrames}. */
@@ -259,7 +273,9 @@ public final class FrameLog {
       }
     }
     Backfill backfill = backfillsByShard.get(shard);
-    return backfill != null && continues(backfill.row, tick) ? List.of(backfill.row) : List.of();
+    return backfill == null
+        ? List.of()
+        : backfill.rows.stream().dropWhile(row -> !continues(row, tick)).toList();
   }
 
   /** Lists the retained rows of {@code shard} that end after {@code tick}. */

@@ -72,7 +72,7 @@ class RelayTest {
     publishDelta(1);
     sendSubscribe(CHILD, 0, 50);
     publishDelta(1);
-    assertThat(relay.findMissingTick(0)).isEqualTo(50);
+    assertThat(relay.findMissingTick(0, 0)).isEqualTo(50);
     assertThat(takePushes()).map(Push::trafficKind).containsExactly(TrafficKind.DELTA);
   }
 

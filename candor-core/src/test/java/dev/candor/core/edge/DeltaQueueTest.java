@@ -37,7 +37,8 @@ class DeltaQueueTest {
   private final MapEntryCache cache = new MapEntryCache();
   private final EntryStore store = new EntryStore(state, cache);
   private final DeltaQueue queue = new DeltaQueue();
-  private final DeltaReceiver receiver = new DeltaReceiver(state, store, queue, 0);
+  private final DeltaReceiver receiver =
+      new DeltaReceiver(state, store, queue, DeltaReceiver.DEFAULT_MAX_GAP_MILLIS, 0);
 
   @BeforeEach
   void joinStream() {

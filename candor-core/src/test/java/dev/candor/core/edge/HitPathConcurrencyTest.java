@@ -73,6 +73,32 @@ class HitPathConcurrencyTest {
         HitPathConcurrencyTest::isNewBalanceBesideOldPrice);
   }
 
+  @Test
+  void leaseOfARejoinedStreamNeverVouchesForAnUnconfirmedEntry() {
+    checkRace(
+        edge -> edge.advanceMillis(20_000),
+        edge -> {
+          edge.receiver.acceptRow(
+              DeltaRow.of(edge.createDelta(0, 20_000, 20_010, new long[0])), edge.nowNanos);
+          return () -> edge.receiver.finishRows(edge.nowNanos);
+        },
+        edge -> edge.findHitTick(PRICE) == 50);
+  }
+
+  @Test
+  void missedTicksNeverConfirmTheEntryThatTheyInvalidate() {
+    checkRace(
+        edge -> {
+          edge.advanceMillis(20_000);
+          edge.receiveDelta(0, 20_000, 20_010);
+        },
+        edge -> {
+          DeltaRow row = DeltaRow.of(edge.createDelta(0, 100, 20_010, new long[0], PRICE_IDS));
+          return () -> edge.receiver.acceptMissedRow(row, edge.nowNanos);
+        },
+        edge -> edge.findHitTick(PRICE) == 50);
+  }
+
   /** Takes the decision outside the race, since it touches nothing that a reader loads. */
   private static void decidePriceChange(EdgeFixture edge) {
     edge.receiver.acceptRow(

@@ -196,13 +196,35 @@ class FrameLogTest {
   }
 
   @Test
-  void backfillExtendsTheLogUntilItExpires() {
-    appendRange(5_000, 5_100, true);
+  void backfillKeepsContiguousRows() {
+    appendRange(9_000, 9_100, true);
+    log.addBackfill(createRow(100, 5_000));
+    log.addBackfill(createRow(5_000, 9_050));
 
-    log.setBackfill(createRow(100, 5_050));
+    assertThat(log.readSince(0, 100))
+        .containsExactly(createRow(100, 5_000), createRow(5_000, 9_050));
+    assertThat(log.readSince(0, 5_000)).containsExactly(createRow(5_000, 9_050));
+    log.addBackfill(createRow(7_000, 9_050));
+    assertThat(log.reaches(0, 100)).isFalse();
+  }
+
+  @Test
+  void relayKeepsABackfillAsLongAsItsRows() {
+    log.addBackfill(createRow(100, 5_050));
+    appendRange(5_000, 8_000, true);
+    assertThat(log.reaches(0, 100)).isTrue();
+    appendRange(8_000, 26_000, true);
+    assertThat(log.reaches(0, 100)).isFalse();
+  }
+
+  @Test
+  void backfillExtendsTheLogUntilItExpires() {
+    appendRange(5_000, 5_100, false);
+
+    log.addBackfill(createRow(100, 5_050));
 
     assertThat(log.readSince(0, 100)).containsExactly(createRow(100, 5_050));
-    appendRange(5_100, 8_000, true);
+    appendRange(5_100, 8_000, false);
     assertThat(log.reaches(0, 100)).isFalse();
   }
 }

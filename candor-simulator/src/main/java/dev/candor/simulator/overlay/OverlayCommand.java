@@ -165,11 +165,11 @@ public final class OverlayCommand implements Runnable {
                   shard -> shard.startStorm(stormKeyCount / shardCount, stormTickCount));
       case "heal" ->
           fleet -> {
-            fleet.cutRegion(region, 5 * SECOND);
+            fleet.cutRegion(region, 12 * SECOND);
             fleet.scheduler.runFor(SECOND);
             fleet.shards.forEach(
                 shard -> shard.addUnpublishedWrites(missedWriteCount / shardCount));
-            fleet.scheduler.runFor(4 * SECOND);
+            fleet.scheduler.runFor(11 * SECOND);
           };
       case "churn" ->
           fleet ->

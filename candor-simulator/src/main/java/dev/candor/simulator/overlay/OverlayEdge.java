@@ -82,6 +82,10 @@ final class OverlayEdge implements StateMachine, Invalidator {
     return Stamps.isFresh(sink.getStampNanos(shard), host.getLeaseClock().readNanos());
   }
 
+  boolean hasMissedTicks() {
+    return fleet.shards.stream().anyMatch(shard -> sink.getMissedTick(shard.shard) > 0);
+  }
+
   boolean holdsEveryLease() {
     return getLeaseAgeNanos() < Stamps.LEASE_NANOS;
   }

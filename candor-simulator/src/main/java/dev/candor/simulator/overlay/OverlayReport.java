@@ -22,6 +22,7 @@ import org.HdrHistogram.Histogram;
  * @param lapsedPercent the time for which the mean measured edge lacked a lease
  * @param maxOriginSubscribers of any one origin at any time
  * @param recoveryMillis the time until every edge held every lease for good
+ * @param catchUpMillis the time until every edge also had the ticks that it had skipped
  */
 record OverlayReport(
     double excessP50Millis,
@@ -31,6 +32,7 @@ record OverlayReport(
     double lapsedPercent,
     int maxOriginSubscribers,
     long recoveryMillis,
+    long catchUpMillis,
     double bytesPerInvalidation,
     long messagesPerEdgeSecond,
     long maxRepairBytes,
@@ -71,6 +73,7 @@ record OverlayReport(
     long startNanos = fleet.scheduler.getNowNanos();
     long maxLeaseAgeNanos = 0;
     long recoveryNanos = 0;
+    long missedNanos = 0;
     int maxOriginSubscribers = 0;
     IntSummaryStatistics lapses = new IntSummaryStatistics();
     for (long elapsedNanos = 0; elapsedNanos < durationNanos; ) {
@@ -79,6 +82,7 @@ record OverlayReport(
       for (OverlayEdge edge : fleet.edges) {
         long ageNanos = edge.getLeaseAgeNanos();
         recoveryNanos = ageNanos < Stamps.LEASE_NANOS ? recoveryNanos : elapsedNanos;
+        missedNanos = edge.hasMissedTicks() ? elapsedNanos : missedNanos;
         if (fleet.isMeasured(edge.host) && ageNanos < -Stamps.NONE) {
           maxLeaseAgeNanos = Math.max(maxLeaseAgeNanos, ageNanos);
           lapses.accept(ageNanos < Stamps.LEASE_NANOS ? 0 : 1);
@@ -110,6 +114,7 @@ record OverlayReport(
         Math.round(1_000 * lapses.getAverage()) / 10.0,
         maxOriginSubscribers,
         recoveryNanos / MILLISECOND,
+        Math.max(recoveryNanos, missedNanos) / MILLISECOND,
         Math.round(
                 100
                     * counters.stream().mapToLong(Counters::bytes).average().orElseThrow()

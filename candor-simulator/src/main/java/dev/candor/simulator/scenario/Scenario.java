@@ -1,6 +1,7 @@
 package dev.candor.simulator.scenario;
 
 import dev.candor.core.broadcast.BroadcastSettings;
+import dev.candor.core.causal.DeltaReceiver;
 import dev.candor.core.edge.EdgeSettings;
 import dev.candor.simulator.cluster.ClusterSpec;
 import dev.candor.simulator.engine.CpuCosts;
@@ -30,6 +31,8 @@ public record Scenario(
     boolean hasPages,
     boolean hasDatabases,
     boolean hasAggregators) {
+
+  private static final long SHORT_GAP_MILLIS = 500;
 
   /** Creates a scenario with the default rule for aggregators, which its few shards do not meet. */
   public Scenario(
@@ -97,7 +100,11 @@ public record Scenario(
         ClusterSpec.spreadEdges(edges, regions),
         origins,
         new Geography(choices.drawElement(List.of(0.1, 0.5, 1.0)), 250_000_000, 0),
-        new EdgeSettings(hasAggregators ? broadcast.with("aggregate-from", "2") : broadcast),
+        // Few faults outlast the default, so odd seeds rejoin after short gaps too.
+        new EdgeSettings(
+            hasAggregators ? broadcast.with("aggregate-from", "2") : broadcast,
+            EdgeSettings.LARGEST_SNAPSHOT_BYTES,
+            seed % 2 == 0 ? DeltaReceiver.DEFAULT_MAX_GAP_MILLIS : SHORT_GAP_MILLIS),
         // An eviction at a former owner permits a refetch, but the new owner cannot report it.
         choices.drawChance(0.25)
                 && drawnProfile != Profile.CHURN

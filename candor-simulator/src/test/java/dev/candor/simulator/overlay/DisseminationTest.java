@@ -292,7 +292,9 @@ class DisseminationTest {
 
     OverlayReport report = OverlayReport.measure(fleet, 21 * SECOND);
 
-    assertThat(report.recoveryMillis()).isBetween(18_000L, 19_500L);
+    // The region rejoins once its gap exceeds 10 s.
+    assertThat(report.recoveryMillis()).isBetween(6_000L, 6_500L);
+    assertThat(report.catchUpMillis()).isBetween(18_000L, 19_500L);
     assertThat(report.maxRetainedBytes()).isLessThan(4 << 20);
     // Two gaps of at most 140 KB. After its timeout, a gateway also asks the other for the first.
     assertThat(report.maxRepairBytes()).isLessThan(3 * 140_000);

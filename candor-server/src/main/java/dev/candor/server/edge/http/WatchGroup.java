@@ -116,7 +116,7 @@ final class WatchGroup {
     for (int index = 0; index < shards.length; index++) {
       Entry entry = entries[index];
       if (entry == null
-          || entry.isInvalidated()
+          || !source.hitPath().isValid(entry, shards[index])
           || servingStampsNanos[shards[index]] == Stamps.NONE) {
         return false;
       }
