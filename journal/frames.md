@@ -43,6 +43,8 @@ Rows now link to their shard's previous row, `reaches` reads no frame, a merge s
 
 **The target of 2.2% is not met here.** On separate machines, 504 edges took 4.2% of a core each for everything, with an excess p99 of 31 ms.
 
+A leaf in its own process with a million objects took 13.8% against a target of 4%, of which 9.7% on its stream thread and 1.5% in the compiler (one run, at a load of 167).
+
 The filter alone, for one frame on cold memory, in a scratch loop:
 
 | Filter | One loop | Three loops: index, load, test | Reading the whole filter first |
