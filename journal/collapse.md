@@ -85,3 +85,31 @@ Simulated, 7 hosts of 48 edges that start at 10 a second, 64 shards, 10,000 pack
 
 In the last state, a delay of 400 ms between hosts raised the rate to 8,400, and every read was served in the 5 s after it.
 1,337 edges with 16 shards started in 20 s, with 15 dials each and at most 3,400 packets a second.
+
+## Real processes
+
+The machine was shared, so CPU seconds and dials are more reliable than times.
+
+The rehearsal of the first section, with 6 shards and the origins on a core of their own, started in 38 s with 28 dials an edge. Five cold load generators then starved the edges,
+and 467 reads were refused. The region recovered under its load, and served 2,889 of the next 2,892. That is one run, and 0.7.0 was not run in this lighter layout.
+
+`start_and_pause.py` with 250 edges and 4 shards on 6 cores, which is the density of 1,333 on 32. The runs alternated. The second column includes frames and the other changes up to `6ef9297d`.
+
+| Two runs each | `94aecb1d` | `6ef9297d` |
+| --- | --- | --- |
+| Every edge is ready, s | 59, 57 | 47, 43 |
+| Dials an edge | 27.5, 27.1 | 17.2, 19.0 |
+| CPU seconds of the start | 273, 257 | 185, 180 |
+| Stalls of 2 s | 3, 0 | 34, 0 |
+| CPU seconds of 8 idle seconds | 35, 38 | 24, 24 |
+
+On seven real hosts, 1,337 edges then started but ran out of CPU under load, not of packets. The push interval had not helped: timers are late only once the cores are full,
+and a relay follows the shortest request below it. It now has a minimum above 64 edges a host. With 150 idle edges on 6 cores, 26 ms cut the stream threads from 27 to 16 CPU seconds in 12 s
+(one run each). It adds up to that time to the stale window.
+
+## What remains
+
+- A leaf of a packed host should now send about 16 control packets a second, by calculation from the 27 measured before the last change. Renewals and clock samples are 9 of them.
+- At 191 edges a host, an edge gets one ping a second, so after its burst it finds slow paths to further holders one in about 10 s.
+- A late holder still causes a dial of the fill lane, within that budget.
+- Each change of gateway costs a handshake with every origin.
