@@ -24,6 +24,20 @@ fills at once. Rejoining would turn their hits into revalidations while they are
 Seeds: 2,000 with every fault profile, 400 of them with pages or databases, and half with a threshold of 0.5 s. Three broke "one refetch" in the `stalls` profile,
 with the same violations as without this change.
 
+## Measured
+
+| Run | Before | After |
+| --- | --- | --- |
+| Simulated: 64 shards, 45 million missed writes, 6 edges 64 to 143 ms away. Every lease is back (one run each) | 1,050 ms | 140 ms; the gap is complete at 1,290 ms |
+| Its repairs at the busiest edge | 13.6 MB | 15.1 MB |
+| Processes: 2 shards, a cut of 12 s with a gap of 20 KB, 200 ms away. The last edge **serves** | 713 ms | **897 and 988 ms** |
+
+The first row counts leases and not reads, and its builds also differ by the aggregators (`811a431b` against `26d6b75c`). The processes ran on three busy cores, against `94aecb1d`, so they differ by more than this change. All three runs kept
+100% of the repeat hits and of the cached keys, and violated no promise; they had too few probes to count. **The target of 0.5 s is not shown, and a small gap may now heal later than before.**
+
+The cause was not traced. One guess: a read after the rejoin needs a revalidation, which waits for the value log's new connection, and its flight
+notices a restored entry only at its next retry. `Flights.poll` could route its flights again when the missed ticks change. A full gap on processes, and a heal in a storm, were not run.
+
 ## What failed
 
 All of these were simulated, with 16 gaps of 156 KB, six children a gateway, and links of 50 Mbit/s.
