@@ -147,7 +147,7 @@ final class GroupCommit {
     if (!records.hasKeyIdsFor(request.changes())) {
       return new WriteResult.Refused(WriteResult.Cause.SHARD_FULL);
     }
-    if (request.sourcePosition() == null && records.putsCollection(request.changes())) {
+    if (request.sourcePosition() == null && records.writesCollection(request.changes())) {
       return new WriteResult.Refused(WriteResult.Cause.COLLECTION_KEY);
     }
     Version version =

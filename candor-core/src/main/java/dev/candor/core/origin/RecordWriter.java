@@ -75,15 +75,19 @@ final class RecordWriter {
             <= idCount;
   }
 
-  /** Returns whether {@code requested} puts a value under the key of a collection. */
-  boolean putsCollection(ChangeBatch requested) {
+  /**
+   * Returns whether {@code requested} writes the key of a collection, other than to delete a value
+   * from before its definition.
+   */
+  boolean writesCollection(ChangeBatch requested) {
     CollectionCatalog catalog = collections.getCatalog();
     return !catalog.indexes.isEmpty()
         && IntStream.range(0, requested.size())
             .anyMatch(
                 index ->
-                    requested.getBodyArray(index) != null
-                        && catalog.findIndex(requested.getKey(index)) != null);
+                    catalog.findIndex(requested.getKey(index)) != null
+                        && (requested.getBodyArray(index) != null
+                            || findRecord(requested.getKey(index)) == null));
   }
 
   /** Returns the catalog after this commit. Must follow {@link #finish}. */

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -148,6 +149,24 @@ class CollectionModelTest {
         List.of(Change.createDelete("/lists/hidden"), Change.createDelete("/lists/large/1")));
     assertThat(readThroughCache("/lists/hidden")).contains("/lists/hidden/1");
     assertThat(readThroughCache("/lists/large")).isEqualTo("[]");
+  }
+
+  /** An acknowledged DELETE of a collection would leave all its members. */
+  @Test
+  void keyOfACollectionTakesOnlyTheDeleteOfAHiddenValue() {
+    commitChanges(
+        List.of(
+            createPut("/lists/hidden", "value"),
+            createPut("/lists/a/1", "1"),
+            CollectionCatalog.createChange(
+                CollectionCatalog.Source.ROUTES,
+                List.of(CollectionDefinition.forStoredKeys("/lists/*")))));
+    var records = new RecordWriter(0, store.openSnapshot(), keyIndex, metadata, new Mutations(), 1);
+    Predicate<Change> isRefused = change -> records.writesCollection(ChangeBatch.of(List.of(change)));
+
+    assertThat(isRefused)
+        .accepts(Change.createDelete("/lists/a"), createPut("/lists/hidden", "other"))
+        .rejects(Change.createDelete("/lists/hidden"), Change.createDelete("/lists/a/1"));
   }
 
   private Change changeRandomRow(SplittableRandom random, int deletePercent) {
