@@ -39,6 +39,7 @@ class PostgresCollectionsIT {
       CREATE TABLE revisions (id int PRIMARY KEY, revision int);
       CREATE TABLE notes (id int PRIMARY KEY, topic text, rank text, content text, flag bool);
       CREATE TABLE fills (id int PRIMARY KEY, account int);
+      CREATE TABLE bids (id int PRIMARY KEY);
       INSERT INTO revisions VALUES (1, 0);
       INSERT INTO fills SELECT id, id % 1000 FROM generate_series(1, 5000) id
       """;
@@ -55,6 +56,9 @@ class PostgresCollectionsIT {
           - table: notes
             key: /notes/{topic}/{id}
             collections: [{key: "/topics/{topic}", order_by: [rank], columns: [rank]}, {key: /flags, order_by: [flag]}]
+          - table: bids
+            key: /bids/{id}
+            collections: [{key: /bid-ends/first, limit: 1}, {key: /bid-ends/last, order_by: [id desc], limit: 1}]
           - {table: fills, key: "/fills/{id}"}
       routes:
         - {path: "/lists/*", access: public, collection: true}
@@ -184,6 +188,20 @@ class PostgresCollectionsIT {
     cluster.awaitBody(
         "/accounts/7/fills", "[{\"id\":4007,\"account\":7},{\"id\":3007,\"account\":7}]");
     assertThat(cluster.awaitBody("/fills/7", row).headers().firstValue("ETag")).contains(version);
+  }
+
+  /** One write of that many index changes would delay the fences of all tables beyond a lease. */
+  @Test
+  void transactionCountsAsLargeByTheCollectionsThatItChanges() throws Exception {
+    long splitCount = cluster.getCounter("split_transactions");
+    database.execute("INSERT INTO bids SELECT generate_series(1, 12000)");
+    cluster.awaitBody("/bid-ends/last", "[{\"id\":12000}]");
+    assertThat(cluster.getCounter("split_transactions")).isGreaterThan(splitCount);
+
+    long copyCount = cluster.getCounter("table_copies");
+    database.execute("TRUNCATE bids");
+    cluster.awaitBody("/bid-ends/first", "[]");
+    assertThat(cluster.getCounter("table_copies")).isGreaterThan(copyCount);
   }
 
   @Test

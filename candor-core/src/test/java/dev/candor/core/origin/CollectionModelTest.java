@@ -162,7 +162,8 @@ class CollectionModelTest {
                 CollectionCatalog.Source.ROUTES,
                 List.of(CollectionDefinition.forStoredKeys("/lists/*")))));
     var records = new RecordWriter(0, store.openSnapshot(), keyIndex, metadata, new Mutations(), 1);
-    Predicate<Change> isRefused = change -> records.writesCollection(ChangeBatch.of(List.of(change)));
+    Predicate<Change> isRefused =
+        change -> records.writesCollection(ChangeBatch.of(List.of(change)));
 
     assertThat(isRefused)
         .accepts(Change.createDelete("/lists/a"), createPut("/lists/hidden", "other"))

@@ -133,7 +133,10 @@ final class DeferredRowWriter implements AutoCloseable {
     var writer =
         new ShardWriter(context.leader(), () -> isClosed || context.authority().isRevoked());
     var parts =
-        new PartWriter(writer, Math.min(PART_BYTES, context.config().getTransactionBufferBytes())) {
+        new PartWriter(
+            writer,
+            context.weigher(),
+            Math.min(PART_BYTES, context.config().getTransactionBufferBytes())) {
           @Override
           public void addChange(Change change) throws InterruptedException {
             misplacedRows.recordChange(change);

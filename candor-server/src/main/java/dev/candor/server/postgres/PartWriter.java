@@ -10,11 +10,13 @@ import org.jspecify.annotations.Nullable;
 /** Stores changes that no reader may see yet, in writes of {@code partBytes}. */
 class PartWriter implements ChangeSink {
   private final ShardWriter writer;
+  private final ChangeWeigher weigher;
   private final long partBytes;
   private final Map<String, Change> changes = new LinkedHashMap<>();
   private long byteCount;
 
-  PartWriter(ShardWriter writer, long partBytes) {
+  PartWriter(ShardWriter writer, ChangeWeigher weigher, long partBytes) {
+    this.weigher = weigher;
     this.partBytes = partBytes;
     this.writer = writer;
   }
@@ -22,7 +24,7 @@ class PartWriter implements ChangeSink {
   @Override
   public void addChange(Change change) throws InterruptedException {
     changes.put(change.key(), change);
-    byteCount += change.estimateBytes();
+    byteCount += weigher.estimateBytes(change);
     if (byteCount >= partBytes) {
       flushChanges();
     }

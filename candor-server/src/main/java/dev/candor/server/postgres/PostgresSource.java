@@ -93,7 +93,16 @@ public final class PostgresSource implements AutoCloseable {
     FenceAuthority authority = new FenceAuthority(leader.authority(), clock);
     SessionLoop loop =
         new SessionLoop(
-            new SourceContext(node, config, database, primaries, clock, leader, authority, status),
+            new SourceContext(
+                node,
+                config,
+                database,
+                primaries,
+                clock,
+                leader,
+                authority,
+                status,
+                new ChangeWeigher(config)),
             lastLoop);
     lastLoop = loop;
     loop.startThread();

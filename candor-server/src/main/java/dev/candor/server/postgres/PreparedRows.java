@@ -68,6 +68,7 @@ final class PreparedRows implements WalReader.BlockListener {
   }
 
   private final RowMapper.Context mapperContext;
+  private final ChangeWeigher weigher;
   private final long maxByteCount;
   private final LongFunction<@Nullable ChangeMapper> mappersByOid;
   private final Map<Integer, Transaction> transactionsByXid = new HashMap<>();
@@ -76,6 +77,7 @@ final class PreparedRows implements WalReader.BlockListener {
   /** {@code mappersByOid} returns null unless the rows of a relation go directly to one table. */
   PreparedRows(SourceContext context, LongFunction<@Nullable ChangeMapper> mappersByOid) {
     mapperContext = context.createMapperContext();
+    weigher = context.weigher();
     maxByteCount = context.config().getTransactionBufferBytes();
     this.mappersByOid = mappersByOid;
   }
@@ -107,8 +109,9 @@ final class PreparedRows implements WalReader.BlockListener {
     }
     for (Change converted : transaction.rowChanges) {
       run.changes.add(converted);
-      transaction.byteCount += converted.estimateBytes();
-      totalByteCount += converted.estimateBytes();
+      long byteCount = weigher.estimateBytes(converted);
+      transaction.byteCount += byteCount;
+      totalByteCount += byteCount;
     }
     transaction.rowChanges.clear();
     run.rowCount++;

@@ -53,7 +53,7 @@ final class RowCopier extends PartWriter {
   private final ShardWriter writer;
 
   RowCopier(SourceContext context, ShardWriter writer) {
-    super(writer, ShardWriter.PART_BYTES);
+    super(writer, context.weigher(), ShardWriter.PART_BYTES);
     this.context = context;
     this.writer = writer;
   }

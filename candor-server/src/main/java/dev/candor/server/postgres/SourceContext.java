@@ -24,7 +24,8 @@ record SourceContext(
     LongSupplier clock,
     ShardLeader leader,
     FenceAuthority authority,
-    SourceStatus status) {
+    SourceStatus status,
+    ChangeWeigher weigher) {
   /** Returns the tables that this shard follows. */
   List<PostgresConfig.Table> listTables() {
     return new TableMapping(config, node.routes()).listTables(node.origin().shard());

@@ -199,11 +199,12 @@ final class TransactionBuffer implements ChangeSink {
               .limit(MAX_TRUNCATED_KEY_COUNT + 1)
               .toList();
     }
-    if (keys.size() > MAX_TRUNCATED_KEY_COUNT) {
+    if (keys.size() > MAX_TRUNCATED_KEY_COUNT
+        || keys.stream().mapToLong(context.weigher()::estimateIndexBytes).sum() > maxByteCount) {
       return false;
     }
     changes.keySet().removeIf(template::matches);
-    byteCount = changes.values().stream().mapToLong(Change::estimateBytes).sum();
+    byteCount = changes.values().stream().mapToLong(context.weigher()::estimateBytes).sum();
     for (String key : keys) {
       addChange(Change.createDelete(key));
     }
@@ -303,7 +304,10 @@ final class TransactionBuffer implements ChangeSink {
   private void putChange(Change change) {
     misplacedRows.recordChange(change);
     Change replaced = changes.put(change.key(), change);
-    byteCount += change.estimateBytes() - (replaced == null ? 0 : replaced.estimateBytes());
+    byteCount +=
+        replaced == null
+            ? context.weigher().estimateBytes(change)
+            : change.estimateBytes() - replaced.estimateBytes();
   }
 
   private List<Change> takeChanges() {
