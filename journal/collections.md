@@ -43,3 +43,35 @@ Ten times the rows cost a quarter more. A row's new value is pushed, and a book'
 
 - Pushes of collections. They need a body from the store, which the mesh thread may not read. A hot book therefore costs each region a round trip for each version that it reads.
 - `candor check` does not know collections. `PostgresCollectionsIT` compares a watch with the database's own queries, and `CollectionModelTest` compares each tick with a map.
+
+## An independent check
+
+At `6ef9297d`, on real processes with PostgreSQL 15.18 and a checker that shares no code with Candor. Each transaction stored the database's own result for every checked collection.
+
+| Tried | Cases | Result |
+| --- | --- | --- |
+| Two shards of three replicas. Snapshots and a TypeScript watch of ten collections, under moves between collections and partitions, TRUNCATE, copies, large transactions, and five kills and pauses of origins and edges. NULL, NaN, BC dates, Unicode, `json` and TOAST | 2,212 transactions; 5,092 snapshots; 44,910 collection bodies | No wrong body, stale value, lower version or wrong commit order |
+| A page whose inputs are collections of two shards | 873 reads, 8 inserts | All fresh |
+| A route's definition removed and added by reload over 60,000 keys, with both leaders paused during the build, and 40 deletes | 1 | Exact |
+| A misplaced row, the 1 MiB and 1,024-byte limits, a hidden value, binary members | 1 each | As documented |
+| The manual's YAML: 5 paths with no JWT, another's and the owner's | 15 | No leak |
+| TypeScript writes through a proxy that delays, repeats and drops | 774 writes, 1,745 attempts | At most once, and in session order |
+
+Not tried: network partitions, duplicate rows, and browsers.
+
+**A DELETE of a collection answered 204** and left its members. It now gets 409, unless it deletes a hidden value.
+
+**A transaction within `transaction_buffer` refused the whole shard.** The buffer bounds the time of one write by its bytes, but each row also changes a leaf of each index.
+A row now counts 1 KiB more for each collection, also in the parts of large transactions and copies. Faster indexing would only move the size at which it happens.
+The table has the refusals of a row of another table, polled every 20 ms, beside 300,000 orders with two collections. One run each, on a machine at a load of 30 to 120.
+
+| Statement | Refusals: before; after | Until the book was served, in s: before; after |
+| --- | --- | --- |
+| UPDATE of 43,000 rows, twice | 102, 66; 0, 0 | 3.8, 2.8; 5.7, 5.1 |
+| DELETE of 50,000 | 59; 0 | 2.7; 3.8 |
+| DELETE of 158,000, large in both | 12; 0 | 8.1; 11.9 |
+| TRUNCATE of 92,000 | 99; 0 | 3.5; 9.6 |
+
+The price is in the last column: the table itself is refused for longer, and from a smaller transaction on. Collections of routes are not counted, so a large HTTP batch or a transaction of their members can still delay the shard.
+
+From reading the code: the leak rule sees one node's settings, not the committed definition. An edge that gets a wider route before the origins have a narrower collection serves the old one, so the manual asks for two rollouts.
