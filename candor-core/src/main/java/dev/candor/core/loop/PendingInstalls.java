@@ -91,7 +91,10 @@ final class PendingInstalls {
     StoredVersion stored = install.stored;
     ShardStream stream = context.state().getStream(stored.value().version().shard());
     long receivedTick = stream.getReceivedTick();
-    if (stream.getChain() == install.chain && stored.value().version().tick() <= receivedTick) {
+    // A join invalidates nothing, so no entry may precede it, not even one of tick 0.
+    if (stream.getChain() == install.chain
+        && receivedTick > 0
+        && stored.value().version().tick() <= receivedTick) {
       long currentThrough = Math.min(stored.currentThrough(), receivedTick);
       context
           .store()

@@ -77,6 +77,17 @@ class ReadLoopTest {
   }
 
   @Test
+  void answerBeforeTheJoinIsNotCached() {
+    EdgeFixture joiningEdge = new EdgeFixture(0);
+    LoopFixture joiningFixture = new LoopFixture(joiningEdge);
+    joiningFixture.receiveAnswer(PRICE, 7, 0, 80);
+    joiningFixture.runThreads();
+    joiningEdge.receiveDelta(0, 90, 100);
+    assertThat(joiningFixture.startRead(PRICE)).isEmpty();
+    assertThat(joiningFixture.listQueriedTicks()).containsExactly(100L);
+  }
+
+  @Test
   void confirmedVersionIsARevalidation() {
     edge.receiveFill(PRICE, 7, 50, 100);
     edge.receiveDelta(0, 100, 110, 7);
