@@ -54,6 +54,7 @@ At `6ef9297d`, on real processes with PostgreSQL 15.18 and a checker that shares
 | A page whose inputs are collections of two shards | 873 reads, 8 inserts | All fresh |
 | A route's definition removed and added by reload over 60,000 keys, with both leaders paused during the build, and 40 deletes | 1 | Exact |
 | A misplaced row, the 1 MiB and 1,024-byte limits, a hidden value, binary members | 1 each | As documented |
+| Backup, restore and `accept-loss` of a single copy beside a running edge | 3 collections | Refused until the acceptance, then exact, under higher versions |
 | The manual's YAML: 5 paths with no JWT, another's and the owner's | 15 | No leak |
 | TypeScript writes through a proxy that delays, repeats and drops | 774 writes, 1,745 attempts | At most once, and in session order |
 
