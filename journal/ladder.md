@@ -5,3 +5,51 @@
 One 32-core machine cannot hold 64 shards at 250,000 writes a second beside 1,333 edges, and its loopback makes packets nearly free. At 0.7.0, 336 edges on 7 hosts [collapsed](time-breakdown.md).
 Since then, pings have a budget, datagrams need no handshake, and the stream is one frame a tick. **Does a whole region now work across hosts, and if not, what is its largest size?**
 The smallest fleet that answers this is the same as before: 7 hosts of 191 edges, 8 origin hosts and a collector, with 8 cores each.
+
+### The answer: no, but six times the size works
+
+The machines were shared, on three sites with round trips of 27, 70 and 93 ms, 1% loss and MTU 1,500. The 64 shards were single copies. The load was 250,000 writes and 1,340 reads a second, plus the probes.
+Two fleets took 64 core-hours. The one-machine region of 1,333 edges under load had not been run first, and the rehearsals had at most 128 edges. No run passed the write guard. Every violation that was found was a refusal.
+
+| Commit | Edges a host; in all | Start | Under load |
+| --- | --- | --- | --- |
+| `811a431b` with `9a1033be` | 191; 1,337 | 57 to 82 s | Refused nearly all, and stayed saturated 25 s after the load. No report |
+| The same | 72; 504 | 39 to 61 s, while the origins restarted | 99.6% and 100% served in two steady runs, and 100% in two storms |
+| `26d6b75c` | 191; 1,337 | 56 to 102 s | Refused nearly all after the preload, with no report. It recovered within 30 s, and then served 57%, 67% and 34% at 60,000, 125,000 and 250,000 writes a second |
+| The same | 96; 672 | 55 to 74 s, while the origins restarted | 91% and 100% in two steady runs; 90% in storms; 98.5% in churn; 94% and 98.3% with 5% paused and killed |
+
+On the second fleet, one edge host and two origin hosts lost about half of their CPU time to other tenants. So its runs do not show whether 672 edges fit, or whether the later commit is better or worse.
+
+### Where the time goes, at 504 edges
+
+Steady figures are from the second run. Times are in ms. The clock error was under 3 ms on symmetric links in the first run. The shares are from `/proc/stat` and cover each whole run.
+
+| Phase | Limit, and how it is counted | 50% done | 90% done | Last | Share of the machines' time | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- |
+| Start, until an edge serves | 14,400: 72 edges at 5 a second | 17,039 | 42,598 | 60,686 | Not measured | Not traced; the origins were still starting |
+| Invalidation, median write | 30: the mean one-way delay of the two sites of origins | 31 | 36 | 43 | Edge hosts: 27% to 37% user, 12% to 15% kernel, 1% to 6% steal, 45% to 59% idle until the next tick | Edges of three hosts; not traced |
+| Invalidation, p99 write | 46.5: the one-way delay of the farther site | 66 | 70 | 75 | The same | The same |
+| Invalidation in a storm, p99 write | 46.5 | 457 | 606 | 905 | Edge hosts: 52% to 61% user, 20% to 25% kernel, 11% to 26% idle, over storms and pauses | More work than cores, on all hosts |
+| Storm of 3 million keys, until an origin host has acknowledged all | 900: the time over which the keys are offered | 913 | 1,187 | 1,192 | Origin hosts: 35% to 56% user, 16% to 22% kernel, 3% to 4% disk, 1% to 34% steal | The slower machines: the last three hosts were among the four with the least idle time |
+
+| Request | Limit | Median | p99 |
+| --- | --- | --- | --- |
+| Write | Half a tick and a sync: 6 | 12 | 73, with up to 34% steal on origin hosts |
+| Hit | No network | 0.5 | 4.6 |
+| Read of a key that the region read recently | One round trip in the site: 2 | 3.5 | 106: fewer values are pushed, so more reads cross to the origin |
+| Other miss, less its round trip to the origin | 2 | 5.4 | 34 |
+
+An edge takes 4.2% of a core, against 19% at 0.7.0 and a floor of 1.1%. The storm's window is far from its limit: at 84 edges and 0.7.0 it was 189 ms, with six times the CPU time for each edge.
+
+### What stands in the way
+
+The machines were busy, so each edge must get less to do. 191 edges have 4.2% of a core each, including the tunnel, the collector and the load generator.
+
+1. **Idle cost.** Without any load, 191 edges took 2.2 to 3.4 cores: 1.8 to 2.7 in the mesh threads, 0.4 in the read threads and 0.3 in the garbage collector. It was about 4.4 before pushes had a minimum interval.
+2. **Reads and probes, more than the stream.** A quarter of the writes saturated the hosts as the full rate did. They then moved 10,000 to 17,000 packets a second each way, against 2,000 idle, and connections rose from 4,500 to over 9,000 a host.
+   That load includes the benchmark's 50 probes at every edge. Which messages these are was not counted. Count them by type on one machine first.
+3. **Catching up costs more than keeping up.** In the first collapse, scans of the frame log were 27% to 44% of the mesh threads' time. Those are gone, and the region now recovers. In the second, `Relay.flush` was 29% and applying 12%, and half of the read threads' time applied deltas that the mesh threads had queued.
+4. **Storms.** A storm costs an edge 130 to 270 ms where the target is 20, and the preload is a storm of 20 s.
+5. **One slow host.** At 672 edges, the slowest edges of most runs were on the host with the most steal.
+
+**Wrong guess.** We expected the tunnel to saturate at 10,000 packets a second. On these machines it moved 17,000 each way on about one core in all, and CPU time ran out first.
