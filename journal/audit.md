@@ -503,3 +503,40 @@ No history includes `519a4f3d`, which closes a handshake that spans a reload of 
 **Weaker than 0.6.0,** though inside cases that it listed as known issues: a [published partition with the triggers off](postgres-event-trigger.md#independent-test), and a [host that leads to a second standby of the same name](postgres-hosts.md#independent-test).
 
 `DisseminationTest.slowEdgesReceiveALongGapOnce` exceeds its byte limit for 3 of the seeds 1 to 12, but not for its own. Any change of a message's size can fail it.
+
+## The last check of 0.8.0
+
+A model that wrote none of the new designs read their commits as they landed, and ran these. Its own checkers judged the first five rows. Other work kept the machine's cores busy throughout.
+
+| Run | Commit | Cases | Result |
+| --- | --- | --- | --- |
+| Four histories with 2 to 8 edges under 37 faults: evictions, three replicas, and cuts of over 10 s | `d10452a3` | 68,165 writes; integrity and freshness 1,459,893; causal order and no resurrection 1,449,833; `Candor-After` 274,298; snapshots 169,908; convergence 363,258 | No violation |
+| PostgreSQL under 7 faults | `d10452a3` | 2,138 commits, 7,086 reads and 5,858 snapshots; no declared dependency | No violation |
+| Pages under faults | `6ef9297d` | 18,559 reads, and 8,662 writes and purges | No violation |
+| Collections, against SQL under DDL, large transactions and 11 faults; of stored keys under 5 faults | Before `9a1033be` | 32,738 answers; 3,877 snapshots and 685 watch events | No violation |
+| A single copy under disk errors, kills and power losses that drop unsynced writes | `b54b663e` | 10,268 writes and 74,937 reads | No violation |
+| `make audit-single-copies`, 56 faults | `a2cbf61a` | Integrity 789,060; durability 124,193; freshness 664,867; no blind serving 30,799; causal order 677,893; consistent page 112,461; no resurrection 483,349; one refetch 324,993; convergence 39,827; no coordinator 43,500 | No violation |
+| `make audit-replicas`, 60 faults | `d10452a3` | Integrity 934,864; durability 127,890; freshness 806,974; no blind serving 10,775; causal order 831,758; consistent page 223,757; no resurrection 703,973; one refetch 298,684; convergence 55,627; no coordinator 46,103 | **Failed:** 134 refusals broke no coordinator. No other violation |
+| The simulator, 2,250 seeds, 500 of them with aggregators | `d10452a3` | 11.7 million operations and 19,863 faults | One seed [served stale values](bugs/answer-cached-before-the-join.md) |
+| The simulator, 4,500 other seeds, 1,000 of them `lag` | `8b995faa` with that fix | Integrity 26.2 million; durability 2.8 million; freshness 23.4 million; no blind serving 438,599; causal order 25.6 million; consistent page 5.4 million; no resurrection 21.3 million; one refetch 6.2 million; convergence 1.5 million; no coordinator 161,618; commit order 0 | No violation |
+
+The five refusals that the checker printed began 10 s into the `OVERLOAD` scenario, whose flood was still being answered: its 503s took 6.4 s at the median.
+The whole cluster shared 4 cores at nice 10. The run was not repeated, nor compared with 0.7.0, so the new [admission rule](read-admission.md) may be the cause.
+
+| Defect, all fixed before the release | Found by |
+| --- | --- |
+| An answer before the join stayed cached | One seed. The reading of that commit had missed it |
+| A watch could [splice a stored value](bugs/stored-value-was-spliced.md) | Reading |
+| On a host with 10 edges, 7 with good links refused reads for as long as the other 3 were late | Reading, then a simulated sweep of link faults between hosts |
+| A host 1.2 s from the others refused misses for 15 to over 30 s, instead of 7 | That sweep |
+
+| Test | Weaker than in 0.7.0 |
+| --- | --- |
+| `BlockedUdpTest` | Datagrams before the fallback to TCP may be lost |
+| The concurrency tests | Each run preempts one task once. Lincheck could switch more often, but had come to explore only 3 interleavings |
+| `ReadQueueTest` | Deleted with its limiter. HTTP/2 misses now get `timeout` under overload, not a prompt `overloaded` |
+
+`PackedRegionTest`, which is new, kept its absolute limits when its hosts shrank from 32 edges to 16.
+
+**Not tested:** 10,000 seeds; the audits of addresses, PostgreSQL and restarts; real processes after `d10452a3`; aggregators on real processes with over 3 shards; pages and watches across a rejoin on real processes;
+and the start of a single copy that has both a damaged table and unflushed commits.
