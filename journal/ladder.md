@@ -45,7 +45,7 @@ An edge takes 4.2% of a core, against 19% at 0.7.0 and a floor of 1.1%. The stor
 
 The machines were busy, so each edge must get less to do. 191 edges have 4.2% of a core each, including the tunnel, the collector and the load generator.
 
-1. **Idle cost.** Without any load, 191 edges took 2.2 to 3.4 cores: 1.8 to 2.7 in the mesh threads, 0.4 in the read threads and 0.3 in the garbage collector. It was about 4.4 before pushes had a minimum interval.
+1. **Idle cost.** Without any load, 191 edges took 2.2 to 3.4 cores: 1.8 to 2.7 in the mesh threads, 0.4 in the read threads and 0.3 in the garbage collector. It was 4 to 5 before pushes had a minimum interval.
 2. **Reads and probes, more than the stream.** A quarter of the writes saturated the hosts as the full rate did. They then moved 10,000 to 17,000 packets a second each way, against 2,000 idle, and connections rose from 4,500 to over 9,000 a host.
    That load includes the benchmark's 50 probes at every edge. Which messages these are was not counted. Count them by type on one machine first.
 3. **Catching up costs more than keeping up.** In the first collapse, scans of the frame log were 27% to 44% of the mesh threads' time. Those are gone, and the region now recovers. In the second, `Relay.flush` was 29% and applying 12%, and half of the read threads' time applied deltas that the mesh threads had queued.
