@@ -540,3 +540,6 @@ The whole cluster shared 4 cores at nice 10. The run was not repeated, nor compa
 
 **Not tested:** 10,000 seeds; the audits of addresses, PostgreSQL and restarts; real processes after `d10452a3`; aggregators on real processes with over 3 shards; pages and watches across a rejoin on real processes;
 and the start of a single copy that has both a damaged table and unflushed commits.
+
+The `OVERLOAD` scenario of `make audit-replicas` was then run alone on 16 idle cores, once each. Neither 0.7.0 nor `d8df1d8e` had a violation; they answered 13,484 and 106,623 of the flood's reads.
+That does not explain the refusals on 4 busy cores, which stay open.

@@ -53,3 +53,23 @@ The machines were busy, so each edge must get less to do. 191 edges have 4.2% of
 5. **One slow host.** At 672 edges, the slowest edges of most runs were on the host with the most steal.
 
 **Wrong guess.** We expected the tunnel to saturate at 10,000 packets a second. On these machines it moved 17,000 each way on about one core in all, and CPU time ran out first.
+
+## Twelve edges on one machine, beside 0.6.0
+
+12 edges and 6 shards of 3 replicas share 32 cores, with TLS, a round trip of 100 ms and 23,400 writes a second. The runs alternated, with one load generator.
+The host withheld CPU time unevenly: 28, 1,176 and 899 core-seconds in the runs of `d1d01d8`, and 1,730, 449 and 431 in those of `d4221e00`, of about 6,500 each. The results follow that more than the commit, so **no gain is shown here.**
+
+| Three runs each | `d1d01d8` | `d4221e00` | Target |
+| --- | --- | --- | --- |
+| 24,000 reads/s: excess p99, ms | 26, 14, 52 | 26, 12, 34 | 10 |
+| The same: cores an edge | 0.80, 0.77, 0.74 | 0.80, 0.66, 0.77 | 0.3 |
+| The same: cores an origin | 0.38, 0.42, 0.39 | 0.42, 0.35, 0.41 | 0.3 |
+| The same: read p50, ms | 1.8, 3.7, 2.2 | 6.9, 4.4, 7.5 | |
+| Storms of 281,000 keys: worst acknowledgement, ms | 1,071, 1,890, 1,674 | 1,915, 1,206, 933 | 1,000 |
+| The same: reads served | 99.3%, 87%, 82% | 99.1%, 99.9%, 100% | 99.9% |
+| 100,000 reads/s: served | 99.0%, 36%, 76% | 37%, 100%, 99.6% | 99.9% |
+| 300,000 reads/s: served | 70%, 44%, 50% | 46%, 44%, 58% | 99.9% at 400,000 |
+| Steps that passed every guard, of 12 | 1 | 0 | 12 |
+| Steps with refusals that violate convergence, of 12 | 10 | 9 | 0 |
+
+No other promise was violated. The median read is slower, which fits batched polling. An edge's CPU time hardly fell, although a read's did in isolation ([read loops](read-loops.md)). That gap has not been profiled.
