@@ -164,10 +164,11 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
     return state == State.CLOSED;
   }
 
-  void sendMessage(WireWriter message, Lane lane, TrafficKind kind) {
+  void sendMessage(WireWriter encoded, Lane lane, Message message) {
     timers.onMessage(lane);
     if (sendBuffer.hasCapacity()) {
-      sendFrame(Frame.Type.MESSAGE, message.getBuffer(), message.size(), kind);
+      sendFrame(Frame.Type.MESSAGE, encoded.getBuffer(), encoded.size(), message.trafficKind());
+      mesh.metrics().packets.countPacket(true, true, link, PacketCounts.getTypeName(message));
     } else {
       // Dropping only this message would leave a gap in a surviving connection.
       abort(MeshError.LIMIT_EXCEEDED, "the send buffer is full");
@@ -304,10 +305,12 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
       throw new MalformedMessageException("unexpected " + frame.type() + " frame");
     }
     TrafficKind kind = TrafficKind.CONTROL;
+    String typeName = frame.type().label;
     switch (frame.type()) {
       case MESSAGE -> {
         Message message = MessageCodec.decode(new WireReader(frame.payload()));
         kind = message.trafficKind();
+        typeName = PacketCounts.getTypeName(message);
         timers.onMessage(message.lane());
         mesh.driver().deliverMessage(Objects.requireNonNull(peer), message);
       }
@@ -321,6 +324,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
       case PING -> sendControlFrame(Frame.Type.PONG, NO_PAYLOAD);
       case PONG -> receivePong();
     }
+    mesh.metrics().packets.countPacket(false, true, link, typeName);
     mesh.metrics().addReceivedBytes(kind, getWireBytes(frame.payload().length));
   }
 
@@ -441,6 +445,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
 
   private void sendControlFrame(Frame.Type type, byte[] payload) {
     sendFrame(type, payload, payload.length, TrafficKind.CONTROL);
+    mesh.metrics().packets.countPacket(true, true, link, type.label);
   }
 
   private void sendFrame(Frame.Type type, byte[] payload, int length, TrafficKind kind) {

@@ -113,26 +113,28 @@ final class DatagramEndpoint extends SimpleChannelInboundHandler<DatagramPacket>
     if (flow.pendingPayload == null && checkBlocked(flow)) {
       return false;
     }
-    sendMessage(flow, writer, message.trafficKind());
+    sendMessage(flow, writer, message);
     return true;
   }
 
-  void sendMessage(DatagramFlow flow, WireWriter message, TrafficKind kind) {
+  void sendMessage(DatagramFlow flow, WireWriter encoded, Message message) {
+    TrafficKind kind = message.trafficKind();
     WireWriter payload = flow.pendingPayload;
     if (payload == null) {
       payload = freePayloads.isEmpty() ? new WireWriter() : freePayloads.pop();
       flow.pendingPayload = payload;
       pendingFlows.add(flow);
       driver.requestFlush();
-    } else if (payload.size() + Short.BYTES + message.size() > PacketCodec.MAX_PAYLOAD_BYTES) {
+    } else if (payload.size() + Short.BYTES + encoded.size() > PacketCodec.MAX_PAYLOAD_BYTES) {
       sendPacket(flow, payload);
     }
     int startOffset = payload.size();
     if (startOffset == 0) {
       flow.pendingKind = kind;
+      flow.pendingType = PacketCounts.getTypeName(message);
     }
-    payload.writeVarLong(message.size());
-    payload.writeRawBytes(message.getBuffer(), 0, message.size());
+    payload.writeVarLong(encoded.size());
+    payload.writeRawBytes(encoded.getBuffer(), 0, encoded.size());
     metrics.addSentBytes(kind, payload.size() - startOffset);
   }
 
@@ -263,6 +265,9 @@ final class DatagramEndpoint extends SimpleChannelInboundHandler<DatagramPacket>
   private void receivePacket(DatagramFlow flow, int packetLength) {
     DatagramSession session = flow.session;
     int payloadLength = flow.openPacket(packetBuffer, packetLength, payloadBuffer);
+    if (payloadLength == 1) {
+      metrics.packets.countPacket(false, false, session.link, PacketCounts.PATH_PROBE);
+    }
     if (payloadLength == 1 && payloadBuffer[0] == PING) {
       sendProbePacket(flow, PONG);
     } else if (payloadLength == 1 && payloadBuffer[0] == PONG) {
@@ -272,12 +277,15 @@ final class DatagramEndpoint extends SimpleChannelInboundHandler<DatagramPacket>
       metrics.addReceivedBytes(
           decodedMessages.getFirst().trafficKind(),
           packetLength - payloadLength + IP_AND_UDP_HEADER_BYTES);
+      metrics.packets.countPacket(
+          false, false, session.link, PacketCounts.getTypeName(decodedMessages.getFirst()));
       for (Message message : decodedMessages) {
         driver.deliverMessage(session.peer, message);
       }
     } else {
       metrics.countError(MeshError.INVALID_DATAGRAM);
     }
+
     decodedMessages.clear();
   }
 
@@ -331,6 +339,11 @@ final class DatagramEndpoint extends SimpleChannelInboundHandler<DatagramPacket>
     }
     int wireLength = packetLength + IP_AND_UDP_HEADER_BYTES;
     metrics.addSentBytes(flow.pendingKind, wireLength - payload.size());
+    metrics.packets.countPacket(
+        true,
+        false,
+        session.link,
+        payload.size() == 1 ? PacketCounts.PATH_PROBE : flow.pendingType);
     payload.clear();
     InetSocketAddress destination = Objects.requireNonNull(session.destination);
     ShapedPath path = session.link.path;

@@ -30,6 +30,8 @@ final class DatagramFlow {
   /** The kind of the first pending message, to which the packet's headers are attributed. */
   TrafficKind pendingKind = TrafficKind.CONTROL;
 
+  String pendingType = PacketCounts.PATH_PROBE;
+
   private final PacketCodec codec;
 
   DatagramFlow(DatagramSession session, PacketCodec codec) {

@@ -1,6 +1,7 @@
 package dev.candor.server.transport;
 
 import io.netty.buffer.ByteBuf;
+import java.util.Locale;
 import java.util.zip.CRC32C;
 
 /**
@@ -28,6 +29,7 @@ record Frame(Type type, byte[] payload) {
     PONG(7);
 
     final int code;
+    final String label = "connection_" + name().toLowerCase(Locale.ROOT);
 
     Type(int code) {
       this.code = code;

@@ -26,6 +26,9 @@ final class Link {
   final Address address;
   final Resolver resolver;
 
+  /** Whether the address has another host than this node. */
+  final boolean isRemote;
+
   /** Shared by the sessions, so that a new one does not have to discover blocked UDP again. */
   final PathProbe probe = new PathProbe();
 
@@ -51,6 +54,7 @@ final class Link {
   Link(Address address, MeshContext mesh) {
     this.address = address;
     this.mesh = mesh;
+    isRemote = !address.host().equals(mesh.settings().self().address().host());
     resolver = new Resolver(address, mesh.loop());
     LinkShaper shaper = mesh.settings().shaper();
     path =

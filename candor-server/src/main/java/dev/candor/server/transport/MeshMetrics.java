@@ -15,6 +15,8 @@ import java.util.function.BiConsumer;
 
 /** The transport's counters. Thread-safe. */
 final class MeshMetrics {
+  final PacketCounts packets = new PacketCounts();
+
   private final Counters<TrafficKind> sentBytes = new Counters<>(TrafficKind.class);
   private final Counters<TrafficKind> receivedBytes = new Counters<>(TrafficKind.class);
   private final Counters<MeshError> errors = new Counters<>(MeshError.class);
@@ -56,6 +58,7 @@ final class MeshMetrics {
   }
 
   void register(PrometheusRegistry registry) {
+    packets.register(registry);
     CounterWithCallback.builder()
         .name("candor_mesh_bytes_total")
         .help("Mesh traffic, with framing")

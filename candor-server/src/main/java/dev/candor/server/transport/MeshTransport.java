@@ -197,12 +197,12 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
     if (session != null && datagrams.checkBlocked(session.getFlow(flowIndex))) {
       Connection fallback = links.ensureConnection(link, Lane.LIVE);
       if (fallback.isWritable()) {
-        fallback.sendMessage(writer, Lane.LIVE, message.trafficKind());
+        fallback.sendMessage(writer, Lane.LIVE, message);
         return;
       }
     }
     if (session != null) {
-      datagrams.sendMessage(session.getFlow(flowIndex), writer, message.trafficKind());
+      datagrams.sendMessage(session.getFlow(flowIndex), writer, message);
       return;
     }
     Connection connection =
@@ -213,7 +213,7 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
       connection.markUrgent();
     }
     if (lane != Lane.DATAGRAM || connection.isWritable()) {
-      connection.sendMessage(writer, lane, message.trafficKind());
+      connection.sendMessage(writer, lane, message);
     } else {
       mesh.metrics().countError(MeshError.DROPPED_DATAGRAM);
     }

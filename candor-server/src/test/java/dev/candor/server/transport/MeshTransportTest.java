@@ -79,6 +79,11 @@ class MeshTransportTest {
         initialBytes + 1_200 + Lane.MAX_DATAGRAM_BYTES + 3 * 2 + 2 * (28 + (isSecured ? 24 : 8));
     assertThat(edge.getMetric("candor_mesh_bytes", "sent", "fill")).isEqualTo(expectedBytes);
     assertThat(origin.getMetric("candor_mesh_bytes", "received", "fill")).isEqualTo(expectedBytes);
+    assertThat(
+            edge.getMetric("candor_mesh_packets", "sent", "host", "udp", "transport_test_message"))
+        .isEqualTo(2);
+    assertThat(origin.getMetric("candor_mesh_packets", "received", "host", "udp", "fill_query"))
+        .isEqualTo(2);
   }
 
   @ParameterizedTest
