@@ -18,8 +18,8 @@ from pathlib import Path
 FLEET_DIRECTORY = Path(__file__).resolve().parent
 LAUNCHER = os.environ.get("CANDOR", str(FLEET_DIRECTORY.parents[1] / "bin" / "candor"))
 REPORT_INTERVAL_SECONDS = 5
-# Every process of the fleet ends with the PID namespace.
-UNSHARE = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
+# Every process of the fleet ends with the PID namespace. Its first process is a shell, which reaps ended workers.
+UNSHARE = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc", "bash", "-c", '"$@"; exit', "init"]
 
 
 class Host:
@@ -102,6 +102,8 @@ def run_rehearsal(options: argparse.Namespace) -> None:
     flags = ["--hosts", str(hosts_file), "--credentials", str(options.data_dir / "fleet" / "credentials"),
              *options.up_flags.split()]
     wait_for_success([hosts[0].start_step("start", "--host", hosts[0].name, *flags)])
+    if options.preload_keys:
+        wait_for_success([hosts[0].start_step("preload", "--keys", str(options.preload_keys))])
     threading.Thread(target=print_counters, args=[hosts[1:]], daemon=True).start()
     wait_for_success([host.start_step("start", "--host", host.name, *flags) for host in hosts[1:]])
     print("Idle", flush=True)
@@ -127,9 +129,11 @@ def main() -> None:
     parser.add_argument("--idle-seconds", type=int, default=20, help="the length of each idle period")
     parser.add_argument("--up-flags", default="--shards 8 --edges-per-host 24", help="flags of 'candor fleet up'")
     parser.add_argument("--bench-flags", default="", help="arguments of 'candor bench'; without them, no load runs")
+    parser.add_argument("--preload-keys", type=int, default=0, help="keys to store before the edges start")
+    parser.add_argument("--is-isolated", action="store_true", help=argparse.SUPPRESS)
     options = parser.parse_args()
-    if os.getpid() != 1:
-        os.execvp(UNSHARE[0], [*UNSHARE, sys.executable, *sys.argv])
+    if not options.is_isolated:
+        os.execvp(UNSHARE[0], [*UNSHARE, sys.executable, *sys.argv, "--is-isolated"])
     run_rehearsal(options)
 
 

@@ -15,6 +15,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.net.URI;
+import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,8 @@ public final class ClientLoop implements Scheduler, Executor, AutoCloseable {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ClientLoop.class);
 
+  private static final int MAX_SPARE_CONNECTS = 4;
+
   private final RunClock clock;
   private final Credentials credentials;
   private final EventLoopGroup group;
@@ -47,6 +50,8 @@ public final class ClientLoop implements Scheduler, Executor, AutoCloseable {
   private final Map<URI, Endpoint> sharedEndpoints = new ConcurrentHashMap<>();
   private final Set<Class<?>> reportedErrors = new HashSet<>();
   private final Set<Integer> reportedStatuses = new HashSet<>();
+  private final Queue<Runnable> spareConnects = new ArrayDeque<>();
+  private int spareConnectCount;
   private @Nullable SslContext sslContext;
 
   public ClientLoop(String name, RunClock clock, Credentials credentials) {
@@ -138,18 +143,28 @@ public final class ClientLoop implements Scheduler, Executor, AutoCloseable {
 
   /** Blocks until every submitted request has been answered or has timed out. */
   public void awaitResponses() throws InterruptedException {
-    awaitPools(ConnectionPool::isIdle);
+    var _ = awaitResponses(Long.MAX_VALUE);
+  }
+
+  /** Returns false if a request is still pending at {@code deadlineNanos}. */
+  public boolean awaitResponses(long deadlineNanos) throws InterruptedException {
+    return awaitPools(ConnectionPool::isIdle, deadlineNanos);
   }
 
   /** Blocks until no request waits for a connection. */
   public void awaitRequestsSent() throws InterruptedException {
-    awaitPools(pool -> !pool.hasUnsentRequests());
+    var _ = awaitPools(pool -> !pool.hasUnsentRequests(), Long.MAX_VALUE);
   }
 
-  private void awaitPools(Predicate<ConnectionPool> condition) throws InterruptedException {
+  private boolean awaitPools(Predicate<ConnectionPool> condition, long deadlineNanos)
+      throws InterruptedException {
     while (!CompletableFuture.supplyAsync(() -> pools.stream().allMatch(condition), this).join()) {
+      if (getNanos() > deadlineNanos) {
+        return false;
+      }
       Thread.sleep(20);
     }
+    return true;
   }
 
   /** Logs the first unexpected response with each status code. */
@@ -171,6 +186,29 @@ public final class ClientLoop implements Scheduler, Executor, AutoCloseable {
   void reportError(URI url, Throwable cause) {
     if (reportedErrors.add(cause.getClass())) {
       LOGGER.warn("A request to {} failed: {}", url, cause.toString());
+    }
+  }
+
+  /**
+   * Runs {@code connect} once few others are in progress, each of which ends with {@link
+   * #onSpareConnectFinished}. Hundreds of handshakes at once would stall the edges of a densely
+   * packed machine.
+   */
+  void queueSpareConnect(Runnable connect) {
+    if (spareConnectCount < MAX_SPARE_CONNECTS) {
+      spareConnectCount++;
+      connect.run();
+    } else {
+      spareConnects.add(connect);
+    }
+  }
+
+  void onSpareConnectFinished() {
+    Runnable next = spareConnects.poll();
+    if (next == null || isClosing()) {
+      spareConnectCount--;
+    } else {
+      execute(next);
     }
   }
 

@@ -31,6 +31,7 @@ public final class ConnectionPool implements Endpoint {
   private final ArrayDeque<Connection> idle = new ArrayDeque<>();
   private final ArrayDeque<Exchange> queued = new ArrayDeque<>();
   private int connectingCount;
+  private boolean isSpareQueued;
   private int minConnections;
   private int nextIndex;
   private boolean isPipelined = true;
@@ -81,12 +82,25 @@ public final class ConnectionPool implements Endpoint {
 
   /** Spare connections keep handshakes out of the latency of the next burst. */
   private void openSpareConnection() {
-    if (connectingCount == 0
+    if (!isSpareQueued && needsSpareConnection()) {
+      isSpareQueued = true;
+      loop.queueSpareConnect(
+          () -> {
+            isSpareQueued = false;
+            if (needsSpareConnection()) {
+              openConnection(loop::onSpareConnectFinished);
+            } else {
+              loop.onSpareConnectFinished();
+            }
+          });
+    }
+  }
+
+  private boolean needsSpareConnection() {
+    return connectingCount == 0
         && (connections.size() < minConnections
             || idle.size() < connections.size() / CONNECTIONS_PER_SPARE)
-        && connections.size() < maxConnections) {
-      openConnection();
-    }
+        && connections.size() < maxConnections;
   }
 
   private void dispatchQueued() {
@@ -109,7 +123,7 @@ public final class ConnectionPool implements Endpoint {
     }
     while (connectingCount < Math.min(queued.size(), isPresized() ? 1 : MAX_CONCURRENT_CONNECTS)
         && connectingCount + connections.size() < maxConnections) {
-      openConnection();
+      openConnection(() -> {});
     }
   }
 
@@ -121,9 +135,18 @@ public final class ConnectionPool implements Endpoint {
     return isPipelined && minConnections > 0;
   }
 
-  private void openConnection() {
+  private void openConnection(Runnable onFinished) {
     connectingCount++;
-    loop.connect(url, this::onConnected, this::onConnectFailed);
+    loop.connect(
+        url,
+        channel -> {
+          onFinished.run();
+          onConnected(channel);
+        },
+        cause -> {
+          onFinished.run();
+          onConnectFailed(cause);
+        });
   }
 
   private void onConnected(Channel channel) {

@@ -10,20 +10,24 @@ import org.jspecify.annotations.Nullable;
  *
  * @param polledPercent the share of the edges that is polled for each probe, while all edges'
  *     records give the window; null to poll every edge and use no records
+ * @param spotProbeCount with records, the probes that are read once at every edge
  * @param claimedP99 with records, the time from a scheduled write to its spot reads, less each
  *     edge's delay
  */
 public record Probing(
-    int probeCount, Duration pollInterval, @Nullable Double polledPercent, Duration claimedP99) {
+    int probeCount,
+    Duration pollInterval,
+    @Nullable Double polledPercent,
+    int spotProbeCount,
+    Duration claimedP99) {
   /** Above this, polling every edge would take most of the CPU. */
   public static final int MAX_FULLY_POLLED_EDGES = 200;
 
   public static final double DEFAULT_POLLED_PERCENT = 2;
 
-  private static final int SPOT_PROBE_COUNT = 50;
-
   public Probing {
     ConfigException.requireRange(probeCount, 0, KeySpace.MAX_PROBE_COUNT, "--probes");
+    ConfigException.requireRange(spotProbeCount, 0, KeySpace.MAX_PROBE_COUNT, "--spot-probes");
     ConfigException.require(
         pollInterval.toMillis() >= 1 && pollInterval.toMillis() <= 100,
         "--poll-interval",
@@ -53,6 +57,6 @@ public record Probing(
   /** Selects evenly spaced probes; of those in the warm-up, at the same rate. */
   boolean hasSpotReads(Probe probe) {
     return usesRecords()
-        && Math.floorMod(probe.index() * SPOT_PROBE_COUNT, probeCount) < SPOT_PROBE_COUNT;
+        && Math.floorMod((long) probe.index() * spotProbeCount, probeCount) < spotProbeCount;
   }
 }

@@ -37,6 +37,7 @@ public record Guard(String name, double value, String limit, boolean passed) {
     boolean hasStorm = summary.getCount(Count.STORM_KEYS_SCHEDULED) > 0;
     List<Guard> guards = new ArrayList<>();
     guards.add(requireAtMost("violated promises", (double) verdict.violationCount(), 0));
+    guards.add(requireAtMost("errors of workers", summary.getErrors().size(), 0));
     for (Promise promise : REQUIRED_PROMISES) {
       guards.add(
           requireAtLeast(

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param maxima the largest value over all workers or edges of figures such as the clock error
  * @param metrics the increase of each counter, summed over all edges or all origins
+ * @param errors the stages that workers could not finish
  */
 public record Report(
     Setup setup,
@@ -33,7 +34,8 @@ public record Report(
     List<WorkerLoad> machines,
     Map<String, Double> maxima,
     Map<String, Double> metrics,
-    Verdict verdict) {
+    Verdict verdict,
+    List<String> errors) {
   /** The parameters of a run. */
   public record Setup(
       String scenario,
@@ -78,7 +80,8 @@ public record Report(
             .toList(),
         summary.getMaxima(),
         summary.getSums(),
-        verdict);
+        verdict,
+        summary.getErrors());
   }
 
   public long getCount(Count count) {

@@ -1,16 +1,19 @@
 package dev.candor.bench.report;
 
+import dev.candor.bench.cluster.HostUsage;
 import dev.candor.bench.cluster.MachineTimes;
 import dev.candor.bench.summary.Count;
 import dev.candor.bench.summary.Latency;
 import dev.candor.bench.summary.WorkerLoad;
 import java.util.Comparator;
 import java.util.Formatter;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Formats a report for a terminal. */
@@ -50,6 +53,11 @@ public final class TextReport {
         "CPU cores: %.3f per edge, %.3f per origin, %.2f for the load generator%n",
         resources.coresPerEdge(), resources.coresPerOrigin(), resources.generatorCores());
     appendMachines(report.machines(), text);
+    appendUsage(report.machines(), text);
+    report.errors().stream()
+        .distinct()
+        .limit(MAX_MACHINE_COUNT)
+        .forEach(error -> text.format("error of a worker: %s%n", error));
     report.maxima().forEach((name, value) -> text.format("highest %s: %,.3f%n", name, value));
     text.format(
         "%nhistory of 1 key in %d:%n%s%n%n",
@@ -136,6 +144,49 @@ public final class TextReport {
         .collect(Collectors.joining(", "));
   }
 
+  /** Shows the busiest machine of each kind, which is the name of its busiest process. */
+  private static void appendUsage(List<WorkerLoad> machines, Formatter text) {
+    Set<String> kinds = new HashSet<>();
+    for (WorkerLoad machine :
+        machines.stream()
+            .sorted(Comparator.comparingDouble(WorkerLoad::cpuPercent).reversed())
+            .toList()) {
+      HostUsage usage = machine.usage();
+      if (usage == null
+          || usage.processes().isEmpty()
+          || !kinds.add(usage.processes().getFirst().name())) {
+        continue;
+      }
+      text.format(
+          "%n%-34s%8s%8s%10s%12s%n",
+          "busiest: " + getName(machine), "cores", "kernel", "waiting", "wake-ups/s");
+      usage.processes().stream()
+          .limit(MAX_NAME_COUNT)
+          .forEach(
+              group ->
+                  text.format(
+                      "%-34s%8.2f%8.2f%n", group.name(), group.cores(), group.systemCores()));
+      usage
+          .threads()
+          .forEach(
+              group ->
+                  text.format(
+                      "  %-32s%8.2f%8.2f%10.1f%,12d%n",
+                      group.name(),
+                      group.cores(),
+                      group.systemCores(),
+                      group.waitingThreads(),
+                      group.wakeUpsPerSecond()));
+      text.format(
+          "network, a second: %s; %,d sockets%nmesh, a second: %s%n",
+          usage.network(), usage.connectionCount(), machine.messagesPerSecond());
+    }
+  }
+
+  private static String getName(WorkerLoad machine) {
+    return Objects.requireNonNullElse(machine.host(), "worker " + machine.workerIndex());
+  }
+
   /** Lists the machines from the busiest; of many, only the busiest and the median. */
   private static void appendMachines(List<WorkerLoad> machines, Formatter text) {
     List<WorkerLoad> sorted =
@@ -151,8 +202,7 @@ public final class TextReport {
       if (index < MAX_MACHINE_COUNT || index == sorted.size() / 2) {
         text.format(
             "%-26s%8.1f%8.1f%8.1f%8.1f%8.1f%8.1f%n",
-            Objects.requireNonNullElse(machine.host(), "worker " + machine.workerIndex())
-                + (index < MAX_MACHINE_COUNT ? "" : " (median)"),
+            getName(machine) + (index < MAX_MACHINE_COUNT ? "" : " (median)"),
             shares.user(),
             shares.system(),
             shares.softirq(),

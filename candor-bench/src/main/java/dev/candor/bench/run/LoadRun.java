@@ -4,6 +4,8 @@ import dev.candor.bench.clock.Interval;
 import dev.candor.bench.clock.RunClock;
 import dev.candor.bench.cluster.Assignment;
 import dev.candor.bench.cluster.Edge;
+import dev.candor.bench.cluster.HostCounters;
+import dev.candor.bench.cluster.HostUsage;
 import dev.candor.bench.history.HistoryDirectory;
 import dev.candor.bench.history.HistoryRecorder;
 import dev.candor.bench.http.ClientLoop;
@@ -38,6 +40,10 @@ import java.util.stream.IntStream;
 /** Runs one worker's load, probes and scenario according to a plan. */
 final class LoadRun implements AutoCloseable {
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration USAGE_INTERVAL = Duration.ofSeconds(10);
+
+  /** Above the timeout of a storm's batch, with its retries. */
+  private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(130);
 
   // These rates a second keep a thread under a third of a core (journal/measuring-the-window.md).
   private static final double WRITES_PER_THREAD = 15_000;
@@ -65,10 +71,13 @@ final class LoadRun implements AutoCloseable {
     random = new SplittableRandom(plan.seed() + 1 + plan.assignment().workerIndex());
   }
 
-  /**
-   * Blocks until the load has ended, adds its results to {@code summary}, and returns its meter.
-   */
-  ResourceMeter execute(Scenario scenario, ProbeWriter probes, WindowMeter windows, Summary summary)
+  /** Blocks until the load has ended. Adds its results and errors to {@code summary}. */
+  void execute(
+      Scenario scenario,
+      ProbeWriter probes,
+      WindowMeter windows,
+      ResourceMeter meter,
+      Summary summary)
       throws IOException, InterruptedException {
     startDrivers(probes, windows);
     ScenarioContext context =
@@ -79,33 +88,39 @@ final class LoadRun implements AutoCloseable {
             this::createScenarioThreads,
             probes.acknowledgements(),
             progress);
-    ResourceMeter meter = new ResourceMeter(plan, context.thread().loop());
+    ClientLoop loop = context.thread().loop();
     // The first scrape loads classes in every node; that must not happen while measuring.
-    meter.readInitialValues();
+    meter.readInitialValues(loop);
     clock.sleepUntil(plan.load().startNanos());
     try (TaskGroup tasks = new TaskGroup()) {
-      tasks.startTask(() -> scenario.execute(context));
+      tasks.startTask(() -> summary.runStage("the scenario", () -> scenario.execute(context)));
       tasks.startTask(
           () -> meter.measureIntervals(scenario.getProbeIntervals(plan.measured()), clock));
       if (!plan.edges().isEmpty() || !plan.assignment().shards().isEmpty()) {
         tasks.startTask(this::reportProgress);
       }
+      if (plan.cluster().fleet() != null) {
+        tasks.startTask(this::reportHostUsage);
+      }
       tasks.startTask(
           () -> {
             clock.sleepUntil(plan.measured().startNanos() - meter.getScrapeLeadNanos());
-            meter.readInitialValues();
+            meter.readInitialValues(loop);
             clock.sleepUntil(plan.measured().endNanos() - meter.getScrapeLeadNanos());
-            meter.recordIncrease(summary);
+            meter.recordIncrease(loop, summary);
           });
       tasks.awaitTasks();
     }
     clock.sleepUntil(plan.load().endNanos());
-    windows.awaitSamples();
+    summary.runStage("the probes", windows::awaitSamples);
+    long deadlineNanos = plan.load().endNanos() + RESPONSE_TIMEOUT.toNanos();
     for (ClientThread thread : threads) {
-      thread.loop().awaitResponses();
+      if (!thread.loop().awaitResponses(deadlineNanos)) {
+        summary.addError(
+            "requests were pending " + RESPONSE_TIMEOUT.toSeconds() + " s after the load");
+      }
       summary.mergeEncoded(thread.summary().encode());
     }
-    return meter;
   }
 
   private void startDrivers(ProbeWriter probes, WindowMeter windows) throws IOException {
@@ -174,6 +189,20 @@ final class LoadRun implements AutoCloseable {
               sumCounts(Count.READS_REFUSED) + sumCounts(Count.DISCONNECTED_READS_REFUSED)));
       previousWriteCount = writeCount;
       previousReadCount = readCount;
+    }
+  }
+
+  /** Logs what uses the machine, so that an overload can be traced while it lasts. */
+  private void reportHostUsage() throws InterruptedException {
+    HostCounters previous = HostCounters.readCounters();
+    long intervalNanos = USAGE_INTERVAL.toNanos();
+    for (long dueNanos = plan.load().startNanos() + intervalNanos;
+        dueNanos <= plan.load().endNanos();
+        dueNanos += intervalNanos) {
+      clock.sleepUntil(dueNanos);
+      HostCounters current = HostCounters.readCounters();
+      progress.accept("machine: " + HostUsage.compute(previous, current).formatLine());
+      previous = current;
     }
   }
 

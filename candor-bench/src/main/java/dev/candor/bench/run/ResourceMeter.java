@@ -6,6 +6,8 @@ import dev.candor.bench.clock.RunClock;
 import dev.candor.bench.cluster.Cluster;
 import dev.candor.bench.cluster.Edge;
 import dev.candor.bench.cluster.FleetStart;
+import dev.candor.bench.cluster.HostCounters;
+import dev.candor.bench.cluster.HostUsage;
 import dev.candor.bench.cluster.MachineTimes;
 import dev.candor.bench.cluster.Node;
 import dev.candor.bench.http.ClientLoop;
@@ -18,12 +20,17 @@ import dev.candor.bench.summary.WorkerLoad;
 import dev.candor.bench.workload.RunPlan;
 import java.lang.management.ManagementFactory;
 import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds the increase of the counters of one worker's nodes, and that worker's own CPU time, to a
@@ -33,19 +40,25 @@ final class ResourceMeter {
   /** Scraping hundreds of edges at once would delay the probes around the interval's ends. */
   private static final long SCRAPE_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
+  private static final Pattern MESSAGE_COUNTER =
+      Pattern.compile("candor_mesh_(messages|packets)_total(.*)");
+  private static final int MAX_MESSAGE_COUNTERS = 30;
+
   private final RunPlan plan;
-  private final ClientLoop loop;
+
   private final List<Node> origins;
   private Map<Node, Metrics> initialMetrics = Map.of();
   private double initialCpuSeconds;
-  private MachineTimes initialTimes = MachineTimes.readTimes();
+  private HostCounters initialCounters = HostCounters.readCounters();
+  private @Nullable HostUsage usage;
+  private final Map<String, Double> messageCounts = new HashMap<>();
   private double cpuPercent;
-  private double stealPercent;
+
   private MachineTimes probedTimes = MachineTimes.ZERO;
 
-  ResourceMeter(RunPlan plan, ClientLoop loop) {
+  ResourceMeter(RunPlan plan) {
     this.plan = plan;
-    this.loop = loop;
+
     origins = plan.getOrigins();
   }
 
@@ -54,18 +67,18 @@ final class ResourceMeter {
     return SCRAPE_GAP_NANOS * (origins.size() + plan.edges().size());
   }
 
-  void readInitialValues() {
+  void readInitialValues(ClientLoop loop) {
     initialCpuSeconds = getCpuSeconds();
-    initialMetrics = scrapeNodes();
-    initialTimes = MachineTimes.readTimes();
+    initialMetrics = scrapeNodes(loop);
+    initialCounters = HostCounters.readCounters();
     var _ = pollMachineCpuPercent();
   }
 
-  void recordIncrease(Summary summary) {
+  void recordIncrease(ClientLoop loop, Summary summary) {
     summary.addToSum(Resources.GENERATOR_CPU_SECONDS, getCpuSeconds() - initialCpuSeconds);
     cpuPercent = pollMachineCpuPercent();
-    stealPercent = MachineTimes.readTimes().subtract(initialTimes).computeShares().steal();
-    Map<Node, Metrics> finalMetrics = scrapeNodes();
+    usage = HostUsage.compute(initialCounters, HostCounters.readCounters());
+    Map<Node, Metrics> finalMetrics = scrapeNodes(loop);
     // A restart resets an edge's counters.
     plan.edges().stream()
         .filter(edge -> edge.connectivity().getRestartNanos() != 0)
@@ -86,10 +99,15 @@ final class ResourceMeter {
                 .subtract(initial)
                 .counters()
                 .forEach(
-                    (name, value) ->
-                        summary.addToSum(
-                            prefix + name,
-                            name.startsWith("process_") ? value / nodeCount : value));
+                    (name, value) -> {
+                      summary.addToSum(
+                          prefix + name, name.startsWith("process_") ? value / nodeCount : value);
+                      Matcher matcher = MESSAGE_COUNTER.matcher(name);
+                      if (value > 0 && matcher.matches()) {
+                        messageCounts.merge(
+                            matcher.group(1) + matcher.group(2), value, Double::sum);
+                      }
+                    });
           }
         });
   }
@@ -124,13 +142,28 @@ final class ResourceMeter {
             plan.assignment().workerIndex(),
             fleet == null ? null : fleet.ownHost(),
             cpuPercent,
-            stealPercent,
+            usage == null ? 0 : usage.cpuShares().steal(),
             probedTimes.computeShares(),
             start == null ? null : start.cpuShares(),
-            p99Millis));
+            p99Millis,
+            usage,
+            computeMessageRates()));
   }
 
-  private Map<Node, Metrics> scrapeNodes() {
+  private Map<String, Long> computeMessageRates() {
+    Map<String, Long> rates = new LinkedHashMap<>();
+    messageCounts.entrySet().stream()
+        .sorted(Map.Entry.<String, Double>comparingByValue().reversed())
+        .limit(MAX_MESSAGE_COUNTERS)
+        .forEach(
+            entry ->
+                rates.put(
+                    entry.getKey(),
+                    Math.round(1e9 * entry.getValue() / plan.measured().getLengthNanos())));
+    return rates;
+  }
+
+  private Map<Node, Metrics> scrapeNodes(ClientLoop loop) {
     return Metrics.scrapeNodes(
         loop,
         Stream.concat(origins.stream(), plan.assignment().edges().stream()).toList(),

@@ -163,6 +163,7 @@ public final class Worker {
             own.probeCount(),
             own.pollInterval(),
             own.polledPercent(),
+            own.spotProbeCount(),
             Duration.ofNanos(start.claimedP99Nanos()));
     try (WindowMeter windows =
         new WindowMeter(
@@ -173,28 +174,40 @@ public final class Worker {
               assignment.workerIndex(),
               getSamplingPeriod(),
               peers == null ? 0 : peers.clockErrorNanos());
-      ResourceMeter meter;
+      ResourceMeter meter = new ResourceMeter(plan);
       try (history) {
-        meter = runLoad(plan, new ProbeWriter(plan, probes, acknowledgements), windows, history);
+        runLoad(plan, new ProbeWriter(plan, probes, acknowledgements), windows, meter, history);
       }
-      List<Path> peerFiles = peers == null ? List.of() : exchangeHistories(peers, history);
-      windows.recordResults(summary);
+      List<Path> peerFiles = new ArrayList<>();
+      boolean hasAllWrites =
+          peers == null
+              || summary.runStage(
+                  "the exchange of histories",
+                  () -> peerFiles.addAll(exchangeHistories(peers, history)));
+      summary.runStage("the windows", () -> windows.recordResults(summary));
       meter.recordWorkerLoad(summary);
-      progress.accept("checking the history");
-      summary.addCheckReport(history.checkHistory(peerFiles, assignment.shards()));
+      if (hasAllWrites) {
+        progress.accept("checking the history");
+        summary.runStage(
+            "the check of the history",
+            () -> summary.addCheckReport(history.checkHistory(peerFiles, assignment.shards())));
+      }
     }
   }
 
-  private ResourceMeter runLoad(
-      RunPlan plan, ProbeWriter probes, WindowMeter windows, HistoryDirectory history)
+  private void runLoad(
+      RunPlan plan,
+      ProbeWriter probes,
+      WindowMeter windows,
+      ResourceMeter meter,
+      HistoryDirectory history)
       throws IOException, InterruptedException {
     try (LoadRun run = new LoadRun(plan, options.client(), clock, history, progress)) {
       history.createRecorder().declareCluster(cluster);
       FillLogs fillLogs = new FillLogs(plan.getOrigins());
       progress.accept("warming up for " + options.timing().warmUp().toSeconds() + " s");
-      ResourceMeter meter = run.execute(scenario, probes, windows, summary);
+      run.execute(scenario, probes, windows, meter, summary);
       fillLogs.copyNewFills(history.createRecorder(), cluster.getEdgeRegions().size());
-      return meter;
     }
   }
 

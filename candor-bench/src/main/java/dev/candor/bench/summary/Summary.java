@@ -2,6 +2,7 @@ package dev.candor.bench.summary;
 
 import dev.candor.bench.cluster.Node;
 import dev.candor.checker.CheckReport;
+import dev.candor.checker.HistoryChecker;
 import dev.candor.server.admin.Json;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -15,10 +16,11 @@ import java.util.TreeMap;
 import org.HdrHistogram.Histogram;
 import org.agrona.collections.MutableLong;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** The raw results of one thread, one worker or a whole run. Mergeable and thread-safe. */
 public final class Summary {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final int FINISHES_PER_HOST = 3;
   private static final int SIGNIFICANT_DIGITS = 3;
 
@@ -30,6 +32,7 @@ public final class Summary {
   private final ProbeSummary probes = new ProbeSummary();
 
   private final List<WorkerLoad> workerLoads = new ArrayList<>();
+  private final List<String> errors = new ArrayList<>();
   private @Nullable CheckReport checkReport;
 
   private record Encoded(
@@ -41,7 +44,36 @@ public final class Summary {
       Map<Latency, List<Finish>> lastFinishes,
       ProbeSummary.Encoded probes,
       List<WorkerLoad> workerLoads,
+      List<String> errors,
       @Nullable CheckReport checkReport) {}
+
+  /** A part of a run that can fail without ending it. */
+  public interface Stage {
+    void run() throws IOException, InterruptedException;
+  }
+
+  /**
+   * Runs {@code stage}, and returns whether it succeeded. Its error fails a guard, and the other
+   * results are still reported.
+   */
+  public boolean runStage(String name, Stage stage) throws InterruptedException {
+    try {
+      stage.run();
+      return true;
+    } catch (IOException | RuntimeException e) {
+      LoggerFactory.getLogger(Summary.class).error("Cannot finish {}", name, e);
+      addError(name + ": " + e);
+      return false;
+    }
+  }
+
+  public synchronized void addError(String message) {
+    errors.add(message);
+  }
+
+  public synchronized List<String> getErrors() {
+    return List.copyOf(errors);
+  }
 
   public void incrementCount(Count count) {
     addCount(count, 1);
@@ -103,7 +135,7 @@ public final class Summary {
   }
 
   public synchronized CheckReport getCheckReport() {
-    return Objects.requireNonNull(checkReport, "no history has been checked");
+    return Objects.requireNonNullElseGet(checkReport, () -> new HistoryChecker().check());
   }
 
   public synchronized void addWorkerLoad(WorkerLoad load) {
@@ -127,6 +159,7 @@ public final class Summary {
             lastFinishes,
             probes.encode(),
             workerLoads,
+            errors,
             checkReport));
   }
 
@@ -150,6 +183,7 @@ public final class Summary {
           .forEach((phase, finishes) -> finishes.forEach(finish -> addFinish(phase, finish)));
       probes.mergeEncoded(other.probes());
       workerLoads.addAll(other.workerLoads());
+      errors.addAll(other.errors());
       if (other.checkReport() != null) {
         addCheckReport(other.checkReport());
       }

@@ -1,5 +1,6 @@
 package dev.candor.bench.summary;
 
+import dev.candor.bench.cluster.HostUsage;
 import dev.candor.bench.cluster.MachineTimes;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * @param cpuShares its time while probes were written: in the storms, after the heal or the fault
  * @param startCpuShares its time until 90% of its edges had started, on a fleet
  * @param p99Millis the p99 of each latency that this worker recorded
+ * @param usage its threads and network during the measured interval; null if that was not reached
+ * @param messagesPerSecond the most frequent mesh messages and packets of its nodes, by their
+ *     labels
  */
 public record WorkerLoad(
     int workerIndex,
@@ -21,4 +25,6 @@ public record WorkerLoad(
     double stealPercent,
     MachineTimes.Shares cpuShares,
     MachineTimes.@Nullable Shares startCpuShares,
-    Map<Latency, Double> p99Millis) {}
+    Map<Latency, Double> p99Millis,
+    @Nullable HostUsage usage,
+    Map<String, Long> messagesPerSecond) {}

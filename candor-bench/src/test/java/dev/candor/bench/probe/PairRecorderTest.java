@@ -50,7 +50,7 @@ class PairRecorderTest {
 
   @Test
   void pollsRotateOverAllEdgesAndFiftyProbesHaveSpotReads() {
-    Probing probing = new Probing(730, Duration.ofMillis(5), 2.0, Duration.ZERO);
+    Probing probing = new Probing(730, Duration.ofMillis(5), 2.0, 50, Duration.ZERO);
     List<Probe> probes = Probe.planProbes(730, List.of(new Interval(0, 1_000_000)), 4, 1);
 
     assertThat(probes).filteredOn(probing::hasSpotReads).hasSize(50);

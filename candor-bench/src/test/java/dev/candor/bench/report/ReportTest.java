@@ -16,6 +16,7 @@ import dev.candor.bench.workload.Workload;
 import dev.candor.checker.CheckReport;
 import dev.candor.checker.Promise;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -161,6 +162,26 @@ class ReportTest {
     assertThat(getFailedGuards()).doesNotContain("slowest heal, ms");
     summary.recordLatency(Latency.HEAL_TO_SERVING, 11_000_000_000L);
     assertThat(getFailedGuards()).contains("slowest heal, ms");
+  }
+
+  @Test
+  void failedStageOfAnotherWorkerFailsAGuardAndKeepsItsOtherResults() throws Exception {
+    assertThat(getFailedGuards()).doesNotContain("errors of workers");
+    Summary other = new Summary();
+    other.incrementCount(Count.READS_REFUSED);
+    assertThat(
+            other.runStage(
+                "the probes",
+                () -> {
+                  throw new IOException("timeout");
+                }))
+        .isFalse();
+    summary.mergeEncoded(other.encode());
+    assertThat(getFailedGuards()).contains("errors of workers");
+    assertThat(summary.getErrors()).containsExactly("the probes: java.io.IOException: timeout");
+    assertThat(summary.getCount(Count.READS_REFUSED)).isOne();
+    assertThat(Verdict.create(summary.getCheckReport()).getCheckedCount(Promise.FRESHNESS))
+        .isZero();
   }
 
   @Test

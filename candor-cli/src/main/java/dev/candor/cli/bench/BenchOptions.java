@@ -95,10 +95,16 @@ final class BenchOptions {
   @Nullable Double polledPercent;
 
   @Option(
+      names = "--spot-probes",
+      paramLabel = "N",
+      description = "With records, the probes that are read once at every edge (default: 50).")
+  int spotProbeCount = 50;
+
+  @Option(
       names = "--claimed-p99",
       paramLabel = "DURATION",
       description =
-          "With records, read 50 probes at every edge this long after the scheduled write and the edge's delay (default: 175ms).")
+          "With records, read --spot-probes at every edge this long after the scheduled write and the edge's delay (default: 175ms).")
   Duration claimedP99 = Duration.ofMillis(175);
 
   @Option(
@@ -225,6 +231,7 @@ final class BenchOptions {
         polledPercent == null && needsRecords
             ? Double.valueOf(Probing.DEFAULT_POLLED_PERCENT)
             : polledPercent,
+        spotProbeCount,
         claimedP99);
   }
 

@@ -69,9 +69,7 @@ final class FleetRunCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Cluster cluster = Cluster.read(dataDirectory);
-    ConfigException.require(
-        cluster.fleet() != null, "--data-dir", "was not created by 'candor fleet up'");
-    Cluster.Fleet fleet = Objects.requireNonNull(cluster.fleet());
+    Cluster.Fleet fleet = FleetCommand.requireFleet(cluster);
     List<Step> steps = FleetFiles.parseSteps(Files.readString(planFile));
     ConfigException.require(
         Stream.concat(Stream.of(REPORT_NAME), steps.stream().map(Step::name)).distinct().count()
