@@ -75,4 +75,4 @@ The table has the refusals of a row of another table, polled every 20 ms, beside
 
 The price is in the last column: the table itself is refused for longer, and from a smaller transaction on. Collections of routes are not counted, so a large HTTP batch or a transaction of their members can still delay the shard.
 
-From reading the code: the leak rule sees one node's settings, not the committed definition. An edge that gets a wider route before the origins have a narrower collection serves the old one, so the manual asks for two rollouts.
+From reading the code: the leak rule sees one node's settings, not the committed definition. An edge that gets a wider route before the origins have a narrower collection serves the old one, which was later [reproduced and fixed](bugs/opened-route-served-the-former-collection.md).

@@ -57,7 +57,7 @@ public record WildcardPattern(String text) {
   }
 
   /** Returns the text with {@code segments} in place of the wildcards. */
-  String formatKey(List<String> segments) {
+  public String formatKey(List<String> segments) {
     String[] literals = text.split("\\*", -1);
     StringBuilder key = new StringBuilder(literals[0]);
     for (int index = 0; index < segments.size(); index++) {

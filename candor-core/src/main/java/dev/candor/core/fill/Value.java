@@ -13,11 +13,10 @@ import org.jspecify.annotations.Nullable;
 public record Value(Version version, String contentType, byte @Nullable [] body) {
   public static final int MAX_BODY_BYTES = 1 << 20;
 
-  /** Marks a key whose database row cannot be served. No HTTP write can have this type. */
+  /**
+   * Marks a database row or a collection that cannot be served. No HTTP write can have this type.
+   */
   public static final String WITHHELD_CONTENT_TYPE = "\0";
-
-  /** The type of a collection, whose body is a JSON array of its members. */
-  public static final String COLLECTION_CONTENT_TYPE = "application/json; candor=collection";
 
   /** Returns the value that makes reads fail with {@code reason}. */
   public static Value createMarker(Version version, String reason) {

@@ -3,6 +3,7 @@ package dev.candor.core.origin;
 import dev.candor.client.JsonText;
 import dev.candor.client.Version;
 import dev.candor.core.collection.CollectionDefinition;
+import dev.candor.core.collection.CollectionType;
 import dev.candor.core.collection.MemberTree;
 import dev.candor.core.collection.Membership;
 import dev.candor.core.fill.Value;
@@ -39,7 +40,7 @@ final class CollectionBody {
     tree.scanWhile(body::appendMember);
     body.output.writeByte(']');
     return body.refusal == null
-        ? new Value(version, Value.COLLECTION_CONTENT_TYPE, body.output.toByteArray())
+        ? new Value(version, CollectionType.formatType(definition), body.output.toByteArray())
         : Value.createMarker(version, body.refusal);
   }
 

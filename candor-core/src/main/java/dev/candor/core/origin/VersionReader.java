@@ -1,6 +1,8 @@
 package dev.candor.core.origin;
 
 import dev.candor.client.Version;
+import dev.candor.core.collection.CollectionDefinition;
+import dev.candor.core.collection.CollectionType;
 import dev.candor.core.fill.ShardReader.Lookup;
 import dev.candor.core.fill.ShardReader.StoredVersion;
 import dev.candor.core.fill.Value;
@@ -120,7 +122,7 @@ record VersionReader(
     }
     byte[] encoded = view.get(StoreKeys.forCollection(index.id, key));
     if (encoded == null) {
-      return readAbsentKey(view, key, lowestTick, new byte[] {'[', ']'}, currentThrough);
+      return readAbsentKey(view, key, lowestTick, index.definition, currentThrough);
     }
     WireReader reader = new WireReader(encoded);
     KeyRecord header = KeyRecord.decode(reader);
@@ -138,12 +140,14 @@ record VersionReader(
     return new StoredVersion(header.keyId(), value, currentThrough);
   }
 
-  /** {@code emptyCollection} is the body if the key is a collection. */
+  /**
+   * {@code definition} is not null if the key is a collection, whose body is then an empty array.
+   */
   private StoredVersion readAbsentKey(
       StoreView view,
       String key,
       long lowestTick,
-      byte @Nullable [] emptyCollection,
+      @Nullable CollectionDefinition definition,
       long currentThrough) {
     int absentId = StoreKeys.computeAbsentId(key);
     KeyOwnership ownership = view.getOwnership();
@@ -152,10 +156,11 @@ record VersionReader(
       // That tick has no write, and may be among those of lost ones.
       version = new Version(shard, ownership.sinceTick(), Version.WHOLE_TICK_INDEX);
     }
-    String contentType = emptyCollection == null ? "" : Value.COLLECTION_CONTENT_TYPE;
+    String contentType = definition == null ? "" : CollectionType.formatType(definition);
+    byte[] body = definition == null ? null : new byte[] {'[', ']'};
     Value value =
         ownership.ownedKeys().test(key)
-            ? new Value(version, contentType, emptyCollection)
+            ? new Value(version, contentType, body)
             : Value.createMarker(version, KeyOwnership.REFUSAL_REASON);
     return new StoredVersion(absentId, value, currentThrough);
   }

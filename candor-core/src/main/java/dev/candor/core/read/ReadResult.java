@@ -24,7 +24,7 @@ public sealed interface ReadResult {
     UNKNOWN_VERSION("Candor-After names a tick that no origin is known to have reached"),
     LOST_VERSION(
         "Candor-After names a write that its shard's store lacks: restart that origin on its current data directory, or begin a new session"),
-    ROW_WITHHELD("the key's database row cannot be served"),
+    ROW_WITHHELD("the key's value is withheld"),
     INTERNAL_ERROR("the read failed unexpectedly; the node's log has the stack trace"),
     OVERLOADED("the limit on waiting reads or on origin fills is reached"),
     CLOCK_SKEW(

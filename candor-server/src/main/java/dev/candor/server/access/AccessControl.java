@@ -69,6 +69,7 @@ public final class AccessControl implements AutoCloseable {
   private final @Nullable FileReloader<TokenSet> writeTokens;
   private final @Nullable FileReloader<TokenSet> adminTokens;
   private volatile RouteTable routes;
+  private volatile CollectionPolicy collectionPolicy;
   private volatile boolean hasPrivateRoutes;
   private volatile @Nullable FileReloader<JwtVerifier> verifier;
 
@@ -78,7 +79,9 @@ public final class AccessControl implements AutoCloseable {
     hasPrivateRoutes = !listClaims(config.routes()).isEmpty();
     allowsAnonymous = access.allowAnonymous();
     postgres = config.postgres();
-    new CollectionRules(config.routes(), postgres).checkAccess(allowsAnonymous);
+    CollectionRules collectionRules = new CollectionRules(config.routes(), postgres);
+    collectionRules.checkAccess(allowsAnonymous);
+    collectionPolicy = new CollectionPolicy(collectionRules, allowsAnonymous);
     ConfigException.require(
         !allowsAnonymous || config.isLoopbackOnly(),
         "access.allow_anonymous",
@@ -111,11 +114,16 @@ public final class AccessControl implements AutoCloseable {
    * Replaces the routes. No thread may be checking a read meanwhile, because a request consults
    * them more than once.
    *
+   * @param reloadedPostgres the section beside {@code configs}. Its collections are those that the
+   *     routes were written for, even if the running ones differ
    * @param commit runs its argument under that condition, or throws
    * @throws ConfigException if the routes need credentials that are missing, or let a collection
    *     leak
    */
-  public void replaceRoutes(List<RouteConfig> configs, Consumer<Runnable> commit) {
+  public void replaceRoutes(
+      List<RouteConfig> configs,
+      @Nullable PostgresConfig reloadedPostgres,
+      Consumer<Runnable> commit) {
     new CollectionRules(configs, postgres).checkAccess(allowsAnonymous);
     RouteTable newRoutes = new RouteTable(configs);
     FileReloader<JwtVerifier> oldVerifier = verifier;
@@ -124,6 +132,9 @@ public final class AccessControl implements AutoCloseable {
       commit.accept(
           () -> {
             routes = newRoutes;
+            collectionPolicy =
+                new CollectionPolicy(
+                    new CollectionRules(configs, reloadedPostgres), allowsAnonymous);
             hasPrivateRoutes = !listClaims(configs).isEmpty();
             verifier = newVerifier;
           });
@@ -132,6 +143,11 @@ public final class AccessControl implements AutoCloseable {
           .filter(unused -> unused != null && !unused.equals(verifier))
           .forEach(FileReloader::close);
     }
+  }
+
+  /** Returns the policy of the present routes, which every served value must pass. */
+  public CollectionPolicy getCollectionPolicy() {
+    return collectionPolicy;
   }
 
   /** Returns the wall-clock time at which a JWT must be valid. */

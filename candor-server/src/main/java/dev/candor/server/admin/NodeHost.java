@@ -159,6 +159,7 @@ public final class NodeHost implements AutoCloseable {
         .getAccess()
         .replaceRoutes(
             updated.routes(),
+            config.postgres(),
             commitAccess ->
                 LoopBarrier.runExclusively(
                     StreamSupport.stream(httpLoops.spliterator(), false)

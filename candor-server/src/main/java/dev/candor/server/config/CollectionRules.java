@@ -1,6 +1,7 @@
 package dev.candor.server.config;
 
 import dev.candor.core.collection.CollectionDefinition;
+import dev.candor.core.collection.WildcardPattern;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -45,6 +46,46 @@ public final class CollectionRules {
   public void checkAccess(boolean allowsAnonymous) {
     String unrouted = allowsAnonymous ? ANYONE : WRITERS;
     listPairs().forEach(pair -> checkReaders(pair, unrouted, unrouted));
+  }
+
+  /**
+   * Returns whether these routes may serve a body that was built from {@code definition}: its
+   * readers may read its members, or these tables list a collection that shows at least as much.
+   */
+  public boolean permitsDefinition(CollectionDefinition definition, boolean allowsAnonymous) {
+    CollectionDefinition.Rows rows = definition.rows();
+    PathPattern keys = createTemplate(definition.keys(), rows == null ? null : rows.keyColumns());
+    PathPattern members =
+        createTemplate(definition.members(), rows == null ? null : rows.memberKeyColumns());
+    String unrouted = allowsAnonymous ? ANYONE : WRITERS;
+    return findLeak(keys, members, unrouted, unrouted).isEmpty()
+        || (rows != null
+            && tables.stream()
+                .filter(table -> table.key().getSegments().equals(members.getSegments()))
+                .flatMap(table -> table.collections().stream())
+                .filter(own -> own.key().getSegments().equals(keys.getSegments()))
+                .anyMatch(own -> showsAtLeast(own, rows)));
+  }
+
+  /** The order of {@code rows} ends with the primary key, which the settings do not name. */
+  private static boolean showsAtLeast(CollectionConfig own, CollectionDefinition.Rows rows) {
+    List<CollectionConfig.OrderTerm> order =
+        rows.order().stream()
+            .limit(own.orderBy().size())
+            .map(column -> new CollectionConfig.OrderTerm(column.name(), column.isDescending()))
+            .toList();
+    return !rows.columns().isEmpty()
+        && own.columns().containsAll(rows.columns())
+        && (own.limit() == null || (own.limit() >= rows.limit() && own.parseOrder().equals(order)));
+  }
+
+  /** {@code columns} name the wildcards of {@code pattern}, and are null for stored keys. */
+  private static PathPattern createTemplate(
+      WildcardPattern pattern, @Nullable List<String> columns) {
+    return columns == null
+        ? nameWildcards(new PathPattern(pattern.text()))
+        : new PathPattern(
+            pattern.formatKey(columns.stream().map(name -> "{" + name + "}").toList()));
   }
 
   /** Checks what is wrong under any {@code access.allow_anonymous}, which a launcher may set. */
@@ -102,20 +143,33 @@ public final class CollectionRules {
   }
 
   private void checkReaders(Pair pair, String unroutedKeyReaders, String unroutedMemberReaders) {
-    if (pair.hasColumns) {
-      return;
+    if (!pair.hasColumns) {
+      findLeak(pair.keys, pair.members, unroutedKeyReaders, unroutedMemberReaders)
+          .ifPresent(
+              leak -> {
+                throw new ConfigException(pair.setting, leak);
+              });
     }
-    Set<String> readers = listReaders(pair.keys, unroutedKeyReaders);
+  }
+
+  /** Describes a reader of {@code keys} who may not read one of {@code members}. */
+  private Optional<String> findLeak(
+      PathPattern keys,
+      PathPattern members,
+      String unroutedKeyReaders,
+      String unroutedMemberReaders) {
+    Set<String> readers = listReaders(keys, unroutedKeyReaders);
     readers.remove(WRITERS);
-    for (String allowed : listReaders(pair.members, unroutedMemberReaders)) {
+    for (String allowed : listReaders(members, unroutedMemberReaders)) {
       for (String reader : readers) {
-        ConfigException.require(
-            allowed.equals(ANYONE) || allowed.equals(reader),
-            pair.setting,
-            "%s may read %s, but its members %s are for %s; give both the same access, or for a table list the collection's own columns"
-                .formatted(reader, pair.keys, pair.members, allowed));
+        if (!allowed.equals(ANYONE) && !allowed.equals(reader)) {
+          return Optional.of(
+              "%s may read %s, but its members %s are for %s; give both the same access, or for a table list the collection's own columns"
+                  .formatted(reader, keys, members, allowed));
+        }
       }
     }
+    return Optional.empty();
   }
 
   /** Describes each route that can be the first to match a key of {@code template}, or none. */

@@ -14,6 +14,7 @@ import dev.candor.server.config.NodeConfig;
 import dev.candor.server.config.RouteConfig;
 import dev.candor.server.edge.http.CorsHandler;
 import dev.candor.server.edge.http.EdgeHandler;
+import dev.candor.server.edge.http.PermittedReader;
 import dev.candor.server.edge.http.WatchHandler;
 import dev.candor.server.edge.http.WatchSource;
 import dev.candor.server.http.HttpHandler;
@@ -89,14 +90,14 @@ public final class EdgeServer implements ManagedNode {
         MeshReader.create(node, topology, context.clock(), transport, context.httpLoops());
     keyHandler =
         new EdgeHandler(
-            reader,
+            new PermittedReader(reader, context.access()),
             topology.shardCount(),
             config.requireClusterId().toLong(),
             context.access(),
             context.metrics());
     var watchSource =
         new WatchSource(
-            reader.createCachingReader(),
+            new PermittedReader(reader.createCachingReader(), context.access()),
             node.getHitPath(),
             node.getCausalState(),
             topology,

@@ -1,5 +1,6 @@
 package dev.candor.server.http;
 
+import dev.candor.core.collection.CollectionType;
 import dev.candor.core.fill.Value;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -69,6 +70,9 @@ public final class ValueResponses {
   public static String getContentType(Value value) {
     if (value.body() == null) {
       return Problem.CONTENT_TYPE;
+    }
+    if (CollectionType.isCollection(value.contentType())) {
+      return CollectionType.PUBLIC_TYPE;
     }
     return value.contentType().isEmpty() ? "application/octet-stream" : value.contentType();
   }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
+import dev.candor.core.collection.CollectionType;
 import dev.candor.core.fill.Value;
 import dev.candor.core.origin.Change;
 import dev.candor.core.origin.ChangeBatch;
@@ -152,7 +153,7 @@ final class BatchFormat {
       throw Problem.createBadRequest("malformed_content_type", detail).toException();
     }
     String stripped = contentType.strip();
-    if (stripped.equals(Value.COLLECTION_CONTENT_TYPE)) {
+    if (stripped.startsWith(CollectionType.PUBLIC_TYPE)) {
       // A watch sends such a value as splices, which reproduce only an array in canonical form.
       String detail = "the content type '" + stripped + "' is reserved for collections";
       throw Problem.createBadRequest("malformed_content_type", detail).toException();

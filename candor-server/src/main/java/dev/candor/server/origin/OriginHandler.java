@@ -235,12 +235,7 @@ final class OriginHandler implements HttpHandler {
           } else if (covers(result.seal(), after, arrivalNanos)
               && coversEntityTags(result.seal(), exchange.getHeaders(), arrivalNanos)) {
             Value value = result.versions().getFirst().getLast().value();
-            exchange.respond(
-                value.isWithheld()
-                    ? Problem.createRefusal(
-                            "row_withheld", ReadResult.Refused.forWithheld(value).description())
-                        .toResponse()
-                    : ValueResponses.render(value, exchange.getHeaders()));
+            sendValue(exchange, key, value);
           } else if (nowNanos - arrivalNanos > AFTER_TIMEOUT_NANOS) {
             String detail = ReadResult.Cause.UNKNOWN_VERSION.getDescription();
             exchange.respond(Problem.createRefusal("unknown_version", detail));
@@ -251,6 +246,19 @@ final class OriginHandler implements HttpHandler {
           }
         };
     localShard.read(key, exchange::execute, answer);
+  }
+
+  private void sendValue(HttpExchange exchange, String key, Value value) {
+    // The collection policy protects only the readers that its own routes admit.
+    context.access().checkRead(key, exchange.getHeaders());
+    ReadResult.Refused refusal =
+        value.isWithheld()
+            ? ReadResult.Refused.forWithheld(value)
+            : context.access().getCollectionPolicy().findRefusal(value);
+    exchange.respond(
+        refusal == null
+            ? ValueResponses.render(value, exchange.getHeaders())
+            : Problem.createRefusal("row_withheld", refusal.description()).toResponse());
   }
 
   /** A later entity tag may be a successor's, until this replica proves that it still leads. */

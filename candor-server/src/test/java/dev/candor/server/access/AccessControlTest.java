@@ -561,7 +561,8 @@ class AccessControlTest {
   }
 
   private void reloadRoutes(String routes) {
-    access.replaceRoutes(ConfigLoader.parse("routes: [" + routes + "]").routes(), Runnable::run);
+    access.replaceRoutes(
+        ConfigLoader.parse("routes: [" + routes + "]").routes(), null, Runnable::run);
   }
 
   private static String getVerdict(Consumer<HttpHeaders> check, String token) {

@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.candor.core.collection.CollectionDefinition;
+import dev.candor.core.collection.CollectionType;
+import dev.candor.core.collection.SortColumn;
+import dev.candor.server.postgres.catalog.TableCollections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -89,6 +93,78 @@ class CollectionRulesTest {
     privateRows.checkAccess(false);
     assertThatThrownBy(() -> privateRows.checkAccess(true))
         .hasMessageContaining("anyone may read /all");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "symbol|columns: [price, size], order_by: [price desc], limit: 5|true",
+        "symbol|columns: [size], order_by: [price desc, size], limit: 2|true",
+        "symbol|columns: [price, owner], order_by: [price desc], limit: 5|false",
+        "symbol|order_by: [price desc], limit: 5|false",
+        "symbol|columns: [price], order_by: [price desc], limit: 6|false",
+        "symbol|columns: [price], order_by: [price], limit: 5|false",
+        "owner|columns: [price], order_by: [price desc], limit: 5|false"
+      })
+  void publicBookServesOnlyDefinitionsThatShowNoMoreThanItsOwn(
+      String keyColumn, String committedSettings, boolean isPermitted) {
+    String routes = BOOK_ROUTE + "," + ORDER_ROUTE;
+    NodeConfig own =
+        parseTable(
+            routes,
+            "/orders/{owner}/{id}",
+            "key: '/books/{symbol}', columns: [price, size], order_by: [price desc], limit: 5");
+    NodeConfig open =
+        parseTable(
+            "{path: '/**', access: public, placement: {shard: 0}}",
+            "/orders/{owner}/{id}",
+            "key: '/books/{" + keyColumn + "}', " + committedSettings);
+    CollectionDefinition committed = createDefinition(open.postgres().tables().getFirst());
+
+    assertThat(
+            new CollectionRules(own.routes(), own.postgres()).permitsDefinition(committed, false))
+        .isEqualTo(isPermitted);
+    assertThat(new CollectionRules(own.routes(), null).permitsDefinition(committed, false))
+        .as("private members, and no tables")
+        .isFalse();
+    assertThat(new CollectionRules(open.routes(), null).permitsDefinition(committed, false))
+        .as("public members, and no tables")
+        .isTrue();
+  }
+
+  @Test
+  void jwtRouteServesADefinitionOnlyIfItsMembersHaveTheSameOwner() {
+    var rules = new CollectionRules(parseSettings(OWN_ROUTE, "").routes(), null);
+    for (String keyColumn : List.of("owner", "broker")) {
+      NodeConfig origin =
+          parseTable(
+              "{path: '/**', access: public, placement: {shard: 0}}",
+              "/accounts/{owner}/orders/{id}",
+              "key: '/accounts/{" + keyColumn + "}/orders'");
+      assertThat(
+              rules.permitsDefinition(
+                  createDefinition(origin.postgres().tables().getFirst()), false))
+          .isEqualTo(keyColumn.equals("owner"));
+    }
+    assertThat(rules.permitsDefinition(CollectionDefinition.forStoredKeys("/accounts/*"), false))
+        .isTrue();
+  }
+
+  /** Returns the definition of the table's first collection, encoded and decoded. */
+  private static CollectionDefinition createDefinition(PostgresConfig.Table table) {
+    CollectionDefinition unordered = TableCollections.defineUnordered(table).getFirst();
+    CollectionDefinition.Rows rows = unordered.rows();
+    List<SortColumn> order =
+        table.collections().getFirst().parseOrder().stream()
+            .map(term -> new SortColumn(term.column(), SortColumn.Type.NUMBER, term.isDescending()))
+            .toList();
+    var orderedRows =
+        new CollectionDefinition.Rows(
+            rows.keyColumns(), rows.memberKeyColumns(), order, rows.limit(), rows.columns(), null);
+    return CollectionType.parseDefinition(
+        CollectionType.formatType(
+            new CollectionDefinition(unordered.keys(), unordered.members(), orderedRows)));
   }
 
   private static NodeConfig parseTable(String routes, String rowKey, String collection) {

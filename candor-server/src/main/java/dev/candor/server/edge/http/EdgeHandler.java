@@ -152,6 +152,8 @@ public final class EdgeHandler implements HttpHandler {
       sendValue(exchange, value, source);
       return;
     }
+    // A reload may have replaced the routes, whose collection policy the next read uses.
+    access.checkRead(key, exchange.getHeaders());
     long startNanos = System.nanoTime() - elapsedNanos;
     Consumer<ReadResult> answer =
         result -> {

@@ -3,6 +3,7 @@ package dev.candor.server.edge.http;
 import dev.candor.client.Splice;
 import dev.candor.client.Version;
 import dev.candor.client.VersionVector;
+import dev.candor.core.collection.CollectionType;
 import dev.candor.core.fill.Value;
 import dev.candor.server.admin.Json;
 import java.nio.charset.StandardCharsets;
@@ -25,7 +26,7 @@ final class WatchEvent {
     static Base of(List<Version> versions, List<Value> values) {
       Map<Integer, byte[]> bodies = new HashMap<>();
       for (int index = 0; index < values.size(); index++) {
-        if (values.get(index).contentType().equals(Value.COLLECTION_CONTENT_TYPE)) {
+        if (CollectionType.isCollection(values.get(index).contentType())) {
           bodies.put(index, Objects.requireNonNull(values.get(index).body()));
         }
       }

@@ -1,0 +1,127 @@
+package dev.candor.cli.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
+import static org.awaitility.Awaitility.await;
+
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.gen.OctetSequenceKeyGenerator;
+import dev.candor.cli.Candor;
+import dev.candor.cli.LocalCluster;
+import dev.candor.cli.SeparateEdge;
+import dev.candor.cli.cluster.ClusterManifest;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One rollout opens the routes of two collections, removes one and narrows the other. */
+@Timeout(180)
+class CollectionAccessIT {
+  private static final String SETTINGS =
+      """
+        tables:
+          - table: orders
+            key: /accounts/{account}/orders/{id}
+            collections: [{key: '/books/{symbol}', columns: [%s]}]
+      access: {jwt: {jwks_file: %s, issuer: login, audience: candor}}
+      routes:
+        - {path: '/carts/{user}', access: %3$s, collection: %4$s}
+        - {path: '/carts/{user}/*', access: jwt}
+        - {path: '/accounts/{id}/**', access: jwt}
+        - {path: '/books/{symbol}', access: %3$s}
+      """;
+
+  @Test
+  void openedRouteNeverServesTheFormerDefinition(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
+    Path keyFile = directory.resolve("jwks.json");
+    Files.writeString(
+        keyFile, new JWKSet(new OctetSequenceKeyGenerator(256).generate()).toString(false));
+    try (var server = new PostgresServer()) {
+      TestDatabase database = server.createDatabase("access");
+      database.execute(
+          """
+          CREATE TABLE orders (account text, id int, symbol text, price int, PRIMARY KEY (account, id));
+          INSERT INTO orders VALUES ('secret', 1, 'A', 5)
+          """);
+      List<TestDatabase> databases = List.of(database);
+      String privateSettings = SETTINGS.formatted("account, price", keyFile, "jwt", true);
+      Path config = PostgresCluster.writeConfig(directory, databases, "postgres", privateSettings);
+      try (var cluster = PostgresCluster.start(config, 1, 1);
+          var edge =
+              SeparateEdge.start(cluster.nodes(), "region: other\n" + Files.readString(config))) {
+        LocalCluster nodes = cluster.nodes();
+        assertThat(nodes.put("/carts/alice/1", "secret").statusCode()).isEqualTo(204);
+        cluster.awaitAllTables();
+        assertThat(edge.get("/books/A").statusCode()).isEqualTo(401);
+
+        String publicSettings = SETTINGS.formatted("price", keyFile, "public", false);
+        PostgresCluster.writeConfig(directory, databases, "postgres", publicSettings);
+        edge.writeSettings("region: other\n" + Files.readString(config));
+        edge.sendSighup();
+        await().until(() -> edge.readLog().contains("Reloaded 4 routes"));
+        assertSoftly(
+            softly -> {
+              for (String key : List.of("/books/A", "/carts/alice")) {
+                softly.check(() -> assertRefusedOnEveryPath(edge, key));
+              }
+            });
+
+        // A reload replaces an origin's routes, but not its tables.
+        ClusterManifest.Node origin = nodes.getOrigin(0);
+        Candor.run(new ProcessBuilder("sh", "-c", "kill -HUP " + origin.pid()));
+        await().until(() -> nodes.readLog(origin.name()).contains("Reloaded 4 routes"));
+        assertRefused(nodes.get(origin, "/books/A"));
+
+        nodes.getControl().stopNode(origin.name());
+        nodes.getControl().startNode(origin.name());
+        HttpResponse<String> book =
+            await()
+                .atMost(PostgresCluster.TIMEOUT)
+                .until(() -> edge.get("/books/A"), response -> response.statusCode() != 503);
+        assertThat(book.body()).isEqualTo("[{\"price\":5}]");
+        assertThat(book.headers().firstValue("Content-Type"))
+            .contains("application/json; candor=collection");
+        assertThat(edge.get("/carts/alice").statusCode()).isEqualTo(404);
+      }
+    }
+  }
+
+  /** The first read is a miss, and the later ones find the value in the cache. */
+  private static void assertRefusedOnEveryPath(SeparateEdge edge, String key)
+      throws IOException, InterruptedException {
+    await()
+        .atMost(PostgresCluster.TIMEOUT)
+        .until(() -> edge.get(key).body().matches("(?s).*(secret|this node's settings).*"));
+    URI watchUrl =
+        URI.create("http://127.0.0.1:" + edge.getHttpPort() + "/_candor/watch?key=" + key);
+    try (HttpClient client = HttpClient.newHttpClient();
+        Stream<String> lines =
+            client
+                .send(HttpRequest.newBuilder(watchUrl).build(), HttpResponse.BodyHandlers.ofLines())
+                .body()) {
+      assertThat(lines.filter(line -> line.startsWith("data:")).findFirst().orElseThrow())
+          .contains("row_withheld");
+    }
+    assertRefused(edge.get(key));
+    assertRefused(edge.get(key, "If-Match", "*"));
+    assertRefused(edge.get("/_candor/snapshot?key=" + key));
+  }
+
+  private static void assertRefused(HttpResponse<String> response) {
+    assertThat(response.body())
+        .doesNotContain("secret")
+        .contains("row_withheld", "this node's settings");
+    assertThat(response.statusCode()).isEqualTo(503);
+  }
+}

@@ -1,0 +1,34 @@
+package dev.candor.core.collection;
+
+import dev.candor.core.wire.WireReader;
+import dev.candor.core.wire.WireWriter;
+import java.util.Base64;
+
+/**
+ * The content type of a collection's value. Between nodes, a parameter carries the definition that
+ * the body was built from, so the node that serves it can compare that with its own settings.
+ */
+public final class CollectionType {
+  /** The type that clients receive. No write may use a type that starts with it. */
+  public static final String PUBLIC_TYPE = "application/json; candor=collection";
+
+  private static final String PREFIX = PUBLIC_TYPE + "; definition=";
+
+  private CollectionType() {}
+
+  public static String formatType(CollectionDefinition definition) {
+    WireWriter writer = new WireWriter();
+    definition.encode(writer);
+    return PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(writer.toByteArray());
+  }
+
+  public static boolean isCollection(String contentType) {
+    return contentType.startsWith(PREFIX);
+  }
+
+  /** Reverses {@link #formatType}; throws a {@code RuntimeException} for any other text. */
+  public static CollectionDefinition parseDefinition(String contentType) {
+    return CollectionDefinition.decode(
+        new WireReader(Base64.getUrlDecoder().decode(contentType.substring(PREFIX.length()))));
+  }
+}
