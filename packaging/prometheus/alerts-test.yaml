@@ -13,6 +13,8 @@ tests:
       - {series: 'candor_origin_store_failed', values: 0x80}
       - {series: 'candor_origin_leaderships_total', values: 0x60 1x20}
       - {series: 'candor_certificate_file_expiry_timestamp_seconds', values: 9000000x80}
+      - {series: 'candor_edge_settings{instance="a", release="1", edge_region="eu", routes="r", upstreams="u", access="x"}', values: 1x80}
+      - {series: 'candor_edge_settings{instance="b", release="1", edge_region="us", routes="r", upstreams="v", access="x"}', values: 1x80}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
@@ -170,3 +172,41 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples: [{labels: '{alertname="CandorReloadFailed"}', value: 1}]
+  - name: an edge that missed a route change
+    interval: 15s
+    input_series:
+      - {series: 'candor_edge_settings{instance="a", release="1", edge_region="eu", routes="r", upstreams="u", access="x"}', values: 1x80}
+      - {series: 'candor_edge_settings{instance="b", release="1", edge_region="us", routes="s", upstreams="u", access="x"}', values: 1x80}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="CandorSettingsDiffer"}', value: 1}]
+  - name: an edge with other access settings
+    interval: 15s
+    input_series:
+      - {series: 'candor_edge_settings{instance="a", release="1", edge_region="eu", routes="r", upstreams="u", access="x"}', values: 1x80}
+      - {series: 'candor_edge_settings{instance="b", release="1", edge_region="eu", routes="r", upstreams="u", access="y"}', values: 1x80}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="CandorSettingsDiffer"}', value: 1}]
+  - name: a region with two upstreams
+    interval: 15s
+    input_series:
+      - {series: 'candor_edge_settings{instance="a", release="1", edge_region="eu", routes="r", upstreams="u", access="x"}', values: 1x80}
+      - {series: 'candor_edge_settings{instance="b", release="1", edge_region="eu", routes="r", upstreams="v", access="x"}', values: 1x80}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="CandorSettingsDiffer"}', value: 1}]
+  - name: an unfinished upgrade
+    interval: 15s
+    input_series:
+      - {series: 'candor_build_info{instance="a", release="1"}', values: 1x80}
+      - {series: 'candor_build_info{instance="b", release="2"}', values: 1x80}
+      - {series: 'candor_edge_settings{instance="a", release="1", edge_region="eu", routes="r", upstreams="u", access="x"}', values: 1x80}
+      - {series: 'candor_edge_settings{instance="b", release="2", edge_region="eu", routes="s", upstreams="u", access="x"}', values: 1x80}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="CandorReleasesDiffer"}', value: 1}]

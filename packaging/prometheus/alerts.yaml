@@ -69,6 +69,21 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} rejected its settings file, and may fail at its next start."
+      - alert: CandorSettingsDiffer
+        expr: >-
+          count by (release) (count by (release, routes, access) (candor_edge_settings)) > 1
+          or on (release)
+          count by (release, edge_region) (count by (release, edge_region, upstreams) (candor_edge_settings)) > 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Edges of release {{ $labels.release }} differ in their routes or access settings."
+      - alert: CandorReleasesDiffer
+        expr: count(count by (release) (candor_build_info)) > 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Nodes run {{ $value }} different releases."
       - alert: CandorPeersRefused
         expr: rate(candor_mesh_errors_total{reason="refused_peer"}[2m]) > 0
         for: 5m

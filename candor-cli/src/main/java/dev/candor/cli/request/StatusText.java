@@ -6,7 +6,6 @@ import dev.candor.server.status.Finding;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -45,6 +44,9 @@ final class StatusText {
 
   private String formatSummary() {
     StringBuilder text = new StringBuilder(report.summary());
+    if (!report.staleness().isEmpty()) {
+      text.append(". ").append(report.staleness());
+    }
     for (Finding finding : report.findings().stream().limit(rowLimit).toList()) {
       text.append("\n- ").append(finding.text().replaceAll("\\p{Cc}", " "));
       if (finding.sinceMillis() != null) {
@@ -59,27 +61,25 @@ final class StatusText {
   }
 
   private String formatEdgeCount() {
-    int liveCount =
-        report.regions().stream()
-            .mapToInt(region -> region.isSample() ? region.memberCount() : region.edges().size())
-            .sum();
-    int silentCount = report.regions().stream().mapToInt(ClusterReport.Region::silentCount).sum();
-    return liveCount + (silentCount == 0 ? "" : " of " + (liveCount + silentCount));
+    ClusterReport.Fleet fleet = report.fleet();
+    return (fleet.missingCount() == 0 ? "" : (fleet.edgeCount() - fleet.missingCount()) + " of ")
+        + fleet.edgeCount();
   }
 
   private String formatRegions() {
     return formatTable(
-        new TextTable("REGION", "STATE", "EDGES", "ANSWERED", "SILENT", "LEASE AGE"),
+        new TextTable("REGION", "STATE", "EDGES", "MISSING", "REFUSING", "MEDIAN AGE", "WORST AGE"),
         report.regions().stream()
             .map(
                 region ->
                     List.of(
                         region.name(),
                         region.state(),
-                        region.edges().isEmpty() ? "?" : region.memberCount(),
-                        region.edges().size() + (region.isSample() ? " (sample)" : ""),
-                        region.edges().isEmpty() ? "all" : region.silentCount(),
-                        formatLeaseAge(region.leaseAgeMillis(), region.edges()))));
+                        region.edgeCount(),
+                        region.missingCount(),
+                        region.edges().isEmpty() ? "?" : region.refusingCount(),
+                        formatLeaseAge(region.medianLeaseAgeMillis(), false),
+                        formatLeaseAge(region.leaseAgeMillis(), region.refusingCount() > 0))));
   }
 
   private String formatShards() {
@@ -102,15 +102,13 @@ final class StatusText {
             new TextTable("REGION", "EDGE", "STATE", "MEMBERS", "SHARDS", "LEASE AGE", "LAG"),
             report.regions().stream()
                 .flatMap(region -> region.edges().stream().map(edge -> Map.entry(region, edge)))
-                .sorted(
-                    Map.Entry.comparingByValue(
-                        Comparator.comparingInt(
-                                (ClusterReport.Edge edge) -> -edge.lapsedShards().size())
-                            .thenComparingDouble(
-                                edge -> -Objects.requireNonNullElse(edge.leaseAgeMillis(), 0.0))))
+                .sorted(Map.Entry.comparingByValue(ClusterReport.Edge.WORST_FIRST))
                 .map(row -> listEdgeCells(row.getKey().name(), row.getValue())));
-    return report.regions().stream().anyMatch(ClusterReport.Region::isSample)
-        ? table + "\nThe edges are a sample, which includes those that their regions suspect."
+    int listedCount = report.regions().stream().mapToInt(region -> region.edges().size()).sum();
+    return listedCount < report.fleet().reportingCount()
+        ? table
+            + "\nThese include the slowest of each region, out of %d reporting edges."
+                .formatted(report.fleet().reportingCount())
         : table;
   }
 
@@ -123,8 +121,8 @@ final class StatusText {
             : edge.state(),
         edge.memberCount(),
         (report.shardCount() - edge.lapsedShards().size()) + "/" + report.shardCount(),
-        formatLeaseAge(edge.leaseAgeMillis(), List.of(edge)),
-        edge.lagMillis() + " ms");
+        formatLeaseAge(edge.leaseAgeMillis(), !edge.lapsedShards().isEmpty()),
+        edge.lagMillis() == null ? "?" : edge.lagMillis() + " ms");
   }
 
   private String formatOrigins() {
@@ -141,8 +139,8 @@ final class StatusText {
                 node ->
                     List.of(
                         shard,
-                        node.sinceMillis() == null ? node.address() : node.description(),
-                        "?",
+                        node.region() == null ? node.address() : node.description(),
+                        Objects.requireNonNullElse(node.region(), "?"),
                         "no answer",
                         "?")),
         report.origins().stream()
@@ -160,7 +158,9 @@ final class StatusText {
   private String formatUnreachable() {
     long unnamedCount =
         report.regions().stream().mapToInt(ClusterReport.Region::silentCount).sum()
-            - report.unreachable().stream().filter(node -> node.region() != null).count();
+            - report.unreachable().stream()
+                .filter(node -> node.shard() == null && node.region() != null)
+                .count();
     return formatTable(
             new TextTable("UNREACHABLE", "MESH ADDRESS", "NO ANSWER SINCE"),
             report.unreachable().stream()
@@ -172,9 +172,7 @@ final class StatusText {
                             node.sinceMillis() == null
                                 ? "unknown"
                                 : formatTime(node.sinceMillis()))))
-        + (unnamedCount > 0
-            ? "\nThis is a sample; " + unnamedCount + " more edges are not listed."
-            : "");
+        + (unnamedCount > 0 ? "\n" + unnamedCount + " more edges are not listed." : "");
   }
 
   private String formatTable(TextTable table, Stream<? extends List<?>> rows) {
@@ -187,8 +185,8 @@ final class StatusText {
     return rowCount > rowLimit ? "\n(" + (rowCount - rowLimit) + " more; --all lists them)" : "";
   }
 
-  private static String formatLeaseAge(@Nullable Double ageMillis, List<ClusterReport.Edge> edges) {
-    if (edges.stream().anyMatch(edge -> !edge.lapsedShards().isEmpty())) {
+  private static String formatLeaseAge(@Nullable Double ageMillis, boolean hasLapsed) {
+    if (hasLapsed) {
       return "no lease";
     }
     return ageMillis == null ? "?" : Math.round(ageMillis) + " ms";

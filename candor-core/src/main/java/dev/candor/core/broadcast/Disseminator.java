@@ -45,6 +45,7 @@ public final class Disseminator implements StateMachine {
   private final List<Stripe> stripes = new ArrayList<>();
   private final List<ShardReceiver> receivers = new ArrayList<>();
   private final Backoff treeBackoff = Backoff.createAtMaximum();
+  private RenewalListener renewalListener = (_, _, _) -> {};
   private long memberRevision = Long.MIN_VALUE;
   private long treeRevision = Long.MIN_VALUE;
   private long nextRenewalNanos = Stamps.NONE;
@@ -87,6 +88,10 @@ public final class Disseminator implements StateMachine {
     for (int stripe = 0; stripe < context.getStripeCount(); stripe++) {
       stripes.add(new Stripe(stripe, context, receivers, upstreams));
     }
+  }
+
+  public void setRenewalListener(RenewalListener listener) {
+    renewalListener = listener;
   }
 
   @Override
@@ -337,6 +342,7 @@ public final class Disseminator implements StateMachine {
                   ? context.settings().renewNanos()
                   : context.getRenewNanos());
       upstreams.renewSubscriptions(stripes, nowNanos);
+      stripes.getFirst().reportRenewal(renewalListener, nowNanos);
       reassembler.expireTransfers(nowNanos);
       aggregatedReassembler.expireTransfers(nowNanos);
     }

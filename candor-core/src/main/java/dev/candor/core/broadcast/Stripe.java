@@ -460,6 +460,18 @@ final class Stripe {
     return (int) detours.stream().filter(detour -> detour.getAddress() != null).count();
   }
 
+  void reportRenewal(RenewalListener listener, long nowNanos) {
+    List<Address> parents = position.parents();
+    if (position.depth() == 0) {
+      listener.onRenewal(position.gateways(), null, nowNanos);
+    } else if (!parents.isEmpty()) {
+      Upstream parent = upstreams.find(parents.getFirst());
+      boolean isSilent = parent != null && nowNanos - parent.activeNanos > Relay.EXPIRY_NANOS;
+      listener.onRenewal(
+          position.gateways(), parents.get(isSilent && parents.size() > 1 ? 1 : 0), nowNanos);
+    }
+  }
+
   BroadcastStatus.Stripe getStatus() {
     return new BroadcastStatus.Stripe(index, isGateway(), position.depth(), selector.listSources());
   }

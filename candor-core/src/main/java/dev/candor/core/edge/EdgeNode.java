@@ -28,6 +28,7 @@ import dev.candor.core.read.HitPath;
 import dev.candor.core.read.ReadRequest;
 import dev.candor.core.read.ReadResult;
 import dev.candor.core.region.EdgeFills;
+import dev.candor.core.status.SummaryTree;
 import dev.candor.core.wire.Message;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -105,7 +106,8 @@ public final class EdgeNode implements StateMachine {
             receiver,
             deltas,
             this::applyForStream,
-            settings.broadcast());
+            settings.broadcast(),
+            view -> new SummaryTree(self, network, view, state, startNanos));
     hitPath = new HitPath(state, cache);
     reads =
         new ReadScheduler(
@@ -158,6 +160,10 @@ public final class EdgeNode implements StateMachine {
 
   public Membership getMembership() {
     return membership;
+  }
+
+  public SummaryTree getSummaries() {
+    return stream.getSummaries();
   }
 
   /** Returns the disseminator, which only the stream's thread may use. */

@@ -9,12 +9,17 @@ import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.MemberView;
 import dev.candor.core.node.Peer;
+import dev.candor.core.node.Role;
 import dev.candor.core.node.StateMachine;
 import dev.candor.core.node.Topology;
+import dev.candor.core.status.OriginLog;
+import dev.candor.core.status.StatusMessage;
+import dev.candor.core.status.SummaryTree;
 import dev.candor.core.wire.Message;
 import dev.candor.core.wire.Protocol;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
@@ -28,6 +33,8 @@ public final class EdgeStream implements StateMachine {
 
   private final PeerClocks clocks;
   private final Disseminator disseminator;
+  private final SummaryTree summaries;
+  private final OriginLog originLog = new OriginLog();
   private final DeltaQueue deltas;
   private final LongPredicate applier;
   private final ForwardingNetwork network;
@@ -44,7 +51,8 @@ public final class EdgeStream implements StateMachine {
       DeltaSink sink,
       DeltaQueue deltas,
       LongPredicate applier,
-      BroadcastSettings settings) {
+      BroadcastSettings settings,
+      Function<MemberView, SummaryTree> summaryFactory) {
     this.applier = applier;
     this.deltas = deltas;
     this.network = network;
@@ -74,6 +82,8 @@ public final class EdgeStream implements StateMachine {
           }
         };
     disseminator = new Disseminator(self, topology, network, clocks, view, sink, settings);
+    summaries = summaryFactory.apply(view);
+    disseminator.setRenewalListener(summaries::onRenewal);
     status = disseminator.getStatus();
     detoursByShard = Collections.nCopies(shardCount, List.of());
   }
@@ -81,7 +91,7 @@ public final class EdgeStream implements StateMachine {
   public static boolean isStreamMessage(Message message) {
     return switch (message.protocol()) {
       case CLOCK, BROADCAST, REPAIR -> true;
-      default -> false;
+      default -> message instanceof StatusMessage.Summary;
     };
   }
 
@@ -98,6 +108,14 @@ public final class EdgeStream implements StateMachine {
     return deltas.isQuick() && applier.test(nowNanos);
   }
 
+  public SummaryTree getSummaries() {
+    return summaries;
+  }
+
+  public OriginLog getOriginLog() {
+    return originLog;
+  }
+
   /** Returns a recent status. Thread-safe. */
   public BroadcastStatus getStatus() {
     return status;
@@ -105,8 +123,16 @@ public final class EdgeStream implements StateMachine {
 
   @Override
   public void onMessage(Peer sender, Message message, long nowNanos) {
-    (message.protocol() == Protocol.CLOCK ? clocks : disseminator)
-        .onMessage(sender, message, nowNanos);
+    if (message.protocol() == Protocol.CLOCK) {
+      clocks.onMessage(sender, message, nowNanos);
+      if (sender.role() == Role.ORIGIN) {
+        originLog.recordMessage(sender, nowNanos);
+      }
+    } else if (message instanceof StatusMessage.Summary(var summary)) {
+      summaries.onSummary(sender, summary, nowNanos);
+    } else {
+      disseminator.onMessage(sender, message, nowNanos);
+    }
   }
 
   @Override

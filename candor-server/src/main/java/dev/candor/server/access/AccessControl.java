@@ -68,6 +68,7 @@ public final class AccessControl implements AutoCloseable {
 
   private final @Nullable FileReloader<TokenSet> writeTokens;
   private final @Nullable FileReloader<TokenSet> adminTokens;
+  private final int accessHash;
   private volatile RouteTable routes;
   private volatile CollectionPolicy collectionPolicy;
   private volatile boolean hasPrivateRoutes;
@@ -94,6 +95,7 @@ public final class AccessControl implements AutoCloseable {
         "is required for an origin that listens beyond loopback; create the file with `openssl rand -hex 32`");
     localSenders = new LocalSenders(config);
     jwt = access.jwt();
+    accessHash = SettingsHashes.hashAccess(access);
     this.clock = clock;
     cookieName = jwt == null ? null : jwt.cookie();
     writeTokens = loadTokens("access.write_token_file", access.writeTokenFile());
@@ -148,6 +150,16 @@ public final class AccessControl implements AutoCloseable {
   /** Returns the policy of the present routes, which every served value must pass. */
   public CollectionPolicy getCollectionPolicy() {
     return collectionPolicy;
+  }
+
+  /** Returns the hashes of the routes, the settings and the verification keys in force. */
+  public SettingsHashes getHashes() {
+    RouteTable table = routes;
+    FileReloader<JwtVerifier> current = verifier;
+    return new SettingsHashes(
+        table.routesHash,
+        table.upstreamsHash,
+        accessHash + (current == null ? 0 : current.getValue().keysHash));
   }
 
   /** Returns the wall-clock time at which a JWT must be valid. */

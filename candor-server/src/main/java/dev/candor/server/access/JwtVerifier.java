@@ -52,6 +52,7 @@ final class JwtVerifier {
    */
   record VerifiedJwt(@Nullable String subject, Map<String, String> segments, long expiryMillis) {}
 
+  final int keysHash;
   private final DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
   private final Set<String> claimNames;
   private final LongSupplier millisClock;
@@ -72,9 +73,10 @@ final class JwtVerifier {
     Set<JWSAlgorithm> algorithms = new HashSet<>(JWSAlgorithm.Family.RSA);
     algorithms.addAll(JWSAlgorithm.Family.EC);
     algorithms.addAll(JWSAlgorithm.Family.HMAC_SHA);
+    JWKSet keys = loadKeys(config.jwksFile());
+    keysHash = SettingsHashes.hashKeys(keys);
     processor.setJWSKeySelector(
-        new JWSVerificationKeySelector<>(
-            algorithms, new ImmutableJWKSet<>(loadKeys(config.jwksFile()))));
+        new JWSVerificationKeySelector<>(algorithms, new ImmutableJWKSet<>(keys)));
     processor.setJWSTypeVerifier(
         new DefaultJOSEObjectTypeVerifier<>(
             JOSEObjectType.JWT,

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@code routes} setting, indexed so that no lookup grows with its length. Immutable. */
 final class RouteTable {
+  final int routesHash;
+  final int upstreamsHash;
   private final List<Route> routes;
   private final PatternIndex patterns;
   private final List<Route> jwtRoutes;
@@ -20,6 +22,8 @@ final class RouteTable {
   private final PatternIndex prefixedJwtPatterns;
 
   RouteTable(List<RouteConfig> configs) {
+    routesHash = SettingsHashes.hashRoutes(configs);
+    upstreamsHash = SettingsHashes.hashUpstreams(configs);
     routes =
         IntStream.range(0, configs.size())
             .mapToObj(index -> Route.compile(configs.get(index), index))

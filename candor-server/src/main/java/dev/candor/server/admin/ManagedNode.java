@@ -1,12 +1,12 @@
 package dev.candor.server.admin;
 
-import dev.candor.core.membership.Membership;
 import dev.candor.core.node.StateMachine;
 import dev.candor.server.config.NodeConfig;
 import dev.candor.server.config.RouteConfig;
 import dev.candor.server.http.HttpHandler;
 import dev.candor.server.http.Problem;
 import dev.candor.server.status.MeshStatus;
+import dev.candor.server.status.StatusSource;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -41,8 +41,8 @@ public interface ManagedNode extends AutoCloseable {
   /** Reopens the node's own log files, after their rotation. */
   default void reopenLogs() {}
 
-  /** Returns an edge's membership, which only the mesh thread may use. */
-  default Optional<Membership> findMembership() {
+  /** Returns what an edge answers to status requests. Empty at an origin. */
+  default Optional<StatusSource> findStatusSource() {
     return Optional.empty();
   }
 

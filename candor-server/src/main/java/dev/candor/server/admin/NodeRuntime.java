@@ -15,6 +15,8 @@ import dev.candor.server.log.RequestObserver;
 import dev.candor.server.log.StandardError;
 import dev.candor.server.status.ClusterReport;
 import dev.candor.server.status.NodeReport;
+import dev.candor.server.status.OriginStatusSource;
+import dev.candor.server.status.StatusSource;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -45,6 +47,7 @@ public final class NodeRuntime implements AutoCloseable {
   private final ResourceStack resources = new ResourceStack();
   private final NodeContext context;
   private final ManagedNode node;
+  private final StatusSource statusSource;
   private final StatusExchange statusExchange;
   private final List<Watchdog> watchdogs;
   private final @Nullable LatencyHistogram latencies;
@@ -55,7 +58,9 @@ public final class NodeRuntime implements AutoCloseable {
     this.context = context;
     this.node = resources.push(node);
     resources.push(context.transport());
-    statusExchange = new StatusExchange(context, node, this::createReport);
+    statusSource =
+        node.findStatusSource().orElseGet(() -> new OriginStatusSource(this::createReport));
+    statusExchange = new StatusExchange(context, node.getStateMachine(), statusSource);
     latencies =
         context.self().role() == Role.EDGE
             ? new LatencyHistogram(context.metrics(), context.config().routes())
@@ -189,6 +194,7 @@ public final class NodeRuntime implements AutoCloseable {
    */
   void drain() {
     draining = true;
+    statusSource.markDraining();
     Duration delay = context.config().admin().drainDelay();
     LOGGER.info(
         "{} drains; its client port closes in {}",
@@ -209,8 +215,10 @@ public final class NodeRuntime implements AutoCloseable {
     }
     Objects.requireNonNull(clientPort).drain(REQUEST_DRAIN_TIMEOUT);
     if (context.self().role() == Role.EDGE) {
-      context.transport().execute(statusExchange::announceDeparture);
+      context.transport().execute(statusSource::announceDeparture);
       node.leave();
+      // Origins may have first heard from this edge during its handover, or lost the datagram.
+      context.transport().execute(statusSource::announceDeparture);
     }
   }
 

@@ -4,7 +4,9 @@ import static dev.candor.server.metrics.Meters.registerGauge;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.candor.server.log.StandardError;
+import dev.candor.server.status.Release;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.Info;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.lang.management.ManagementFactory;
 import java.util.Collections;
@@ -16,6 +18,12 @@ final class ProcessMetrics {
 
   static void register(PrometheusRegistry registry, List<Watchdog> watchdogs) {
     Runtime runtime = Runtime.getRuntime();
+    Info.builder()
+        .name("candor_build_info")
+        .help("The release of this node.")
+        .labelNames("release")
+        .register(registry)
+        .addLabelValues(Release.NAME);
     CounterWithCallback.builder()
         .name("process_cpu_seconds_total")
         .help("User and system CPU time of the process.")

@@ -5,13 +5,35 @@ import static dev.candor.server.metrics.Meters.registerGauge;
 import dev.candor.core.causal.CausalState;
 import dev.candor.core.edge.EdgeNode;
 import dev.candor.core.lease.LeaseClock;
+import dev.candor.core.status.Configuration;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.function.Supplier;
 
 /** The metrics of an edge's streams and cache. A scrape never enters the mesh thread. */
 final class EdgeMetrics {
   private EdgeMetrics() {}
+
+  static void registerSettings(
+      PrometheusRegistry registry, String region, Supplier<Configuration> configuration) {
+    GaugeWithCallback.builder()
+        .name("candor_edge_settings")
+        .help("1, with the hashes of the settings in force")
+        .labelNames("release", "edge_region", "routes", "upstreams", "access")
+        .callback(
+            callback -> {
+              Configuration current = configuration.get();
+              callback.call(
+                  1,
+                  current.release(),
+                  region,
+                  Configuration.formatHash(current.routesHash()),
+                  Configuration.formatHash(current.upstreamsHash()),
+                  Configuration.formatHash(current.accessHash()));
+            })
+        .register(registry);
+  }
 
   static void register(
       PrometheusRegistry registry, EdgeNode node, CaffeineEntryCache cache, LeaseClock clock) {

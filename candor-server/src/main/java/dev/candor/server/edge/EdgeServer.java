@@ -5,9 +5,10 @@ import dev.candor.core.causal.ShardStream;
 import dev.candor.core.edge.EdgeNode;
 import dev.candor.core.edge.EdgeSettings;
 import dev.candor.core.edge.EdgeStream;
-import dev.candor.core.membership.Membership;
 import dev.candor.core.node.StateMachine;
 import dev.candor.core.node.Topology;
+import dev.candor.core.status.Configuration;
+import dev.candor.server.access.SettingsHashes;
 import dev.candor.server.admin.ManagedNode;
 import dev.candor.server.admin.NodeContext;
 import dev.candor.server.config.NodeConfig;
@@ -20,7 +21,10 @@ import dev.candor.server.edge.http.WatchSource;
 import dev.candor.server.http.HttpHandler;
 import dev.candor.server.http.ReplaceableHandler;
 import dev.candor.server.page.PageHandler;
+import dev.candor.server.status.EdgeStatusSource;
 import dev.candor.server.status.MeshStatus;
+import dev.candor.server.status.Release;
+import dev.candor.server.status.StatusSource;
 import dev.candor.server.transport.MeshTransport;
 import dev.candor.server.transport.SeedResolver;
 import java.util.ArrayList;
@@ -60,6 +64,7 @@ public final class EdgeServer implements ManagedNode {
   private @Nullable PageHandler pageHandler;
   private final SeedResolver seedResolver;
   private final TickRecorder tickRecorder;
+  private final StatusSource statusSource;
 
   private EdgeServer(NodeContext context) {
     this.context = context;
@@ -107,6 +112,11 @@ public final class EdgeServer implements ManagedNode {
     handler = new ReplaceableHandler(watchHandler);
     prepareHandlers(config.routes()).run();
     EdgeMetrics.register(context.metrics(), node, cache, context.clock());
+    EdgeMetrics.registerSettings(context.metrics(), config.region(), this::getConfiguration);
+    edgeStream.getSummaries().startReporting(this::getConfiguration);
+    statusSource =
+        new EdgeStatusSource(
+            config.region(), topology, transport, node.getMembership(), edgeStream);
     seedResolver =
         new SeedResolver(
             topology.seeds(),
@@ -150,8 +160,8 @@ public final class EdgeServer implements ManagedNode {
   }
 
   @Override
-  public Optional<Membership> findMembership() {
-    return Optional.of(node.getMembership());
+  public Optional<StatusSource> findStatusSource() {
+    return Optional.of(statusSource);
   }
 
   @Override
@@ -223,6 +233,12 @@ public final class EdgeServer implements ManagedNode {
   public void close() {
     seedResolver.close();
     cache.freeLogPages();
+  }
+
+  private Configuration getConfiguration() {
+    SettingsHashes hashes = context.access().getHashes();
+    return new Configuration(
+        Release.NAME, hashes.routesHash(), hashes.upstreamsHash(), hashes.accessHash());
   }
 
   /** An edge without upstreams or CORS has no handlers for them in the way of its hits. */

@@ -5,12 +5,14 @@ import dev.candor.core.node.Peer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An edge that a node knows of.
+ * A node that another one knows of.
  *
  * @param silentMillis the time since its last known message, or null if nothing suggests silence
+ * @param regionEdgeCount the last known size of its region, or 0
  */
-public record Contact(String name, String region, Address address, @Nullable Long silentMillis) {
-  static Contact create(Peer peer, @Nullable Long silentMillis) {
-    return new Contact(peer.name(), peer.region(), peer.address(), silentMillis);
+public record Contact(
+    String name, String region, Address address, @Nullable Long silentMillis, int regionEdgeCount) {
+  public static Contact create(Peer peer, @Nullable Long silentMillis) {
+    return new Contact(peer.name(), peer.region(), peer.address(), silentMillis, 0);
   }
 }

@@ -42,8 +42,8 @@ public final class CrashLog {
     }
   }
 
-  /** Lists the latest crashes, then some suspected members, and on request a sample of the rest. */
-  public List<Contact> listContacts(boolean includesHealthy, long nowNanos) {
+  /** Lists the latest crashes, then some suspected members, and then {@code gateways}. */
+  public List<Contact> listContacts(List<Address> gateways, long nowNanos) {
     updateCrashes(nowNanos);
     Stream<Contact> crashed =
         List.copyOf(crashes.values()).reversed().stream()
@@ -65,13 +65,14 @@ public final class CrashLog {
                             membership.getSuspicionNanos(peer.address()))));
     Stream<Contact> healthy =
         members.stream()
-            .limit(includesHealthy ? StatusRound.MAX_EDGES_PER_REGION : 0)
+            .filter(peer -> gateways.contains(peer.address()))
             .map(peer -> Contact.create(peer, null));
     return Stream.of(crashed, suspected, healthy).flatMap(Function.identity()).toList();
   }
 
-  public int getCrashCount() {
-    return crashes.size();
+  public NodeSummary.MemberCounts countMembers() {
+    return new NodeSummary.MemberCounts(
+        membership.getLiveMembers().size(), membership.listSuspected().size(), crashes.size());
   }
 
   private void updateCrashes(long nowNanos) {

@@ -1,11 +1,16 @@
 package dev.candor.server.status;
 
+import static dev.candor.server.status.Phrases.formatCount;
+import static dev.candor.server.status.Phrases.formatList;
+
+import dev.candor.core.status.EdgeSample;
 import dev.candor.server.status.ClusterReport.Edge;
 import dev.candor.server.status.ClusterReport.Origin;
 import dev.candor.server.status.ClusterReport.Region;
 import dev.candor.server.status.ClusterReport.Shard;
 import dev.candor.server.status.ClusterReport.Unreachable;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -21,8 +26,7 @@ import org.jspecify.annotations.Nullable;
  * is one finding, not one for each region.
  */
 final class Diagnosis {
-  private static final int MAX_LISTED_NAME_COUNT = 4;
-
+  private final Map<String, RegionTotals> totalsByName;
   private final List<Region> regions;
   private final List<Unreachable> unreachable;
   private final List<Finding> findings = new ArrayList<>();
@@ -30,11 +34,16 @@ final class Diagnosis {
   private final List<String> warnings = new ArrayList<>();
 
   Diagnosis(
-      NodeSummary reporter,
+      StatusRound.Result round,
+      List<RegionTotals> totals,
       List<Region> regions,
       List<Shard> shards,
       List<Origin> origins,
-      List<Unreachable> unreachable) {
+      List<Unreachable> unreachable,
+      boolean isIsolated) {
+    NodeSummary reporter = round.answers().getFirst();
+    totalsByName =
+        totals.stream().collect(Collectors.toMap(region -> region.name, region -> region));
     this.regions = regions;
     this.unreachable = unreachable;
     if (isCutOff(reporter, origins) && shards.stream().noneMatch(Shard::isServing)) {
@@ -46,7 +55,21 @@ final class Diagnosis {
           unreachable);
       return;
     }
-    List<Integer> unservedShards = listShards(shards, shard -> !shard.isServing());
+    if (isIsolated) {
+      headlines.add(reporter.region() + " is cut off, or every other region is down");
+      addFinding(
+          Health.FAILING,
+          "%s reaches none of the %d other regions, so their state is unknown. Ask a node outside %s"
+              .formatted(
+                  reporter.name(),
+                  listRegions(region -> !region.name().equals(reporter.region())).size(),
+                  reporter.region()),
+          listSilent(node -> !reporter.region().equals(node.region())));
+    }
+    List<Region> examined =
+        regions.stream()
+            .filter(region -> !isIsolated || region.name().equals(reporter.region()))
+            .toList();
     addHeadline(
         "no leader of",
         "shard",
@@ -55,14 +78,16 @@ final class Diagnosis {
         "refusals by the leader of",
         "shard",
         listShards(shards, shard -> shard.leader() != null && !shard.isServing()));
-    addHeadline("no answer from", "", listRegions(region -> region.edges().isEmpty()));
     addHeadline(
-        "reads refused in",
+        "no answer from",
         "",
-        listRegions(region -> !listLapsed(region, unservedShards).isEmpty()));
+        listRegions(region -> examined.contains(region) && region.edges().isEmpty()));
+    addHeadline(
+        "reads refused in", "", listRegions(region -> !listLapsedShards(region, shards).isEmpty()));
     shards.forEach(this::examineShard);
     origins.stream().filter(Diagnosis::needsAttention).forEach(this::examineOrigin);
-    regions.forEach(region -> examineRegion(region, unservedShards));
+    examined.forEach(region -> examineRegion(region, shards));
+    round.relayRegionsByRegion().forEach((region, relay) -> examineLink(reporter, region, relay));
     List<Unreachable> seeds = listSilent(node -> node.region() == null && node.shard() == null);
     addWarnings(
         "",
@@ -80,6 +105,10 @@ final class Diagnosis {
           Health.DEGRADED,
           "No answer from " + formatList("seed", seeds.stream().map(Unreachable::address).toList()),
           seeds);
+    }
+    for (Differences.Difference difference : Differences.findDifferences(totals, round.answers())) {
+      warnings.add(difference.warning());
+      addFinding(Health.DEGRADED, difference.text(), List.of());
     }
     findings.sort(Comparator.comparing(Finding::health, Comparator.reverseOrder()));
   }
@@ -99,7 +128,7 @@ final class Diagnosis {
   String formatSummary() {
     return switch (getHealth()) {
       case HEALTHY -> "Healthy";
-      case DEGRADED -> "Degraded: " + String.join("; ", warnings);
+      case DEGRADED -> "Degraded: " + String.join("; ", warnings.stream().distinct().toList());
       case FAILING -> "Failing: " + String.join("; ", headlines);
     };
   }
@@ -129,12 +158,7 @@ final class Diagnosis {
       addFinding(
           Health.FAILING,
           "Shard %d has no leader that answers, and is refused at %s%s"
-              .formatted(
-                  shard.shard(),
-                  formatCount(
-                      shard.lapsedEdgeCount(),
-                      regions.stream().anyMatch(Region::isSample) ? "sampled edge" : "edge"),
-                  silence),
+              .formatted(shard.shard(), formatCount(shard.lapsedEdgeCount(), "edge"), silence),
           silent);
     } else if (!shard.isServing()) {
       addFinding(
@@ -161,59 +185,85 @@ final class Diagnosis {
         List.of());
   }
 
-  private void examineRegion(Region region, List<Integer> unservedShards) {
-    List<Unreachable> silent = listSilent(node -> region.name().equals(node.region()));
+  private void examineLink(NodeSummary reporter, String region, String relayRegion) {
+    warnings.add("broken link between " + reporter.region() + " and " + region);
+    addFinding(
+        Health.DEGRADED,
+        "The link between %s and %s is broken: %s answers %s only through %s"
+            .formatted(reporter.region(), region, region, reporter.name(), relayRegion),
+        List.of());
+  }
+
+  private void examineRegion(Region region, List<Shard> shards) {
+    RegionTotals totals = getTotals(region);
+    List<Unreachable> silent = listSilent(node -> node.isEdgeOf(region.name()));
     if (region.edges().isEmpty()) {
       addFinding(Health.FAILING, region.name() + " is cut off or down: no edge answers", silent);
       return;
     }
-    List<Edge> lapsed = listLapsed(region, unservedShards);
-    if (!lapsed.isEmpty()) {
-      List<Integer> lapsedShards =
-          lapsed.stream()
-              .flatMap(edge -> edge.lapsedShards().stream())
-              .filter(shard -> !unservedShards.contains(shard))
-              .distinct()
-              .sorted()
-              .toList();
+    List<Integer> lapsedShards = listLapsedShards(region, shards);
+    if (!lapsedShards.isEmpty()) {
+      // Only the counts for each shard tell these edges from those that lack just a dead shard.
+      int edgeCount =
+          shards.stream().allMatch(Shard::isServing)
+              ? totals.countRefusing()
+              : lapsedShards.stream().mapToInt(totals::countLapsed).max().orElseThrow();
       addFinding(
           Health.FAILING,
           "%s: no lease of %s at %s"
               .formatted(
-                  region.name(), formatList("shard", lapsedShards), formatEdges(lapsed, region)),
+                  region.name(),
+                  formatList("shard", lapsedShards),
+                  formatEdges(
+                      region,
+                      edgeCount,
+                      edge ->
+                          edge.isRefusing()
+                              && !Collections.disjoint(edge.lapsedShards(), lapsedShards))),
           List.of());
     }
-    if (!silent.isEmpty()) {
+    if (region.silentCount() > 0) {
       addFinding(
           Health.DEGRADED,
-          "%s: no answer from %s: %s"
+          "%s: no answer from %s%s"
               .formatted(
                   region.name(),
                   formatCount(region.silentCount(), "edge"),
-                  formatList(
+                  formatNames(
                       silent.stream().map(Unreachable::description).toList(),
                       region.silentCount())),
           silent);
     }
-    List<Edge> lagging =
-        region.edges().stream()
-            .filter(edge -> edge.lapsedShards().isEmpty() && ReportBuilder.hasHighLeaseAge(edge))
-            .toList();
-    if (!lagging.isEmpty()) {
+    if (totals.countLagging() > 0) {
       addFinding(
           Health.DEGRADED,
-          "%s: a lease is older than %.0f ms at %s"
+          "%s: a lease is older than %d ms at %s"
               .formatted(
-                  region.name(), ReportBuilder.HIGH_LEASE_AGE_MILLIS, formatEdges(lagging, region)),
+                  region.name(),
+                  EdgeSample.HIGH_LEASE_AGE_MICROS / 1_000,
+                  formatEdges(region, totals.countLagging(), Edge::hasHighLeaseAge)),
+          List.of());
+    }
+    if (totals.unreportedCount > 0) {
+      addFinding(
+          Health.DEGRADED,
+          "%s: no status from %s of its membership. They, or relays above them, are stalled, unreachable or of an earlier release"
+              .formatted(region.name(), formatCount(totals.unreportedCount, "edge")),
           List.of());
     }
   }
 
-  /** Lists the edges that refuse a shard whose leader serves. */
-  private static List<Edge> listLapsed(Region region, List<Integer> unservedShards) {
-    return region.edges().stream()
-        .filter(edge -> edge.isRefusing() && !unservedShards.containsAll(edge.lapsedShards()))
+  /** Lists the shards that an edge of {@code region} refuses although their leader serves. */
+  private List<Integer> listLapsedShards(Region region, List<Shard> shards) {
+    return listShards(
+            shards, shard -> shard.isServing() && getTotals(region).countLapsed(shard.shard()) > 0)
+        .stream()
+        .sorted()
         .toList();
+  }
+
+  private RegionTotals getTotals(Region region) {
+    return Objects.requireNonNull(totalsByName.get(region.name()));
   }
 
   private static List<Integer> listShards(List<Shard> shards, Predicate<Shard> condition) {
@@ -258,9 +308,9 @@ final class Diagnosis {
                 .orElse(null)));
   }
 
-  /** A replica's name is known only if it has answered this reporter before. */
+  /** A replica's name is known only if this reporter or a gateway has heard from it. */
   private static String getReplicaName(Unreachable replica) {
-    return replica.sinceMillis() == null ? replica.address() : replica.description();
+    return replica.region() == null ? replica.address() : replica.description();
   }
 
   private static String formatLeaseAge(@Nullable Edge edge) {
@@ -269,27 +319,15 @@ final class Diagnosis {
         : "; its oldest lease was renewed %.0f s ago".formatted(edge.leaseAgeMillis() / 1e3);
   }
 
-  private static String formatEdges(List<Edge> edges, Region region) {
-    return "%d of %s: %s"
+  private static String formatEdges(Region region, int edgeCount, Predicate<Edge> condition) {
+    List<String> names = region.edges().stream().filter(condition).map(Edge::name).toList();
+    int totalCount = Math.max(edgeCount, names.size());
+    return "%d of %s%s"
         .formatted(
-            edges.size(),
-            formatCount(region.edges().size(), region.isSample() ? "sampled edge" : "edge"),
-            formatList("", edges.stream().map(Edge::name).toList()));
+            totalCount, formatCount(region.memberCount(), "edge"), formatNames(names, totalCount));
   }
 
-  private static String formatCount(int count, String noun) {
-    return count + " " + noun + (count == 1 ? "" : "s");
-  }
-
-  private static String formatList(String noun, List<?> items) {
-    String prefix = noun.isEmpty() ? "" : noun + (items.size() == 1 ? " " : "s ");
-    return prefix + formatList(items, items.size());
-  }
-
-  private static String formatList(List<?> items, int totalCount) {
-    List<String> listed =
-        items.stream().limit(MAX_LISTED_NAME_COUNT).map(Object::toString).toList();
-    return String.join(", ", listed)
-        + (totalCount > listed.size() ? " and " + (totalCount - listed.size()) + " more" : "");
+  private static String formatNames(List<String> names, int totalCount) {
+    return names.isEmpty() ? "" : ": " + formatList(names, totalCount);
   }
 }

@@ -6,7 +6,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 public enum Health {
   @JsonProperty("healthy")
   HEALTHY,
-  /** No read is known to be refused, but a node is missing or a lease is close to lapsing. */
+  /** No read is known to be refused, but a node is missing, lags or differs from the others. */
   @JsonProperty("degraded")
   DEGRADED,
   /** Reads or writes are refused, or a whole region does not answer. */

@@ -26,6 +26,8 @@ public record NodeReport(
     List<KnownPeer> peers,
     List<MeshStatus.Shard> shards,
     Map<String, Object> details) {
+  private static final int MAX_PEERS_PER_REGION = 32;
+
   /** Another node. */
   public record KnownPeer(String name, String region, Address address) {}
 
@@ -36,8 +38,7 @@ public record NodeReport(
             .distinct()
             .filter(
                 peer ->
-                    countsByRegion.merge(peer.region(), 1, Integer::sum)
-                        <= StatusRound.MAX_EDGES_PER_REGION)
+                    countsByRegion.merge(peer.region(), 1, Integer::sum) <= MAX_PEERS_PER_REGION)
             .map(peer -> new KnownPeer(peer.name(), peer.region(), peer.address()))
             .toList();
     return new NodeReport(

@@ -1,88 +1,105 @@
 package dev.candor.server.status;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.candor.core.node.Address;
+import dev.candor.core.status.SummaryTree;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's answer to a status request. Either {@code edge} or {@code origin} is set.
+ * A node's answer to a status request. Either {@code edge} or {@code origin} is set. An earlier
+ * release omits the fields that it does not know.
  *
- * @param contacts at an origin, some edges of each region that it has heard from. At an edge, the
- *     members of its region that seem to be down, on request some of the others, and those of its
- *     {@link RegionMemory}
+ * @param contacts at an origin, some edges of each region that it has heard from. At an edge, its
+ *     region's gateways, the members that seem to be down, and those of its {@link RegionMemory}
  * @param crashCount the crashed members, of which {@code contacts} may have only some
- * @param departedRegions at an origin, the regions that were stopped on purpose
+ * @param departures at an origin, the last edge of each region that was stopped on purpose
+ * @param origins on request, the origins that this edge has heard from
  */
 public record NodeSummary(
     String name,
     String region,
     Address address,
+    @Nullable String release,
     ClusterReport.@Nullable Edge edge,
+    SummaryTree.@Nullable Report tree,
     ClusterReport.@Nullable Origin origin,
     List<Contact> contacts,
+    int memberCount,
+    int suspectedCount,
     int crashCount,
-    List<String> departedRegions) {
-  public static NodeSummary create(
-      NodeReport report,
-      boolean isStarting,
+    List<Contact> departures,
+    List<Contact> origins) {
+  public NodeSummary {
+    memberCount = edge == null ? 0 : Math.max(memberCount, edge.memberCount());
+    departures = Objects.requireNonNullElse(departures, List.of());
+    origins = Objects.requireNonNullElse(origins, List.of());
+  }
+
+  /** The sizes of an edge's membership. {@code memberCount} includes {@code suspectedCount}. */
+  public record MemberCounts(int memberCount, int suspectedCount, int crashCount) {}
+
+  public static NodeSummary createForEdge(
+      String region,
+      int shardCount,
+      SummaryTree.Report tree,
+      MemberCounts counts,
       List<Contact> contacts,
-      int crashCount,
-      List<String> departedRegions) {
+      List<Contact> origins) {
+    return new NodeSummary(
+        tree.edge().name(),
+        region,
+        tree.edge().address(),
+        Release.NAME,
+        ClusterReport.Edge.create(tree.edge(), shardCount),
+        tree,
+        null,
+        contacts,
+        counts.memberCount,
+        counts.suspectedCount,
+        counts.crashCount,
+        List.of(),
+        origins);
+  }
+
+  public static NodeSummary createForOrigin(
+      NodeReport report, List<Contact> contacts, List<Contact> departures) {
+    MeshStatus.Shard shard = report.shards().getFirst();
+    var origin =
+        new ClusterReport.Origin(
+            report.name(),
+            report.address().toString(),
+            report.region(),
+            report.describeState(),
+            shard.shard(),
+            shard.serving() || report.details().getOrDefault("leader", false).equals(true),
+            shard.receivedTick(),
+            Objects.toString(report.details().get("problem"), ""),
+            report.details().getOrDefault("refuses_writes", false).equals(true));
     return new NodeSummary(
         report.name(),
         report.region(),
         report.address(),
-        report.isEdge() ? summarizeEdge(report, isStarting) : null,
-        report.isEdge() ? null : summarizeOrigin(report),
+        Release.NAME,
+        null,
+        null,
+        origin,
         contacts,
-        crashCount,
-        departedRegions);
+        0,
+        0,
+        0,
+        departures,
+        List.of());
   }
 
-  private static ClusterReport.Origin summarizeOrigin(NodeReport report) {
-    MeshStatus.Shard shard = report.shards().getFirst();
-    return new ClusterReport.Origin(
-        report.name(),
-        report.address().toString(),
-        report.region(),
-        report.describeState(),
-        shard.shard(),
-        shard.serving() || report.details().getOrDefault("leader", false).equals(true),
-        shard.receivedTick(),
-        Objects.toString(report.details().get("problem"), ""),
-        report.details().getOrDefault("refuses_writes", false).equals(true));
+  /** Returns the regions of {@link #departures}, a field that an earlier release requires. */
+  @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+  public List<String> getDepartedRegions() {
+    return departures.stream().map(Contact::region).toList();
   }
 
-  private static ClusterReport.Edge summarizeEdge(NodeReport report, boolean isStarting) {
-    List<MeshStatus.Shard> started =
-        report.shards().stream()
-            .filter(shard -> shard.receivedTick() > 0 && shard.appliedTick() > 0)
-            .toList();
-    long lagMillis =
-        started.stream().mapToLong(MeshStatus.Shard::receivedTick).max().orElse(0)
-            - started.stream()
-                .mapToLong(shard -> Math.min(shard.receivedTick(), shard.appliedTick()))
-                .min()
-                .orElse(0);
-    double leaseAgeMillis =
-        report.shards().stream()
-            .mapToDouble(
-                shard ->
-                    Objects.requireNonNullElse(shard.leaseAgeMillis(), Double.POSITIVE_INFINITY))
-            .max()
-            .orElseThrow();
-    return new ClusterReport.Edge(
-        report.name(),
-        report.address().toString(),
-        report.describeState(),
-        isStarting && !report.ready(),
-        report.memberCount(),
-        report.shards().stream()
-            .filter(shard -> !shard.serving())
-            .map(MeshStatus.Shard::shard)
-            .toList(),
-        Double.isInfinite(leaseAgeMillis) ? null : leaseAgeMillis,
-        lagMillis);
+  boolean isGateway() {
+    return tree != null && tree.gateways().contains(address);
   }
 }

@@ -2,6 +2,7 @@ package dev.candor.server.status;
 
 import dev.candor.core.node.Peer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ public final class RegionDirectory {
   }
 
   private final Map<String, List<Sender>> sendersByRegion = new HashMap<>();
+  private final Map<String, Integer> edgeCountsByRegion = new HashMap<>();
 
   public void recordMessage(Peer edge, long nowNanos) {
     List<Sender> senders = sendersByRegion.get(edge.region());
@@ -55,11 +57,22 @@ public final class RegionDirectory {
     }
   }
 
-  /** Hides an edge that was stopped on purpose, although it still sends during its handover. */
-  public void recordDeparture(Peer edge) {
+  public void recordSize(String region, int edgeCount) {
+    if (sendersByRegion.containsKey(region)) {
+      edgeCountsByRegion.put(region, edgeCount);
+    }
+  }
+
+  /**
+   * Hides an edge that was stopped on purpose, although it still sends during its handover. It also
+   * forgets the edges that stopped sending before, which may never announce their departure.
+   */
+  public void recordDeparture(Peer edge, long nowNanos) {
     List<Sender> senders = sendersByRegion.get(edge.region());
     if (senders != null) {
       senders.forEach(sender -> sender.hasLeft |= sender.peer.bootId() == edge.bootId());
+      senders.removeIf(
+          sender -> !sender.hasLeft && nowNanos - sender.lastMessageNanos > REPLACEMENT_AGE_NANOS);
     }
   }
 
@@ -68,19 +81,31 @@ public final class RegionDirectory {
     return sendersByRegion.values().stream()
         .flatMap(List::stream)
         .filter(sender -> !sender.hasLeft)
-        .map(
-            sender ->
-                Contact.create(
-                    sender.peer, TimeUnit.NANOSECONDS.toMillis(nowNanos - sender.lastMessageNanos)))
+        .map(sender -> createContact(sender, nowNanos))
         .toList();
   }
 
-  /** Lists the regions whose known edges were all stopped on purpose. */
-  public List<String> listDepartedRegions() {
-    return sendersByRegion.entrySet().stream()
-        .filter(region -> region.getValue().stream().allMatch(sender -> sender.hasLeft))
-        .map(Map.Entry::getKey)
+  /** Lists the last edge of each region whose known edges were all stopped on purpose. */
+  public List<Contact> listDepartures(long nowNanos) {
+    return sendersByRegion.values().stream()
+        .filter(senders -> senders.stream().allMatch(sender -> sender.hasLeft))
+        .flatMap(
+            senders ->
+                senders.stream()
+                    .max(Comparator.comparingLong(sender -> sender.lastMessageNanos))
+                    .stream())
+        .map(sender -> createContact(sender, nowNanos))
         .toList();
+  }
+
+  private Contact createContact(Sender sender, long nowNanos) {
+    Peer edge = sender.peer;
+    return new Contact(
+        edge.name(),
+        edge.region(),
+        edge.address(),
+        TimeUnit.NANOSECONDS.toMillis(nowNanos - sender.lastMessageNanos),
+        edgeCountsByRegion.getOrDefault(edge.region(), 0));
   }
 
   private void removeExpired(long nowNanos) {
@@ -88,5 +113,6 @@ public final class RegionDirectory {
       senders.removeIf(sender -> nowNanos - sender.lastMessageNanos > RETENTION_NANOS);
     }
     sendersByRegion.values().removeIf(List::isEmpty);
+    edgeCountsByRegion.keySet().retainAll(sendersByRegion.keySet());
   }
 }

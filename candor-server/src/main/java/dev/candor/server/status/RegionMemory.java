@@ -1,5 +1,6 @@
 package dev.candor.server.status;
 
+import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Network;
 import dev.candor.core.node.Topology;
@@ -9,17 +10,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 
 /**
- * An edge's copy of an origin's {@link RegionDirectory}. It names the other regions while the
+ * A gateway's copy of an origin's {@link RegionDirectory}. It names the other regions while the
  * origins are cut off, and after their restart.
  */
 public final class RegionMemory {
   /** No {@link StatusRound} reaches this ID. */
   public static final long REQUEST_ID = 1L << 60;
 
+  private static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long REQUEST_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private record Region(List<Contact> contacts, long lastMessageNanos) {}
@@ -29,32 +31,40 @@ public final class RegionMemory {
   private final String ownRegion;
   private final Map<String, Region> regions = new HashMap<>();
   private int originIndex;
-  private long nextRequestNanos;
+  private long nextRequestNanos = Stamps.NONE;
+  private long nextCheckNanos = Stamps.NONE;
+  private int sentEdgeCount;
 
-  public RegionMemory(Network network, Topology topology, String ownRegion, long startNanos) {
-    // Until an edge has joined its region, it is the first member.
-    nextRequestNanos = startNanos + REQUEST_INTERVAL_NANOS;
+  public RegionMemory(Network network, Topology topology, String ownRegion) {
     this.network = network;
     this.ownRegion = ownRegion;
     origins = topology.origins().stream().flatMap(List::stream).toList();
   }
 
   /**
-   * Asks the first origin that answers, which thereby hears from every region even as a follower.
+   * Asks the first origin that answers, which thereby hears from every region even as a follower,
+   * and tells it the size of this region. A new size is sent sooner.
+   *
+   * @param edgeCount returns 0 unless this edge keeps a copy
    */
-  public void poll(BooleanSupplier isResponsible, long nowNanos) {
-    if (nowNanos >= nextRequestNanos) {
+  public void poll(IntSupplier edgeCount, long nowNanos) {
+    if (nowNanos < nextCheckNanos) {
+      return;
+    }
+    nextCheckNanos = nowNanos + CHECK_INTERVAL_NANOS;
+    int count = edgeCount.getAsInt();
+    if (count > 0 && (count != sentEdgeCount || nowNanos >= nextRequestNanos)) {
       nextRequestNanos = nowNanos + REQUEST_INTERVAL_NANOS;
-      if (isResponsible.getAsBoolean()) {
-        network.send(origins.get(originIndex), new StatusMessage.Request(REQUEST_ID, false));
-        originIndex = (originIndex + 1) % origins.size();
-      }
+      sentEdgeCount = count;
+      network.send(origins.get(originIndex), new StatusMessage.RegionSize(count));
+      network.send(origins.get(originIndex), new StatusMessage.Request(REQUEST_ID, false));
+      originIndex = (originIndex + 1) % origins.size();
     }
   }
 
   public void addAnswer(NodeSummary origin, long nowNanos) {
     originIndex = 0;
-    origin.departedRegions().forEach(regions::remove);
+    origin.getDepartedRegions().forEach(regions::remove);
     origin.contacts().stream()
         .filter(contact -> !contact.region().equals(ownRegion))
         .collect(Collectors.groupingBy(Contact::region))
@@ -68,7 +78,14 @@ public final class RegionMemory {
         .removeIf(region -> nowNanos - region.lastMessageNanos > RegionDirectory.RETENTION_NANOS);
     return regions.values().stream()
         .flatMap(region -> region.contacts.stream())
-        .map(contact -> new Contact(contact.name(), contact.region(), contact.address(), null))
+        .map(
+            contact ->
+                new Contact(
+                    contact.name(),
+                    contact.region(),
+                    contact.address(),
+                    null,
+                    contact.regionEdgeCount()))
         .toList();
   }
 

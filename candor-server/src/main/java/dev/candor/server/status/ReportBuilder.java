@@ -1,6 +1,7 @@
 package dev.candor.server.status;
 
-import dev.candor.core.lease.Stamps;
+import static dev.candor.server.status.Phrases.BY_NAME;
+
 import dev.candor.core.node.Topology;
 import dev.candor.server.status.ClusterReport.Edge;
 import dev.candor.server.status.ClusterReport.Origin;
@@ -16,24 +17,36 @@ import java.util.stream.Stream;
 
 /** Groups the answers of a round by region and by shard, and sorts the worst first. */
 public final class ReportBuilder {
-  /** Two thirds of the lease, as in the alert CandorLeaseAgeHigh. */
-  static final double HIGH_LEASE_AGE_MILLIS = 2e-6 * Stamps.LEASE_NANOS / 3;
-
-  /** Puts region-2 before region-10. */
-  private static final Comparator<String> BY_NAME =
-      Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
+  /** Regions whose worst lease ages differ by less keep their order from report to report. */
+  private static final int AGE_BAND_MILLIS = 50;
 
   private final Topology topology;
+  private final StatusRound.Result round;
   private final List<NodeSummary> answers;
-  private final List<Unreachable> unreachable;
+  private final NodeSummary reporter;
+  private final List<RegionTotals> totals;
+
+  /** Whether several regions are silent, and no node outside the reporter's has answered. */
+  private final boolean isIsolated;
 
   private ReportBuilder(Topology topology, StatusRound.Result round) {
     this.topology = topology;
+    this.round = round;
     answers = round.answers();
-    unreachable =
-        round.unreachable().stream()
-            .sorted(Comparator.comparing(Unreachable::description, BY_NAME))
+    reporter = answers.getFirst();
+    totals =
+        Stream.concat(
+                answers.stream().filter(answer -> answer.edge() != null).map(NodeSummary::region),
+                round.unreachable().stream()
+                    .filter(node -> node.shard() == null)
+                    .map(Unreachable::region)
+                    .filter(Objects::nonNull))
+            .distinct()
+            .map(name -> new RegionTotals(name, topology.shardCount(), round))
             .toList();
+    isIsolated =
+        answers.stream().allMatch(answer -> answer.region().equals(reporter.region()))
+            && totals.stream().filter(region -> !region.name.equals(reporter.region())).count() > 1;
   }
 
   public static ClusterReport buildReport(Topology topology, StatusRound.Result round) {
@@ -42,15 +55,16 @@ public final class ReportBuilder {
 
   private ClusterReport build() {
     List<Region> regions =
-        Stream.concat(
-                answers.stream().filter(answer -> answer.edge() != null).map(NodeSummary::region),
-                unreachable.stream().map(Unreachable::region).filter(Objects::nonNull))
-            .distinct()
+        totals.stream()
             .map(this::summarizeRegion)
             .sorted(
                 Comparator.comparing(Region::health, Comparator.reverseOrder())
-                    .thenComparing(region -> !region.edges().isEmpty())
-                    .thenComparingInt(region -> -region.silentCount())
+                    .thenComparing(region -> region.edges().isEmpty() == isIsolated)
+                    .thenComparingInt(region -> -region.missingCount())
+                    .thenComparingLong(
+                        region ->
+                            -Math.round(Objects.requireNonNullElse(region.leaseAgeMillis(), 0.0))
+                                / AGE_BAND_MILLIS)
                     .thenComparing(Region::name, BY_NAME))
             .toList();
     List<Origin> origins =
@@ -59,87 +73,82 @@ public final class ReportBuilder {
             .filter(Objects::nonNull)
             .sorted(Comparator.comparingInt(Origin::shard).thenComparing(Origin::name, BY_NAME))
             .toList();
-    List<Edge> edges = regions.stream().flatMap(region -> region.edges().stream()).toList();
     List<Shard> shards =
         IntStream.range(0, topology.shardCount())
-            .mapToObj(shard -> summarizeShard(shard, origins, edges))
+            .mapToObj(shard -> summarizeShard(shard, origins))
             .sorted(
                 Comparator.comparing(Shard::health, Comparator.reverseOrder())
                     .thenComparing(Shard::isServing))
             .toList();
-    Diagnosis diagnosis = new Diagnosis(answers.getFirst(), regions, shards, origins, unreachable);
+    List<Unreachable> unreachable =
+        round.unreachable().stream()
+            .sorted(Comparator.comparing(Unreachable::description, BY_NAME))
+            .toList();
+    Diagnosis diagnosis =
+        new Diagnosis(round, totals, regions, shards, origins, unreachable, isIsolated);
+    ClusterReport.Fleet fleet = FleetTotals.createFleet(totals);
     return new ClusterReport(
-        answers.getFirst().name(),
+        reporter.name(),
         topology.shardCount(),
         diagnosis.getHealth(),
         diagnosis.formatSummary(),
+        FleetTotals.formatStaleness(fleet),
         diagnosis.getFindings(),
+        fleet,
         regions,
         shards,
         origins,
         unreachable);
   }
 
-  private Region summarizeRegion(String name) {
-    List<NodeSummary> members =
-        answers.stream().filter(answer -> answer.region().equals(name)).toList();
-    // A starting edge is excused only while another one can serve the region's reads.
-    boolean hasStartedEdge =
-        members.stream().anyMatch(member -> member.edge() != null && !member.edge().isStarting());
-    List<Edge> edges =
-        members.stream()
-            .map(NodeSummary::edge)
-            .filter(Objects::nonNull)
-            .map(edge -> hasStartedEdge ? edge : edge.asStarted())
-            .sorted(
-                Comparator.comparingInt((Edge edge) -> -edge.lapsedShards().size())
-                    .thenComparing(edge -> !hasHighLeaseAge(edge))
-                    .thenComparing(Edge::name, BY_NAME))
-            .toList();
-    int unansweredCount =
-        (int) unreachable.stream().filter(node -> name.equals(node.region())).count();
-    int silentCount =
-        Math.max(
-            unansweredCount,
-            members.stream()
-                .mapToInt(NodeSummary::crashCount)
-                .filter(count -> count > CrashLog.MAX_LISTED_COUNT)
-                .max()
-                .orElse(0));
-    int memberCount =
-        Math.max(edges.size(), edges.stream().mapToInt(Edge::memberCount).max().orElse(0));
-    Health health = Health.DEGRADED;
+  private Region summarizeRegion(RegionTotals region) {
+    Health health = Health.FAILING;
     String state;
-    if (edges.isEmpty() || edges.stream().anyMatch(Edge::isRefusing)) {
-      health = Health.FAILING;
+    if (region.edges.isEmpty()) {
+      state = isIsolated ? "unknown" : "no answer";
+    } else if (region.countRefusing() > 0) {
       boolean servesAny =
-          edges.stream().anyMatch(edge -> edge.lapsedShards().size() < topology.shardCount());
-      state = edges.isEmpty() ? "no answer" : servesAny ? "partly refusing" : "refusing reads";
-    } else if (silentCount > 0) {
-      state = "edges down";
-    } else if (edges.stream().anyMatch(ReportBuilder::hasHighLeaseAge)) {
-      state = "high lease age";
+          IntStream.range(0, topology.shardCount())
+              .anyMatch(
+                  shard ->
+                      region.countLapsed(shard)
+                          < Math.max(region.edges.size(), region.countReporting()));
+      state = servesAny ? "partly refusing" : "refusing reads";
+    } else if (isIsolated) {
+      state = "cut off";
     } else {
-      health = Health.HEALTHY;
-      state = "healthy";
+      state = describeDegradation(region).orElse("healthy");
+      health = state.equals("healthy") ? Health.HEALTHY : Health.DEGRADED;
     }
     return new Region(
-        name,
+        region.name,
         health,
         state,
-        memberCount,
-        silentCount,
-        memberCount > edges.size() + unansweredCount,
-        edges.stream()
+        region.edgeCount,
+        region.memberCount,
+        region.silentCount,
+        region.countMissing(),
+        region.countRefusing(),
+        FleetTotals.computeMedianMillis(List.of(region)),
+        region.edges.stream()
             .filter(edge -> !edge.isStarting())
-            .map(Edge::leaseAgeMillis)
-            .filter(Objects::nonNull)
+            .map(Edge::getAgeMillis)
             .max(Comparator.naturalOrder())
             .orElse(null),
-        edges);
+        region.edges);
   }
 
-  private Shard summarizeShard(int shard, List<Origin> origins, List<Edge> edges) {
+  private Optional<String> describeDegradation(RegionTotals region) {
+    if (region.silentCount > 0) {
+      return Optional.of("edges down");
+    }
+    if (region.countLagging() > 0) {
+      return Optional.of("high lease age");
+    }
+    return region.unreportedCount > 0 ? Optional.of("edges not reporting") : Optional.empty();
+  }
+
+  private Shard summarizeShard(int shard, List<Origin> origins) {
     List<Origin> replicas = origins.stream().filter(origin -> origin.shard() == shard).toList();
     Optional<Origin> leading =
         replicas.stream().filter(Origin::leader).max(Comparator.comparing(ReportBuilder::isReady));
@@ -148,15 +157,14 @@ public final class ReportBuilder {
     boolean hasSilentLeader =
         leader == null
             && replicas.size() < replicaCount
-            && edges.stream().anyMatch(edge -> !edge.lapsedShards().contains(shard));
+            && answers.stream()
+                .anyMatch(
+                    answer ->
+                        answer.edge() != null && !answer.edge().lapsedShards().contains(shard));
     boolean isServing =
         hasSilentLeader
             || leading.filter(origin -> isReady(origin) && !origin.refusesWrites()).isPresent();
-    int lapsedCount =
-        (int)
-            edges.stream()
-                .filter(edge -> edge.isRefusing() && edge.lapsedShards().contains(shard))
-                .count();
+    int lapsedCount = totals.stream().mapToInt(region -> region.countLapsed(shard)).sum();
     Health health = Health.DEGRADED;
     String state;
     if (!isServing || lapsedCount > 0) {
@@ -182,11 +190,5 @@ public final class ReportBuilder {
   /** A draining leader still serves. */
   static boolean isReady(Origin origin) {
     return !origin.state().equals("not ready");
-  }
-
-  static boolean hasHighLeaseAge(Edge edge) {
-    return !edge.isStarting()
-        && edge.leaseAgeMillis() != null
-        && edge.leaseAgeMillis() > HIGH_LEASE_AGE_MILLIS;
   }
 }

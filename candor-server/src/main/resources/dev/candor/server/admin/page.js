@@ -3,15 +3,16 @@
 
 /**
  * @typedef {"healthy" | "degraded" | "failing"} Health
- * @typedef {{name: string, state: string, lapsed_shards: number[], lease_age_millis: ?number, lag_millis: number}} Edge
- * @typedef {{name: string, health: Health, state: string, member_count: number, silent_count: number, is_sample: boolean, lease_age_millis: ?number, edges: Edge[]}} Region
+ * @typedef {{name: string, state: string, is_starting: boolean, lapsed_shards: number[], lease_age_millis: ?number, lag_millis: ?number}} Edge
+ * @typedef {{name: string, health: Health, state: string, edge_count: number, silent_count: number, missing_count: number, refusing_count: number, median_lease_age_millis: ?number, lease_age_millis: ?number, edges: Edge[]}} Region
  * @typedef {{shard: number, health: Health, state: string, leader: ?string, replica_count: number, answered_count: number, lapsed_edge_count: number}} Shard
  * @typedef {{name: string, region: string, state: string, shard: number, leader: boolean, problem: string}} Origin
  * @typedef {{address: string, description: string, region: ?string, shard: ?number, since_millis: ?number}} Unreachable
  * @typedef {{health: Health, text: string, since_millis: ?number}} Finding
- * @typedef {{reporter: string, shard_count: number, health: Health, summary: string, findings: Finding[], regions: Region[], shards: Shard[], origins: Origin[], unreachable: Unreachable[]}} ClusterReport
+ * @typedef {{edge_count: number, missing_count: number, reporting_count: number}} Fleet
+ * @typedef {{reporter: string, shard_count: number, health: Health, summary: string, staleness: string, findings: Finding[], fleet: Fleet, regions: Region[], shards: Shard[], origins: Origin[], unreachable: Unreachable[]}} ClusterReport
  * @typedef {{health: Health, cells: (string | number | Node)[]}} Row
- * @typedef {{startMs: number, endMs: number, bars: Map<string, {style: string, height: number}>}} Sample
+ * @typedef {{startMs: number, endMs: number, bars: Map<string, {style: string, state: string, ageMs: ?number}>}} Sample
  */
 
 const POLL_INTERVAL_MS = 1000;
@@ -20,8 +21,10 @@ const REPORT_TIMEOUT_MS = 12000;
 const HEARTBEAT_TIMEOUT_MS = 2000;
 const HISTORY_MS = 120000;
 /** A longer time between two reports stays empty in the history. */
-const MAX_BAR_MS = 4000;
+const MAX_BAR_MS = 6000;
 const LEASE_MS = 900;
+/** Two thirds of the lease, from which a report is degraded. */
+const HIGH_LEASE_AGE_MS = 600;
 const COLLAPSED_ROW_COUNT = 8;
 
 /** @type {?ClusterReport} */
@@ -35,6 +38,9 @@ let lastAnswerMs = Date.now();
 let isNodeSilent = false;
 let silenceCount = 0;
 let reportRequestMs = 0;
+/** The headline that is shown. A new one redraws the whole page, even selected text. */
+let shownHeadline = "";
+let isHeadlineNew = true;
 
 /** An error that the node answered with, as opposed to its silence. */
 class ResponseError extends Error {}
@@ -70,13 +76,33 @@ function formatSilence(node) {
   return node.since_millis === null ? "no answer" : `no answer since ${formatTime(node.since_millis)}`;
 }
 
+/** @param {?number} ageMs */
+function formatAge(ageMs) {
+  if (ageMs === null) return "?";
+  return ageMs < 10000 ? `${Math.round(ageMs)} ms` : `${Math.round(ageMs / 1000)} s`;
+}
+
+/** @param {number} count */
+function formatCount(count) {
+  return count.toLocaleString("en");
+}
+
 /**
- * @param {?number} ageMs
- * @param {Edge[]} edges
+ * Replaces an element's content, unless that would clear selected text. The element is then dimmed
+ * if it is out of date.
+ * @param {string} id
+ * @param {(string | Node)[]} children
  */
-function formatLeaseAge(ageMs, edges) {
-  if (edges.some((edge) => edge.lapsed_shards.length > 0)) return "no lease";
-  return ageMs === null ? "?" : `${Math.round(ageMs)} ms`;
+function replaceContent(id, ...children) {
+  const element = getElement(id);
+  const updated = /** @type {Element} */ (element.cloneNode());
+  updated.append(...children);
+  const selection = getSelection();
+  const isSelected = !!selection && !selection.isCollapsed && selection.containsNode(element, true);
+  const isOutdated = updated.innerHTML !== element.innerHTML;
+  const isPaused = isOutdated && isSelected && !isHeadlineNew;
+  element.classList.toggle("paused", isPaused);
+  if (isOutdated && !isPaused) element.replaceChildren(...updated.childNodes);
 }
 
 /**
@@ -88,7 +114,7 @@ function formatLeaseAge(ageMs, edges) {
  */
 function renderList(id, items, createNode) {
   const isExpanded = expandedLists.has(id);
-  getElement(id).replaceChildren(...items.slice(0, isExpanded ? undefined : COLLAPSED_ROW_COUNT).map(createNode));
+  replaceContent(id, ...items.slice(0, isExpanded ? undefined : COLLAPSED_ROW_COUNT).map(createNode));
   const button = getElement(`${id}-more`);
   button.hidden = items.length <= COLLAPSED_ROW_COUNT;
   button.textContent = isExpanded ? "Show fewer" : `Show all ${items.length}`;
@@ -126,19 +152,44 @@ function createShape(name, attributes) {
 }
 
 /**
- * Returns one bar for each report. Times for which this page has no report stay empty.
+ * @param {string} className
+ * @param {(string | Node)[]} children
+ */
+function createBlock(className, ...children) {
+  const block = document.createElement("div");
+  block.className = className;
+  block.append(...children);
+  return block;
+}
+
+/**
+ * Returns one bar for each report, with an axis and the peak. Times without a report stay empty.
  * @param {string} regionName
  */
 function createHistory(regionName) {
   const plot = createShape("svg", { viewBox: `0 0 ${HISTORY_MS} 1`, preserveAspectRatio: "none" });
   const firstMs = Date.now() - HISTORY_MS;
+  /** @type {?number} */
+  let peakMs = null;
   for (const { startMs, endMs, bars } of samples) {
     const bar = bars.get(regionName);
     if (!bar) continue;
-    const { style, height } = bar;
-    plot.append(createShape("rect", { class: style, x: startMs - firstMs, width: endMs - startMs, y: 1 - height, height }));
+    const { style, state, ageMs } = bar;
+    if (ageMs !== null) peakMs = Math.max(peakMs ?? 0, ageMs);
+    // The square root keeps usual lease ages of a few milliseconds visible.
+    const height = Math.min(1, Math.sqrt((ageMs ?? LEASE_MS) / LEASE_MS));
+    const shape = createShape("rect", { class: style, x: startMs - firstMs, width: endMs - startMs, y: 1 - height, height });
+    const tooltip = createShape("title", {});
+    tooltip.textContent = `${formatTime(endMs)}: ${state}${ageMs === null ? "" : `, ${formatAge(ageMs)}`}`;
+    shape.append(tooltip);
+    plot.append(shape);
   }
-  return plot;
+  plot.append(
+    createShape("line", { x1: 0, x2: HISTORY_MS, y1: 0.5, y2: 0.5 }),
+    createShape("line", { x1: HISTORY_MS / 2, x2: HISTORY_MS / 2, y1: 0, y2: 1 }),
+  );
+  const labels = [LEASE_MS, LEASE_MS / 4, 0].map((ageMs) => createBlock("", formatAge(ageMs)));
+  return createBlock("plot", createBlock("value-axis", ...labels), plot, createBlock("peak", `peak\n${formatAge(peakMs)}`));
 }
 
 /** @param {Region[]} regions */
@@ -147,46 +198,57 @@ function recordSample(regions) {
   const previousMs = samples.at(-1)?.endMs ?? 0;
   const startMs = endMs - previousMs < MAX_BAR_MS ? previousMs : endMs - POLL_INTERVAL_MS;
   const bars = new Map();
-  for (const { name, health, edges, lease_age_millis: ageMs } of regions) {
-    // The square root keeps usual lease ages of a few milliseconds visible.
-    const height = health === "failing" ? 1 : Math.max(0.15, Math.min(1, Math.sqrt((ageMs ?? 0) / LEASE_MS)));
-    bars.set(name, { style: edges.length === 0 ? "silent" : health, height });
+  for (const { name, health, state, edges, lease_age_millis: ageMs } of regions) {
+    bars.set(name, { style: edges.length === 0 ? "silent" : health, state, ageMs });
   }
   samples = [...samples.filter((sample) => endMs - sample.endMs < HISTORY_MS), { startMs, endMs, bars }];
 }
 
 /**
- * Rounds the lease age coarsely, so that sorted rows do not change places with each report.
- * @param {Edge} edge
+ * Orders edges as the report orders those of one region.
+ * @param {Edge} left
+ * @param {Edge} right
  */
-function getAgeBand(edge) {
-  return Math.floor((edge.lease_age_millis ?? 0) / 100);
+function compareEdges(left, right) {
+  return (
+    Number(left.is_starting) - Number(right.is_starting) ||
+    right.lapsed_shards.length - left.lapsed_shards.length ||
+    (right.lease_age_millis ?? 0) - (left.lease_age_millis ?? 0)
+  );
+}
+
+/**
+ * @param {Edge} edge
+ * @returns {{health: Health, state: string}}
+ */
+function describeEdge({ state, is_starting: isStarting, lapsed_shards: lapsedShards, lease_age_millis: ageMs }) {
+  if (isStarting) return { health: "degraded", state: "starting" };
+  if (lapsedShards.length > 0) return { health: "failing", state: state === "ready" ? "partly refusing" : state };
+  if ((ageMs ?? 0) > HIGH_LEASE_AGE_MS) return { health: "degraded", state: "high lease age" };
+  return { health: state === "ready" ? "healthy" : "degraded", state };
 }
 
 /** @param {Region} region */
-function formatEdgeCount(region) {
-  if (region.edges.length === 0) return "?";
-  const answered = region.is_sample
-    ? `${region.member_count.toLocaleString("en")} (${region.edges.length} sampled)`
-    : `${region.edges.length} up`;
-  return region.silent_count > 0 ? `${answered}, ${region.silent_count} silent` : answered;
+function formatEdgeCount({ edge_count: edgeCount, missing_count: missingCount }) {
+  const live = edgeCount > missingCount ? [`${formatCount(edgeCount - missingCount)} up`] : [];
+  return [...live, ...(missingCount > 0 ? [`${formatCount(missingCount)} silent`] : [])].join(", ");
 }
 
 /** @param {ClusterReport} report */
-function renderTables({ reporter, shard_count: shardCount, regions, shards, origins, unreachable }) {
-  const memberCount = regions.reduce((sum, region) => sum + region.member_count, 0).toLocaleString("en");
-  const liveCount = regions.reduce((sum, region) => sum + (region.is_sample ? region.member_count : region.edges.length), 0);
-  const knownCount = regions.reduce((sum, region) => sum + region.silent_count, liveCount);
-  const edgeCount = knownCount > liveCount ? `${liveCount.toLocaleString("en")} of ${knownCount.toLocaleString("en")}` : memberCount;
-  getElement("summary").textContent =
-    `Regions: ${regions.length} · Edges: ${edgeCount} · Shards: ${shardCount} · Seen from ${reporter} at ${new Date(reportRequestMs).toLocaleTimeString("en-GB", { timeStyle: "long" })}`;
+function renderTables({ reporter, shard_count: shardCount, fleet, regions, shards, origins, unreachable }) {
+  const edgeCount = (fleet.missing_count > 0 ? `${formatCount(fleet.edge_count - fleet.missing_count)} of ` : "") + formatCount(fleet.edge_count);
+  replaceContent(
+    "summary",
+    `Regions: ${regions.length} · Edges: ${edgeCount} · Shards: ${shardCount} · Seen from ${reporter} at ${new Date(reportRequestMs).toLocaleTimeString("en-GB", { timeStyle: "long" })}`,
+  );
   renderTable("regions", regions, (region) => ({
     health: region.health,
     cells: [
       region.name,
       region.state,
       formatEdgeCount(region),
-      formatLeaseAge(region.lease_age_millis, region.edges),
+      formatAge(region.median_lease_age_millis),
+      region.refusing_count > 0 ? "no lease" : formatAge(region.lease_age_millis),
       createHistory(region.name),
     ],
   }));
@@ -200,27 +262,24 @@ function renderTables({ reporter, shard_count: shardCount, regions, shards, orig
   }));
   const edges = regions
     .flatMap((region) => region.edges.map((edge) => ({ ...edge, region: region.name })))
-    .sort((left, right) =>
-      right.lapsed_shards.length - left.lapsed_shards.length || getAgeBand(right) - getAgeBand(left));
+    .sort(compareEdges);
   renderTable("edges", edges, (edge) => ({
-    health: edge.lapsed_shards.length > 0 ? "failing" : edge.state === "ready" ? "healthy" : "degraded",
+    health: describeEdge(edge).health,
     cells: [
       edge.name,
       edge.region,
-      edge.state === "ready" && edge.lapsed_shards.length > 0 ? "partly refusing" : edge.state,
+      describeEdge(edge).state,
       `${shardCount - edge.lapsed_shards.length}/${shardCount}`,
-      formatLeaseAge(edge.lease_age_millis, [edge]),
-      `${edge.lag_millis} ms`,
+      edge.lapsed_shards.length > 0 ? "no lease" : formatAge(edge.lease_age_millis),
+      formatAge(edge.lag_millis),
     ],
   }));
-  getElement("sample").textContent = regions.some((region) => region.is_sample)
-    ? `worst first, from a sample of ${edges.length.toLocaleString("en")} of ${memberCount}`
-    : "worst first";
+  replaceContent("edge-scope", edges.length < fleet.reporting_count ? `worst first, of all ${formatCount(fleet.reporting_count)}` : "worst first");
   /** @type {Row[]} */
   const replicaRows = shards.flatMap(({ shard }) => [
     ...unreachable
       .filter((node) => node.shard === shard)
-      .map((node) => /** @type {Row} */ ({ health: "failing", cells: [shard, node.since_millis === null ? node.address : node.description, "?", formatSilence(node), "?"] })),
+      .map((node) => /** @type {Row} */ ({ health: "failing", cells: [shard, node.region === null ? node.address : node.description, node.region ?? "?", formatSilence(node), "?"] })),
     ...origins
       .filter((origin) => origin.shard === shard)
       .map((origin) => /** @type {Row} */ ({
@@ -230,8 +289,8 @@ function renderTables({ reporter, shard_count: shardCount, regions, shards, orig
   ]);
   renderTable("origins", replicaRows, (row) => row);
   const unnamedCount =
-    regions.reduce((sum, region) => sum + region.silent_count, 0) - unreachable.filter((node) => node.region !== null).length;
-  getElement("unnamed").textContent = unnamedCount > 0 ? `a sample; ${unnamedCount} more edges are not listed` : "";
+    regions.reduce((sum, region) => sum + region.silent_count, 0) - unreachable.filter((node) => node.shard === null && node.region !== null).length;
+  replaceContent("unnamed", unnamedCount > 0 ? `${formatCount(unnamedCount)} more edges are not listed` : "");
   getElement("unreachable-section").hidden = unreachable.length === 0;
   getElement("explain-section").hidden = origins.some((origin) => origin.name === reporter);
 }
@@ -251,11 +310,16 @@ function renderPage() {
     : reportError;
   const current = error ? null : report;
   getElement("verdict").className = current?.health ?? (error && getElement("login").hidden ? "failing" : "");
-  getElement("health").textContent = current?.summary ?? (error || "Connecting…");
+  const headline = current?.summary ?? (error || "Connecting…");
+  isHeadlineNew = headline !== shownHeadline;
+  shownHeadline = headline;
+  replaceContent("health", headline);
+  replaceContent("staleness", current?.staleness ?? "");
   document.title = `${current?.summary ?? "Unknown"} · Candor`;
   renderList("findings", current?.findings ?? [], createFindingItem);
   getElement("dashboard").hidden = getElement("summary").hidden = !current;
   if (current) renderTables(current);
+  getElement("pause-notice").hidden = !current || !document.querySelector(".paused");
 }
 
 async function pollReport() {
@@ -296,6 +360,7 @@ for (const button of document.querySelectorAll("button.more")) {
   const id = button.id.replace(/-more$/, "");
   button.addEventListener("click", () => {
     if (!expandedLists.delete(id)) expandedLists.add(id);
+    getSelection()?.removeAllRanges();
     renderPage();
   });
 }

@@ -40,7 +40,7 @@ class CrashLogTest {
   void listsACrashedEdgeForAnHour() {
     edges.remove(createAddress(1));
     runFor(Duration.ofMinutes(59));
-    assertThat(log.listContacts(false, nowNanos))
+    assertThat(log.listContacts(List.of(), nowNanos))
         .singleElement()
         .satisfies(
             contact -> {
@@ -48,7 +48,7 @@ class CrashLogTest {
               assertThat(contact.silentMillis()).isBetween(58 * 60_000L, 59 * 60_000L);
             });
     runFor(Duration.ofMinutes(2));
-    assertThat(log.listContacts(false, nowNanos)).isEmpty();
+    assertThat(log.listContacts(List.of(), nowNanos)).isEmpty();
   }
 
   @Test
@@ -56,12 +56,12 @@ class CrashLogTest {
     edges.remove(createAddress(1));
     edges.remove(createAddress(2)).leave(nowNanos);
     runFor(Duration.ofMinutes(2));
-    assertThat(log.listContacts(false, nowNanos))
+    assertThat(log.listContacts(List.of(), nowNanos))
         .extracting(Contact::name)
         .containsExactly("edge-1");
     startEdge(1);
     runFor(Duration.ofSeconds(10));
-    assertThat(log.listContacts(false, nowNanos)).isEmpty();
+    assertThat(log.listContacts(List.of(), nowNanos)).isEmpty();
   }
 
   private Membership startEdge(int index) {

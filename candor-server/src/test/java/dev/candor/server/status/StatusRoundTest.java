@@ -7,14 +7,20 @@ import dev.candor.core.node.Network;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.Role;
 import dev.candor.core.node.Topology;
+import dev.candor.core.status.Configuration;
+import dev.candor.core.status.EdgeSample;
+import dev.candor.core.status.EdgeSummary;
 import dev.candor.core.status.StatusMessage;
+import dev.candor.core.status.SummaryTree;
 import dev.candor.core.wire.Lane;
 import dev.candor.core.wire.Message;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -26,12 +32,15 @@ class StatusRoundTest {
   private static final long UNIX_MILLIS = 1_800_000_000_000L;
   private static final int REGION_SIZE = 1_000;
 
-  private final Queue<Map.Entry<Address, StatusMessage.Request>> requests = new ArrayDeque<>();
+  private static final Address REPORTER = new Address("eu", 900);
+  private static final Configuration USUAL = new Configuration(Release.NAME, 1, 2, 3);
+
+  private final Queue<Map.Entry<Address, StatusMessage>> requests = new ArrayDeque<>();
   private final Network network =
       new Network() {
         @Override
         public void send(Address destination, Message message) {
-          requests.add(Map.entry(destination, (StatusMessage.Request) message));
+          requests.add(Map.entry(destination, (StatusMessage) message));
         }
 
         @Override
@@ -42,7 +51,13 @@ class StatusRoundTest {
   private RegionDirectory directory = new RegionDirectory();
   private List<Address> seeds = List.of();
   private final RegionMemory memory =
-      new RegionMemory(network, new Topology(List.of(List.of(ORIGIN)), List.of(), _ -> 0), "eu", 0);
+      new RegionMemory(network, new Topology(List.of(List.of(ORIGIN)), List.of(), _ -> 0), "eu");
+  private final Map<Address, Long> agesMicros = new HashMap<>();
+  private final Map<Address, Configuration> configurations = new HashMap<>();
+  private List<Contact> heardOrigins = List.of();
+  private List<Contact> otherDepartures = List.of();
+  private int missingCount;
+  private int requestCount;
   private boolean hasLeases = true;
   private boolean isStarting;
   private Map<String, Object> details = Map.of();
@@ -50,7 +65,7 @@ class StatusRoundTest {
   private long nowNanos;
 
   @Test
-  void samplesLargeRegionsAndListsSilentNodes() {
+  void coversLargeRegionsWithFewRequestsAndListsSilentNodes() {
     seeds = List.of(new Address("us", 500));
     hasLeases = false;
     ClusterReport report = runRound(address -> !address.equals(ORIGIN));
@@ -65,9 +80,13 @@ class StatusRoundTest {
         .allSatisfy(
             region -> {
               assertThat(region.memberCount()).isEqualTo(REGION_SIZE);
-              assertThat(region.isSample()).isTrue();
-              assertThat(region.edges()).hasSize(StatusRound.MAX_EDGES_PER_REGION + 1);
+              assertThat(region.refusingCount()).isEqualTo(REGION_SIZE);
+              assertThat(region.edges())
+                  .extracting(ClusterReport.Edge::lagMillis)
+                  .containsOnlyNulls();
             });
+    assertThat(report.shards().getFirst().lapsedEdgeCount()).isEqualTo(2 * REGION_SIZE);
+    assertThat(requestCount).isLessThan(12);
   }
 
   @Test
@@ -97,7 +116,7 @@ class StatusRoundTest {
   void forgetsARegionWhoseEdgesLeft() {
     Peer edge = createPeer(new Address("us", 700));
     directory.recordMessage(edge, 0);
-    directory.recordDeparture(edge);
+    directory.recordDeparture(edge, 0);
     directory.recordMessage(edge, 1);
 
     assertThat(runRound(address -> !address.host().equals("us")).summary()).isEqualTo("Healthy");
@@ -106,13 +125,131 @@ class StatusRoundTest {
   @Test
   void datesASilenceByTheLastAnswer() {
     assertThat(runRound(_ -> true).unreachable()).isEmpty();
-    for (int minute = 0; minute <= 20; minute++) {
-      nowNanos = TimeUnit.MINUTES.toNanos(minute);
+    for (int second = 0; second <= 1_200; second += 4) {
+      nowNanos = TimeUnit.SECONDS.toNanos(second);
       // The origin still hears the edge that the reporter cannot reach.
-      directory.recordMessage(createPeer(new Address("eu", 5)), nowNanos);
-      assertThat(runRound(address -> address.port() != 5).unreachable())
-          .containsExactly(new ClusterReport.Unreachable("eu:5", "eu-5", "eu", null, UNIX_MILLIS));
+      directory.recordMessage(createPeer(new Address("eu", 1)), nowNanos);
+      assertThat(runRound(address -> address.equals(ORIGIN) || address.port() != 1).unreachable())
+          .containsExactly(new ClusterReport.Unreachable("eu:1", "eu-1", "eu", null, UNIX_MILLIS));
     }
+  }
+
+  @Test
+  void secondIncidentHasItsOwnTime() {
+    for (long second : List.of(0L, 40L)) {
+      directory.recordMessage(createPeer(new Address("us", 700)), TimeUnit.SECONDS.toNanos(second));
+      nowNanos = TimeUnit.SECONDS.toNanos(second + 3);
+      assertThat(runRound(address -> !address.host().equals("us")).findings())
+          .extracting(Finding::sinceMillis)
+          .containsExactly(UNIX_MILLIS + 1_000 * second);
+    }
+  }
+
+  @Test
+  void gatewayNamesAndDatesADeadOrigin() {
+    nowNanos = TimeUnit.SECONDS.toNanos(100);
+    heardOrigins = List.of(new Contact("origin", "eu", ORIGIN, 60_600L, 0));
+    assertThat(runRound(address -> !address.equals(ORIGIN)).unreachable())
+        .containsExactly(
+            new ClusterReport.Unreachable("origin:1", "origin", "eu", 0, UNIX_MILLIS + 40_000));
+  }
+
+  @Test
+  void namesTheOneSlowEdgeOfTheFleet() {
+    seeds = List.of(new Address("us", 500));
+    agesMicros.put(new Address("us", 777), 712_000L);
+    ClusterReport report = runRound(_ -> true);
+
+    assertThat(report.summary()).isEqualTo("Degraded: high lease age in us");
+    assertThat(report.staleness())
+        .isEqualTo("Staleness of 2,000 edges: median 31 ms, worst 712 ms at us-777");
+    assertThat(report.fleet().slowestEdges())
+        .startsWith(new ClusterReport.SlowEdge("us-777", "us", 712, 0));
+  }
+
+  @Test
+  void oneEdgeWithOtherSettingsOrAnotherReleaseDegradesTheFleet() {
+    Map.of(
+            new Configuration(Release.NAME, 9, 2, 3), "routes",
+            new Configuration(Release.NAME, 1, 9, 3), "upstreams in eu",
+            new Configuration(Release.NAME, 1, 2, 9), "access settings",
+            new Configuration("9.0.0", 9, 2, 3), "releases")
+        .forEach(
+            (configuration, subject) -> {
+              configurations.put(new Address("eu", 777), configuration);
+              ClusterReport report = runRound(_ -> true);
+              assertThat(report.summary()).isEqualTo("Degraded: differing " + subject);
+              assertThat(report.findings().getFirst().text())
+                  .containsPattern("at 1 \\w+ \\(eu-777\\)");
+            });
+  }
+
+  @Test
+  void regionsMayHaveTheirOwnUpstreams() {
+    seeds = List.of(new Address("us", 500));
+    for (int port = 0; port < REGION_SIZE; port++) {
+      configurations.put(new Address("us", port), new Configuration(Release.NAME, 1, 9, 3));
+    }
+    ClusterReport report = runRound(_ -> true);
+
+    assertThat(report.summary()).isEqualTo("Healthy");
+    assertThat(report.fleet().settingsHashes()).isEqualTo(Map.of("00000001-00000003", 2_000));
+  }
+
+  @Test
+  void membersThatReportNothingAreMissing() {
+    missingCount = 3;
+    ClusterReport report = runRound(_ -> true);
+
+    assertThat(report.summary()).isEqualTo("Degraded: edges not reporting in eu");
+    assertThat(report.fleet().missingCount()).isEqualTo(3);
+  }
+
+  @Test
+  void warnsOfRegionsThatDifferOnlyInCase() {
+    seeds = List.of(new Address("EU", 500));
+    assertThat(runRound(_ -> true).summary())
+        .isEqualTo("Degraded: regions EU and eu differ only in case");
+  }
+
+  @Test
+  void cutOffRegionWithTheOriginsBlamesItselfAndKeepsTheSizeOfTheFleet() {
+    for (String region : List.of("us", "ap")) {
+      directory.recordMessage(createPeer(new Address(region, 700)), 0);
+      directory.recordSize(region, REGION_SIZE);
+    }
+    ClusterReport report =
+        runRound(address -> address.equals(ORIGIN) || address.host().equals("eu"));
+
+    assertThat(report.summary()).isEqualTo("Failing: eu is cut off, or every other region is down");
+    assertThat(report.regions())
+        .extracting(ClusterReport.Region::state)
+        .containsExactly("cut off", "unknown", "unknown");
+    assertThat(report.fleet().edgeCount()).isEqualTo(3 * REGION_SIZE);
+    assertThat(report.fleet().missingCount()).isEqualTo(2 * REGION_SIZE);
+  }
+
+  @Test
+  void regionBehindABrokenLinkAnswersThroughAnother() {
+    seeds = List.of(new Address("us", 500), new Address("ap", 500));
+    ClusterReport report =
+        runRound((from, to) -> !from.host().equals("eu") || !to.host().equals("us"));
+
+    assertThat(report.summary()).isEqualTo("Degraded: broken link between eu and us");
+    assertThat(report.fleet().reportingCount()).isEqualTo(3 * REGION_SIZE);
+  }
+
+  @Test
+  void oneReportOfADepartureSufficesUnlessTheRegionWasHeardLater() {
+    Peer edge = createPeer(new Address("us", 700));
+    nowNanos = TimeUnit.SECONDS.toNanos(20);
+    otherDepartures = List.of(Contact.create(edge, 20_000L));
+    directory.recordMessage(edge, TimeUnit.SECONDS.toNanos(1));
+    assertThat(runRound(address -> !address.host().equals("us")).summary()).isEqualTo("Healthy");
+
+    directory.recordMessage(edge, TimeUnit.SECONDS.toNanos(10));
+    assertThat(runRound(address -> !address.host().equals("us")).summary())
+        .isEqualTo("Failing: no answer from us");
   }
 
   @Test
@@ -120,13 +257,13 @@ class StatusRoundTest {
     assertThat(runRound(_ -> true).unreachable()).isEmpty();
     nowNanos = TimeUnit.SECONDS.toNanos(50);
     assertThat(runRound(address -> !address.equals(ORIGIN)).unreachable())
-        .containsExactly(new ClusterReport.Unreachable("origin:1", "origin", null, 0, null));
+        .containsExactly(new ClusterReport.Unreachable("origin:1", "origin", "eu", 0, null));
   }
 
   @Test
   void edgesNameACutOffRegionThatNoOriginReports() {
     directory.recordMessage(createPeer(new Address("us", 700)), 0);
-    memory.addAnswer(createSummary(ORIGIN, false), 0);
+    memory.addAnswer(createSummary(ORIGIN), 0);
     directory = new RegionDirectory();
     assertThat(runRound(address -> !address.host().equals("us")).summary())
         .isEqualTo("Failing: no answer from us");
@@ -142,11 +279,11 @@ class StatusRoundTest {
   void edgesDoNotNameARegionThatLeft() {
     Peer edge = createPeer(new Address("us", 700));
     directory.recordMessage(edge, 0);
-    memory.addAnswer(createSummary(ORIGIN, false), 0);
-    directory.recordDeparture(edge);
+    memory.addAnswer(createSummary(ORIGIN), 0);
+    directory.recordDeparture(edge, 0);
     assertThat(runRound(address -> !address.host().equals("us")).summary()).isEqualTo("Healthy");
 
-    memory.addAnswer(createSummary(ORIGIN, false), 0);
+    memory.addAnswer(createSummary(ORIGIN), 0);
     assertThat(memory.listContacts(0)).isEmpty();
   }
 
@@ -173,70 +310,111 @@ class StatusRoundTest {
   @Test
   void asksAgainAfterItsOwnPause() {
     Topology topology = new Topology(List.of(List.of(ORIGIN)), seeds, _ -> 0);
-    round =
-        new StatusRound(
-            null, network, topology, createSummary(new Address("eu", 900), false), 0, 0);
+    round = new StatusRound(null, network, topology, createSummary(REPORTER), 0, 0);
     requests.clear();
     nowNanos = TimeUnit.SECONDS.toNanos(30);
     round.poll(nowNanos);
-    round.addAnswer(
-        requests.remove().getValue().requestId(), createSummary(ORIGIN, false), nowNanos);
+    deliverRequests((_, _) -> true);
     round.poll(nowNanos);
 
     assertThat(round.getResult().resultNow().unreachable()).isEmpty();
   }
 
   private ClusterReport runRound(Predicate<Address> isReachable) {
+    return runRound((_, to) -> isReachable.test(to));
+  }
+
+  private ClusterReport runRound(BiPredicate<Address, Address> hasPath) {
     Topology topology = new Topology(List.of(List.of(ORIGIN)), seeds, _ -> 0);
     round =
         new StatusRound(
             round,
             network,
             topology,
-            createSummary(new Address("eu", 900), true),
+            createSummary(REPORTER),
             nowNanos,
             UNIX_MILLIS + TimeUnit.NANOSECONDS.toMillis(nowNanos));
-    while (!requests.isEmpty()) {
-      var request = requests.remove();
-      if (isReachable.test(request.getKey())) {
-        round.addAnswer(
-            request.getValue().requestId(),
-            createSummary(request.getKey(), request.getValue().includesMembers()),
-            nowNanos);
-      }
+    long startNanos = nowNanos;
+    while (!round.getResult().isDone()) {
+      deliverRequests(hasPath);
+      long deadlineNanos = round.poll(nowNanos);
+      nowNanos = requests.isEmpty() ? deadlineNanos : nowNanos;
     }
-    for (long pollNanos = nowNanos; pollNanos != Long.MAX_VALUE; ) {
-      pollNanos = round.poll(pollNanos);
-    }
-    requests.clear();
+    nowNanos = startNanos;
     return ReportBuilder.buildReport(topology, round.getResult().resultNow());
   }
 
-  private NodeSummary createSummary(Address address, boolean includesMembers) {
-    boolean isOrigin = address.equals(ORIGIN);
-    Peer self = isOrigin ? new Peer("origin", Role.ORIGIN, "eu", address, 0) : createPeer(address);
-    List<Peer> members =
-        IntStream.range(0, isOrigin ? 0 : REGION_SIZE)
-            .mapToObj(port -> createPeer(new Address(address.host(), port)))
+  private void deliverRequests(BiPredicate<Address, Address> hasPath) {
+    for (; !requests.isEmpty(); requestCount++) {
+      var sent = requests.remove();
+      if (!hasPath.test(REPORTER, sent.getKey())) {
+        continue;
+      }
+      if (sent.getValue() instanceof StatusMessage.Request request) {
+        NodeSummary answer = createSummary(sent.getKey(), request.includesOrigins());
+        round.addAnswer(request.requestId(), answer, null, nowNanos);
+      } else if (sent.getValue()
+              instanceof StatusMessage.Relayed(_, Address target, StatusMessage.Request request)
+          && hasPath.test(sent.getKey(), target)) {
+        round.addAnswer(
+            request.requestId(), createSummary(target), createPeer(sent.getKey()), nowNanos);
+      }
+    }
+  }
+
+  private NodeSummary createSummary(Address address) {
+    return createSummary(address, false);
+  }
+
+  /** The gateways of each region have the ports 0 and 1. */
+  private NodeSummary createSummary(Address address, boolean includesOrigins) {
+    if (address.equals(ORIGIN)) {
+      var shard = new MeshStatus.Shard(0, 2_000, 2_000, 30.0, true);
+      return NodeSummary.createForOrigin(
+          NodeReport.create(
+              new Peer("origin", Role.ORIGIN, "eu", address, 0),
+              true,
+              false,
+              new MeshStatus(List.of(), List.of(), List.of(shard), details)),
+          directory.listContacts(nowNanos),
+          Stream.concat(directory.listDepartures(nowNanos).stream(), otherDepartures.stream())
+              .toList());
+    }
+    List<Address> members =
+        IntStream.range(0, REGION_SIZE)
+            .mapToObj(port -> new Address(address.host(), port))
             .toList();
-    var shard = new MeshStatus.Shard(0, 2_000, 2_000, 30.0, isOrigin || hasLeases);
-    return NodeSummary.create(
-        NodeReport.create(
-            self,
-            isOrigin || !isStarting,
-            false,
-            new MeshStatus(members, List.of(), List.of(shard), details)),
-        isStarting,
-        isOrigin
-            ? directory.listContacts(nowNanos)
-            : Stream.concat(
-                    members.stream()
-                        .limit(includesMembers ? StatusRound.MAX_EDGES_PER_REGION : 0)
-                        .map(peer -> Contact.create(peer, null)),
-                    memory.listContacts(nowNanos).stream())
-                .toList(),
-        0,
-        isOrigin ? directory.listDepartedRegions() : List.of());
+    List<Address> gateways = members.subList(0, 2);
+    EdgeSummary summary =
+        EdgeSummary.merge(
+            (gateways.contains(address) ? members : List.of(address))
+                .stream()
+                    .map(
+                        edge ->
+                            EdgeSummary.create(
+                                createSample(edge), configurations.getOrDefault(edge, USUAL)))
+                    .toList());
+    return NodeSummary.createForEdge(
+        address.host(),
+        1,
+        new SummaryTree.Report(createSample(address), gateways, summary, missingCount),
+        new NodeSummary.MemberCounts(REGION_SIZE, 0, 0),
+        Stream.concat(
+                gateways.stream().map(gateway -> Contact.create(createPeer(gateway), null)),
+                memory.listContacts(nowNanos).stream())
+            .toList(),
+        includesOrigins ? heardOrigins : List.of());
+  }
+
+  private EdgeSample createSample(Address address) {
+    return new EdgeSample(
+        createPeer(address).name(),
+        address,
+        isStarting ? EdgeSample.Phase.STARTING : EdgeSample.Phase.RUNNING,
+        REGION_SIZE,
+        hasLeases ? List.of() : List.of(0),
+        agesMicros.getOrDefault(address, 30_600L),
+        10);
   }
 
   private static Peer createPeer(Address address) {
