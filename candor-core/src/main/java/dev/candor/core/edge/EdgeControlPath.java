@@ -21,7 +21,7 @@ record EdgeControlPath(ReadScheduler reads, EdgeFills fills) implements ControlP
   }
 
   @Override
-  public void probeHolder(Address holder, long nowNanos) {
-    fills.pingPeer(holder, nowNanos);
+  public void probeHolder(int shard, Address holder) {
+    fills.pingHolder(shard, holder);
   }
 }

@@ -101,8 +101,8 @@ final class ControlClient {
         });
   }
 
-  void probeHolder(Address holder) {
-    addTask(nowNanos -> loops.controlPath.probeHolder(holder, nowNanos));
+  void probeHolder(int shard, Address holder) {
+    addTask(_ -> loops.controlPath.probeHolder(shard, holder));
   }
 
   /** {@code tick} must be one that an origin has reached. */

@@ -12,5 +12,5 @@ public interface ControlPath extends Fetcher {
   void read(ReadRequest request, Consumer<ReadResult> callback, long nowNanos);
 
   /** Finds out whether {@code holder}, whose answer is late, has failed. */
-  void probeHolder(Address holder, long nowNanos);
+  void probeHolder(int shard, Address holder);
 }

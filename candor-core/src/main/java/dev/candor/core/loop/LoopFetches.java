@@ -228,7 +228,7 @@ final class LoopFetches {
     } else if (lateCounts[shard] < MAX_LATE_COUNT_PER_SHARD && control.hasCapacity()) {
       lateCounts[shard]++;
       fetch.countsAsLate = true;
-      control.probeHolder(holder);
+      control.probeHolder(shard, holder);
       fetchOnControl(fetch);
     } else if (answeredSentNanos[shard] > fetch.sentNanos && fetch.sendCount < MAX_SEND_COUNT) {
       var _ = tryRoute(fetch, nowNanos);

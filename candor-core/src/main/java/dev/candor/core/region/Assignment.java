@@ -129,9 +129,13 @@ final class Assignment {
     if (peers.size() <= MAX_POOL_SIZE) {
       return peers;
     }
-    List<Peer> byWeight = new ArrayList<>(peers);
-    byWeight.sort(
-        Comparator.comparingLong(peer -> Rendezvous.computeWeight(peer.address(), POOL_SUBJECT)));
+    record Weighted(Peer peer, long weight) {}
+    List<Peer> byWeight =
+        peers.stream()
+            .map(peer -> new Weighted(peer, Rendezvous.computeWeight(peer.address(), POOL_SUBJECT)))
+            .sorted(Comparator.comparingLong(Weighted::weight))
+            .map(Weighted::peer)
+            .toList();
     Map<String, Integer> countsByHost = new HashMap<>();
     List<List<Peer>> turns = new ArrayList<>();
     for (Peer peer : byWeight) {

@@ -45,7 +45,8 @@ public final class EdgeFills implements StateMachine {
   private volatile HolderRoutes routes;
   private long nextRoutesNanos = Stamps.NONE;
   private boolean hasPeer;
-  private boolean hasSlot;
+  private boolean hasTimer;
+  private boolean wasWaiting;
   private boolean isLeaving;
   private boolean isCompacting;
   private long pollNanos;
@@ -139,6 +140,11 @@ public final class EdgeFills implements StateMachine {
     pageOwners.pingOwner(address);
   }
 
+  /** Pings the holder that a loop has asked in vain for a value of {@code shard}. */
+  public void pingHolder(int shard, Address address) {
+    getSlot(shard).pingHolder(address);
+  }
+
   /** Returns the replica that last led {@code shard}, as far as this edge knows. */
   public Address getLeader(int shard) {
     return context.getLeader(shard);
@@ -200,6 +206,9 @@ public final class EdgeFills implements StateMachine {
   @Override
   public long poll(long nowNanos) {
     pollNanos = nowNanos;
+    if (!hasTimer) {
+      context.peers().skipClock(nowNanos);
+    }
     context.peers().advanceClock(nowNanos);
     if (nowNanos >= nextCheckNanos) {
       nextCheckNanos = RegionContext.alignNanos(nowNanos, Report.INTERVAL_NANOS);
@@ -211,8 +220,9 @@ public final class EdgeFills implements StateMachine {
       nextCompactionNanos = nowNanos + STEP_INTERVAL_NANOS;
     }
     context.store().releaseEvicted();
-    // An edge that has neither read nor had a duty waits for no peer, and needs no timer.
-    long checkNanos = hasSlot || !context.peers().isIdle() ? nextCheckNanos : Long.MAX_VALUE;
+    // The routes of an idle edge are checked in the polls that its membership needs anyway.
+    hasTimer = !activeShards.isEmpty() || !context.peers().isIdle() || wasWaiting;
+    long checkNanos = hasTimer ? nextCheckNanos : Long.MAX_VALUE;
     long deadlineNanos = isDropping || isCompacting ? nowNanos + STEP_INTERVAL_NANOS : checkNanos;
     for (int shard = findActive(0); shard >= 0; shard = findActive(shard + 1)) {
       deadlineNanos = Math.min(deadlineNanos, getSlot(shard).poll(hasPeer, nowNanos));
@@ -228,15 +238,21 @@ public final class EdgeFills implements StateMachine {
         getSlot(shard).scheduleDuties();
       }
     }
+    context.peers().setDialsOnSilence(context.assignment().isInPool());
     context.peers().sendPings();
-    boolean checksAllRoutes = nowNanos >= nextRoutesNanos || !context.peers().isIdle();
+    boolean isWaiting = context.peers().isWaiting();
+    boolean checksAllRoutes =
+        nowNanos >= nextRoutesNanos || isReassigned || isWaiting || wasWaiting;
+    wasWaiting = isWaiting;
     nextRoutesNanos = checksAllRoutes ? nowNanos + ROUTES_INTERVAL_NANOS : nextRoutesNanos;
     boolean isReporting = false;
     HolderRoutes changed = routes;
     for (int shard = 0; shard < slots.length; shard++) {
       Slot slot = slots[shard];
-      if (slot != null && (checksAllRoutes || activeShards.get(shard))) {
-        changed = changed.withHolder(shard, slot.selectHolder(nowNanos), slot.getGeneration());
+      if (slot == null && checksAllRoutes) {
+        changed = changed.withHolder(shard, FlightRouter.selectPreferredHolder(context, shard), 0);
+      } else if (slot != null && (checksAllRoutes || activeShards.get(shard))) {
+        changed = changed.withHolder(shard, slot.selectHolder(nowNanos), slot.getRouteStamp());
       }
       if (slot != null && activeShards.get(shard)) {
         slot.checkLog(nowNanos);
@@ -259,7 +275,7 @@ public final class EdgeFills implements StateMachine {
     if (slot == null) {
       slot = new Slot(context, shard);
       slots[shard] = slot;
-      hasSlot = true;
+
       if (isLeaving) {
         slot.leave();
       }

@@ -34,6 +34,7 @@ final class FailureDetector {
   private long pollNanos = Stamps.NONE;
   private long runningNanos;
   private long roundTripNanos;
+  private boolean dialsOnSilence = true;
 
   FailureDetector(Peer self, Network network, MemberView members) {
     this.self = self;
@@ -46,6 +47,19 @@ final class FailureDetector {
   /** Returns whether no edge is probed. */
   boolean isIdle() {
     return records.isEmpty();
+  }
+
+  /** Returns whether any reply is outstanding. */
+  boolean isWaiting() {
+    return records.values().stream().anyMatch(PeerRecord::isWaiting);
+  }
+
+  /**
+   * Sets whether an unanswered datagram leads to pings on TCP. Most edges of a large region do not
+   * dial until a flight has timed out, or one late holder would get a handshake from each of them.
+   */
+  void setDialsOnSilence(boolean dialsOnSilence) {
+    this.dialsOnSilence = dialsOnSilence;
   }
 
   /** Reads a clock that stops while this edge is paused, and so receives nothing. */
@@ -108,6 +122,14 @@ final class FailureDetector {
 
   boolean isHealthy(Peer peer, Expectation expectation) {
     return getVerdict(peer, expectation) == Verdict.HEALTHY;
+  }
+
+  /**
+   * Returns whether the evidence at hand speaks against asking {@code peer}. It starts no probe.
+   */
+  boolean isDoubted(Peer peer) {
+    return members.isSuspected(peer.address())
+        || (records.containsKey(peer) && !isHealthy(peer, Expectation.TIMELY_ANSWER));
   }
 
   /** Returns whether {@code peer} has failed for every expectation, and so not by lateness. */
@@ -198,11 +220,19 @@ final class FailureDetector {
     pollNanos = nowNanos;
   }
 
+  /** Passes over a time in which this edge waited for nothing, and so was not polled. */
+  void skipClock(long nowNanos) {
+    budget.refill(Math.max(0, nowNanos - pollNanos));
+    pollNanos = nowNanos;
+  }
+
   void sendPings() {
     records.values().removeIf(record -> record.expireWaits(runningNanos));
     records.forEach(
         (peer, record) -> {
-          if (record.isWaiting() && network.isAcknowledging(peer.address())) {
+          // An edge that was not dialed has had nothing to acknowledge.
+          if (record.isWaiting()
+              && (!record.isTcpAllowed() || network.isAcknowledging(peer.address()))) {
             record.recordAcknowledgement(runningNanos);
           }
           record.sendPings(runningNanos);
@@ -239,8 +269,13 @@ final class FailureDetector {
   }
 
   private PeerRecord getOrCreateRecord(Peer peer) {
-    return records.computeIfAbsent(
-        peer, _ -> new PeerRecord(ping -> network.send(peer.address(), ping), budget));
+    PeerRecord record =
+        records.computeIfAbsent(
+            peer, _ -> new PeerRecord(ping -> network.send(peer.address(), ping), budget));
+    if (dialsOnSilence) {
+      record.allowTcp();
+    }
+    return record;
   }
 
   private boolean mayProbe(Peer peer) {

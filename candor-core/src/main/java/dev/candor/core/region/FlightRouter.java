@@ -91,11 +91,34 @@ final class FlightRouter {
   /** Returns the first edge that a new flight asks, if it is another edge and is healthy. */
   @Nullable Address selectHolder(long nowNanos) {
     Peer owner = slot.getOwnership().owner();
-    if (owner == null || owner.equals(context.self())) {
-      return null;
+    if (owner == null) {
+      return selectPreferredHolder(context, slot.shard);
     }
     Peer holder = Objects.requireNonNullElse(slot.getAssignedFollower(nowNanos), owner);
-    return isHealthy(holder, nowNanos) ? holder.address() : null;
+    if (owner.equals(context.self())) {
+      return null;
+    }
+    if (context.assignment().isInPool()) {
+      return isHealthy(holder, nowNanos) ? holder.address() : null;
+    }
+    boolean isKnown =
+        slot.getCandidates().contains(holder)
+            || slot.getFollowers().contains(holder)
+            || !context.peers().isSuspected(holder);
+    return isKnown && !context.peers().isDoubted(holder) ? holder.address() : null;
+  }
+
+  /**
+   * As {@link #selectHolder}, while the owner is unknown. The first candidate usually has the
+   * grant, and otherwise refuses the query.
+   */
+  static @Nullable Address selectPreferredHolder(RegionContext context, int shard) {
+    List<Peer> candidates = context.assignment().getCandidates(shard);
+    return candidates.isEmpty()
+            || candidates.getFirst().equals(context.self())
+            || context.peers().isDoubted(candidates.getFirst())
+        ? null
+        : candidates.getFirst().address();
   }
 
   /** Only a large answer may have been lost. In the pool, the other candidates are checked too. */

@@ -99,10 +99,20 @@ final class PeerRecord {
   /** Whether another run answers at the edge's address. */
   private boolean isReplaced;
 
+  private boolean isTcpAllowed;
+
   PeerRecord(Consumer<RegionMessage.Ping> output, PingBudget budget) {
     this.output = output;
     this.budget = budget;
-    budget.spend(PingBudget.DIAL_PING_COUNT);
+  }
+
+  boolean isTcpAllowed() {
+    return isTcpAllowed;
+  }
+
+  void allowTcp() {
+    budget.spend(isTcpAllowed ? 0 : PingBudget.DIAL_PING_COUNT);
+    isTcpAllowed = true;
   }
 
   /** Starts to wait for a reply. The first ping is a datagram, because TCP may cost a handshake. */
@@ -115,10 +125,12 @@ final class PeerRecord {
   }
 
   void awaitFillMessage(long nowNanos) {
+    allowTcp();
     fillSilentSinceNanos = Math.min(fillSilentSinceNanos, nowNanos);
   }
 
   void awaitTimelyReply(long nowNanos) {
+    allowTcp();
     lateSinceNanos = Math.min(lateSinceNanos, nowNanos);
   }
 
@@ -240,7 +252,7 @@ final class PeerRecord {
     lateSuspectNanos = lateness != Verdict.HEALTHY ? nowNanos : lateSuspectNanos;
     lateFailedNanos = lateness == Verdict.FAILED ? nowNanos : lateFailedNanos;
     boolean isUnused = !isWaiting() && nowNanos - neededNanos > 2 * PING_INTERVAL_NANOS;
-    if (isUnused && tcpPingNanos == Stamps.NONE) {
+    if (isUnused && isTcpAllowed && tcpPingNanos == Stamps.NONE) {
       budget.spend(-PingBudget.DIAL_PING_COUNT);
     }
     return isUnused;
@@ -252,6 +264,10 @@ final class PeerRecord {
    * intervals grow while the edge sends nothing.
    */
   void sendPings(long nowNanos) {
+    if (!isTcpAllowed) {
+      repeatDatagram(nowNanos);
+      return;
+    }
     // The kernel repeats a ping on TCP, so one for each wait is evidence enough.
     boolean hasEvidence =
         tcpPingNanos >= getLatestStartNanos()
@@ -276,6 +292,20 @@ final class PeerRecord {
     }
     if (fillSilentSinceNanos != NOT_WAITING
         && nowNanos - datagramPingNanos >= Math.max(LANE_PING_INTERVAL_NANOS, backoffNanos)) {
+      sendPing(false, nowNanos);
+    }
+  }
+
+  /** The intervals double. A low budget is kept for the first ping of another wait. */
+  private void repeatDatagram(long nowNanos) {
+    long intervalNanos =
+        budget.hasReserve()
+            ? Math.clamp(
+                datagramPingNanos - unansweredSinceNanos,
+                PING_INTERVAL_NANOS,
+                SPARSE_PING_INTERVAL_NANOS)
+            : SPARSE_PING_INTERVAL_NANOS;
+    if (isUnanswered() && nowNanos - datagramPingNanos >= intervalNanos) {
       sendPing(false, nowNanos);
     }
   }

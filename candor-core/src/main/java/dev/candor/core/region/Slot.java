@@ -18,6 +18,8 @@ import dev.candor.core.node.Peer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One edge's part in one shard's fills, as a reader, a candidate, a follower or the owner. */
@@ -62,8 +64,22 @@ final class Slot {
     return router.selectHolder(nowNanos);
   }
 
-  long getGeneration() {
-    return state.getGeneration();
+  /** Returns 0 at a holder, which answers a query whatever generation its sender knows. */
+  long getRouteStamp() {
+    return state.isOwner() || state.getFollowers().contains(context.self())
+        ? 0
+        : state.getGeneration();
+  }
+
+  void pingHolder(Address address) {
+    Stream.of(
+            Stream.ofNullable(getOwner()),
+            state.getCandidates().stream(),
+            state.getFollowers().stream())
+        .flatMap(Function.identity())
+        .filter(peer -> peer.address().equals(address))
+        .findFirst()
+        .ifPresent(context.peers()::probePeer);
   }
 
   boolean isOwner() {

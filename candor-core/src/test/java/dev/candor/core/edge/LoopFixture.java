@@ -149,7 +149,7 @@ final class LoopFixture implements Network, ControlPath {
   }
 
   @Override
-  public void probeHolder(Address holder, long nowNanos) {
+  public void probeHolder(int shard, Address holder) {
     probeCount++;
   }
 

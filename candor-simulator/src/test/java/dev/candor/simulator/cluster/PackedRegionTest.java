@@ -40,6 +40,38 @@ class PackedRegionTest {
   }
 
   @Test
+  void firstMissOfAShardTakesOneQueryAndOneAnswer() {
+    startEdges();
+
+    PackedRegion.Period period = region.runReads(1, 1);
+
+    assertThat(period.servedCount()).isEqualTo(period.readCount());
+    assertThat(period.sumPacketRates("LOOP Answer")).isPositive();
+    assertThat(period.packetRates()).doesNotContainKeys("FILL Notice", "LOOP Refusal");
+  }
+
+  @Test
+  void pausedOwnerIsDialedOnlyByThePool() {
+    PackedRegion large = new PackedRegion(3, 40, 1, 1);
+    large.cluster.startEdges();
+    large.scheduler.runFor(6 * SECOND);
+    Host owner =
+        large.cluster.getEdges().stream()
+            .filter(edge -> !edge.getNode().listOwnedShards().isEmpty())
+            .findFirst()
+            .orElseThrow()
+            .getHost();
+
+    owner.pauseFor(SECOND);
+    PackedRegion.Period period = large.runReads(1, 4);
+
+    assertThat(period.servedCount()).isEqualTo(period.readCount());
+    // Two hosts have 16 edges of the pool. Each dial has 20 packets at both ends, on 3 hosts.
+    assertThat(period.sumPacketRates("handshake for FILL Ping"))
+        .isLessThanOrEqualTo(16 * 20 * 2 / 3);
+  }
+
+  @Test
   void twiceTheLatenessCausesNoMorePackets() {
     long lateRate = measureDelay(region, 400 * MILLISECOND);
     long laterRate = measureDelay(new PackedRegion(3, EDGES_PER_HOST, 2, 1), 800 * MILLISECOND);

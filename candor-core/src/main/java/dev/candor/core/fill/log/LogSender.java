@@ -36,6 +36,7 @@ public final class LogSender {
   private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private static final int PACKET_OVERHEAD_BYTES = 72;
+  private static final int MAX_SMALL_PARITY_BYTES = MAX_FRAGMENT_BYTES * 3 / 4;
 
   private static final class Pending {
     final LogMessage.Segment segment;
@@ -161,12 +162,34 @@ public final class LogSender {
     if (hasSendableSegment(nowNanos)) {
       return nextSendNanos + BURST_NANOS / 2;
     }
-    if (!group.isEmpty() && nowNanos >= flushNanos) {
+    long parityNanos = flushNanos + (isParitySmall() ? Report.INTERVAL_NANOS : 0);
+    if (!group.isEmpty() && nowNanos >= parityNanos) {
       sendParity();
     }
-    return nowNanos >= flushNanos || (group.isEmpty() && unsent.isEmpty())
-        ? Long.MAX_VALUE
-        : flushNanos;
+    if (!unsent.isEmpty() && nowNanos < flushNanos) {
+      return flushNanos;
+    }
+    return group.isEmpty() ? Long.MAX_VALUE : parityNanos;
+  }
+
+  /** Precedes a grant, whose packet has room for a small parity. */
+  public void sendSmallParity() {
+    if (!group.isEmpty() && isParitySmall()) {
+      sendParity();
+    }
+  }
+
+  /**
+   * Such a parity waits for the packet of the next segment or grant, or it would double a sparse
+   * log's packets.
+   */
+  private boolean isParitySmall() {
+    for (LogMessage.Segment segment : group) {
+      if (segment.payload().length > MAX_SMALL_PARITY_BYTES) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private boolean hasSendableSegment(long nowNanos) {

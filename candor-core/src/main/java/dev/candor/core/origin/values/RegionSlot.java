@@ -258,6 +258,7 @@ final class RegionSlot {
 
   private void sendGrant(Reporter reporter, long echoNanos, List<Address> relays, long nowNanos) {
     reporter.grantNanos = nowNanos;
+    reporter.sender.sendSmallParity();
     boolean isOverloaded =
         reporter.sender.getSpareBytes(MAX_QUEUEING_NANOS) < 0
             || requests.getQueueingNanos() > MAX_QUEUEING_NANOS;

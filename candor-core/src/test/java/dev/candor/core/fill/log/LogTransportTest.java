@@ -74,6 +74,23 @@ class LogTransportTest {
   }
 
   @Test
+  void smallParityWaitsForTheNextGrant() {
+    var stored =
+        new ShardReader.StoredVersion(1, new Value(new Version(0, 1, 0), "", new byte[150]), 1);
+    List<LogMessage.Segment> segments = new ArrayList<>();
+    LogSender sparseSender = new LogSender(0, 1, segments::add);
+    sparseSender.append(
+        new LogRecord(
+            LogRecord.Kind.ANSWER, Position.NONE, List.of(new Fill("/key", stored, false))));
+
+    assertThat(sparseSender.poll(0)).isBetween(Report.INTERVAL_NANOS, 2 * Report.INTERVAL_NANOS);
+    sparseSender.poll(Report.INTERVAL_NANOS);
+    assertThat(segments).hasSize(1);
+    sparseSender.sendSmallParity();
+    assertThat(receiver.addSegment(segments.get(1))).hasSize(1);
+  }
+
+  @Test
   void slowReceiverKeepsItsRate() {
     runSeconds(1, true);
     localDelayNanos = 200 * MILLISECOND;
