@@ -32,7 +32,7 @@ final class AggregatorLink {
   void recordRow(DeltaRow row) {
     long gapTicks = row.fromTick() - upstream.deliveredTicks[row.shard()];
     hasGap |= gapTicks > 0 && gapTicks <= MAX_LOST_TICK_COUNT;
-    upstream.recordRow(row);
+    upstream.recordRow(row.shard(), row.toTick(), row.stampNanos());
   }
 
   /** Follows the rows of one push. */

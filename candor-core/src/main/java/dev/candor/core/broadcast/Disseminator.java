@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +44,7 @@ public final class Disseminator implements StateMachine {
   private final Reassembler reassembler = new Reassembler();
   private final Reassembler aggregatedReassembler = new Reassembler();
   private final List<Stripe> stripes = new ArrayList<>();
-  private final List<ShardReceiver> receivers = new ArrayList<>();
+  private final ShardReceivers receivers;
   private final Backoff treeBackoff = Backoff.createAtMaximum();
   private RenewalListener renewalListener = (_, _, _) -> {};
   private long memberRevision = Long.MIN_VALUE;
@@ -81,9 +82,7 @@ public final class Disseminator implements StateMachine {
             new PushInterval());
     relay = new Relay(self, network, settings, 0, topology.shardCount());
 
-    for (int shard = 0; shard < topology.shardCount(); shard++) {
-      receivers.add(new ShardReceiver(shard, context, relay));
-    }
+    receivers = new ShardReceivers(context, relay);
     upstreams = new Upstreams(context, receivers, relay);
     for (int stripe = 0; stripe < context.getStripeCount(); stripe++) {
       stripes.add(new Stripe(stripe, context, receivers, upstreams));
@@ -163,8 +162,14 @@ public final class Disseminator implements StateMachine {
         receivers.get(entry.shard()).acceptChain(entry.chain(), upstream, nowNanos);
       }
     }
+    // A gateway bundles rows, and tracks the direct path of each shard.
+    boolean takesWholeFrames = sender.role() == Role.EDGE && !isGateway();
     for (DeltaFrame remote : push.frames()) {
       DeltaFrame frame = Upstream.translateFrame(remote, sender, context.clocks(), nowNanos);
+      if (takesWholeFrames && receivers.tryAcceptFrame(frame, upstream, nowNanos)) {
+        recordLargeRows(frame, nowNanos);
+        continue;
+      }
       int rowCount = frame.findEndRow(receivers.size() - 1);
       for (int index = 0; index < rowCount; index++) {
         acceptRow(frame.getRow(index), sender, upstream, lane, nowNanos);
@@ -208,7 +213,7 @@ public final class Disseminator implements StateMachine {
   private void acceptRow(DeltaRow row, Peer sender, Upstream upstream, Lane lane, long nowNanos) {
     Stripe stripe = getStripe(row.shard());
     unsupportedCount += row.isSupported() ? 0 : 1;
-    upstream.recordRow(row);
+    upstream.recordRow(row.shard(), row.toTick(), row.stampNanos());
     if (row.isLarge()) {
       stripe.selector.recordLargeRow(row, nowNanos);
     }
@@ -216,6 +221,24 @@ public final class Disseminator implements StateMachine {
       stripe.getDetour(row.shard()).recordDirectDelta(lane != Lane.DATAGRAM, nowNanos);
     }
     receivers.get(row.shard()).acceptRow(row, upstream, stripe, nowNanos);
+  }
+
+  private void recordLargeRows(DeltaFrame frame, long nowNanos) {
+    int rowCount = frame.countLargeIds() == 0 ? 0 : frame.getRowCount();
+    for (int index = 0; index < rowCount; index++) {
+      if (frame.getLargeKeySet(index).size() > 0) {
+        getStripe(frame.getShard(index)).selector.recordLargeRow(frame.getRow(index), nowNanos);
+      }
+    }
+  }
+
+  private boolean isGateway() {
+    for (Stripe stripe : stripes) {
+      if (stripe.isGateway()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void finishPush(long nowNanos) {
@@ -315,7 +338,7 @@ public final class Disseminator implements StateMachine {
   private void detectStall(long nowNanos) {
     if (nowNanos - nextMaintenanceNanos > context.getSilenceNanos()) {
       long durationNanos = nowNanos - Math.max(nextMaintenanceNanos, stallEndNanos);
-      receivers.forEach(receiver -> receiver.recordStall(durationNanos));
+      receivers.recordStall(durationNanos);
       if (durationNanos > EdgeContext.LONG_GAP_NANOS / 4) {
         relay.recordLongStall();
       }
@@ -337,10 +360,7 @@ public final class Disseminator implements StateMachine {
     if (renews) {
       // The origins' window allows a gateway no longer interval.
       nextRenewalNanos =
-          nowNanos
-              + (stripes.stream().anyMatch(Stripe::isGateway)
-                  ? context.settings().renewNanos()
-                  : context.getRenewNanos());
+          nowNanos + (isGateway() ? context.settings().renewNanos() : context.getRenewNanos());
       upstreams.renewSubscriptions(stripes, nowNanos);
       stripes.getFirst().reportRenewal(renewalListener, nowNanos);
       reassembler.expireTransfers(nowNanos);
@@ -380,19 +400,30 @@ public final class Disseminator implements StateMachine {
     return getStripe(shard).listDetours(shard, lastPollNanos);
   }
 
-  /** Lists the upstream that yields the lease of {@code shard}, and then the detours. */
-  public List<Address> listNextHops(int shard) {
-    return Stream.concat(
-            upstreams.findFreshest(shard, lastPollNanos).stream(), getDetours(shard).stream())
-        .distinct()
-        .toList();
+  /** Lists for each shard the upstream that yields its lease, and then the detours. */
+  public List<List<Address>> listNextHops() {
+    List<List<Address>> hopsByShard = new ArrayList<>(receivers.size());
+    Address lastFreshest = null;
+    List<Address> lastDetours = List.of();
+    List<Address> hops = List.of();
+    for (int shard = 0; shard < receivers.size(); shard++) {
+      Address freshest = upstreams.findFreshest(shard, lastPollNanos);
+      List<Address> detours = getDetours(shard);
+      if (!Objects.equals(freshest, lastFreshest) || !detours.equals(lastDetours)) {
+        lastFreshest = freshest;
+        lastDetours = detours;
+        hops = Stream.concat(Stream.ofNullable(freshest), detours.stream()).distinct().toList();
+      }
+      hopsByShard.add(hops);
+    }
+    return hopsByShard;
   }
 
   /** Returns the edges that must forward this edge's messages, by their destination. */
   public Map<Address, Address> getForwardersByOrigin() {
     Map<Address, Address> forwarders = new HashMap<>();
     for (int shard = 0; shard < receivers.size(); shard++) {
-      Address forwarder = getStripe(shard).getDetour(shard).forwarder.getAddress();
+      Address forwarder = getStripe(shard).findForwarder(shard);
       if (forwarder != null) {
         context
             .topology()
@@ -411,10 +442,10 @@ public final class Disseminator implements StateMachine {
         stripes.stream().mapToInt(Stripe::countDetours).sum(),
         upstreams.aggregators.countAggregatedShards(),
         stripes.stream().mapToLong(stripe -> stripe.selector.getFailoverCount()).sum(),
-        receivers.stream().mapToLong(ShardReceiver::getRequestCount).sum(),
-        receivers.stream().mapToLong(ShardReceiver::getDuplicateCount).sum(),
+        receivers.requestCount,
+        receivers.duplicateCount,
         unsupportedCount,
-        receivers.stream().mapToLong(ShardReceiver::getRetainedBytes).sum()
+        receivers.getRetainedBytes()
             + relay.feed.log.getRetainedBytes()
             + reassembler.getRetainedBytes()
             + aggregatedReassembler.getRetainedBytes(),

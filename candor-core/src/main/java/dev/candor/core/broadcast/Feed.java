@@ -19,9 +19,12 @@ final class Feed {
   /** The heads of the log at the last flush: the ticks of a subscriber that has kept up. */
   final long[] flushedTicks;
 
+  /** The last epoch of each chain, or 0. */
+  final long[] epochs;
+
   private final int firstShard;
   private final @Nullable EpochChain[] chains;
-  private final long[] epochs;
+
   private final Map<Request, List<DeltaRow>> answers = new HashMap<>();
 
   /** Creates a feed of the shards {@code [firstShard, endShard)}. */
@@ -31,6 +34,10 @@ final class Feed {
     flushedTicks = new long[endShard];
     chains = new EpochChain[endShard];
     epochs = new long[endShard];
+  }
+
+  int getShardCount() {
+    return chains.length - firstShard;
   }
 
   boolean hasShard(int shard) {
@@ -57,9 +64,7 @@ final class Feed {
   }
 
   void finishFlush() {
-    for (int shard = firstShard; shard < flushedTicks.length; shard++) {
-      flushedTicks[shard] = log.getHeadTick(shard);
-    }
+    log.copyHeadTicks(flushedTicks);
     answers.clear();
   }
 

@@ -33,8 +33,8 @@ final class Relay implements StateMachine {
 
   static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  /** A larger bundle leaves at once, so that a storm is pipelined through the levels of a tree. */
-  private static final int MAX_BUNDLE_BYTES = 16 << 10;
+  /** Two ticks of a storm. A larger bundle leaves at once, to be pipelined through the tree. */
+  private static final int MAX_BUNDLE_BYTES = 128 << 10;
 
   /** Bounds a push of small rows to about 1 MB. */
   private static final int MAX_BUNDLE_ROW_COUNT = 1_024;
@@ -133,23 +133,43 @@ final class Relay implements StateMachine {
       restartStream(row.shard(), nowNanos);
     }
     feed.log.append(row);
-    // Below a gateway, pushes that already arrive at about the interval must not wait once more.
-    long earliestNanos = lastFlushNanos + (isBundled ? intervalNanos : intervalNanos * 3 / 4);
-    long dueNanos = isBundled ? bundle.addRow(row.shard(), nowNanos) : nowNanos;
     bundleBytes += row.getLargeKeySet().getEncodedBytes();
-    flushDeadlineNanos = Math.min(flushDeadlineNanos, Math.max(earliestNanos, dueNanos));
+    if (isBundled) {
+      scheduleFlush(intervalNanos, bundle.addRow(row.shard(), nowNanos));
+    } else {
+      scheduleForwarding(nowNanos);
+    }
+  }
+
+  /**
+   * As {@link #appendRow} for each row of a frame that continues the log and waits for no other.
+   */
+  void appendFrame(DeltaFrame frame, long nowNanos) {
+    feed.log.appendFrame(frame);
+    bundleBytes += frame.estimateWireBytes();
+    scheduleForwarding(nowNanos);
+  }
+
+  /** Below a gateway, pushes that already arrive at about the interval must not wait once more. */
+  private void scheduleForwarding(long nowNanos) {
+    scheduleFlush(intervalNanos * 3 / 4, nowNanos);
+  }
+
+  private void scheduleFlush(long minIntervalNanos, long dueNanos) {
+    flushDeadlineNanos =
+        Math.min(flushDeadlineNanos, Math.max(lastFlushNanos + minIntervalNanos, dueNanos));
   }
 
   /** Follows the rows of one push. */
   void finishRows(long nowNanos) {
-    if (bundleBytes >= MAX_BUNDLE_BYTES || feed.log.getOpenRows().size() >= MAX_BUNDLE_ROW_COUNT) {
+    if (bundleBytes >= MAX_BUNDLE_BYTES || feed.log.getUnsentRowCount() >= MAX_BUNDLE_ROW_COUNT) {
       flush(nowNanos);
     }
   }
 
   /** Discards the log of {@code shard}, whose stream starts anew. */
   void restartStream(int shard, long nowNanos) {
-    if (feed.log.getOpenRows().stream().anyMatch(row -> row.shard() == shard)) {
+    if (feed.log.hasUnsentRow(shard)) {
       flush(nowNanos);
     }
     feed.clear(shard);
@@ -270,14 +290,14 @@ final class Relay implements StateMachine {
   }
 
   private void flush(long nowNanos) {
-    List<DeltaRow> rows = feed.log.getOpenRows();
-    List<DeltaFrame> frames = feed.log.sealRows(isRelay);
+    boolean hasBulkRow = feed.log.hasUnsentBulkRow();
+    Flush flush = new Flush(feed.log.sealRows(isRelay), hasBulkRow);
     for (Subscriber subscriber : subscribers.values()) {
       subscriber.sendRepairs(nowNanos);
     }
     sequence++;
     for (Subscriber subscriber : subscribers.values()) {
-      subscriber.sendLiveRows(rows, frames, nowNanos);
+      subscriber.sendLiveRows(flush, nowNanos);
     }
     feed.finishFlush();
     bundle.finishFlush(nowNanos);

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardReceiver {
   private final int shard;
+  private final ShardReceivers table;
   private final EdgeContext context;
   private final DeltaSink sink;
   private final Relay relay;
@@ -37,20 +38,12 @@ final class ShardReceiver {
   /** For how long this edge has stalled since then. The answer may be in its own backlog. */
   private long stalledNanos;
 
-  /** Whether there is a gap or a backfill to fetch. The steady stream tests only this. */
-  private boolean isRepairing;
-
-  /** Whether the feed has yet to get the sink's chain, which it does with the next row. */
-  private boolean hasNewChain;
-
   private long backfillTick;
-  private long advancedNanos = Stamps.NONE;
-  private long nextSeenPositionNanos = Stamps.NONE;
-  private long appendedStampNanos = Stamps.NONE;
-  private long requestCount;
-  private long duplicateCount;
 
-  ShardReceiver(int shard, EdgeContext context, Relay relay) {
+  private long nextSeenPositionNanos = Stamps.NONE;
+
+  ShardReceiver(int shard, ShardReceivers table, EdgeContext context, Relay relay) {
+    this.table = table;
     this.shard = shard;
     this.context = context;
     this.sink = context.sink();
@@ -61,7 +54,7 @@ final class ShardReceiver {
     EpochChain previous = sink.getChain(shard);
     if (sink.acceptChain(shard, chain, nowNanos)) {
       if (!chain.equals(previous)) {
-        hasNewChain = true;
+        table.newChainShards.set(shard);
         upstream.scheduleAcknowledgement();
       }
     } else if (nowNanos >= nextSeenPositionNanos) {
@@ -89,7 +82,7 @@ final class ShardReceiver {
       }
     }
     offerRow(row, stripe, nowNanos);
-    if (isRepairing) {
+    if (table.repairingShards.get(shard)) {
       continueRepair(previousTick, upstream, stripe, nowNanos);
     }
   }
@@ -101,7 +94,7 @@ final class ShardReceiver {
     }
     if (reorderBuffer.isEmpty() && backfillTick == 0) {
       repairSource = null;
-      isRepairing = false;
+      table.repairingShards.clear(shard);
       return;
     }
     if (!isRequestPending(nowNanos) || (!upstream.isLocal && isLocalRequestOverdue(nowNanos))) {
@@ -120,10 +113,10 @@ final class ShardReceiver {
   /** Makes {@code upstream} the one that is asked for what this edge lacks. */
   void requestRepair(Upstream upstream, long nowNanos) {
     repairSource = upstream;
-    isRepairing = true;
+    table.repairingShards.set(shard);
     requestNanos = nowNanos;
     stalledNanos = 0;
-    requestCount++;
+    table.requestCount++;
     upstream.scheduleAcknowledgement();
   }
 
@@ -137,7 +130,9 @@ final class ShardReceiver {
    */
   void updateBackfillTick() {
     backfillTick = relay.findMissingTick(shard, sink.getMissedTick(shard));
-    isRepairing |= backfillTick > 0;
+    if (backfillTick > 0) {
+      table.repairingShards.set(shard);
+    }
   }
 
   Cursor createCursor(Upstream upstream, boolean isStandby) {
@@ -172,19 +167,6 @@ final class ShardReceiver {
             ? EdgeContext.LONG_GAP_NANOS / 2 + stalledNanos
             : context.getSilenceNanos();
     return nowNanos - Math.max(requestNanos, repairSource.repairNanos) < timeoutNanos;
-  }
-
-  /** Returns when the received tick or its stamp last advanced. */
-  long getAdvancedNanos() {
-    return advancedNanos;
-  }
-
-  long getRequestCount() {
-    return requestCount;
-  }
-
-  long getDuplicateCount() {
-    return duplicateCount;
   }
 
   long getRetainedBytes() {
@@ -226,18 +208,19 @@ final class ShardReceiver {
       case ADVANCED -> {
         if (row.toTick() > previousTick || row.fromTick() == previousTick) {
           appendRow(row, stripe, nowNanos);
-        } else if (row.stampNanos() - appendedStampNanos > context.settings().renewNanos()) {
+        } else if (row.stampNanos() - table.appendedStampsNanos[shard]
+            > context.settings().renewNanos()) {
           // The first copy came from an upstream whose clock this edge has not sampled.
           appendRow(createRenewal(row, previousTick), stripe, nowNanos);
         } else {
-          duplicateCount++;
+          table.duplicateCount++;
         }
       }
       case GAP -> {
         reorderBuffer.add(row);
-        isRepairing = true;
+        table.repairingShards.set(shard);
       }
-      case DUPLICATE, UNKNOWN_EPOCH, REJECTED -> duplicateCount++;
+      case DUPLICATE, UNKNOWN_EPOCH, REJECTED -> table.duplicateCount++;
     }
   }
 
@@ -255,10 +238,9 @@ final class ShardReceiver {
   }
 
   private void appendRow(DeltaRow row, Stripe stripe, long nowNanos) {
-    advancedNanos = nowNanos;
-    appendedStampNanos = Math.max(appendedStampNanos, row.stampNanos());
-    if (hasNewChain) {
-      hasNewChain = false;
+    table.recordAdvance(shard, row.stampNanos(), nowNanos);
+    if (table.newChainShards.get(shard)) {
+      table.newChainShards.clear(shard);
       relay.feed.setChain(shard, sink.getChain(shard));
     }
     relay.appendRow(row, stripe.isGateway(), nowNanos);

@@ -23,7 +23,7 @@ final class StreamMonitor {
 
   final List<Integer> shards;
   private final EdgeContext context;
-  private final List<ShardReceiver> receivers;
+  private final ShardReceivers receivers;
   private final long[] usualAgesNanos;
 
   /** The received ticks at the last sample, and at the one before it. */
@@ -34,7 +34,7 @@ final class StreamMonitor {
   /** The time of the last sample at which each lease was not old. */
   private final long[] youngLeaseNanos;
 
-  StreamMonitor(EdgeContext context, List<Integer> shards, List<ShardReceiver> receivers) {
+  StreamMonitor(EdgeContext context, List<Integer> shards, ShardReceivers receivers) {
     this.context = context;
     this.shards = shards;
     this.receivers = receivers;
@@ -63,7 +63,7 @@ final class StreamMonitor {
 
   /** Returns whether {@code shard} has stalled, or its lease is much older than usual. */
   boolean isLagging(int shard, long nowNanos) {
-    return nowNanos - receivers.get(shard).getAdvancedNanos()
+    return nowNanos - receivers.advancedNanos[shard]
             > context.getSilenceNanos() + context.settings().silenceNanos()
         || nowNanos - context.sink().getStampNanos(shard)
             > usualAgesNanos[shard] + context.settings().renewNanos() + context.getPushDelayNanos();

@@ -32,7 +32,7 @@ final class Stripe {
   private final int index;
   private final EdgeContext context;
   private final List<Integer> shards;
-  private final List<ShardReceiver> receivers;
+  private final ShardReceivers receivers;
   private final Upstreams upstreams;
   private final StreamMonitor monitor;
   private final List<Detour> detours;
@@ -65,7 +65,7 @@ final class Stripe {
 
   private List<Peer> members = List.of();
 
-  Stripe(int index, EdgeContext context, List<ShardReceiver> receivers, Upstreams upstreams) {
+  Stripe(int index, EdgeContext context, ShardReceivers receivers, Upstreams upstreams) {
     this.index = index;
     this.context = context;
     this.receivers = receivers;
@@ -456,8 +456,14 @@ final class Stripe {
     return position.gateways();
   }
 
+  @Nullable Address findForwarder(int shard) {
+    return hasDetours ? getDetour(shard).forwarder.getAddress() : null;
+  }
+
   int countDetours() {
-    return (int) detours.stream().filter(detour -> detour.getAddress() != null).count();
+    return !isGateway() && !hasDetours
+        ? 0
+        : (int) detours.stream().filter(detour -> detour.getAddress() != null).count();
   }
 
   void reportRenewal(RenewalListener listener, long nowNanos) {

@@ -14,6 +14,7 @@ import dev.candor.core.repair.FrameLog;
 import dev.candor.core.wire.TrafficKind;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -71,6 +72,15 @@ final class Subscriber {
   private List<Subscription> subscriptions = List.of();
   private final Relay relay;
 
+  /** By shard, the tick through which rows were sent. */
+  private final long[] sentTicks;
+
+  /** By shard, the acknowledged epoch. Until it is current, pushes carry the chain. */
+  private final long[] epochs;
+
+  /** Whether it subscribes to each shard of the feed, and {@link Subscription#isOnlyLive} holds. */
+  private boolean takesWholeFeed;
+
   /** As {@link #intervalNanos}, on an origin, whose other subscribers must not wait. */
   private long ownIntervalNanos;
 
@@ -89,6 +99,8 @@ final class Subscriber {
     this.peer = peer;
     this.channel = channel;
     subscriptionsByShard = new Subscription[relay.feed.flushedTicks.length];
+    sentTicks = new long[subscriptionsByShard.length];
+    epochs = new long[subscriptionsByShard.length];
   }
 
   /** Applies {@code message} unless a later one has overtaken it. */
@@ -120,8 +132,9 @@ final class Subscriber {
       if (relay.feed.hasShard(shard) && subscriptionsByShard[shard] == null) {
         Subscription subscription = previous[shard];
         if (subscription == null) {
-          subscription = new Subscription(relay.feed, shard);
+          subscription = new Subscription(relay.feed, shard, sentTicks);
         }
+        epochs[shard] = cursor.epoch();
         subscription.acknowledge(cursor, message.sequence(), relay.isOrigin());
         subscriptionsByShard[shard] = subscription;
         subscriptions.add(subscription);
@@ -143,6 +156,7 @@ final class Subscriber {
       subscription.setStandby(
           relay.bypassesAggregators ? peer.role() == Role.ORIGIN : subscription.isStandbyRequested);
     }
+    updateTakesWholeFeed();
   }
 
   boolean isStandbyRequested() {
@@ -179,7 +193,7 @@ final class Subscriber {
   }
 
   boolean needsRepair() {
-    return subscriptions.stream().anyMatch(Subscription::needsRepair);
+    return !isCurrent() && subscriptions.stream().anyMatch(Subscription::needsRepair);
   }
 
   /** Sends repairs while the window and the channel have room. */
@@ -201,6 +215,20 @@ final class Subscriber {
         () -> admitsBackfill(nowNanos),
         subscription -> subscription.takeBackfill(relay.getNextSequence(), mayBeOutdated),
         nowNanos);
+    updateTakesWholeFeed();
+  }
+
+  private void updateTakesWholeFeed() {
+    takesWholeFeed =
+        subscriptions.size() == relay.feed.getShardCount()
+            && subscriptions.stream().allMatch(Subscription::isOnlyLive);
+  }
+
+  /** Returns whether the unflushed rows of all shards continue what was sent, and need no chain. */
+  private boolean isCurrent() {
+    return takesWholeFeed
+        && Arrays.equals(sentTicks, relay.feed.flushedTicks)
+        && Arrays.equals(epochs, relay.feed.epochs);
   }
 
   /** Sends the rows that {@code source} takes from each subscription, while {@code hasRoom}. */
@@ -247,14 +275,17 @@ final class Subscriber {
     rows.clear();
   }
 
-  /**
-   * Sends the unflushed {@code rows}, all of which are {@code frames}. The repairs of the same
-   * flush do not hold them back.
-   */
-  void sendLiveRows(List<DeltaRow> rows, List<DeltaFrame> frames, long nowNanos) {
-    if (!isAcceptingLiveDeltas) {
+  /** Sends the rows of {@code flush}. The repairs of the same flush do not hold them back. */
+  void sendLiveRows(Flush flush, long nowNanos) {
+    if (!isAcceptingLiveDeltas || flush.frames.isEmpty()) {
       return;
     }
+    if (isCurrent() && !flush.hasBulkRow) {
+      relay.feed.log.copyHeadTicks(sentTicks);
+      sendPush(relay.createPush(TrafficKind.DELTA, List.of(), flush.frames), nowNanos);
+      return;
+    }
+    List<DeltaRow> rows = flush.getRows();
     List<DeltaRow> selected = new ArrayList<>(rows.size());
     for (DeltaRow row : rows) {
       Subscription subscription = subscriptionsByShard[row.shard()];
@@ -270,7 +301,7 @@ final class Subscriber {
     }
     if (!selected.isEmpty()) {
       List<DeltaFrame> selectedFrames =
-          selected.size() == rows.size() ? frames : FrameBuilder.packRows(selected);
+          selected.size() == rows.size() ? flush.frames : FrameBuilder.packRows(selected);
       sendPush(relay.createPush(TrafficKind.DELTA, chains, selectedFrames), nowNanos);
     }
   }
@@ -335,7 +366,7 @@ final class Subscriber {
   private void addMissingChain(Subscription subscription, List<ShardChain> chains) {
     int shard = subscription.shard;
     EpochChain chain =
-        subscription.epoch == relay.feed.getEpoch(shard) ? null : relay.feed.getChain(shard);
+        epochs[shard] == relay.feed.getEpoch(shard) ? null : relay.feed.getChain(shard);
     if (chain != null && chains.stream().noneMatch(entry -> entry.shard() == shard)) {
       chains.add(new ShardChain(shard, chain));
     }

@@ -9,11 +9,6 @@ import java.util.List;
 final class Subscription {
   final int shard;
 
-  /**
-   * The epoch that the subscriber has acknowledged. Until it is current, pushes carry the chain.
-   */
-  long epoch;
-
   /** The tick of a request that has no answer yet, or 0. */
   long missingTick;
 
@@ -23,8 +18,11 @@ final class Subscription {
   boolean isStandbyRequested;
 
   private final Feed feed;
+
+  /** The subscriber's array, of which this subscription uses the element {@code shard}. */
+  private final long[] sentTicks;
+
   private boolean isStandby;
-  private long sentTick;
 
   /** The subscriber's received tick. */
   private long cursorTick;
@@ -33,10 +31,11 @@ final class Subscription {
   private long answerSequence;
 
   /** Starts at the head. The subscriber requests anything older, from one of its upstreams. */
-  Subscription(Feed feed, int shard) {
+  Subscription(Feed feed, int shard, long[] sentTicks) {
+    this.sentTicks = sentTicks;
     this.feed = feed;
     this.shard = shard;
-    this.sentTick = feed.flushedTicks[shard];
+    sentTicks[shard] = feed.flushedTicks[shard];
   }
 
   /**
@@ -45,10 +44,10 @@ final class Subscription {
    * is still missing.
    */
   void acknowledge(Cursor cursor, long sequence, boolean isOnOrigin) {
-    epoch = cursor.epoch();
+
     cursorTick = cursor.tick();
     long flushedTick = feed.flushedTicks[shard];
-    sentTick = Math.min(Math.max(sentTick, cursor.tick()), flushedTick);
+    sentTicks[shard] = Math.min(Math.max(sentTicks[shard], cursor.tick()), flushedTick);
     isStandbyRequested = cursor.isStandby();
     if (isOnOrigin && feed.getChain(shard) == null) {
       // A replica that does not serve tracks the cursor, to continue from it once it leads.
@@ -60,8 +59,13 @@ final class Subscription {
 
   /** Stops the live rows, or resumes them at the head. */
   void setStandby(boolean isNowStandby) {
-    sentTick = isStandby ? feed.flushedTicks[shard] : sentTick;
+    sentTicks[shard] = isStandby ? feed.flushedTicks[shard] : sentTicks[shard];
     isStandby = isNowStandby;
+  }
+
+  /** Returns whether the subscriber takes live rows, and requests nothing else. */
+  boolean isOnlyLive() {
+    return !isStandby && missingTick == 0;
   }
 
   boolean needsRepair() {
@@ -73,7 +77,7 @@ final class Subscription {
    * then sends the log's frames since that tick, from the push {@code sequence} on.
    */
   long takeShortGap(long sequence) {
-    long tick = requestsGap() ? missingTick : sentTick;
+    long tick = requestsGap() ? missingTick : sentTicks[shard];
     if (!(requestsGap() || isBehind()) || !feed.log.isShortGap(shard, tick)) {
       return 0;
     }
@@ -81,7 +85,7 @@ final class Subscription {
       recordAnswer(sequence);
     }
     // The request may start after what a full window has held back, which the subscriber then has.
-    sentTick = feed.log.getHeadTick(shard);
+    sentTicks[shard] = feed.log.getHeadTick(shard);
     return tick;
   }
 
@@ -94,9 +98,9 @@ final class Subscription {
   List<DeltaRow> takeRepair(long sequence, boolean mayBeOutdated) {
     List<DeltaRow> rows = requestsGap() ? takeAnswer(sequence, mayBeOutdated) : List.of();
     if (rows.isEmpty() && isBehind()) {
-      rows = feed.readSince(shard, sentTick);
+      rows = feed.readSince(shard, sentTicks[shard]);
       if (rows.isEmpty() || rows.stream().anyMatch(FrameLog::isBulk)) {
-        sentTick = feed.flushedTicks[shard];
+        sentTicks[shard] = feed.flushedTicks[shard];
         return List.of();
       }
     }
@@ -113,11 +117,12 @@ final class Subscription {
 
   /** Returns whether the unflushed rows continue what was sent. */
   boolean takesLiveRows() {
-    return !isStandby && (sentTick == feed.flushedTicks[shard] || feed.flushedTicks[shard] == 0);
+    return !isStandby
+        && (sentTicks[shard] == feed.flushedTicks[shard] || feed.flushedTicks[shard] == 0);
   }
 
   void recordSent(long tick) {
-    sentTick = Math.min(Math.max(sentTick, tick), feed.log.getHeadTick(shard));
+    sentTicks[shard] = Math.min(Math.max(sentTicks[shard], tick), feed.log.getHeadTick(shard));
   }
 
   /** Returns whether the subscriber cannot advance without the answer to its request. */
@@ -138,7 +143,7 @@ final class Subscription {
   }
 
   private boolean isBehind() {
-    return !isStandby && sentTick < feed.flushedTicks[shard];
+    return !isStandby && sentTicks[shard] < feed.flushedTicks[shard];
   }
 
   private void recordAnswer(long sequence) {

@@ -1,7 +1,6 @@
 package dev.candor.core.broadcast;
 
 import dev.candor.core.delta.DeltaFrame;
-import dev.candor.core.delta.DeltaRow;
 import dev.candor.core.lease.PeerClocks;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Address;
@@ -90,10 +89,9 @@ final class Upstream {
   }
 
   /** Takes a row whose stamp is on this node's clock. */
-  void recordRow(DeltaRow row) {
-    int shard = row.shard();
-    deliveredTicks[shard] = Math.max(deliveredTicks[shard], row.toTick());
-    stampsNanos[shard] = Math.max(stampsNanos[shard], row.stampNanos());
+  void recordRow(int shard, long toTick, long stampNanos) {
+    deliveredTicks[shard] = Math.max(deliveredTicks[shard], toTick);
+    stampsNanos[shard] = Math.max(stampsNanos[shard], stampNanos);
   }
 
   void scheduleAcknowledgement() {

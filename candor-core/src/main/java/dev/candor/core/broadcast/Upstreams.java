@@ -6,12 +6,10 @@ import dev.candor.core.repair.Cursor;
 import dev.candor.core.wire.Lane;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +20,7 @@ final class Upstreams {
 
   final AggregatorSelector aggregators;
   private final EdgeContext context;
-  private final List<ShardReceiver> receivers;
+  private final ShardReceivers receivers;
   private final Relay relay;
   private final Map<Address, Upstream> upstreams = new LinkedHashMap<>();
   private final List<Upstream> dueUpstreams = new ArrayList<>();
@@ -30,7 +28,7 @@ final class Upstreams {
   private int roundCount;
   private long messageCount;
 
-  Upstreams(EdgeContext context, List<ShardReceiver> receivers, Relay relay) {
+  Upstreams(EdgeContext context, ShardReceivers receivers, Relay relay) {
     this.context = context;
     this.relay = relay;
     this.receivers = receivers;
@@ -42,11 +40,16 @@ final class Upstreams {
   }
 
   /** Returns the upstream with the latest stamp of {@code shard}, if that stamp is fresh. */
-  Optional<Address> findFreshest(int shard, long nowNanos) {
-    return upstreams.values().stream()
-        .filter(upstream -> Stamps.isFresh(upstream.stampsNanos[shard], nowNanos))
-        .max(Comparator.comparingLong(upstream -> upstream.stampsNanos[shard]))
-        .map(upstream -> upstream.address);
+  @Nullable Address findFreshest(int shard, long nowNanos) {
+    Upstream freshest = null;
+    for (Upstream upstream : upstreams.values()) {
+      if (freshest == null || upstream.stampsNanos[shard] > freshest.stampsNanos[shard]) {
+        freshest = upstream;
+      }
+    }
+    return freshest != null && Stamps.isFresh(freshest.stampsNanos[shard], nowNanos)
+        ? freshest.address
+        : null;
   }
 
   /** Reports that a stripe has changed its sources. */
@@ -122,7 +125,7 @@ final class Upstreams {
   private boolean isIdleReplica(Upstream upstream, long nowNanos) {
     int shard = upstream.shards.nextSetBit(0);
     return nowNanos - upstream.activeNanos > Relay.EXPIRY_NANOS
-        && nowNanos - receivers.get(shard).getAdvancedNanos() < context.settings().silenceNanos()
+        && nowNanos - receivers.advancedNanos[shard] < context.settings().silenceNanos()
         && context.topology().origins().get(shard).contains(upstream.address);
   }
 

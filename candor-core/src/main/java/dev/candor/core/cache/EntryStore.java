@@ -211,6 +211,11 @@ public final class EntryStore implements Invalidator, HeldValues {
   }
 
   @Override
+  public void prepareRows(int rowCount) {
+    filter.prefetchWords(rowCount);
+  }
+
+  @Override
   public void dropShard(int shard) {
     logs.dropLog(shard);
     droppingShards.set(shard);

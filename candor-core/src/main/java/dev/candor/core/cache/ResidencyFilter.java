@@ -20,7 +20,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class ResidencyFilter {
   private static final int MAX_IDS_PER_WORD = 3;
-  private static final int MIN_WORD_COUNT = 64;
+  private static final int MIN_WORD_COUNT = 256;
+  private static final int WORDS_PER_CACHE_LINE = 8;
+
+  /** A row of the reference stream has 39 IDs, each of which loads a line. */
+  private static final int PREFETCHED_LINES_PER_ROW = 48;
 
   /** A step of a rebuild copies whole tables until it has this many IDs. */
   private static final int REBUILD_STEP_SIZE = 1_024;
@@ -61,6 +65,18 @@ final class ResidencyFilter {
     }
   }
 
+  /** Loads the filter in order if {@code rowCount} rows would load most of it at random. */
+  void prefetchWords(int rowCount) {
+    if (words.length <= rowCount * PREFETCHED_LINES_PER_ROW * WORDS_PER_CACHE_LINE) {
+      long sum = 0;
+      for (int index = 0; index < words.length; index += WORDS_PER_CACHE_LINE) {
+        sum += words[index];
+      }
+      // The store keeps the compiler from removing the loads.
+      block[0] = sum;
+    }
+  }
+
   /** Visits the IDs in {@code keyIds[start, end)} that may have been added for {@code shard}. */
   void forEachCandidate(int shard, int[] keyIds, int start, int end, IntConsumer action) {
     for (int offset = start; offset < end && idCount > 0; offset += Long.SIZE) {
@@ -75,16 +91,18 @@ final class ResidencyFilter {
     long[] filterWords = words;
     // The loop of loads is kept so short that the processor starts many of them at once.
     for (int index = 0; index < count; index++) {
-      block[index] = getWordIndex(filterWords, computeHash(shard, keyIds[offset + index]));
-    }
-    for (int index = 0; index < count; index++) {
-      block[index] = filterWords[(int) block[index]];
+      block[index] =
+          filterWords[getWordIndex(filterWords, computeHash(shard, keyIds[offset + index]))];
     }
     long candidates = 0;
     for (int index = 0; index < count; index++) {
-      long missingBits = computeMask(computeHash(shard, keyIds[offset + index])) & ~block[index];
-      // The count of leading zeros is 64 exactly if no bit is missing.
-      candidates |= (long) (Long.numberOfLeadingZeros(missingBits) >>> 6) << index;
+      long word = block[index];
+      int bits = (int) computeHash(shard, keyIds[offset + index]);
+      // At most 3% of absent IDs pass the first two bits of computeMask, so the branch is
+      // predictable.
+      if ((word >>> (bits >>> 26) & word >>> (bits >>> 20) & 1) != 0) {
+        candidates |= (word >>> (bits >>> 14) & word >>> (bits >>> 8) & 1) << index;
+      }
     }
     return candidates;
   }

@@ -200,7 +200,7 @@ public final class CausalState {
     }
     int dependencyCount = row.readDependencies(rowDependencies);
     if (hasNewTicks) {
-      dependencies.addRow(tick, rowDependencies, dependencyCount, isJoin, nowNanos);
+      dependencies.addRow(tick, rowDependencies, dependencyCount, isJoin);
       if (isJoin || (!stream.isLeaseLive(nowNanos) && row.getIdCount() > 0)) {
         stream.lapsedChangeNanos = nowNanos;
       }
@@ -218,7 +218,8 @@ public final class CausalState {
   }
 
   /** Follows the rows of one update. */
-  void finishRows() {
+  void finishRows(long nowNanos) {
+    dependencies.finishRows(nowNanos);
     if (applied.isUpdateDue()) {
       publishApplied();
     }

@@ -1,5 +1,6 @@
 package dev.candor.core.causal;
 
+import dev.candor.core.delta.DeltaFrame;
 import dev.candor.core.delta.DeltaRow;
 import dev.candor.core.lease.Stamps;
 import java.util.List;
@@ -36,10 +37,25 @@ final class DeltaApplier {
   void applyDecisions(List<Decision> decisions, long nowNanos) {
     long idCount = 0;
     for (Decision decision : decisions) {
-      idCount += applyDecision(decision, nowNanos);
+      idCount +=
+          applyRow(
+              decision.row, decision.isGap, decision.previousTick, decision.stampNanos, nowNanos);
     }
-    state.finishRows();
-    invalidationCount.setOpaque(invalidationCount.getPlain() + idCount);
+    finishRows(idCount, nowNanos);
+  }
+
+  /**
+   * Applies a frame whose rows all continue their streams, each with its element of {@code
+   * stampsNanos}.
+   */
+  void applyFrame(DeltaFrame frame, long[] stampsNanos, long nowNanos) {
+    invalidator.prepareRows(stampsNanos.length);
+    long idCount = 0;
+    for (int index = 0; index < stampsNanos.length; index++) {
+      DeltaRow row = frame.getRow(index);
+      idCount += applyRow(row, /* isGap= */ false, row.fromTick(), stampsNanos[index], nowNanos);
+    }
+    finishRows(idCount, nowNanos);
   }
 
   /** Follows {@code chain}. If it replaces the history, the stream is then joined anew. */
@@ -72,6 +88,11 @@ final class DeltaApplier {
     invalidationCount.setOpaque(invalidationCount.getPlain() + row.getIdCount());
   }
 
+  private void finishRows(long idCount, long nowNanos) {
+    state.finishRows(nowNanos);
+    invalidationCount.setOpaque(invalidationCount.getPlain() + idCount);
+  }
+
   /** Accounts for the ticks before {@code row}, which is yet to be published. */
   private void joinStream(ShardStream stream, DeltaRow row) {
     if (stream.receivedTick > 0) {
@@ -83,15 +104,15 @@ final class DeltaApplier {
   }
 
   /** Returns the number of IDs that advanced a stream. */
-  private int applyDecision(Decision decision, long nowNanos) {
-    DeltaRow row = decision.row;
+  private int applyRow(
+      DeltaRow row, boolean isGap, long previousTick, long stampNanos, long nowNanos) {
     ShardStream stream = state.getStream(row.shard());
-    boolean isGap = decision.isGap;
-    boolean hasNewTicks = row.toTick() > decision.previousTick;
+
+    boolean hasNewTicks = row.toTick() > previousTick;
     int packedCount = hasNewTicks ? row.readIds(keyIds) : 0;
     if (stream.receivedTick == 0) {
       // While the cache drops the shard, the join waits for a later row at the receiver's tick.
-      if (isGap || row.toTick() < decision.previousTick || invalidator.isDropping(row.shard())) {
+      if (isGap || row.toTick() < previousTick || invalidator.isDropping(row.shard())) {
         return 0;
       }
       stream.recentDeltas.reset(row.toTick());
@@ -108,7 +129,7 @@ final class DeltaApplier {
     if (isGap) {
       stream.recentDeltas.addOutOfOrder(row);
     } else {
-      state.advance(row, keyIds, packedCount, decision.stampNanos, nowNanos);
+      state.advance(row, keyIds, packedCount, stampNanos, nowNanos);
     }
     stream.recordSeenRow(row);
     return isGap || !hasNewTicks ? 0 : packedCount + row.getLargeKeySet().size();

@@ -2,6 +2,7 @@ package dev.candor.core.causal;
 
 import dev.candor.core.causal.DeltaApplier.Decision;
 import dev.candor.core.delta.Delta;
+import dev.candor.core.delta.DeltaFrame;
 import dev.candor.core.delta.DeltaRow;
 import dev.candor.core.delta.Lineage;
 import dev.candor.core.lease.Stamps;
@@ -100,10 +101,7 @@ public final class DeltaReceiver implements DeltaSink {
     if (!isInHistory(row)) {
       return Outcome.UNKNOWN_EPOCH;
     }
-    // An earlier run of this edge may have served any write that was sealed before this one began.
-    long stampNanos =
-        Math.max(
-            stampsNanos[shard], row.stampNanos() >= startNanos ? row.stampNanos() : Stamps.NONE);
+    long stampNanos = combineStamps(shard, row.stampNanos());
     long receivedTick = receivedTicks[shard];
     Outcome outcome = Outcome.ADVANCED;
     if (receivedTick == 0) {
@@ -124,14 +122,32 @@ public final class DeltaReceiver implements DeltaSink {
       receivedTicks[shard] = Math.max(receivedTick, row.toTick());
       stampsNanos[shard] = stampNanos;
     }
-    if (row.toTick() >= seenTicks[shard]) {
-      seenTicks[shard] = row.toTick();
-      seenEpochs[shard] = row.epoch();
-      seenWriteCounts[shard] = row.getWriteCount();
-    }
+    recordSeenRow(row.frame(), row.index(), shard, row.toTick());
     largeIdCount += row.getLargeKeySet().size();
     decisions.add(new Decision(row, outcome == Outcome.GAP, receivedTick, stampNanos));
     return outcome;
+  }
+
+  @Override
+  public boolean tryAcceptFrame(DeltaFrame frame, long nowNanos) {
+    if (!continuesStreams(frame) || !frame.isSupported() || updates.isFull()) {
+      return false;
+    }
+    finishRows(nowNanos);
+    long[] rowStampsNanos = new long[frame.getRowCount()];
+    for (int row = 0; row < rowStampsNanos.length; row++) {
+      int shard = frame.getShard(row);
+      receivedTicks[shard] = frame.getToTick(row);
+      stampsNanos[shard] = combineStamps(shard, frame.getStampNanos(row));
+      rowStampsNanos[row] = stampsNanos[shard];
+      recordSeenRow(frame, row, shard, receivedTicks[shard]);
+    }
+    updates.addUpdate(
+        applyNanos -> applier.applyFrame(frame, rowStampsNanos, applyNanos),
+        rowStampsNanos.length,
+        frame.countLargeIds() > MAX_QUICK_ID_COUNT,
+        nowNanos);
+    return true;
   }
 
   @Override
@@ -212,6 +228,43 @@ public final class DeltaReceiver implements DeltaSink {
   @Override
   public Position getSeenPosition(int shard) {
     return histories[shard].getSeenPosition(getStreamPosition(shard));
+  }
+
+  private boolean continuesStreams(DeltaFrame frame) {
+    int previousShard = -1;
+    long previousTick = 0;
+    for (int row = 0; row < frame.getRowCount(); row++) {
+      int shard = frame.getShard(row);
+      if (shard >= receivedTicks.length) {
+        return false;
+      }
+      long receivedTick = shard == previousShard ? previousTick : receivedTicks[shard];
+      previousShard = shard;
+      previousTick = frame.getToTick(row);
+      if (receivedTick == 0
+          || frame.getFromTick(row) != receivedTick
+          || previousTick == receivedTick
+          || frame.getIncarnation(row) != incarnations[shard]
+          || frame.getEpoch(row) != epochs[shard]) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * An earlier run of this edge may have served any write that was sealed before this one began.
+   */
+  private long combineStamps(int shard, long rowStampNanos) {
+    return Math.max(stampsNanos[shard], rowStampNanos >= startNanos ? rowStampNanos : Stamps.NONE);
+  }
+
+  private void recordSeenRow(DeltaFrame frame, int row, int shard, long toTick) {
+    if (toTick >= seenTicks[shard]) {
+      seenTicks[shard] = toTick;
+      seenEpochs[shard] = frame.getEpoch(row);
+      seenWriteCounts[shard] = frame.getWriteCount(row);
+    }
   }
 
   /** Returns whether {@code row} follows a long gap, and would renew the lease. */

@@ -1,5 +1,6 @@
 package dev.candor.core.causal;
 
+import dev.candor.core.delta.DeltaFrame;
 import dev.candor.core.delta.DeltaRow;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,13 @@ public interface DeltaSink {
 
   /** Takes a row whose stamp is already translated into this node's clock. */
   Outcome acceptRow(DeltaRow row, long nowNanos);
+
+  /**
+   * Takes all rows of {@code frame} if each starts at its shard's received tick, has later ticks
+   * and is of the current epoch, so that each is {@link Outcome#ADVANCED}. Otherwise it changes
+   * nothing.
+   */
+  boolean tryAcceptFrame(DeltaFrame frame, long nowNanos);
 
   /** Takes a row that may continue {@link #getMissedTick}. It advances no position and no lease. */
   void acceptMissedRow(DeltaRow row, long nowNanos);

@@ -17,8 +17,12 @@ public final class DependencyHistory {
   /** When a delta last named a tick above {@link #sealedTicks}. */
   private final long[] increaseNanos;
 
+  /** The highest ticks that the rows since {@link #finishRows} have named. */
+  private final long[] namedTicks;
+
   DependencyHistory(ShardStream[] streams) {
     this.streams = streams;
+    namedTicks = new long[streams.length];
     highestTicks = new long[streams.length];
     sealedTicks = new long[streams.length];
     increaseNanos = new long[streams.length];
@@ -51,23 +55,30 @@ public final class DependencyHistory {
    *
    * @param isJoin whether the stream begins with it, so that earlier dependencies are unknown
    */
-  void addRow(long toTick, long[] dependencies, int count, boolean isJoin, long nowNanos) {
-    for (int shard = 0; isJoin && shard < streams.length; shard++) {
-      addDependency(shard, toTick, nowNanos);
+  void addRow(long toTick, long[] dependencies, int count, boolean isJoin) {
+    for (int shard = 0; isJoin && shard < namedTicks.length; shard++) {
+      namedTicks[shard] = Math.max(namedTicks[shard], toTick);
     }
     for (int index = 0; index < count; index++) {
       int shard = (int) dependencies[index];
-      if (shard < streams.length) {
-        addDependency(shard, toTick - (dependencies[index] >> Integer.SIZE), nowNanos);
+      if (shard < namedTicks.length) {
+        // Whether a dependency is the highest is unpredictable, so the maximum takes no branch.
+        long excess = toTick - (dependencies[index] >> Integer.SIZE) - namedTicks[shard];
+        namedTicks[shard] += excess & ~(excess >> 63);
       }
     }
   }
 
-  private void addDependency(int shard, long tick, long nowNanos) {
-    if (tick > sealedTicks[shard]) {
-      highestTicks[shard] = Math.max(highestTicks[shard], tick);
-      sealedTicks[shard] = Math.min(tick, streams[shard].highestTick);
-      increaseNanos[shard] = nowNanos;
+  /** Follows the rows of one update, which had all arrived by {@code nowNanos}. */
+  void finishRows(long nowNanos) {
+    for (int shard = 0; shard < namedTicks.length; shard++) {
+      long tick = namedTicks[shard];
+      namedTicks[shard] = 0;
+      if (tick > sealedTicks[shard]) {
+        highestTicks[shard] = Math.max(highestTicks[shard], tick);
+        sealedTicks[shard] = Math.min(tick, streams[shard].highestTick);
+        increaseNanos[shard] = nowNanos;
+      }
     }
   }
 }

@@ -30,6 +30,9 @@ public interface Invalidator {
             Stamps.NONE));
   }
 
+  /** Announces {@code rowCount} rows, so that the cache can load its index ahead of them. */
+  default void prepareRows(int rowCount) {}
+
   /** Starts to drop every entry of a shard whose history an operator has replaced. */
   void dropShard(int shard);
 

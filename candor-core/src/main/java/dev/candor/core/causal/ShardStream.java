@@ -25,6 +25,9 @@ public final class ShardStream {
   private static final AtomicLongFieldUpdater<ShardStream> STAMP_NANOS =
       AtomicLongFieldUpdater.newUpdater(ShardStream.class, "stampNanos");
 
+  private static final AtomicLongFieldUpdater<ShardStream> HIGHEST_TICK =
+      AtomicLongFieldUpdater.newUpdater(ShardStream.class, "highestTick");
+
   final RecentDeltas recentDeltas;
   final ShardHistory history = new ShardHistory();
 
@@ -195,7 +198,7 @@ public final class ShardStream {
 
   /** Records a row of this stream's history, in or out of order. */
   void recordSeenRow(DeltaRow row) {
-    highestTick = Math.max(highestTick, row.toTick());
+    HIGHEST_TICK.lazySet(this, Math.max(highestTick, row.toTick()));
     if (row.toTick() >= seenPositionTick) {
       seenPositionIncarnation = row.incarnation();
       seenPositionEpoch = row.epoch();

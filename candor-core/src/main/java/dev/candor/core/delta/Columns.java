@@ -21,18 +21,17 @@ final class Columns {
 
   private final int endOffset;
 
-  /** Reads the table at {@code offset}. A sum that overflows yields a negative value. */
-  Columns(byte[] bytes, int offset, int columnCount, int rowCount) {
+  /** Reads the table at the start of padded {@code bytes}. A sum that overflows is negative. */
+  Columns(byte[] bytes, int columnCount, int rowCount) {
     this.bytes = bytes;
     layout = new long[2 * columnCount];
-    WireReader reader = new WireReader(bytes, offset, bytes.length - offset);
+    WireReader reader = new WireReader(bytes, 0, bytes.length - Bits.PADDING_BYTES);
     for (int column = 0; column < columnCount; column++) {
       layout[2 * column] = reader.readVarLong();
       int width = rowCount == 1 ? 0 : reader.readVarInt(Long.BYTES);
-      layout[2 * column + 1] = (long) (bytes.length - reader.getRemainingBytes()) << 8 | width;
-      reader.skipBytes(width * rowCount);
+      layout[2 * column + 1] = (long) reader.advance(width * rowCount) << 8 | width;
     }
-    endOffset = bytes.length - reader.getRemainingBytes();
+    endOffset = reader.advance(0);
   }
 
   /** Writes {@code values}, which holds the {@code rowCount} values of each column in turn. */
@@ -58,11 +57,9 @@ final class Columns {
   long getValue(int column, int row) {
     long position = layout[2 * column + 1];
     int width = (int) position & 0xFF;
-    if (width == 0) {
-      return layout[2 * column];
-    }
-    long word = Bits.readWord(bytes, (int) (position >>> 8) + row * width);
-    return layout[2 * column] + (word & (-1L >>> (Long.SIZE - Byte.SIZE * width)));
+    long word = Bits.readPaddedWord(bytes, (int) (position >>> 8) + row * width);
+    // Two shifts give the masks of 0 and 8 bytes without a branch.
+    return layout[2 * column] + (word & ~(-1L << (4 * width) << (4 * width)));
   }
 
   /** Returns the offset of the byte after the table. */

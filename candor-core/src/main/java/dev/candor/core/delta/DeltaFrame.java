@@ -7,6 +7,7 @@ import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +53,9 @@ public final class DeltaFrame {
   private static final long MAX_TICK = 1L << 60;
   private static final long MAX_STAMP = -(Stamps.NONE >> STAMP_SHIFT);
 
+  /** Ends with {@link Bits#PADDING_BYTES}, which are not sent. */
   final byte[] body;
+
   final Columns columns;
   private final int rowCount;
   private final long baseStampNanos;
@@ -61,7 +64,7 @@ public final class DeltaFrame {
   private final @Nullable RowFields[] fields;
 
   DeltaFrame(byte[] body, int rowCount, @Nullable RowFields[] fields, long baseStampNanos) {
-    this(body, new Columns(body, 0, COLUMN_COUNT, rowCount), rowCount, fields, baseStampNanos);
+    this(body, new Columns(body, COLUMN_COUNT, rowCount), rowCount, fields, baseStampNanos);
   }
 
   private DeltaFrame(
@@ -84,7 +87,7 @@ public final class DeltaFrame {
       throw new MalformedMessageException(
           "a frame's row count " + rowCount + " or stamp " + stamp + " is out of range");
     }
-    byte[] body = reader.readBytes();
+    byte[] body = reader.readPaddedBytes(Bits.PADDING_BYTES);
     int fieldsCount = reader.readVarInt(rowCount);
     @Nullable RowFields[] fields = new RowFields[fieldsCount == 0 ? 0 : rowCount];
     DeltaFrame frame = new DeltaFrame(body, rowCount, fields, stamp << STAMP_SHIFT);
@@ -104,7 +107,8 @@ public final class DeltaFrame {
   public void encode(WireWriter writer) {
     writer.writeSignedVarLong(baseStampNanos >> STAMP_SHIFT);
     writer.writeVarLong(rowCount);
-    writer.writeBytes(body);
+    writer.writeVarLong(getBodyBytes());
+    writer.writeRawBytes(body, 0, getBodyBytes());
     writer.writeVarLong(
         fields.length == 0 ? 0 : Arrays.stream(fields).filter(Objects::nonNull).count());
     for (int row = 0; row < fields.length; row++) {
@@ -137,20 +141,74 @@ public final class DeltaFrame {
     return columns.getValue(TO_TICK, row);
   }
 
-  public DeltaRow getRow(int row) {
-    long toTick = getToTick(row);
+  public long getFromTick(int row) {
+    return getToTick(row) - columns.getValue(TICK_COUNT, row);
+  }
+
+  public long getIncarnation(int row) {
+    return columns.getValue(INCARNATION, row);
+  }
+
+  public long getEpoch(int row) {
+    return columns.getValue(EPOCH, row);
+  }
+
+  public long getWriteCount(int row) {
+    return columns.getValue(WRITE_COUNT, row);
+  }
+
+  /** Returns the stamp of {@code row} on the holder's clock. */
+  public long getStampNanos(int row) {
     long age = columns.getValue(AGE, row);
+    return age == NO_STAMP_AGE
+        ? Stamps.NONE
+        : Math.max(baseStampNanos - (age << STAMP_SHIFT), Stamps.NONE);
+  }
+
+  public DeltaRow getRow(int row) {
     return new DeltaRow(
         this,
         row,
         getShard(row),
-        columns.getValue(INCARNATION, row),
-        columns.getValue(EPOCH, row),
-        toTick - columns.getValue(TICK_COUNT, row),
-        toTick,
-        age == NO_STAMP_AGE
-            ? Stamps.NONE
-            : Math.max(baseStampNanos - (age << STAMP_SHIFT), Stamps.NONE));
+        getIncarnation(row),
+        getEpoch(row),
+        getFromTick(row),
+        getToTick(row),
+        getStampNanos(row));
+  }
+
+  public boolean hasAnyShard(BitSet shards) {
+    for (int row = 0; row < rowCount && !shards.isEmpty(); row++) {
+      if (shards.get(getShard(row))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether every row {@linkplain DeltaRow#isSupported is supported}. */
+  public boolean isSupported() {
+    for (RowFields rowFields : fields) {
+      if (rowFields != null && !rowFields.isSupported()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the IDs of a {@linkplain DeltaRow#isLarge large} row, and otherwise the empty set. */
+  public KeySet getLargeKeySet(int row) {
+    RowFields rowFields = findFields(row);
+    return rowFields == null ? KeySet.EMPTY : rowFields.largeKeySet();
+  }
+
+  /** Returns the number of IDs in all large rows. */
+  public long countLargeIds() {
+    long idCount = 0;
+    for (int row = 0; row < fields.length; row++) {
+      idCount += getLargeKeySet(row).size();
+    }
+    return idCount;
   }
 
   public List<DeltaRow> listRows() {
@@ -177,7 +235,7 @@ public final class DeltaFrame {
 
   /** Returns an upper estimate of the encoded size. */
   public int estimateWireBytes() {
-    int byteCount = 12 + body.length;
+    int byteCount = 12 + getBodyBytes();
     for (RowFields rowFields : fields) {
       byteCount += rowFields == null ? 0 : rowFields.estimateWireBytes();
     }
@@ -186,7 +244,7 @@ public final class DeltaFrame {
 
   /** Returns an estimate of the retained heap, with compressed references. */
   public int estimateHeapBytes() {
-    int byteCount = 288 + body.length;
+    int byteCount = 280 + body.length;
     for (RowFields rowFields : fields) {
       byteCount += rowFields == null ? 0 : rowFields.estimateHeapBytes();
     }
@@ -200,6 +258,10 @@ public final class DeltaFrame {
   /** Returns the offset of a row's payload in {@link #body}, or for the row count its end. */
   int getPayloadOffset(int row) {
     return columns.getEndOffset() + (row == 0 ? 0 : (int) columns.getValue(PAYLOAD_END, row - 1));
+  }
+
+  private int getBodyBytes() {
+    return body.length - Bits.PADDING_BYTES;
   }
 
   private void validateRows() {
@@ -229,9 +291,9 @@ public final class DeltaFrame {
       previousShard = shard;
       previousEnd = end;
     }
-    if (columns.getEndOffset() + previousEnd != body.length) {
+    if (columns.getEndOffset() + previousEnd != getBodyBytes()) {
       throw new MalformedMessageException(
-          "the payloads of a frame do not end at its " + body.length + " bytes");
+          "the payloads of a frame do not end at its " + getBodyBytes() + " bytes");
     }
   }
 

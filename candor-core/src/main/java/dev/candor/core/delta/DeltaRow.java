@@ -64,7 +64,7 @@ public record DeltaRow(
   }
 
   public long getWriteCount() {
-    return frame.columns.getValue(DeltaFrame.WRITE_COUNT, index);
+    return frame.getWriteCount(index);
   }
 
   public Lineage getLineage() {
@@ -78,7 +78,7 @@ public record DeltaRow(
 
   /** Returns the IDs of a large row, and the empty set for any other. */
   public KeySet getLargeKeySet() {
-    return getFields().largeKeySet();
+    return frame.getLargeKeySet(index);
   }
 
   public int getIdCount() {

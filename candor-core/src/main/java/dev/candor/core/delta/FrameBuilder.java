@@ -42,7 +42,7 @@ public final class FrameBuilder {
     RowFields fields =
         new RowFields(isLarge ? delta.keyIds() : KeySet.EMPTY, delta.commitTimes(), addedFields);
     return new DeltaFrame(
-        body.toByteArray(),
+        toPaddedArray(body),
         1,
         fields.equals(RowFields.NONE) ? new RowFields[0] : new RowFields[] {fields},
         delta.stampNanos());
@@ -53,11 +53,17 @@ public final class FrameBuilder {
    * all there, one after another, is reused if it is the only one or has many rows.
    */
   public static List<DeltaFrame> packRows(List<DeltaRow> rows) {
+    return packRows(rows, MIN_KEPT_ROW_COUNT);
+  }
+
+  /** As {@link #packRows(List)}, where many rows are at least {@code minKeptRowCount}. */
+  public static List<DeltaFrame> packRows(List<DeltaRow> rows, int minKeptRowCount) {
     List<DeltaFrame> frames = new ArrayList<>(1);
     int start = 0;
     for (int index = 0; index < rows.size(); ) {
       DeltaFrame frame = rows.get(index).frame();
-      if (frame.getRowCount() >= MIN_KEPT_ROW_COUNT && hasWholeFrame(rows, index)) {
+      if (frame.getRowCount() >= Math.max(MIN_KEPT_ROW_COUNT, minKeptRowCount)
+          && hasWholeFrame(rows, index)) {
         addFrames(rows.subList(start, index), frames);
         frames.add(frame);
         index += frame.getRowCount();
@@ -127,7 +133,12 @@ public final class FrameBuilder {
       body.writeRawBytes(
           row.frame().body, offset, row.frame().getPayloadOffset(row.index() + 1) - offset);
     }
-    return new DeltaFrame(body.toByteArray(), rowCount, fields, baseStampNanos);
+    return new DeltaFrame(toPaddedArray(body), rowCount, fields, baseStampNanos);
+  }
+
+  private static byte[] toPaddedArray(WireWriter body) {
+    body.writeLowBytes(0, Bits.PADDING_BYTES);
+    return body.toByteArray();
   }
 
   /** An age is subtracted on other clocks, so it gets the allowance of a translation. */

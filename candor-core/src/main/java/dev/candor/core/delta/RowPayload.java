@@ -65,7 +65,7 @@ final class RowPayload {
     int mask = (int) ((1L << width) - 1);
     int keyId = keyIds[0];
     for (int index = 1, bit = offset * Byte.SIZE; index < idCount; index++, bit += width) {
-      keyId += (int) Bits.readWindow(bytes, bit) & mask;
+      keyId += (int) Bits.readPaddedWindow(bytes, bit) & mask;
       keyIds[index] = keyId & Integer.MAX_VALUE;
     }
   }
@@ -77,7 +77,7 @@ final class RowPayload {
     int shardBits = getShardBits(widths);
     int bit = (offset + countIdBytes(idCount, widths)) * Byte.SIZE;
     for (int index = 0; index < count; index++, bit += width) {
-      long code = Bits.readWindow(bytes, bit) & ((1L << width) - 1);
+      long code = Bits.readPaddedWindow(bytes, bit) & ((1L << width) - 1);
       dependencies[index] = code >>> shardBits << Integer.SIZE | (code & ((1L << shardBits) - 1));
     }
   }

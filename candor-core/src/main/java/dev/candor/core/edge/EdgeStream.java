@@ -21,7 +21,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
-import java.util.stream.IntStream;
 
 /**
  * The part of an edge that receives, relays and renews the stream. It shares only a {@link
@@ -38,7 +37,7 @@ public final class EdgeStream implements StateMachine {
   private final DeltaQueue deltas;
   private final LongPredicate applier;
   private final ForwardingNetwork network;
-  private final int shardCount;
+
   private volatile Members members;
   private volatile BroadcastStatus status;
   private volatile List<List<Address>> detoursByShard;
@@ -56,7 +55,7 @@ public final class EdgeStream implements StateMachine {
     this.applier = applier;
     this.deltas = deltas;
     this.network = network;
-    shardCount = topology.shardCount();
+
     members = new Members(List.of(self), List.of(), -1, false);
     clocks = new PeerClocks(self, network);
     MemberView view =
@@ -85,7 +84,7 @@ public final class EdgeStream implements StateMachine {
     summaries = summaryFactory.apply(view);
     disseminator.setRenewalListener(summaries::onRenewal);
     status = disseminator.getStatus();
-    detoursByShard = Collections.nCopies(shardCount, List.of());
+    detoursByShard = Collections.nCopies(topology.shardCount(), List.of());
   }
 
   public static boolean isStreamMessage(Message message) {
@@ -142,7 +141,7 @@ public final class EdgeStream implements StateMachine {
       nextPublicationNanos = nowNanos + PeerClocks.PING_INTERVAL_NANOS;
       status = disseminator.getStatus();
       network.setForwarders(disseminator.getForwardersByOrigin());
-      detoursByShard = IntStream.range(0, shardCount).mapToObj(disseminator::listNextHops).toList();
+      detoursByShard = disseminator.listNextHops();
     }
     return deadlineNanos;
   }

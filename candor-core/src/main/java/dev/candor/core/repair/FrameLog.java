@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * The frames that a node has relayed. For each shard their rows are a contiguous suffix of its
  * stream, before which there may be contiguous older rows from upstream: the backfill.
  *
- * <p>Rows are appended one at a time, and {@link #sealRows} turns them into frames. That is the
- * frame in which they arrived, unless some of its rows were duplicates or they came in many.
+ * <p>A frame is appended as it arrived. If some of its rows were duplicates, or the rows came in
+ * many frames, they are appended one at a time and stay open until they are packed into one.
  */
 public final class FrameLog {
   /** How far before the requested tick an answer may start. The excess costs revalidations. */
@@ -59,7 +59,7 @@ public final class FrameLog {
   private final long maxBytes;
   private final Map<Integer, ArrayDeque<LongRow>> longRowsByShard = new HashMap<>();
   private final Map<Integer, Backfill> backfillsByShard = new HashMap<>();
-  private List<DeltaRow> openRows = new ArrayList<>();
+  private final List<DeltaRow> openRows = new ArrayList<>();
 
   /** A ring of the frames {@code [firstNumber, frameCount)}, whose length is a power of two. */
   private @Nullable Entry[] entries = new Entry[256];
@@ -78,6 +78,11 @@ public final class FrameLog {
   /** The frames ever sealed, which is the number of the next one. */
   private long frameCount;
 
+  /** The first frame that {@link #sealRows} has not returned. */
+  private long unsentNumber;
+
+  private int unsentRowCount;
+  private boolean hasUnsentBulkRow;
   private long sealedRowCount;
   private long rowCount;
   private long byteCount;
@@ -121,41 +126,48 @@ public final class FrameLog {
   }
 
   public void append(DeltaRow row) {
-    int shard = row.shard();
-    if (row.fromTick() != headTicks[shard]) {
-      tailTicks[shard] =
-          headTicks[shard] == 0 ? row.fromTick() : Math.min(tailTicks[shard], row.fromTick());
-    }
-    if (row.isLarge() || row.toTick() - row.fromTick() > SLACK_TICKS) {
-      largeTicks[shard] = row.toTick();
-    }
-    if (row.toTick() - row.fromTick() > SLACK_TICKS) {
-      ArrayDeque<LongRow> longRows =
-          longRowsByShard.computeIfAbsent(shard, _ -> new ArrayDeque<>());
-      longRows.removeIf(old -> old.toTick <= tailTicks[shard]);
-      longRows.add(new LongRow(row.fromTick(), headTicks[shard], row.toTick()));
-    }
-    headTicks[shard] = row.toTick();
+    recordRow(row.frame(), row.index());
     openRows.add(row);
   }
 
-  /** Returns the rows since the last {@link #sealRows}, which does not change the list. */
-  public List<DeltaRow> getOpenRows() {
-    return openRows;
+  /** Appends a frame whose rows all {@linkplain #continuesHead continue the heads}. */
+  public void appendFrame(DeltaFrame frame) {
+    packOpenRows();
+    for (int index = 0; index < frame.getRowCount(); index++) {
+      recordRow(frame, index);
+    }
+    addFrame(frame);
+  }
+
+  /** Returns the number of rows since the last {@link #sealRows}. */
+  public int getUnsentRowCount() {
+    return unsentRowCount;
+  }
+
+  /** Returns whether one of those rows is {@linkplain #isBulk bulk}. */
+  public boolean hasUnsentBulkRow() {
+    return hasUnsentBulkRow;
+  }
+
+  /** Returns whether one of those rows is of {@code shard}. */
+  public boolean hasUnsentRow(int shard) {
+    return lastAddresses[shard] >> ROW_BITS >= unsentNumber
+        || openRows.stream().anyMatch(row -> row.shard() == shard);
   }
 
   /**
-   * Returns the open rows as frames, and drops old frames.
+   * Returns the rows since the last call as frames, and drops old frames.
    *
    * @param isRelay false to keep only the minimum, which suffices for a failover
    */
   public List<DeltaFrame> sealRows(boolean isRelay) {
-    List<DeltaFrame> sealed = FrameBuilder.packRows(openRows);
-    sealed.forEach(this::addFrame);
-    rowCount += openRows.size();
-    sealedRowCount += openRows.size();
-    // A list that is kept would make the collector scan it for each row that it holds.
-    openRows = new ArrayList<>(openRows.size());
+    packOpenRows();
+    List<DeltaFrame> sealed = new ArrayList<>((int) (frameCount - unsentNumber));
+    for (; unsentNumber < frameCount; unsentNumber++) {
+      sealed.add(getEntry(unsentNumber).frame);
+    }
+    unsentRowCount = 0;
+    hasUnsentBulkRow = false;
     while (frameCount - firstNumber > sealed.size()
         && rowCount - getEntry(firstNumber).frame.getRowCount()
             >= (long) shardCount
@@ -185,7 +197,7 @@ public final class FrameLog {
     backfillsByShard.put(row.shard(), new Backfill(rows, sealedRowCount));
   }
 
-  /** Discards the rows of {@code shard}, none of which may be open. */
+  /** Discards the rows of {@code shard}, none of which may be unsent. */
   public void clear(int shard) {
     headTicks[shard] = 0;
     tailTicks[shard] = 0;
@@ -198,6 +210,11 @@ public final class FrameLog {
 
   public long getHeadTick(int shard) {
     return headTicks[shard];
+  }
+
+  /** Stores the head of each shard in {@code ticksByShard}. */
+  public void copyHeadTicks(long[] ticksByShard) {
+    System.arraycopy(headTicks, 0, ticksByShard, 0, headTicks.length);
   }
 
   public long getRetainedBytes() {
@@ -329,6 +346,40 @@ public final class FrameLog {
     return Objects.requireNonNull(entries[(int) number & (entries.length - 1)]);
   }
 
+  private void recordRow(DeltaFrame frame, int index) {
+    int shard = frame.getShard(index);
+    long fromTick = frame.getFromTick(index);
+    long toTick = frame.getToTick(index);
+    if (fromTick != headTicks[shard]) {
+      tailTicks[shard] = headTicks[shard] == 0 ? fromTick : Math.min(tailTicks[shard], fromTick);
+    }
+    if (frame.getLargeKeySet(index).size() > 0) {
+      largeTicks[shard] = toTick;
+    }
+    if (toTick - fromTick > SLACK_TICKS) {
+      recordLongRow(frame.getRow(index));
+    }
+    headTicks[shard] = toTick;
+    unsentRowCount++;
+  }
+
+  private void recordLongRow(DeltaRow row) {
+    int shard = row.shard();
+    largeTicks[shard] = row.toTick();
+    hasUnsentBulkRow |= isBulk(row);
+    ArrayDeque<LongRow> longRows = longRowsByShard.computeIfAbsent(shard, _ -> new ArrayDeque<>());
+    longRows.removeIf(old -> old.toTick <= tailTicks[shard]);
+    longRows.add(new LongRow(row.fromTick(), headTicks[shard], row.toTick()));
+  }
+
+  private void packOpenRows() {
+    if (!openRows.isEmpty()) {
+      // A frame has a fixed cost at each edge below, so a gateway joins those of its aggregators.
+      FrameBuilder.packRows(openRows, shardCount).forEach(this::addFrame);
+      openRows.clear();
+    }
+  }
+
   private void addFrame(DeltaFrame frame) {
     if (frameCount - firstNumber == entries.length) {
       @Nullable Entry[] larger = new Entry[2 * entries.length];
@@ -344,6 +395,8 @@ public final class FrameLog {
       lastAddresses[shard] = frameCount << ROW_BITS | index;
     }
     entries[(int) frameCount++ & (entries.length - 1)] = new Entry(frame, previousAddresses);
+    rowCount += frame.getRowCount();
+    sealedRowCount += frame.getRowCount();
     byteCount += frame.estimateHeapBytes() + (long) Long.BYTES * frame.getRowCount();
   }
 

@@ -79,6 +79,14 @@ public final class WireReader {
     return readRawBytes(readVarInt(getRemainingBytes()));
   }
 
+  /** As {@link #readBytes}, in an array that has {@code paddingBytes} further zeros. */
+  public byte[] readPaddedBytes(int paddingBytes) {
+    int length = readVarInt(getRemainingBytes());
+    byte[] bytes = new byte[length + paddingBytes];
+    System.arraycopy(buffer, advance(length), bytes, 0, length);
+    return bytes;
+  }
+
   public byte[] readRawBytes(int length) {
     int offset = advance(length);
     return Arrays.copyOfRange(buffer, offset, offset + length);

@@ -42,7 +42,7 @@ class AppliedVectorTest {
               Dependencies.of(dependencyTicks),
               0));
       state.advance(DeltaRow.of(deltas.getLast()), new int[0], 0, 0, 0);
-      state.finishRows();
+      state.finishRows(0);
       if (random.nextInt(100) == 0) {
         state.raiseFloor(toTick - random.nextInt(30));
       }

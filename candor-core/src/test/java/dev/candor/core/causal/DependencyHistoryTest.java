@@ -67,5 +67,6 @@ class DependencyHistoryTest {
         0,
         ++nowNanos);
     stream.highestTick = toTick;
+    state.finishRows(nowNanos);
   }
 }

@@ -7,6 +7,7 @@ import dev.candor.server.config.NodeConfig;
 import dev.candor.server.security.Credentials;
 import dev.candor.server.transport.LinkShaper;
 import dev.candor.server.transport.MeshTransport;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * The parts that every node has. {@link NodeRuntime} creates and closes them.
  *
  * @param credentials null if the mesh is plaintext
+ * @param controlLoop the second thread of an edge, for everything but the stream
  * @param shaper null unless faults can be injected
  */
 public record NodeContext(
@@ -25,5 +27,6 @@ public record NodeContext(
     PrometheusRegistry metrics,
     AccessControl access,
     @Nullable Credentials credentials,
+    EventLoop controlLoop,
     EventLoopGroup httpLoops,
     @Nullable LinkShaper shaper) {}

@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs the nodes of one process, which share HTTP threads and credentials and nothing else. */
+/** Runs the nodes of one process, which share threads and credentials and nothing else. */
 public final class NodeHost implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeHost.class);
   private static final int RESOLUTION_TIMEOUT_SECONDS = 60;
@@ -197,12 +197,15 @@ public final class NodeHost implements AutoCloseable {
       List<NodeConfig> configs,
       ManagedNode.Factory factory,
       Function<NodeConfig, @Nullable LinkShaper> shapers) {
-    // On a busy host, a shared mesh thread would starve its gateway (journal/heal.md).
-    EventLoopGroup meshLoops = registerLoops(EventLoops.createGroup("mesh", configs.size()));
+    // A frame then passes between the edges of a thread without a wake-up (journal/tick-cost.md).
+    int threadCount = Math.min(configs.size(), Runtime.getRuntime().availableProcessors());
+    EventLoopGroup meshLoops = registerLoops(EventLoops.createGroup("mesh", threadCount));
+    EventLoopGroup controlLoops = registerLoops(EventLoops.createGroup("reads", threadCount));
 
     SecureRandom random = new SecureRandom();
     for (NodeConfig config : configs) {
       EventLoop meshLoop = meshLoops.next();
+      EventLoop controlLoop = controlLoops.next();
       LinkShaper shaper = shapers.apply(config);
       Supplier<NodeContext> contexts =
           () -> {
@@ -231,6 +234,7 @@ public final class NodeHost implements AutoCloseable {
                 metrics,
                 security.getAccess(),
                 security.getCredentials(),
+                controlLoop,
                 httpLoops,
                 shaper);
           };

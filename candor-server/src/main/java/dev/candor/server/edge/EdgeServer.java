@@ -90,7 +90,7 @@ public final class EdgeServer implements ManagedNode {
     tickRecorder = new TickRecorder(topology.shardCount(), System::nanoTime);
     node.getCausalState().setTickListener(tickRecorder);
     edgeStream = node.detachStream();
-    transport.splitThreads(edgeStream);
+    transport.splitThreads(edgeStream, context.controlLoop());
     MeshReader reader =
         MeshReader.create(node, topology, context.clock(), transport, context.httpLoops());
     keyHandler =

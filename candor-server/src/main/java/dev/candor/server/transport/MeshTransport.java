@@ -74,11 +74,11 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
   }
 
   /**
-   * Leaves only the connections and {@code stream} on the event loop. A new thread becomes the mesh
-   * thread, which runs the state machine and all tasks. Must precede {@link #start}.
+   * Leaves only the connections and {@code stream} on the event loop. {@code controlLoop} becomes
+   * the mesh thread, which runs the state machine and all tasks. Must precede {@link #start}.
    */
-  public void splitThreads(EdgeStream stream) {
-    worker = new WorkerThread(stream, this, mesh, clock);
+  public void splitThreads(EdgeStream stream, EventLoop controlLoop) {
+    worker = new WorkerThread(controlLoop, stream, this, mesh, clock);
   }
 
   /**
@@ -290,9 +290,6 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
     // The HTTP loops outlive the node, and its successor needs the port.
     boundChannels.forEach(
         channel -> channel.closeFuture().awaitUninterruptibly(CLOSE_TIMEOUT_MILLIS));
-    if (worker != null) {
-      worker.close();
-    }
   }
 
   private MachineDriver getMachineDriver() {

@@ -11,7 +11,6 @@ import dev.candor.core.node.StateMachine;
 import dev.candor.core.wire.Lane;
 import dev.candor.core.wire.Message;
 import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -70,7 +69,7 @@ final class WorkerThread {
 
   final EventLoop loop;
   final MachineDriver driver;
-  private final EventLoopGroup group = EventLoops.createGroup("reads", 1);
+
   private final EdgeStream stream;
   private final Network sockets;
   private final Executor socketThread;
@@ -88,13 +87,14 @@ final class WorkerThread {
   // Confined to the socket thread.
   private List<Received> received = new ArrayList<>();
 
-  WorkerThread(EdgeStream stream, Network sockets, MeshContext mesh, LeaseClock clock) {
+  WorkerThread(
+      EventLoop loop, EdgeStream stream, Network sockets, MeshContext mesh, LeaseClock clock) {
     this.stream = stream;
     this.sockets = sockets;
     this.socketThread = mesh.loop();
     this.metrics = mesh.metrics();
     this.clock = clock;
-    loop = group.next();
+    this.loop = loop;
     driver = new MachineDriver(loop, clock, this::flush);
     datagrams = new DatagramEndpoint(loop, mesh.sessions(), driver, metrics);
   }
@@ -183,10 +183,6 @@ final class WorkerThread {
                   })
               .awaitUninterruptibly();
     }
-  }
-
-  void close() {
-    EventLoops.shutDown(group);
   }
 
   private boolean tryApplyDeltas() {

@@ -23,6 +23,7 @@ final class TestMesh implements AutoCloseable {
   final Address originAddress = findFreeAddress();
 
   final EventLoopGroup loops = EventLoops.createGroup("test-mesh", 1);
+  private final EventLoopGroup controlLoops = EventLoops.createGroup("test-control", 2);
   private final List<TestNode> nodes = new ArrayList<>();
   private int peerCount;
 
@@ -57,7 +58,8 @@ final class TestMesh implements AutoCloseable {
 
   TestNode startNode(MeshSettings settings, boolean isSplit, Consumer<MeshTransport> beforeStart)
       throws IOException {
-    nodes.add(new TestNode(settings, loops.next(), isSplit, beforeStart));
+    nodes.add(
+        new TestNode(settings, loops.next(), isSplit ? controlLoops.next() : null, beforeStart));
     return nodes.getLast();
   }
 
@@ -75,6 +77,7 @@ final class TestMesh implements AutoCloseable {
   public void close() {
     nodes.forEach(node -> node.transport.close());
     EventLoops.shutDown(loops);
+    EventLoops.shutDown(controlLoops);
   }
 
   static InetSocketAddress toSocketAddress(Address address) {

@@ -32,6 +32,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A real transport around a state machine that records what it receives. */
 final class TestNode implements StateMachine {
@@ -48,7 +49,10 @@ final class TestNode implements StateMachine {
   private final PrometheusRegistry registry = new PrometheusRegistry();
 
   TestNode(
-      MeshSettings settings, EventLoop loop, boolean isSplit, Consumer<MeshTransport> beforeStart)
+      MeshSettings settings,
+      EventLoop loop,
+      @Nullable EventLoop controlLoop,
+      Consumer<MeshTransport> beforeStart)
       throws IOException {
     self = settings.self();
     shaper = settings.shaper();
@@ -57,8 +61,8 @@ final class TestNode implements StateMachine {
             settings, loop, new LeaseClock(System::nanoTime, System::currentTimeMillis));
     transport.registerMetrics(registry);
     key = transport.deriveSessions(members::get, _ -> {});
-    if (isSplit) {
-      transport.splitThreads(createIdleStream(settings));
+    if (controlLoop != null) {
+      transport.splitThreads(createIdleStream(settings), controlLoop);
     }
     beforeStart.accept(transport);
     transport.start(this);
