@@ -59,5 +59,4 @@ The first hit path called the stored key's check for each dependency, which load
 
 ## Not done
 
-- Pages are not handed over when their owner changes; the new owner renders once more.
 - A page's first read fetches its path key after the render, which adds a round trip to the origin. Fetching it beforehand would waste a fill on every uncacheable URL.

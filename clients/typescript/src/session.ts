@@ -141,6 +141,15 @@ export class Session {
     return this.#sendWrite({ method: "PURGE", target: normalizeKey(path), headers: {} });
   }
 
+  /** Invalidates the pages at each of `paths` and below it. This needs every shard. */
+  async purgePrefixes(paths: readonly string[]): Promise<string> {
+    const query = paths.map((path) => `prefix=${encodeURIComponent(normalizeKey(path))}`).join("&");
+    const target = `${RESERVED_PREFIX}purge`;
+    return paths.length === 0
+      ? ""
+      : this.#sendWrite({ method: "POST", target: `${target}?${query}`, headers: {} }, target);
+  }
+
   async #sendRead(target: string): Promise<Answer> {
     const request = { method: "GET", target, headers: { "Candor-After": this.#seenVersions } };
     const answer = await this.#cluster.executor.execute(request, this.#cluster.getEdges());

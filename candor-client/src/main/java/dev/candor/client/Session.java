@@ -192,6 +192,19 @@ public final class Session {
     return sendWrite(new Request("PURGE", normalized, Map.of()), normalized);
   }
 
+  /** Invalidates the pages at each of {@code paths} and below it. This needs every shard. */
+  public VersionVector purgePrefixes(List<String> paths) {
+    String target = Keys.RESERVED_PREFIX + "purge";
+    String query =
+        paths.stream()
+            .map(
+                path -> "prefix=" + URLEncoder.encode(Keys.normalize(path), StandardCharsets.UTF_8))
+            .collect(Collectors.joining("&"));
+    return paths.isEmpty()
+        ? VersionVector.EMPTY
+        : sendWrite(new Request("POST", target + "?" + query, Map.of()), target);
+  }
+
   /**
    * Adds a version that covers everything that {@code connection} has committed or read in a
    * shard's PostgreSQL database, and returns it. Waits until that shard's origin has stored it. It

@@ -63,6 +63,7 @@ final class PageCluster implements AutoCloseable {
         routes:
           - {path: "/pages/portfolio/**", upstream: "%4$s", access: public}
           - {path: "/pages/**", upstream: "%1$s", access: public}
+          - {path: "/static/**", upstream: "%1$s", access: public, consistency: ttl}
           - {path: "/members/**", upstream: "%1$s", access: jwt, cors_origins: ["%1$s"]}
           - {path: "/accounts/{id}/**", access: jwt, cors_origins: ["%1$s"]}
           - {path: "/polls/**", upstream: "%1$s", access: public, response_timeout: 30s, cache_with_cookies: true}

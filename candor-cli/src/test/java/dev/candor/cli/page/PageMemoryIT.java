@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -84,6 +85,22 @@ class PageMemoryIT {
       }
     }
     awaitServing();
+  }
+
+  @Test
+  void largePagesCountWithTheirPadding() {
+    // The collector gives each of these bodies 2 MiB.
+    String body = "x".repeat(300_000);
+    application.addPath(
+        "/padded", (exchange, _) -> send(exchange, 200, body, "Cache-Control", "max-age=600"));
+    List<String> targets = IntStream.range(0, 6).mapToObj(index -> "/padded/" + index).toList();
+    targets.forEach(target -> cluster.get(edge, target));
+
+    assertThat(targets.stream().map(target -> cluster.get(edge, target)))
+        .allMatch(response -> response.body().equals(body))
+        .filteredOn(
+            response -> PageCluster.getField(response, "Cache-Status").equals("candor; hit"))
+        .hasSizeLessThan(3);
   }
 
   private static Socket sendRequest(String target, String field) throws IOException {

@@ -82,7 +82,7 @@ class Format2StoreTest {
             for (int replica : replicas) {
               assertThat(root.resolve("replica-" + replica).resolve(DataDirectory.IDENTITY_FILE))
                   .content()
-                  .contains("format_version=7", "cluster_id=", "history_id=");
+                  .contains("format_version=8", "cluster_id=", "history_id=");
             }
           });
     }

@@ -9,8 +9,13 @@ import org.jspecify.annotations.Nullable;
  * and the pages of its {@link SlotLogs}. The map may evict any entry.
  */
 public interface EntryCache {
-  /** Returns the entry and records the access. This is the only method that any thread may call. */
+  /** Returns the entry, and records a read of it. Any thread may call this and {@link #peek}. */
   @Nullable Entry get(String key);
+
+  /** Returns the entry without recording a read, so that the steps of one miss count as one. */
+  default @Nullable Entry peek(String key) {
+    return get(key);
+  }
 
   /** Adds {@code entry}, replacing any other of its key. */
   void put(Entry entry);

@@ -60,7 +60,7 @@ public final class EntryStore implements Invalidator, HeldValues {
 
   @Override
   public @Nullable StoredVersion findVersion(int shard, String key, long tick) {
-    Entry entry = cache.get(key);
+    Entry entry = cache.peek(key);
     StoredVersion found =
         entry != null && entry.getShard() == shard && entry.getVersion().tick() <= tick
             ? toStoredVersion(entry)
@@ -89,7 +89,7 @@ public final class EntryStore implements Invalidator, HeldValues {
 
   /** As {@link #findCovering}, for a read of this edge. A version from a log enters the cache. */
   public @Nullable Entry find(int shard, String key, long tick, boolean isExact) {
-    Entry cached = cache.get(key);
+    Entry cached = cache.peek(key);
     if (cached != null && covers(cached, tick, true)) {
       return cached;
     }
@@ -106,7 +106,7 @@ public final class EntryStore implements Invalidator, HeldValues {
    * at {@code tick} to a later one, which a reader may show only when its stream has reached it.
    */
   public @Nullable StoredVersion findCovering(int shard, String key, long tick, boolean isExact) {
-    Entry cached = cache.get(key);
+    Entry cached = cache.peek(key);
     StoredVersion logged =
         cached != null && covers(cached, tick, true) ? null : findLogged(shard, key, tick, isExact);
     return logged == null && cached != null && covers(cached, tick, isExact)
@@ -121,7 +121,7 @@ public final class EntryStore implements Invalidator, HeldValues {
   public List<HeldVersion> listVersions(int shard, String key, long fromTick) {
     SlotLog log = logs.findLog(shard);
     List<HeldVersion> versions = log == null ? new ArrayList<>(1) : log.listVersions(key, fromTick);
-    Entry cached = cache.get(key);
+    Entry cached = cache.peek(key);
     if (cached != null) {
       versions.add(toHeldVersion(cached));
       versions.sort(Comparator.comparing(HeldVersion::version).reversed());
@@ -140,7 +140,7 @@ public final class EntryStore implements Invalidator, HeldValues {
   public @Nullable StoredVersion loadVersion(String key, Version version) {
     SlotLog log = logs.findLog(version.shard());
     StoredVersion logged = log == null ? null : log.loadVersion(key, version);
-    Entry cached = logged == null ? cache.get(key) : null;
+    Entry cached = logged == null ? cache.peek(key) : null;
     return cached != null && cached.getVersion().equals(version) ? toStoredVersion(cached) : logged;
   }
 
@@ -154,7 +154,7 @@ public final class EntryStore implements Invalidator, HeldValues {
    * entry answers the reads that it {@link #covers}.
    */
   public Entry install(String key, StoredVersion fill) {
-    Entry cached = cache.get(key);
+    Entry cached = cache.peek(key);
     int order = cached == null ? 1 : fill.value().version().compareTo(cached.getVersion());
     Entry entry =
         cached != null && order == 0 ? cached : new Entry(key, fill.keyId(), fill.value());

@@ -218,6 +218,7 @@ public final class EdgeNode implements StateMachine {
   public void leave(long nowNanos) {
     isLeaving = true;
     fills.leave();
+    pages.leave();
     membership.leave(nowNanos);
   }
 
@@ -227,7 +228,7 @@ public final class EdgeNode implements StateMachine {
 
   /** Returns a number that rises while a handover progresses. */
   public long getHandoverProgress() {
-    return fills.getCopiedCount();
+    return fills.getCopiedCount() + pages.getOfferCount();
   }
 
   @Override

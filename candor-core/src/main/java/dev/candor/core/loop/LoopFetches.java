@@ -214,7 +214,7 @@ final class LoopFetches {
   }
 
   private @Nullable StoredVersion findCached(ReadInput input) {
-    Entry entry = loops.context.cache().get(input.key);
+    Entry entry = loops.context.cache().peek(input.key);
     StoredVersion stored = entry == null ? null : loops.context.store().toStoredVersion(entry);
     return stored != null && input.isCoveredBy(stored.value().version(), stored.currentThrough())
         ? stored

@@ -27,6 +27,9 @@ public record Topology(
   /** Followed by a shard's number, the key of a tag on that shard. No page's tag has a comma. */
   public static final String PROBE_KEY_PREFIX = Keys.RESERVED_PREFIX + "tag/,";
 
+  /** Followed by a shard's number and a path, the key that purges that shard's paths below it. */
+  public static final String SUBTREE_KEY_PREFIX = Keys.RESERVED_PREFIX + "subtree/";
+
   /** Turns a path's key into a second key on the same shard. No normalized path contains it. */
   public static final String ORDER_KEY_SUFFIX = "?";
 
@@ -45,6 +48,10 @@ public record Topology(
     }
     if (key.startsWith(PROBE_KEY_PREFIX) && key.matches("[^,]*,[0-9]{1,4}")) {
       return Integer.parseInt(key.substring(PROBE_KEY_PREFIX.length())) % shardCount();
+    }
+    if (key.startsWith(SUBTREE_KEY_PREFIX) && key.matches("/[^/]+/[^/]+/[0-9]{1,4}/.*")) {
+      int start = SUBTREE_KEY_PREFIX.length();
+      return Integer.parseInt(key, start, key.indexOf('/', start), 10) % shardCount();
     }
     return purgePlacement.applyAsInt(
         key.startsWith(PATH_KEY_PREFIX + "/")

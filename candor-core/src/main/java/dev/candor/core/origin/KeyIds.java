@@ -4,6 +4,7 @@ import dev.candor.client.Version;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
 
@@ -28,6 +29,8 @@ final class KeyIds {
 
   /** This commit has invalidated every lower ID. */
   private int invalidatedEndId;
+
+  private boolean hasInvalidatedPurgeKeys;
 
   KeyIds(StoreView view, ShardMetadata metadata, Mutations mutations, int expectedChangeCount) {
     this.view = view;
@@ -92,6 +95,13 @@ final class KeyIds {
   /** Markers are cached under these IDs, like the 404s that they replace. */
   void invalidateAbsentKeys() {
     invalidateBelow(StoreKeys.FIRST_KEY_ID);
+  }
+
+  void invalidatePurgeKeys() {
+    if (!hasInvalidatedPurgeKeys) {
+      hasInvalidatedPurgeKeys = true;
+      IntStream.range(StoreKeys.FIRST_PURGE_ID, StoreKeys.FIRST_KEY_ID).forEach(changedIds::addInt);
+    }
   }
 
   /**

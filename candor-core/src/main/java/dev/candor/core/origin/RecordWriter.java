@@ -37,6 +37,7 @@ final class RecordWriter {
   private final KeyIds keyIds;
   private final CollectionWriter collections;
   private WithheldKeys withheldKeys;
+  private @Nullable SubtreePurges subtreePurges;
 
   /** Creates a writer that applies at most {@code maxChangeCount} changes, all of one tick. */
   RecordWriter(
@@ -174,6 +175,13 @@ final class RecordWriter {
       }
       return true;
     }
+    String rootKey = PurgeKeys.findSubtreeRoot(change.key());
+    if (rootKey != null) {
+      subtreePurges = getSubtreePurges().withPurge(rootKey, version);
+      subtreePurges.save(mutations);
+      keyIds.invalidatePurgeKeys();
+      return true;
+    }
     if (!PurgeKeys.isPurgeKey(change.key())) {
       return false;
     }
@@ -215,6 +223,11 @@ final class RecordWriter {
     keyIds.invalidateId(keyId);
   }
 
+  private SubtreePurges getSubtreePurges() {
+    subtreePurges = subtreePurges == null ? SubtreePurges.load(view) : subtreePurges;
+    return subtreePurges;
+  }
+
   private void applyRule(WithheldKeys.Rule rule) {
     byte[] previousReason = withheldKeys.findReason(rule.pattern());
     if (Arrays.equals(previousReason, rule.reason())) {
@@ -240,8 +253,10 @@ final class RecordWriter {
   private Version findDeleteVersion(int index) {
     String key = changes.getKey(index);
     return PurgeKeys.isPurgeKey(key)
-        ? Objects.requireNonNull(purgeBuckets.get(changes.getKeyId(index)))
-            .getRecord(key)
+        ? getSubtreePurges()
+            .raiseRecord(
+                key,
+                Objects.requireNonNull(purgeBuckets.get(changes.getKeyId(index))).getRecord(key))
             .toVersion(shard, metadata.minimumTick)
         : keyIds.getDeleteVersion(StoreKeys.forRecord(key));
   }

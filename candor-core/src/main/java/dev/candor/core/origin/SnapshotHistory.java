@@ -22,6 +22,7 @@ final class SnapshotHistory {
     final StoreSnapshot snapshot;
     private volatile @Nullable WithheldKeys withheldKeys;
     private volatile @Nullable CollectionCatalog collectionCatalog;
+    private volatile @Nullable SubtreePurges subtreePurges;
     private long expiryNanos = Long.MAX_VALUE;
 
     /** The running reads that may use this entry and later ones. */
@@ -38,6 +39,16 @@ final class SnapshotHistory {
       if (loaded == null) {
         loaded = WithheldKeys.load(snapshot);
         withheldKeys = loaded;
+      }
+      return loaded;
+    }
+
+    /** Reads the store at the first call. Thread-safe. */
+    SubtreePurges getSubtreePurges() {
+      SubtreePurges loaded = subtreePurges;
+      if (loaded == null) {
+        loaded = SubtreePurges.load(snapshot);
+        subtreePurges = loaded;
       }
       return loaded;
     }

@@ -10,7 +10,7 @@ import java.nio.charset.StandardCharsets;
 /** The layout of a shard's store. The first byte of a store key selects the table. */
 public final class StoreKeys {
   /** Rises with any change to this layout, to a record's encoding or to the absent-key hash. */
-  public static final int FORMAT_VERSION = 7;
+  public static final int FORMAT_VERSION = 8;
 
   /** Absent keys hash into the IDs below this one, and stored keys are numbered from it. */
   public static final int FIRST_KEY_ID = 1 << 18;
@@ -146,6 +146,11 @@ public final class StoreKeys {
   /** Maps to a node of the collection's tree. */
   static byte[] forCollectionNode(long indexId, String key, long nodeId) {
     return createIndexKey(indexId, "n" + key + " " + nodeId);
+  }
+
+  /** Maps to the {@link SubtreePurges}. */
+  static byte[] forSubtreePurges() {
+    return createKey('m', 30);
   }
 
   static byte[] forWithheldKeys() {

@@ -65,12 +65,15 @@ record VersionReader(
     return versions;
   }
 
-  private static KeyRecord readLastDelete(StoreView view, String key, int absentId) {
+  private static KeyRecord readLastDelete(SnapshotHistory.Entry entry, String key, int absentId) {
     if (PurgeKeys.isPurgeKey(key)) {
-      return new PurgeBucket(view, absentId).getRecord(key);
+      return entry
+          .getSubtreePurges()
+          .raiseRecord(key, new PurgeBucket(entry.snapshot, absentId).getRecord(key));
     }
     byte[] encoded =
-        view.get(StoreKeys.forAbsentSlot(StoreKeys.computeAbsentSlot(StoreKeys.forRecord(key))));
+        entry.snapshot.get(
+            StoreKeys.forAbsentSlot(StoreKeys.computeAbsentSlot(StoreKeys.forRecord(key))));
     return encoded == null
         ? new KeyRecord(absentId, 0, 0)
         : KeyRecord.decode(new WireReader(encoded));
@@ -85,7 +88,7 @@ record VersionReader(
     byte[] encoded =
         PurgeKeys.isPurgeKey(key) ? null : entry.snapshot.get(StoreKeys.forRecord(key));
     if (encoded == null) {
-      return readAbsentKey(entry.snapshot, key, lowestTick, null, currentThrough);
+      return readAbsentKey(entry, key, lowestTick, null, currentThrough);
     }
     WireReader reader = new WireReader(encoded);
     KeyRecord header = KeyRecord.decode(reader);
@@ -122,7 +125,7 @@ record VersionReader(
     }
     byte[] encoded = view.get(StoreKeys.forCollection(index.id, key));
     if (encoded == null) {
-      return readAbsentKey(view, key, lowestTick, index.definition, currentThrough);
+      return readAbsentKey(entry, key, lowestTick, index.definition, currentThrough);
     }
     WireReader reader = new WireReader(encoded);
     KeyRecord header = KeyRecord.decode(reader);
@@ -144,14 +147,14 @@ record VersionReader(
    * {@code definition} is not null if the key is a collection, whose body is then an empty array.
    */
   private StoredVersion readAbsentKey(
-      StoreView view,
+      SnapshotHistory.Entry entry,
       String key,
       long lowestTick,
       @Nullable CollectionDefinition definition,
       long currentThrough) {
     int absentId = StoreKeys.computeAbsentId(key);
-    KeyOwnership ownership = view.getOwnership();
-    Version version = readLastDelete(view, key, absentId).toVersion(shard, lowestTick);
+    KeyOwnership ownership = entry.snapshot.getOwnership();
+    Version version = readLastDelete(entry, key, absentId).toVersion(shard, lowestTick);
     if (version.tick() < ownership.sinceTick()) {
       // That tick has no write, and may be among those of lost ones.
       version = new Version(shard, ownership.sinceTick(), Version.WHOLE_TICK_INDEX);

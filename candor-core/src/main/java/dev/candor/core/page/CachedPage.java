@@ -3,6 +3,7 @@ package dev.candor.core.page;
 import dev.candor.client.Version;
 import dev.candor.client.VersionVector;
 import dev.candor.core.cache.Entry;
+import dev.candor.core.cache.HeapSize;
 import dev.candor.core.read.HitPath;
 import java.util.List;
 import java.util.stream.Stream;
@@ -19,6 +20,9 @@ public final class CachedPage implements PageSlot {
    */
   private record Binding(Entry[] entries, int[] shards) {}
 
+  /** Covers most entries, so that few pages are weighed again, which a cache counts as a read. */
+  private static final int EXPECTED_ENTRY_BYTES = 384;
+
   private final Page page;
   private final long initialAgeMillis;
   private final long receivedNanos;
@@ -28,6 +32,7 @@ public final class CachedPage implements PageSlot {
 
   private volatile VersionVector versions = VersionVector.EMPTY;
   private volatile @Nullable Object attachment;
+  private volatile byte @Nullable [] compressedBody;
 
   public CachedPage(Page page, long initialAgeMillis, long receivedNanos) {
     this.page = page;
@@ -57,19 +62,35 @@ public final class CachedPage implements PageSlot {
     this.attachment = attachment;
   }
 
+  public byte @Nullable [] getCompressedBody() {
+    return compressedBody;
+  }
+
+  void setCompressedBody(byte[] compressedBody) {
+    this.compressedBody = compressedBody;
+  }
+
   /** Counts fields twice, for the attachment. */
   @Override
-  public int getWeight() {
-    int weight = 4 * OVERHEAD_BYTES + page.body().length;
+  public int getWeight(HeapSize heap) {
+    byte[] compressed = compressedBody;
+    int weight = 4 * OVERHEAD_BYTES + heap.getPaddedBytes(page.body().length);
+    weight += compressed == null ? 0 : heap.getPaddedBytes(compressed.length);
     for (Field field : page.fields()) {
       weight += field.getWeight();
     }
     for (Dependency dependency : page.dependencies()) {
       weight += OVERHEAD_BYTES + dependency.key().length();
     }
-    // The page keeps an entry reachable after the key cache has replaced it.
+    return weight + computeEntryBytes();
+  }
+
+  /** The page keeps an entry reachable after the key cache has replaced it. */
+  private int computeEntryBytes() {
     Binding bound = binding;
-    return weight + (bound == null ? 0 : Stream.of(bound.entries).mapToInt(Entry::getWeight).sum());
+    return Math.max(
+        page.dependencies().size() * EXPECTED_ENTRY_BYTES,
+        bound == null ? 0 : Stream.of(bound.entries).mapToInt(Entry::getWeight).sum());
   }
 
   /**
@@ -105,14 +126,20 @@ public final class CachedPage implements PageSlot {
     return true;
   }
 
+  /** Returns whether a delta or an eviction has ended the page's hits. */
+  boolean isInvalidated() {
+    Binding bound = binding;
+    return bound != null && Stream.of(bound.entries).anyMatch(Entry::isInvalidated);
+  }
+
   /** Enables hits, and returns whether that changes the weight. */
   boolean bind(List<Entry> validEntries, VersionVector validVersions) {
-    boolean isFirst = binding == null;
+    int previousBytes = computeEntryBytes();
     versions = validVersions;
     binding =
         new Binding(
             validEntries.toArray(Entry[]::new),
             validEntries.stream().mapToInt(Entry::getShard).toArray());
-    return isFirst;
+    return computeEntryBytes() != previousBytes;
   }
 }

@@ -27,6 +27,7 @@ public final class EdgePages implements StateMachine {
   private final Address self;
   private final HitPath hitPath;
   private final PageStore store;
+  private final PageTransfers transfers;
   private final OwnerRenders renders;
   private final OwnerClient owners;
   private final PageScheduler scheduler;
@@ -51,7 +52,8 @@ public final class EdgePages implements StateMachine {
             fills,
             store,
             new PathEntries(state, fills.getStore(), absentIdFunction));
-    renders = new OwnerRenders(store);
+    transfers = new PageTransfers(context);
+    renders = new OwnerRenders(store, transfers);
     owners = new OwnerClient(context, renders);
     scheduler = new PageScheduler(context, renders, owners);
     peers = new PeerQueries(context, scheduler);
@@ -64,8 +66,24 @@ public final class EdgePages implements StateMachine {
    */
   public @Nullable CachedPage findHit(
       String key, FieldSource fields, List<Version> after, long nowNanos) {
-    CachedPage page = store.find(key, fields);
+    CachedPage page = store.findForRead(key, fields);
     return page != null && page.isHit(hitPath, after, nowNanos) ? page : null;
+  }
+
+  /** Keeps the gzip form of the page's body, within the cache's capacity. Thread-safe. */
+  public void setCompressedBody(CachedPage page, byte[] compressedBody) {
+    page.setCompressedBody(compressedBody);
+    store.updateWeight(page);
+  }
+
+  /** Hands this edge's pages over to their next owners, until {@link #isIdle}. */
+  public void leave() {
+    transfers.startOffers();
+  }
+
+  /** Returns a number that rises while {@link #leave} progresses. */
+  public long getOfferCount() {
+    return transfers.getOfferCount();
   }
 
   /**
@@ -142,6 +160,9 @@ public final class EdgePages implements StateMachine {
       case PageMessage.Query query -> peers.onQuery(address, query, nowNanos);
       case PageMessage.Outcome outcome when !outcome.isFromOwner() ->
           peers.onRendered(address, outcome, nowNanos);
+      case PageMessage.Outcome answer when transfers.tryComplete(address, answer, nowNanos) -> {}
+      case PageMessage.Lookup lookup -> transfers.onLookup(address, lookup, nowNanos);
+      case PageMessage.Offer offer -> transfers.onOffer(address, offer, nowNanos);
       case PageMessage.Purge purge -> purges.relay(address, purge, nowNanos);
       case PageMessage.Purged purged -> purges.onPurged(sender, purged, nowNanos);
       case PageMessage reply -> owners.onMessage(address, reply, nowNanos);
@@ -159,10 +180,12 @@ public final class EdgePages implements StateMachine {
       peers.checkTimeouts(nowNanos);
       owners.checkTimeouts(nowNanos);
       purges.checkTimeouts(nowNanos);
+      transfers.checkTimeouts(nowNanos);
     }
     long deadlineNanos = scheduler.advanceReads(nowNanos);
     renders.startRenders();
-    if (peers.sendAnswers(nowNanos)) {
+    boolean hasUnsentCopies = transfers.sendAnswers(nowNanos);
+    if (peers.sendAnswers(nowNanos) || hasUnsentCopies) {
       deadlineNanos = Math.min(deadlineNanos, nowNanos + SEND_RETRY_NANOS);
     }
     return hasTimeouts() ? Math.min(deadlineNanos, Math.max(checkNanos, nowNanos)) : deadlineNanos;
@@ -179,6 +202,10 @@ public final class EdgePages implements StateMachine {
 
   /** A stopping edge does not wait for lost intents, which the origin has too. */
   private boolean arePartsIdle() {
-    return renders.isIdle() && owners.isIdle() && peers.isIdle() && purges.isIdle();
+    return renders.isIdle()
+        && owners.isIdle()
+        && peers.isIdle()
+        && purges.isIdle()
+        && transfers.isIdle();
   }
 }

@@ -119,6 +119,10 @@ final class OwnerClient {
                 query.flight.getLeader().client.request().key(), query.failedOwners, nowNanos);
     if (owner.equals(self) || query.failedOwners.size() == MAX_OWNER_COUNT) {
       remove(query);
+      if (!query.failedOwners.isEmpty()) {
+        // A resumed read would ask the failed owner again.
+        query.flight.forEachWaiter(PageRead::skipStandbyLookup);
+      }
       query.flight.forEachWaiter(read -> renders.add(read, nowNanos));
     } else {
       query.owner = owner;
@@ -142,7 +146,7 @@ final class OwnerClient {
         (outcome, nowNanos) -> {
           context.send(
               query.owner,
-              new PageMessage.Outcome(query.id, false, outcome.toShared(), nowNanos + offsetNanos));
+              new PageMessage.Outcome(query.id, false, outcome.toRemote(), nowNanos + offsetNanos));
           complete(query, outcome, true, nowNanos);
         };
     query.flight.render(ticks, callback);

@@ -8,16 +8,21 @@ import java.util.Objects;
 /** The renders of the pages that this edge owns: one at a time for each variant. */
 final class OwnerRenders {
   private final PageStore store;
+  private final PageTransfers transfers;
   private final Map<String, RenderFlight> flights = new LinkedHashMap<>();
   private final ArrayDeque<String> unstartedKeys = new ArrayDeque<>();
 
-  OwnerRenders(PageStore store) {
+  OwnerRenders(PageStore store, PageTransfers transfers) {
+    this.transfers = transfers;
     this.store = store;
   }
 
   void add(PageRead read, long nowNanos) {
     String variantKey = store.getVariantKey(read.client.request());
     if (!flights.containsKey(variantKey)) {
+      if (transfers.tryAskStandby(read, variantKey, nowNanos)) {
+        return;
+      }
       unstartedKeys.add(variantKey);
     }
     flights.computeIfAbsent(variantKey, _ -> new RenderFlight(store, nowNanos)).add(read);

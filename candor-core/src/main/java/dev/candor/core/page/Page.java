@@ -12,6 +12,7 @@ import java.util.List;
  * @param lifetimeMillis the age at which it expires even though no dependency has changed
  * @param isSharedWithCookies whether a request with a Cookie field may get this page
  * @param body never modified
+ * @param isOversized whether the body is too large to be sent to another edge
  */
 public record Page(
     String variantKey,
@@ -21,9 +22,40 @@ public record Page(
     int status,
     List<Field> fields,
     byte[] body,
-    boolean isSharedWithCookies) {
+    boolean isSharedWithCookies,
+    boolean isOversized) {
   public static final int MAX_BODY_BYTES = Lane.MAX_MESSAGE_BYTES / 2;
   public static final long UNLIMITED_LIFETIME_MILLIS = Long.MAX_VALUE / 4;
+
+  /** Creates a page that may be sent to other edges. */
+  public Page(
+      String variantKey,
+      List<String> varyNames,
+      List<Dependency> dependencies,
+      long lifetimeMillis,
+      int status,
+      List<Field> fields,
+      byte[] body,
+      boolean isSharedWithCookies) {
+    this(
+        variantKey,
+        varyNames,
+        dependencies,
+        lifetimeMillis,
+        status,
+        fields,
+        body,
+        isSharedWithCookies,
+        false);
+  }
+
+  /**
+   * Returns whether the page may be served until it expires while its path's shard has no lease.
+   */
+  boolean isLeaseExempt() {
+    return variantKey.startsWith(PageRequest.TTL_KEY_PREFIX)
+        && dependencies.stream().allMatch(dependency -> PurgeKeys.isPathKey(dependency.key()));
+  }
 
   Page withDependencies(List<Dependency> replacement) {
     return new Page(
@@ -34,7 +66,8 @@ public record Page(
         status,
         fields,
         body,
-        isSharedWithCookies);
+        isSharedWithCookies,
+        isOversized);
   }
 
   boolean admitsRequest(FieldSource request) {

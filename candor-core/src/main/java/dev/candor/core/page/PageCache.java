@@ -1,5 +1,7 @@
 package dev.candor.core.page;
 
+import java.util.Collections;
+import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /** A map that is bounded by {@link PageSlot#getWeight}. It may evict any slot. */
@@ -13,14 +15,33 @@ public interface PageCache {
         }
 
         @Override
+        public Iterator<PageSlot> iterateSlots() {
+          return Collections.emptyIterator();
+        }
+
+        @Override
         public void put(String key, PageSlot slot) {}
 
         @Override
         public void remove(String key, PageSlot slot) {}
       };
 
-  /** Returns the slot and records the access. This is the only method that any thread may call. */
+  /** Returns the slot, and records a client's read of it. Thread-safe. */
   @Nullable PageSlot get(String key);
+
+  /**
+   * Returns the slot without recording a read, so that the steps of a miss count as one.
+   * Thread-safe.
+   */
+  default @Nullable PageSlot peek(String key) {
+    return get(key);
+  }
+
+  /** Counts the present weight of {@code slot}, if {@code key} maps to it. Thread-safe. */
+  default void updateWeight(String key, PageSlot slot) {}
+
+  /** Returns an iterator that tolerates changes. */
+  Iterator<PageSlot> iterateSlots();
 
   void put(String key, PageSlot slot);
 

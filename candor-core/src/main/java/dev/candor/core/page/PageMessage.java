@@ -80,6 +80,11 @@ public sealed interface PageMessage extends Message {
     private static final int TYPE = 3;
 
     @Override
+    public boolean isIgnorable() {
+      return outcome instanceof RenderOutcome.Oversized;
+    }
+
+    @Override
     public int estimatePayloadBytes() {
       return outcome instanceof RenderOutcome.Storable(Page page, _) ? page.body().length : 0;
     }
@@ -101,6 +106,44 @@ public sealed interface PageMessage extends Message {
       writer.writeBoolean(isFromOwner);
       outcome.encode(writer);
       writer.writeLong(sentNanos);
+    }
+  }
+
+  /**
+   * Asks for the receiver's copy of a page, current or not. The {@link Outcome} is {@code
+   * Abandoned} if it has none.
+   *
+   * @param sentNanos on the sender's clock
+   */
+  record Lookup(long id, PageRequest request, long sentNanos) implements PageMessage {
+    private static final int TYPE = 6;
+
+    @Override
+    public boolean isIgnorable() {
+      return true;
+    }
+
+    @Override
+    public void encode(WireWriter writer) {
+      encodeHeader(TYPE, id, writer);
+      request.encode(writer);
+      writer.writeLong(sentNanos);
+    }
+  }
+
+  /** Names a page of a stopping edge, which the receiver looks up unless it has a copy. */
+  record Offer(long id, PageRequest request) implements PageMessage {
+    private static final int TYPE = 7;
+
+    @Override
+    public boolean isIgnorable() {
+      return true;
+    }
+
+    @Override
+    public void encode(WireWriter writer) {
+      encodeHeader(TYPE, id, writer);
+      request.encode(writer);
     }
   }
 
@@ -211,6 +254,8 @@ public sealed interface PageMessage extends Message {
     return switch (type) {
       case Query.TYPE ->
           new Query(id, PageRequest.decode(reader), SealedTicks.decode(reader), reader.readLong());
+      case Lookup.TYPE -> new Lookup(id, PageRequest.decode(reader), reader.readLong());
+      case Offer.TYPE -> new Offer(id, PageRequest.decode(reader));
       case Pending.TYPE -> new Pending(id);
       case Grant.TYPE ->
           new Grant(id, SealedTicks.decode(reader), reader.readLong(), reader.readBoolean());

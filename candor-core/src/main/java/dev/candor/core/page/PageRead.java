@@ -81,6 +81,9 @@ final class PageRead {
   private boolean isPathUnreachable;
   private boolean isWaitingForRender;
   private boolean isBypassing;
+  private boolean isOversized;
+  private boolean hasAskedStandby;
+  private boolean ignoresPath;
   private boolean isCancelled;
   private boolean isUnsharedByError;
   private int renderCount;
@@ -164,6 +167,36 @@ final class PageRead {
   /** Returns whether the read must not wait for another request's render. */
   boolean isBypassing() {
     return isBypassing;
+  }
+
+  /** Returns whether no other edge can send the page. */
+  boolean isOversized() {
+    return isOversized || (candidate != null && candidate.getPage().isOversized());
+  }
+
+  /** Notes that no edge can send the page. Another edge's read ends, so that it renders there. */
+  void markOversized() {
+    isOversized = true;
+    if (client.kind == Kind.PEER) {
+      earlyResult = new PageResult.Served(null, VersionVector.EMPTY, ReadResult.Source.MISS);
+      resume();
+    }
+  }
+
+  /** Returns true at most once, if this edge has no copy of the page and another one's would do. */
+  boolean claimStandbyLookup() {
+    boolean isDue =
+        !hasAskedStandby
+            && candidate == null
+            && renderCount == 0
+            && !isPathUnreachable
+            && !isOversized;
+    hasAskedStandby = true;
+    return isDue;
+  }
+
+  void skipStandbyLookup() {
+    hasAskedStandby = true;
   }
 
   /** Returns whether the read needs a render that this edge begins, and no page of the owner. */
@@ -267,6 +300,7 @@ final class PageRead {
       case RenderOutcome.Failed(PageFailure failure) ->
           earlyResult = new PageResult.Failed(failure);
       case RenderOutcome.Abandoned _ -> {}
+      case RenderOutcome.Oversized _ -> markOversized();
     }
     driver.wake(this);
   }
@@ -300,6 +334,7 @@ final class PageRead {
       @Nullable CachedPage page, List<Dependency> dependencies, long nowNanos) {
     candidate = page;
     expired = null;
+    ignoresPath = false;
     validation =
         new Validation(
             context,
@@ -312,7 +347,14 @@ final class PageRead {
   /** Clears {@link #validation} if the candidate does not answer the read. */
   private @Nullable PageResult advanceValidation(Validation current, long nowNanos) {
     CachedPage page = candidate;
-    return switch (current.advance(nowNanos)) {
+    Validation.Verdict verdict = current.advance(nowNanos);
+    if (page != null
+        && !ignoresPath
+        && page.getPage().isLeaseExempt()
+        && current.isUndecidable(verdict, nowNanos)) {
+      return advanceWithoutLease(page, nowNanos);
+    }
+    return switch (verdict) {
       case WAITING -> null;
       case REFUSED -> {
         if (page != null && current.hasUnknownVersion(nowNanos)) {
@@ -352,6 +394,19 @@ final class PageRead {
     };
   }
 
+  /** Checks only the page's age, unless this edge has seen what may be a purge of it. */
+  private @Nullable PageResult advanceWithoutLease(CachedPage page, long nowNanos) {
+    if (renderSource == RenderSource.OTHER && page.isInvalidated()) {
+      // The owner may hold the same page without having seen that.
+      isPathUnreachable = true;
+      validation = null;
+      return null;
+    }
+    startValidation(page, List.of(), nowNanos);
+    ignoresPath = true;
+    return advanceValidation(Objects.requireNonNull(validation), nowNanos);
+  }
+
   /** A purge that this edge has missed preceded any render that began after the read arrived. */
   private @Nullable PageResult advanceWithoutPath(Validation current, long nowNanos) {
     if (client.kind == Kind.PEER) {
@@ -369,11 +424,11 @@ final class PageRead {
   private PageResult createAnswer(Validation current, @Nullable CachedPage page, long nowNanos) {
     VersionVector versions = current.getVersions();
     List<Entry> entries = current.getValidEntries();
-    if (page != null && entries != null) {
+    if (page != null && entries != null && !ignoresPath) {
       context.store().bind(page, entries, versions);
     }
     CachedPage answer = page;
-    if (page != null && client.kind == Kind.PEER) {
+    if (page != null && client.kind == Kind.PEER && !ignoresPath) {
       // The other edge may hold only later versions, from which it cannot tell that the page is
       // current.
       Page confirmed = page.getPage().withDependencies(current.listConfirmedDependencies());

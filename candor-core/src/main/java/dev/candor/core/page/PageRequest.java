@@ -12,6 +12,22 @@ import org.jspecify.annotations.Nullable;
  * @param fields one for each lower-case name
  */
 public record PageRequest(String key, List<Field> fields) implements FieldSource {
+  /** Begins the keys of a route with {@code consistency: ttl}. */
+  public static final String TTL_KEY_PREFIX = "~";
+
+  /** Returns a request that selects {@code page}: the inverse of {@link #getVariantKey}. */
+  static PageRequest createSelecting(Page page) {
+    List<String> lines = List.of(page.variantKey().split("\n", -1));
+    return new PageRequest(
+        lines.getFirst(),
+        lines.stream()
+            .skip(1)
+            .map(line -> line.split(":", 2))
+            .filter(parts -> parts.length == 2)
+            .map(parts -> new Field(parts[0], parts[1]))
+            .toList());
+  }
+
   @Override
   public @Nullable String getField(String name) {
     for (Field field : fields) {

@@ -64,9 +64,15 @@ final class PageScheduler implements PageRead.Driver {
   @Override
   public void requestRender(PageRead read, long nowNanos) {
     PageRequest request = read.client.request();
+    PageSlot.Bypass bypass = context.store().findBypass(request, nowNanos);
+    if (read.isOversized() || (bypass != null && bypass.isOversized())) {
+      read.markOversized();
+    }
     if (read.client.kind() == PageRead.Kind.PEER) {
-      renders.add(read, nowNanos);
-    } else if (read.isBypassing() || context.store().isBypassed(request, nowNanos)) {
+      if (!read.isOversized()) {
+        renders.add(read, nowNanos);
+      }
+    } else if (read.isBypassing() || (bypass != null && !bypass.isOversized())) {
       read.render(
           SealedTicks.NONE,
           (outcome, renderedNanos) ->
@@ -75,7 +81,7 @@ final class PageScheduler implements PageRead.Driver {
                   context.store().add(request, outcome, renderedNanos),
                   PageRead.RenderSource.OWN,
                   renderedNanos));
-    } else if (read.isPathUnreachable()) {
+    } else if (read.isPathUnreachable() || read.isOversized()) {
       renders.add(read, nowNanos);
     } else {
       owners.add(read, nowNanos);

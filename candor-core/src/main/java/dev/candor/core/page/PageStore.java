@@ -2,6 +2,7 @@ package dev.candor.core.page;
 
 import dev.candor.client.VersionVector;
 import dev.candor.core.cache.Entry;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -23,17 +24,24 @@ final class PageStore {
 
   /** Returns the latest page that a request selects (RFC 9111, 4.1), valid or not. Thread-safe. */
   @Nullable CachedPage find(String key, FieldSource fields) {
-    PageSlot slot = cache.get(key);
+    return find(key, fields, false);
+  }
+
+  /** As {@link #find(String, FieldSource)}, and records a read with the cache's eviction policy. */
+  @Nullable CachedPage findForRead(String key, FieldSource fields) {
+    return find(key, fields, true);
+  }
+
+  private @Nullable CachedPage find(String key, FieldSource fields, boolean isRead) {
+    PageSlot slot = isRead ? cache.get(key) : cache.peek(key);
     if (!(slot instanceof PageSlot.Variants(List<List<String>> varyLists))) {
       return selectPage(slot, fields);
     }
     CachedPage latest = null;
     for (List<String> varyNames : varyLists) {
-      CachedPage page =
-          selectPage(
-              cache.get(
-                  varyNames.isEmpty() ? getUnvariedKey(key) : fields.getVariantKey(key, varyNames)),
-              fields);
+      String slotKey =
+          varyNames.isEmpty() ? getUnvariedKey(key) : fields.getVariantKey(key, varyNames);
+      CachedPage page = selectPage(isRead ? cache.get(slotKey) : cache.peek(slotKey), fields);
       if (page != null && (latest == null || page.isReceivedAfter(latest))) {
         latest = page;
       }
@@ -46,7 +54,7 @@ final class PageStore {
    * last {@code Vary} of their target and that of their own page.
    */
   String getVariantKey(PageRequest request) {
-    if (!(cache.get(request.key()) instanceof PageSlot.Variants(List<List<String>> varyLists))) {
+    if (!(cache.peek(request.key()) instanceof PageSlot.Variants(List<List<String>> varyLists))) {
       return request.key();
     }
     Set<String> varyNames = new TreeSet<>(varyLists.getFirst());
@@ -57,13 +65,19 @@ final class PageStore {
     return request.getVariantKey(request.key(), List.copyOf(varyNames));
   }
 
-  boolean isBypassed(PageRequest request, long nowNanos) {
-    return cache.get(getBypassKey(request)) instanceof PageSlot.Bypass(long expiryNanos)
-        && nowNanos < expiryNanos;
+  PageSlot.@Nullable Bypass findBypass(PageRequest request, long nowNanos) {
+    return cache.peek(getBypassKey(request)) instanceof PageSlot.Bypass bypass
+            && nowNanos < bypass.expiryNanos()
+        ? bypass
+        : null;
   }
 
-  void addBypass(PageRequest request, long nowNanos) {
-    cache.put(getBypassKey(request), new PageSlot.Bypass(nowNanos + BYPASS_NANOS));
+  void addBypass(PageRequest request, boolean isOversized, long nowNanos) {
+    cache.put(getBypassKey(request), new PageSlot.Bypass(nowNanos + BYPASS_NANOS, isOversized));
+  }
+
+  Iterator<PageSlot> iterateSlots() {
+    return cache.iterateSlots();
   }
 
   /** Stores the page of {@code outcome} and returns it, or returns null if there is none. */
@@ -74,7 +88,7 @@ final class PageStore {
     CachedPage cached = new CachedPage(page, ageMillis, receivedNanos);
     addVaryList(request.key(), page.varyNames());
     cache.put(getSlotKey(page), cached);
-    PageSlot bypass = cache.get(getBypassKey(request));
+    PageSlot bypass = cache.peek(getBypassKey(request));
     if (bypass != null && cached.isReusable() && page.admitsRequest(request)) {
       cache.remove(getBypassKey(request), bypass);
     }
@@ -82,10 +96,14 @@ final class PageStore {
   }
 
   void bind(CachedPage page, List<Entry> entries, VersionVector versions) {
-    String key = getSlotKey(page.getPage());
-    if (page.bind(entries, versions) && page.equals(cache.get(key))) {
-      cache.put(key, page);
+    if (page.bind(entries, versions)) {
+      updateWeight(page);
     }
+  }
+
+  /** Thread-safe. */
+  void updateWeight(CachedPage page) {
+    cache.updateWeight(getSlotKey(page.getPage()), page);
   }
 
   void remove(CachedPage page) {
@@ -97,7 +115,7 @@ final class PageStore {
   }
 
   private void addVaryList(String key, List<String> varyNames) {
-    PageSlot slot = cache.get(key);
+    PageSlot slot = cache.peek(key);
     Set<List<String>> varyLists = new LinkedHashSet<>(List.of(varyNames));
     if (slot instanceof PageSlot.Variants variants) {
       varyLists.addAll(variants.varyLists());
@@ -112,7 +130,7 @@ final class PageStore {
 
   private String getSlotKey(Page page) {
     String key = page.variantKey();
-    return page.varyNames().isEmpty() && cache.get(key) instanceof PageSlot.Variants
+    return page.varyNames().isEmpty() && cache.peek(key) instanceof PageSlot.Variants
         ? getUnvariedKey(key)
         : key;
   }

@@ -176,6 +176,11 @@ final class PeerQueries {
   private static RenderOutcome toOutcome(Answer answer, long nowNanos) {
     PageRead read = answer.query.read;
     return switch (answer.result) {
+      case PageResult.Served served
+          when served.page() == null
+              ? read != null && read.isOversized()
+              : served.page().getPage().isOversized() ->
+          new RenderOutcome.Oversized();
       case PageResult.Served served -> {
         CachedPage page = served.page();
         yield page == null

@@ -3,7 +3,10 @@ package dev.candor.core.page;
 import dev.candor.client.Keys;
 import dev.candor.core.node.Topology;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The reserved keys that purges delete. A page depends on the key of its path and on the key of
@@ -11,6 +14,9 @@ import java.util.stream.Stream;
  */
 public final class PurgeKeys {
   private static final String TAG_PREFIX = Keys.RESERVED_PREFIX + "tag/";
+
+  private static final Pattern SUBTREE_KEY =
+      Pattern.compile(Pattern.quote(Topology.SUBTREE_KEY_PREFIX) + "[0-9]{1,4}(/.*)");
 
   private PurgeKeys() {}
 
@@ -27,6 +33,30 @@ public final class PurgeKeys {
     String literal = path.replace("%2A", "*");
     return Topology.PATH_KEY_PREFIX
         + literal.substring(0, Math.min(literal.length(), Keys.MAX_LENGTH));
+  }
+
+  /** Returns the key whose delete purges {@code path} and every path below it, on one shard. */
+  public static String forSubtree(int shard, String path) {
+    return Topology.SUBTREE_KEY_PREFIX
+        + shard
+        + forPath(path).substring(Topology.PATH_KEY_PREFIX.length());
+  }
+
+  /** Returns the key of the path in a result of {@link #forSubtree}, or null for any other key. */
+  public static @Nullable String findSubtreeRoot(String key) {
+    Matcher matcher = SUBTREE_KEY.matcher(key);
+    return matcher.matches() ? Topology.PATH_KEY_PREFIX + matcher.group(1) : null;
+  }
+
+  /**
+   * Returns whether {@code key} is a key of the path of {@code rootKey}, or of a path below that.
+   */
+  public static boolean isInSubtree(String key, String rootKey) {
+    return key.startsWith(rootKey)
+        && (key.length() == rootKey.length()
+            || rootKey.endsWith("/")
+            || key.startsWith("/", rootKey.length())
+            || key.startsWith(Topology.ORDER_KEY_SUFFIX, rootKey.length()));
   }
 
   /**

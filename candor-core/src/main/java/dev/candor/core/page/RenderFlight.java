@@ -123,8 +123,9 @@ final class RenderFlight {
     CachedPage page = store.add(leader.client.request(), outcome, nowNanos);
     boolean isPersonal =
         outcome.toShared() instanceof RenderOutcome.Unshared unshared && !unshared.isTransient();
-    if (isPersonal) {
-      store.addBypass(leader.client.request(), nowNanos);
+    boolean isOversized = outcome.toRemote() instanceof RenderOutcome.Oversized;
+    if (isPersonal || isOversized) {
+      store.addBypass(leader.client.request(), isOversized, nowNanos);
     }
     if (successor != null && !(outcome instanceof RenderOutcome.Abandoned)) {
       // A follower that has timed out still takes the outcome of whichever render ends first.

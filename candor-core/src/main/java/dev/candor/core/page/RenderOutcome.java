@@ -37,7 +37,7 @@ public sealed interface RenderOutcome {
     }
 
     public static Unshared forStatus(int status, List<Dependency> inputs) {
-      return new Unshared(inputs, status >= 500 || status == 408 || status == 429);
+      return new Unshared(inputs, status >= 500 || status == 408 || status == 416 || status == 429);
     }
 
     @Override
@@ -71,6 +71,24 @@ public sealed interface RenderOutcome {
     }
   }
 
+  /** A storable response that is too large to send. Each edge renders it for its own reads. */
+  record Oversized() implements RenderOutcome {
+    private static final int TYPE = 4;
+
+    @Override
+    public void encode(WireWriter writer) {
+      writer.writeByte(TYPE);
+    }
+  }
+
+  /** Returns what another edge may learn of this outcome. */
+  default RenderOutcome toRemote() {
+    RenderOutcome shared = toShared();
+    return shared instanceof Storable(Page page, _) && page.isOversized()
+        ? new Oversized()
+        : shared;
+  }
+
   /** Returns what requests other than the rendered one may learn of this outcome. */
   default RenderOutcome toShared() {
     return switch (this) {
@@ -97,6 +115,7 @@ public sealed interface RenderOutcome {
       case Unshared.TYPE -> new Unshared(List.of(), reader.readBoolean());
       case Failed.TYPE -> new Failed(reader.readEnum(PageFailure.values()));
       case Abandoned.TYPE -> new Abandoned();
+      case Oversized.TYPE -> new Oversized();
       default -> throw new MalformedMessageException("unknown render outcome type " + type);
     };
   }

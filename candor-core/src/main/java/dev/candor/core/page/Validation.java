@@ -153,6 +153,15 @@ final class Validation {
         : Verdict.REFUSED;
   }
 
+  /** Returns whether {@code verdict} is a refusal, or a wait for a lease. */
+  boolean isUndecidable(Verdict verdict, long nowNanos) {
+    return switch (verdict) {
+      case CURRENT, SUPERSEDED -> false;
+      case PATH_UNREACHABLE, REFUSED -> true;
+      case WAITING -> isBlocked(lookup -> !state.getStream(lookup.shard).isLeaseLive(nowNanos));
+    };
+  }
+
   /**
    * Stops checking the path. A page that is validated this way does not become a hit.
    *

@@ -12,6 +12,7 @@ import dev.candor.core.read.HitPath;
 import dev.candor.core.region.EdgeFills;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -67,8 +68,15 @@ final class PageRegion {
   int pausedIndex = -1;
 
   long nowNanos;
+
+  /** The calls of all page caches that an eviction policy counts as reads. */
+  int accessCount;
+
   final List<Peer> peers =
       List.of(createPeer(Role.EDGE, 1), createPeer(Role.EDGE, 2), createPeer(Role.EDGE, 3));
+
+  /** The edges that may own pages. A test that changes them changes their number. */
+  List<Peer> members = List.of(peers.get(OWNER));
 
   PageRegion() {
     peers.forEach(peer -> edges.add(createPages(peer)));
@@ -106,6 +114,11 @@ final class PageRegion {
     return read;
   }
 
+  /** Replaces an edge with one that has no pages. */
+  void restartEdge(int edgeIndex) {
+    edges.set(edgeIndex, createPages(peers.get(edgeIndex)));
+  }
+
   CachedPage findHit(int edgeIndex, PageRequest request) {
     return edges.get(edgeIndex).findHit(request.key(), request, List.of(), nowNanos);
   }
@@ -133,16 +146,16 @@ final class PageRegion {
   private EdgePages createPages(Peer self) {
     CausalState state = new CausalState(ORIGINS.size(), 0);
     MapEntryCache cache = new MapEntryCache();
-    MemberView members =
+    MemberView view =
         new MemberView() {
           @Override
           public List<Peer> getMembers() {
-            return List.of(peers.get(OWNER));
+            return members;
           }
 
           @Override
           public long getRevision() {
-            return 1;
+            return members.size();
           }
         };
     var topology =
@@ -152,7 +165,7 @@ final class PageRegion {
             key -> key.contains("shard-1") ? 1 : 0);
     var environment =
         new EdgeFills.Environment(
-            self, topology, network.connect(self), members, _ -> List.of(), _ -> Set.of());
+            self, topology, network.connect(self), view, _ -> List.of(), _ -> Set.of());
     return new EdgePages(
         environment,
         state,
@@ -162,16 +175,33 @@ final class PageRegion {
         _ -> 0);
   }
 
-  private static final class MapPageCache implements PageCache {
+  private final class MapPageCache implements PageCache {
     private final Map<String, PageSlot> slots = new HashMap<>();
 
     @Override
     public PageSlot get(String key) {
+      accessCount++;
+      return peek(key);
+    }
+
+    @Override
+    public void updateWeight(String key, PageSlot slot) {
+      accessCount++;
+    }
+
+    @Override
+    public PageSlot peek(String key) {
       return slots.get(key);
     }
 
     @Override
+    public Iterator<PageSlot> iterateSlots() {
+      return List.copyOf(slots.values()).iterator();
+    }
+
+    @Override
     public void put(String key, PageSlot slot) {
+      accessCount++;
       slots.put(key, slot);
     }
 

@@ -43,6 +43,15 @@ class RenderSharingTest {
   }
 
   @Test
+  void missCountsAsOneReadSoThatAScanEvictsNoPopularPage() {
+    region.startRead(OWNER, REQUEST).completeRender(PAGE);
+    assertThat(region.accessCount).isEqualTo(1);
+
+    assertThat(region.findHit(OWNER, REQUEST)).isNotNull();
+    assertThat(region.accessCount).isEqualTo(2);
+  }
+
+  @Test
   void waitingReadsFailWithTheSecondRenderThatTimesOut() {
     List<Read> followers = startOverdueReads(OWNER);
     region.advanceMillis(1_000);

@@ -7,7 +7,7 @@ import java.time.Duration;
  * Settings of the routes that have an {@code upstream}.
  *
  * @param cacheSize the limit on the bytes of cached pages, per edge
- * @param maxPageSize the body size above which a response is streamed and not stored
+ * @param maxPageSize the body size above which a response is not sent to other edges
  * @param taggedLifetime the lifetime of a page that has tags but no lifetime of its own
  * @param connectTimeout how long a connection to an application server may take
  * @param responseTimeout how long an application server may take to begin its response

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param responseTimeout replaces {@code pages.response_timeout}
  * @param cacheWithCookies whether the application's responses are known not to depend on Cookie
  * @param collection whether each of these keys lists the stored keys one segment below it
+ * @param consistency whether pages without inputs or tags need a lease
  */
 public record RouteConfig(
     PathPattern path,
@@ -32,14 +33,25 @@ public record RouteConfig(
     @Default("[]") List<String> corsOrigins,
     @Nullable Duration responseTimeout,
     @Default("false") boolean cacheWithCookies,
-    @Default("false") boolean collection) {
+    @Default("false") boolean collection,
+    @Default("strict") Consistency consistency) {
   /** Who may read a route. */
   public enum Access {
     PUBLIC,
     JWT
   }
 
+  /** What a route's pages without inputs or tags need in order to be served. */
+  public enum Consistency {
+    STRICT,
+    TTL
+  }
+
   public RouteConfig {
+    ConfigException.require(
+        upstream != null || consistency == Consistency.STRICT,
+        "consistency",
+        "ttl needs an upstream");
     path.checkSpelling("path");
     for (String origin : corsOrigins) {
       ConfigException.require(

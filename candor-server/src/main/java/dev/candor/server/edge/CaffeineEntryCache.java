@@ -6,6 +6,7 @@ import com.github.benmanes.caffeine.cache.Policy;
 import dev.candor.core.cache.Entry;
 import dev.candor.core.cache.EntryCache;
 import dev.candor.core.cache.HeapSize;
+import dev.candor.server.http.CompressedValues;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
@@ -23,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * delete from an update. So a segment that is nearly full sweeps for invalidated entries, and
  * evicts those first. Segments have a bounded size, because a hash table resizes in one step.
  *
- * <p>The pages of the slot logs are outside the heap. They may take three quarters of the capacity,
- * and the entries get what the pages leave.
+ * <p>The pages of the slot logs are outside the heap. They may take two thirds of the capacity, and
+ * the {@link CompressedValues} one quarter. The entries get what both leave.
  */
 public final class CaffeineEntryCache implements EntryCache {
   private static final long MAX_SEGMENT_BYTES = 32 << 20;
@@ -43,6 +44,7 @@ public final class CaffeineEntryCache implements EntryCache {
 
   private final long capacityBytes;
   private final long maxHeapBytes;
+  private final CompressedValues compressedValues;
   private long entryLimitBytes;
   private long pageBytes;
 
@@ -59,6 +61,7 @@ public final class CaffeineEntryCache implements EntryCache {
     this.capacityBytes = capacityBytes;
     this.maxHeapBytes = Math.min(capacityBytes, maxHeapBytes);
     entryLimitBytes = this.maxHeapBytes;
+    compressedValues = new CompressedValues(this.maxHeapBytes / 4);
     int segmentCount = (int) Math.max(1, Math.ceilDiv(entryLimitBytes, MAX_SEGMENT_BYTES));
     segments = new Segment[segmentCount];
     Arrays.setAll(segments, _ -> new Segment(entryLimitBytes / segmentCount));
@@ -66,7 +69,7 @@ public final class CaffeineEntryCache implements EntryCache {
 
   @Override
   public long getLogCapacityBytes() {
-    return Math.max(MIN_LOG_BYTES, capacityBytes - capacityBytes / 4);
+    return Math.max(MIN_LOG_BYTES, capacityBytes - capacityBytes / 3);
   }
 
   @Override
@@ -74,10 +77,7 @@ public final class CaffeineEntryCache implements EntryCache {
   public MemorySegment allocateLogPage(int byteCount) {
     arena = arena == null ? Arena.ofShared() : arena;
     pageBytes += byteCount;
-    if (entryLimitBytes > Math.max(capacityBytes / 4, capacityBytes - pageBytes)) {
-      // Each change visits every segment, so it makes room for more than this page.
-      setEntryLimit(Math.max(capacityBytes / 4, capacityBytes - pageBytes - capacityBytes / 64));
-    }
+    updateEntryLimit();
     return arena.allocate(byteCount, Long.BYTES);
   }
 
@@ -88,7 +88,7 @@ public final class CaffeineEntryCache implements EntryCache {
       arena = null;
     }
     pageBytes = 0;
-    setEntryLimit(maxHeapBytes);
+    updateEntryLimit();
   }
 
   @Override
@@ -97,7 +97,17 @@ public final class CaffeineEntryCache implements EntryCache {
   }
 
   @Override
+  public @Nullable Entry peek(String key) {
+    return getSegment(key).cache.policy().getIfPresentQuietly(key);
+  }
+
+  public CompressedValues getCompressedValues() {
+    return compressedValues;
+  }
+
+  @Override
   public void put(Entry entry) {
+    updateEntryLimit();
     Segment segment = getSegment(entry.getKey());
     segment.cache.put(entry.getKey(), entry);
     segment.evictInvalidated();
@@ -149,10 +159,16 @@ public final class CaffeineEntryCache implements EntryCache {
     return Arrays.stream(segments).mapToLong(Segment::getByteCount).sum();
   }
 
-  private void setEntryLimit(long limitBytes) {
-    entryLimitBytes = limitBytes;
-    for (Segment segment : segments) {
-      segment.eviction.setMaximum(limitBytes / segments.length);
+  /** A change visits every segment, so the limit moves in steps of 1/64 of the capacity. */
+  private void updateEntryLimit() {
+    long stepBytes = Math.max(1, capacityBytes / 64);
+    long freeBytes = Math.min(maxHeapBytes, Math.max(capacityBytes / 3, capacityBytes - pageBytes));
+    long limitBytes = Math.max(maxHeapBytes / 8, freeBytes - compressedValues.getByteCount());
+    if (limitBytes < entryLimitBytes || limitBytes >= entryLimitBytes + 2 * stepBytes) {
+      entryLimitBytes = Math.max(maxHeapBytes / 8, limitBytes - stepBytes);
+      for (Segment segment : segments) {
+        segment.eviction.setMaximum(entryLimitBytes / segments.length);
+      }
     }
   }
 

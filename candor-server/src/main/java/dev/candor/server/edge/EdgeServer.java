@@ -96,6 +96,7 @@ public final class EdgeServer implements ManagedNode {
     keyHandler =
         new EdgeHandler(
             new PermittedReader(reader, context.access()),
+            cache.getCompressedValues(),
             topology.shardCount(),
             config.requireClusterId().toLong(),
             context.access(),

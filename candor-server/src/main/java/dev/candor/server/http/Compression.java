@@ -1,7 +1,5 @@
 package dev.candor.server.http;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -12,25 +10,15 @@ import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 
-/** Compresses cached text with gzip, once for each body. Thread-safe. */
+/** Decides which responses are sent with gzip, and compresses them. Thread-safe. */
 public final class Compression {
   /** A smaller body fits one packet as it is. */
   private static final int MIN_BODY_BYTES = 1_025;
 
-  private static final int ENTRY_OVERHEAD_BYTES = 128;
   private static final Pattern TEXT_TYPE =
       Pattern.compile("(?i)(?:text/|[^;]*[/+-](?:json|ndjson|xml|javascript|yaml)\\s*(?:;|$))");
   private static final Pattern GZIP = createCodingPattern("(?:x-)?gzip");
   private static final Pattern ANY_CODING = createCodingPattern("\\*");
-
-  /** Weak keys compare by identity, and end with the cached version. */
-  private static final LoadingCache<byte[], byte[]> COMPRESSED_BODIES =
-      Caffeine.newBuilder()
-          .weakKeys()
-          .executor(Runnable::run)
-          .maximumWeight(Runtime.getRuntime().maxMemory() / 32)
-          .<byte[], byte[]>weigher((_, compressed) -> compressed.length + ENTRY_OVERHEAD_BYTES)
-          .build(Compression::compressBody);
 
   private Compression() {}
 
@@ -55,18 +43,13 @@ public final class Compression {
     return (coding.find() || coding.usePattern(ANY_CODING).find(0)) && coding.group(1) == null;
   }
 
-  /** Returns the gzip form of a body that is never modified. */
-  public static byte[] getCompressed(byte[] body) {
-    return COMPRESSED_BODIES.get(body);
-  }
-
   /** Matches a member of Accept-Encoding. Group 1 is present if its weight is 0. */
   private static Pattern createCodingPattern(String name) {
     return Pattern.compile(
         "(?i)(?:^|,)\\s*+" + name + "\\s*+(?:(;\\s*+q=0(?:\\.0*+)?\\s*+)|;[^,]*+)?(?:,|$)");
   }
 
-  private static byte[] compressBody(byte[] body) {
+  public static byte[] compressBody(byte[] body) {
     var output = new ByteArrayOutputStream(body.length / 4);
     // This runs on an event loop, so speed matters more than size.
     try (var gzip = new FastGzipStream(output)) {

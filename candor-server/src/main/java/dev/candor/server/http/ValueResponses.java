@@ -39,7 +39,8 @@ public final class ValueResponses {
    * As {@link #render}, with text compressed if the request accepts that. The entity tag names the
    * version in either coding, so that it works in the If-Match of a write.
    */
-  public static FullHttpResponse renderCached(Value value, HttpHeaders requestHeaders) {
+  public static FullHttpResponse renderCached(
+      String key, Value value, CompressedValues compressedValues, HttpHeaders requestHeaders) {
     FullHttpResponse response = render(value, requestHeaders);
     if (!Compression.isCompressible(value.contentType(), value.getBodyLength())) {
       return response;
@@ -50,7 +51,7 @@ public final class ValueResponses {
       return response;
     }
     response.headers().set(HttpHeaderNames.CONTENT_ENCODING, HttpHeaderValues.GZIP);
-    return response.replace(Unpooled.wrappedBuffer(Compression.getCompressed(getBody(value))));
+    return response.replace(Unpooled.wrappedBuffer(compressedValues.getCompressedBody(key, value)));
   }
 
   /** Returns directives that forbid reuse without validation, and sharing an authorized answer. */

@@ -17,12 +17,14 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** {@code POST /_candor/purge} and {@code PURGE /path}. */
 final class PurgeHandler implements HttpHandler {
   static final String PATH = "/_candor/purge";
   static final HttpMethod METHOD = HttpMethod.valueOf("PURGE");
+  private static final int MAX_PREFIX_COUNT = 64;
   private static final int MAX_FORWARDED_BODY_BYTES = 2 * Tags.MAX_COUNT * Tags.MAX_LENGTH;
 
   private final NodeContext context;
@@ -37,14 +39,33 @@ final class PurgeHandler implements HttpHandler {
   public void handle(HttpExchange exchange) {
     context.access().checkWrite(exchange.getHeaders());
     if (exchange.getMethod().equals(METHOD)) {
-      purge(exchange, PurgeKeys.listDeletedKeys(PurgeKeys.forPath(parsePath(exchange))));
+      purge(exchange, PurgeKeys.listDeletedKeys(PurgeKeys.forPath(parsePath(exchange.getPath()))));
     } else if (!exchange.getMethod().equals(HttpMethod.POST)) {
       exchange.respond(Responses.createMethodNotAllowed(exchange, "POST"));
     } else if (exchange.getHeaders().contains(OriginForwarder.SHARD_HEADER)) {
       exchange.readBody(MAX_FORWARDED_BODY_BYTES, body -> purge(exchange, parseForwarded(body)));
     } else {
-      purge(exchange, List.of());
+      purge(exchange, listSubtreeKeys(exchange));
     }
+  }
+
+  /** The paths below a prefix are on every shard. */
+  private List<String> listSubtreeKeys(HttpExchange exchange) {
+    List<String> prefixes =
+        HttpExchange.parseParameters(exchange.getTarget()).getOrDefault("prefix", List.of());
+    if (prefixes.size() > MAX_PREFIX_COUNT) {
+      throw Problem.createBadRequest(
+              "too_many_prefixes",
+              "a purge has " + prefixes.size() + " prefixes; the limit is " + MAX_PREFIX_COUNT)
+          .toException();
+    }
+    return prefixes.stream()
+        .map(PurgeHandler::parsePath)
+        .flatMap(
+            path ->
+                IntStream.range(0, context.config().shards().size())
+                    .mapToObj(shard -> PurgeKeys.forSubtree(shard, path)))
+        .toList();
   }
 
   /** Purges {@code keys} and the tags in the request's fields. */
@@ -55,7 +76,9 @@ final class PurgeHandler implements HttpHandler {
             .map(Change::createDelete)
             .toList();
     if (changes.isEmpty()) {
-      throw Problem.createBadRequest("missing_tags", "a purge needs tags, as in Surrogate-Key: a b")
+      throw Problem.createBadRequest(
+              "missing_tags",
+              "a purge needs tags, as in Surrogate-Key: a b, or a prefix, as in ?prefix=/a")
           .toException();
     }
     exchange.respond(
@@ -82,14 +105,14 @@ final class PurgeHandler implements HttpHandler {
     return response;
   }
 
-  private static String parsePath(HttpExchange exchange) {
-    String path = Requests.parseUrlPath(exchange.getPath());
+  private static String parsePath(String text) {
+    String path = Requests.parseUrlPath(text);
     if (path.contains("*")) {
       throw Problem.createBadRequest(
               "wildcard_purge",
               "the path "
                   + path
-                  + " has a *, but a purge takes no wildcard; purge a tag of the pages, or write a literal * as %2A")
+                  + " has a *, but a purge takes no wildcard; purge a prefix or a tag of the pages, or write a literal * as %2A")
           .toException();
     }
     return path;
@@ -110,7 +133,8 @@ final class PurgeHandler implements HttpHandler {
 
   private static List<String> parseForwarded(byte[] body) {
     List<String> keys = new String(body, StandardCharsets.ISO_8859_1).lines().toList();
-    if (!keys.stream().allMatch(PurgeKeys::isPurgeKey)) {
+    if (!keys.stream()
+        .allMatch(key -> PurgeKeys.isPurgeKey(key) || PurgeKeys.findSubtreeRoot(key) != null)) {
       throw Problem.createBadRequest(
               "malformed_tags", "a forwarded purge names a key that is no tag or path")
           .toException();

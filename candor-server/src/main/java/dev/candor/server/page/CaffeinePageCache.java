@@ -2,9 +2,11 @@ package dev.candor.server.page;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.candor.core.cache.HeapSize;
 import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.page.PageCache;
 import dev.candor.core.page.PageSlot;
+import java.util.Iterator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -16,14 +18,17 @@ final class CaffeinePageCache implements PageCache {
   private record Generation(long uncountedNanos, Cache<String, PageSlot> slots) {}
 
   private final long capacityBytes;
+  private final HeapSize heap;
   private final LeaseClock clock;
   private final Predicate<String> keyFilter;
   private volatile Generation generation;
 
   /** Creates a cache that keeps only the slots whose keys pass {@code keyFilter}. */
-  CaffeinePageCache(long capacityBytes, LeaseClock clock, Predicate<String> keyFilter) {
+  CaffeinePageCache(
+      long capacityBytes, HeapSize heap, LeaseClock clock, Predicate<String> keyFilter) {
     this.keyFilter = keyFilter;
     this.capacityBytes = capacityBytes;
+    this.heap = heap;
     this.clock = clock;
     generation = createGeneration();
   }
@@ -31,6 +36,21 @@ final class CaffeinePageCache implements PageCache {
   @Override
   public @Nullable PageSlot get(String key) {
     return getSlots().getIfPresent(key);
+  }
+
+  @Override
+  public @Nullable PageSlot peek(String key) {
+    return getSlots().policy().getIfPresentQuietly(key);
+  }
+
+  @Override
+  public void updateWeight(String key, PageSlot slot) {
+    getSlots().asMap().replace(key, slot, slot);
+  }
+
+  @Override
+  public Iterator<PageSlot> iterateSlots() {
+    return getSlots().asMap().values().iterator();
   }
 
   @Override
@@ -72,7 +92,7 @@ final class CaffeinePageCache implements PageCache {
         Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumWeight(capacityBytes)
-            .<String, PageSlot>weigher((key, slot) -> key.length() + slot.getWeight())
+            .<String, PageSlot>weigher((key, slot) -> key.length() + slot.getWeight(heap))
             .build());
   }
 }

@@ -1,11 +1,14 @@
 package dev.candor.server.page;
 
 import dev.candor.server.http.EntityTags;
+import dev.candor.server.http.HttpExchange;
 import dev.candor.server.http.Problem;
 import dev.candor.server.http.Responses;
+import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpStatusClass;
@@ -27,7 +30,29 @@ final class Conditions {
           HttpHeaderNames.CONTENT_ENCODING,
           HttpHeaderNames.CONTENT_LANGUAGE);
 
+  private static final Pattern CONTENT_RANGE =
+      Pattern.compile("(?i)bytes [0-9]+-[0-9]+/([0-9]{1,18})");
+
   private Conditions() {}
+
+  /** Returns whether {@link #apply} can answer the range of a GET from a stored page. */
+  static boolean hasSingleRange(HttpExchange exchange) {
+    List<String> ranges = exchange.getHeaders().getAll(HttpHeaderNames.RANGE);
+    return exchange.getMethod().equals(HttpMethod.GET)
+        && ranges.size() == 1
+        && SINGLE_RANGE.matcher(ranges.getFirst()).matches();
+  }
+
+  /** Returns the head of the 200 of which a 206 is a part, or null for any other response. */
+  static @Nullable HttpResponse findWholeHead(HttpResponse part) {
+    Matcher range = CONTENT_RANGE.matcher(part.headers().get(HttpHeaderNames.CONTENT_RANGE, ""));
+    return part.status().equals(HttpResponseStatus.PARTIAL_CONTENT) && range.matches()
+        ? new DefaultHttpResponse(
+            part.protocolVersion(),
+            HttpResponseStatus.OK,
+            part.headers().copy().set(HttpHeaderNames.CONTENT_LENGTH, range.group(1)))
+        : null;
+  }
 
   /** Returns the 304 that replaces {@code response}, or null if the client needs its body. */
   static @Nullable FullHttpResponse findNotModified(HttpHeaders request, HttpResponse response) {

@@ -1,6 +1,7 @@
 package dev.candor.server.page;
 
 import dev.candor.client.Version;
+import dev.candor.core.cache.HeapSize;
 import dev.candor.core.edge.EdgeNode;
 import dev.candor.core.page.CachedPage;
 import dev.candor.core.page.PageFailure;
@@ -25,6 +26,7 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.AsciiString;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import org.slf4j.LoggerFactory;
 
 /**
  * The client port of an edge that has upstream routes. Other paths go to the stored-key handler.
@@ -53,12 +55,18 @@ public final class PageHandler implements HttpHandler {
   /** Must run before the mesh thread starts, or on it. */
   public PageHandler(NodeContext context, EdgeNode node, EdgeHandler keyHandler) {
     NodeConfig config = context.config();
-    int maxBufferedBytes =
-        (int) Math.min(Integer.MAX_VALUE / 2, Runtime.getRuntime().maxMemory() / 16);
+    var heap = new HeapSize(Runtime.getRuntime().maxMemory());
+    int maxBufferedBytes = (int) Math.min(Integer.MAX_VALUE / 2, heap.bytes() / 16);
+    long capacityBytes = Math.min(config.pages().cacheSize().bytes(), heap.bytes() / 3);
+    if (capacityBytes < config.pages().cacheSize().bytes()) {
+      LoggerFactory.getLogger(PageHandler.class)
+          .warn(
+              "pages.cache_size {} is limited to {} MiB, a third of the heap; raise -Xmx in CANDOR_JAVA_OPTS",
+              config.pages().cacheSize(),
+              capacityBytes >> 20);
+    }
     router = new PageRouter(config, context.access());
-    cache =
-        new CaffeinePageCache(
-            config.pages().cacheSize().bytes(), context.clock(), router::hasUpstreamOf);
+    cache = new CaffeinePageCache(capacityBytes, heap, context.clock(), router::hasUpstreamOf);
     services =
         new PageServices(
             context,
@@ -68,6 +76,7 @@ public final class PageHandler implements HttpHandler {
             router,
             keyHandler,
             new PageMetrics(context.metrics(), cache),
+            Math.min(capacityBytes / 4, maxBufferedBytes / 2),
             new Semaphore(maxBufferedBytes),
             new Semaphore(2 * maxBufferedBytes));
     this.keyHandler = keyHandler;
@@ -150,7 +159,9 @@ public final class PageHandler implements HttpHandler {
                 name -> PageFields.normalizeValue(name, request.getField(AsciiString.of(name))),
                 after,
                 nowNanos);
-    if (hit != null && PageHead.of(hit, principal != null).encodeHit(request, response, nowNanos)) {
+    if (hit != null
+        && PageHead.of(hit, principal != null)
+            .encodeHit(services.pages(), request, response, nowNanos)) {
       keyHandler.getMetrics().recordServed(ReadResult.Source.HIT);
     }
   }
@@ -182,7 +193,12 @@ public final class PageHandler implements HttpHandler {
       }
     }
     PageMiss miss =
-        new PageMiss(services, routed, headers.contains(HttpHeaderNames.RANGE) ? null : request);
+        new PageMiss(
+            services,
+            routed,
+            headers.contains(HttpHeaderNames.RANGE) && !Conditions.hasSingleRange(exchange)
+                ? null
+                : request);
     miss.start(after, tagVersions, reserveRead(routed));
   }
 

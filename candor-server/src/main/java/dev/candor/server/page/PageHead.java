@@ -2,6 +2,7 @@ package dev.candor.server.page;
 
 import dev.candor.client.VersionVector;
 import dev.candor.core.page.CachedPage;
+import dev.candor.core.page.EdgePages;
 import dev.candor.core.page.Page;
 import dev.candor.core.read.ReadResult;
 import dev.candor.server.edge.http.EdgeHandler;
@@ -59,6 +60,7 @@ final class PageHead {
     identity = new Representation(headers);
     boolean isCompressible =
         page.status() == HttpResponseStatus.OK.code()
+            && !page.isOversized()
             && Compression.isCompressible(
                 headers.get(HttpHeaderNames.CONTENT_TYPE, ""), page.body().length)
             && !headers.contains(HttpHeaderNames.CONTENT_ENCODING)
@@ -86,7 +88,7 @@ final class PageHead {
   }
 
   /** Returns the whole page, without Cache-Status and Candor-Version. */
-  FullHttpResponse createResponse(HttpHeaders request, long nowNanos) {
+  FullHttpResponse createResponse(EdgePages pages, HttpHeaders request, long nowNanos) {
     Representation selected =
         request.contains(HttpHeaderNames.RANGE)
             ? identity
@@ -96,7 +98,7 @@ final class PageHead {
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1,
             HttpResponseStatus.valueOf(cached.getPage().status()),
-            Unpooled.wrappedBuffer(getBody(selected)));
+            Unpooled.wrappedBuffer(getBody(pages, selected)));
     response
         .headers()
         .set(selected.headers)
@@ -105,13 +107,14 @@ final class PageHead {
   }
 
   /** Encodes an unconditional hit, or returns false if the page does not fit a direct response. */
-  boolean encodeHit(DirectRequest request, DirectResponse response, long nowNanos) {
+  boolean encodeHit(
+      EdgePages pages, DirectRequest request, DirectResponse response, long nowNanos) {
     Representation selected =
         gzip == null
             ? identity
             : selectRepresentation(
                 request.getField(HttpHeaderNames.ACCEPT_ENCODING), request.getField(FETCH_SITE));
-    byte[] body = getBody(selected);
+    byte[] body = getBody(pages, selected);
     byte[] encoded = selected.encodedHit;
     if (encoded == null) {
       encoded =
@@ -147,9 +150,13 @@ final class PageHead {
         : identity;
   }
 
-  private byte[] getBody(Representation selected) {
-    byte[] body = cached.getPage().body();
-    return selected.equals(identity) ? body : Compression.getCompressed(body);
+  private byte[] getBody(EdgePages pages, Representation selected) {
+    byte[] body = selected.equals(identity) ? cached.getPage().body() : cached.getCompressedBody();
+    if (body == null) {
+      body = Compression.compressBody(cached.getPage().body());
+      pages.setCompressedBody(cached, body);
+    }
+    return body;
   }
 
   private static HttpHeaders convertToGzip(HttpHeaders identity) {

@@ -41,7 +41,7 @@ final class PageMetrics {
           case RenderOutcome.Failed(PageFailure failure) -> Meters.formatLabel(failure);
           case RenderOutcome.Storable _ -> isNotModified ? "not_modified" : "stored";
           case RenderOutcome.Abandoned _ -> "abandoned";
-          case RenderOutcome.Unshared _ -> "unshared";
+          case RenderOutcome.Unshared _, RenderOutcome.Oversized _ -> "unshared";
         };
     requests.labelValues(result).inc();
   }

@@ -164,7 +164,8 @@ final class PageMiss implements Renderer {
             ? PageHead.of(page, routed.isAuthorized())
             : PageHead.createDetached(page, routed.isAuthorized());
     FullHttpResponse response =
-        head.createResponse(routed.exchange().getHeaders(), services.node().clock().readNanos());
+        head.createResponse(
+            services.pages(), routed.exchange().getHeaders(), services.node().clock().readNanos());
     PageHead.addResult(response.headers(), versions, EdgeHandler.getCacheStatus(source));
     services.keyHandler().getMetrics().recordServed(source);
     routed.exchange().respondFromCache(Conditions.apply(routed.exchange().getHeaders(), response));

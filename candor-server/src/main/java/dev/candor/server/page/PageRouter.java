@@ -168,7 +168,8 @@ final class PageRouter {
       @Nullable String host) {
     String authority = Objects.requireNonNullElse(host, "");
     boolean isOwnAuthority = ownAuthorities.contains(authority);
-    return target
+    return (route.consistency() == RouteConfig.Consistency.TTL ? PageRequest.TTL_KEY_PREFIX : "")
+        + target
         + " "
         + route.upstream()
         + (principal == null ? " " : " " + principal + issuerKey)

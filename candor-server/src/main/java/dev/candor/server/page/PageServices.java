@@ -20,6 +20,7 @@ import java.util.function.LongConsumer;
  * What all requests on an edge's upstream routes share.
  *
  * @param keyHandler counts and refuses page reads like reads of stored keys
+ * @param maxOversizedBytes the limit on a body that exceeds {@code pages.max_page_size}
  * @param bufferedBytes one permit for each byte that unfinished storable responses may hold
  * @param waitingBytes one permit for each byte that waiting reads may hold of their requests and of
  *     their unshared responses
@@ -32,10 +33,16 @@ record PageServices(
     PageRouter router,
     EdgeHandler keyHandler,
     PageMetrics metrics,
+    long maxOversizedBytes,
     Semaphore bufferedBytes,
     Semaphore waitingBytes) {
   PagesConfig getConfig() {
     return node.config().pages();
+  }
+
+  /** Returns the limit on a stored body whose head declares {@code contentLength}, or 0. */
+  long getMaxBodyBytes(long contentLength) {
+    return Math.max(getConfig().maxPageSize().bytes(), Math.min(contentLength, maxOversizedBytes));
   }
 
   boolean hasLease(int shard) {

@@ -50,6 +50,10 @@ final class Render implements UpstreamCall.Listener {
   private final Renderer.Callback callback;
   private final Consumer<List<Dependency>> slowBodyListener;
   private long startNanos;
+
+  /** The fields that were sent, while they have a Range. */
+  private @Nullable HttpHeaders rangeHeaders;
+
   private @Nullable UpstreamCall call;
   private @Nullable Page expired;
   private @Nullable Page renewed;
@@ -61,6 +65,7 @@ final class Render implements UpstreamCall.Listener {
   /** The inputs, path and tags. */
   private List<Dependency> dependencies = List.of();
 
+  private long maxBodyBytes;
   private int reservedBytes;
   private int waitingBytes;
   private boolean wasAbandoned;
@@ -92,7 +97,6 @@ final class Render implements UpstreamCall.Listener {
   }
 
   void start(HttpHeaders forwardedHeaders, @Nullable Page expiredPage) {
-    HttpMethod method = request == null ? routed.exchange().getMethod() : HttpMethod.GET;
     HttpHeaders headers = forwardedHeaders.copy().remove(HttpHeaderNames.CONTENT_LENGTH);
     headers.set(CandorHeaders.AFTER, ticks.toVector().toString());
     if (request != null) {
@@ -108,6 +112,13 @@ final class Render implements UpstreamCall.Listener {
       headers.add(HttpHeaderNames.IF_MODIFIED_SINCE, stored.getAll(HttpHeaderNames.LAST_MODIFIED));
       expired = StoragePolicy.hasValidator(stored) ? expiredPage : null;
     }
+    sendRequest(headers);
+  }
+
+  private void sendRequest(HttpHeaders headers) {
+    HttpMethod method = request == null ? routed.exchange().getMethod() : HttpMethod.GET;
+    rangeHeaders =
+        request != null && headers.contains(HttpHeaderNames.RANGE) ? headers.copy() : null;
     var message =
         new DefaultFullHttpRequest(
             HttpVersion.HTTP_1_1,
@@ -253,9 +264,17 @@ final class Render implements UpstreamCall.Listener {
     List<String> tags = Tags.listPurgeable(response.headers());
     hasValidTags = Tags.areValid(response.headers());
     dependencies = DeclaredInputs.addPurges(inputs, routed.path(), tags, ticks, services);
+    if (tryRequestWholeBody(response, tags)) {
+      return;
+    }
+    maxBodyBytes =
+        services.getMaxBodyBytes(
+            renewed == null ? HttpUtil.getContentLength(response, 0L) : renewed.body().length);
     // A page that lacked one of its tags would survive that tag's purge.
     Function<byte[], RenderOutcome> toOutcome =
-        request == null || !hasValidTags ? null : planStorage(request, response, tags);
+        request == null || !hasValidTags || mayAnswerRange(response)
+            ? null
+            : planStorage(request, response, tags);
     if (toOutcome == null) {
       reportUnshared();
       return;
@@ -268,6 +287,40 @@ final class Render implements UpstreamCall.Listener {
             .schedule(this::onSlowBody, STREAM_DELAY_MILLIS, TimeUnit.MILLISECONDS);
   }
 
+  /**
+   * Repeats the request without its range, if the part shows that the whole can be stored. Such a
+   * response is for any reader, so asking twice is safe.
+   */
+  private boolean tryRequestWholeBody(HttpResponse part, List<String> tags) {
+    HttpHeaders headers = rangeHeaders;
+    HttpResponse whole = headers == null ? null : Conditions.findWholeHead(part);
+    if (headers == null
+        || whole == null
+        || !hasValidTags
+        || HttpUtil.getContentLength(whole) > services.bufferedBytes().availablePermits()
+        || planStorage(Objects.requireNonNull(request), whole, tags) == null
+        || computeAgeMillis(whole.headers()) >= findLifetimeMillis(whole, tags).orElse(0)) {
+      return false;
+    }
+    Objects.requireNonNull(body).cancel();
+    body = null;
+    sendRequest(headers.remove(HttpHeaderNames.RANGE).remove(HttpHeaderNames.IF_RANGE));
+    return true;
+  }
+
+  /** Returns whether the request's range may have caused the status, which is then its own. */
+  private boolean mayAnswerRange(HttpResponse response) {
+    return rangeHeaders != null && !response.status().equals(HttpResponseStatus.OK);
+  }
+
+  private OptionalLong findLifetimeMillis(HttpResponse response, List<String> tags) {
+    long defaultMillis =
+        !tags.isEmpty()
+            ? services.getConfig().taggedLifetime().toMillis()
+            : dependencies.size() > 1 ? Page.UNLIMITED_LIFETIME_MILLIS : 0;
+    return StoragePolicy.findLifetimeMillis(response, defaultMillis, System.currentTimeMillis());
+  }
+
   private void onSlowBody() {
     long timeoutNanos = routed.getResponseTimeout(services.getConfig()).toNanos();
     bufferTimeout =
@@ -275,26 +328,25 @@ final class Render implements UpstreamCall.Listener {
             .exchange()
             .getEventLoop()
             .schedule(this::reportUnshared, timeoutNanos, TimeUnit.NANOSECONDS);
-    slowBodyListener.accept(dependencies);
+    // A range is cut from the complete body.
+    if (!routed.exchange().getHeaders().contains(HttpHeaderNames.RANGE)) {
+      slowBodyListener.accept(dependencies);
+    }
   }
 
   /** Returns the function from the body to a storable outcome, or null if it cannot be stored. */
   private @Nullable Function<byte[], RenderOutcome> planStorage(
       PageRequest shared, HttpResponse response, List<String> tags) {
     HttpHeaders headers = response.headers();
-    long defaultMillis =
-        !tags.isEmpty()
-            ? services.getConfig().taggedLifetime().toMillis()
-            : dependencies.size() > 1 ? Page.UNLIMITED_LIFETIME_MILLIS : 0;
-    OptionalLong lifetimeMillis =
-        StoragePolicy.findLifetimeMillis(response, defaultMillis, System.currentTimeMillis());
+    OptionalLong lifetimeMillis = findLifetimeMillis(response, tags);
+    long contentLength = HttpUtil.getContentLength(response, 0L);
     List<String> varyNames = StoragePolicy.parseVaryNames(headers);
     boolean isSharedWithCookies =
         routed.route().cacheWithCookies() || StoragePolicy.isSharedWithCookies(headers, varyNames);
     if (lifetimeMillis.isEmpty()
         || (shared.hasCookie() && !isSharedWithCookies)
         || StoragePolicy.hasUnkeyedField(shared, varyNames)
-        || HttpUtil.getContentLength(response, 0L) > services.getConfig().maxPageSize().bytes()
+        || contentLength > services.getMaxBodyBytes(contentLength)
         || (computeAgeMillis(headers) >= lifetimeMillis.getAsLong()
             && !StoragePolicy.hasValidator(headers))) {
       return null;
@@ -315,7 +367,8 @@ final class Render implements UpstreamCall.Listener {
               status,
               fields,
               bytes,
-              isSharedWithCookies),
+              isSharedWithCookies,
+              bytes.length > services.getConfig().maxPageSize().bytes()),
           computeAgeMillis(headers));
     };
   }
@@ -329,7 +382,7 @@ final class Render implements UpstreamCall.Listener {
     PageFailure failure = buffered.getFailure();
     if (failure != null) {
       onFailure(failure);
-    } else if (buffered.getByteCount() > services.getConfig().maxPageSize().bytes()
+    } else if (buffered.getByteCount() > maxBodyBytes
         || !services.bufferedBytes().tryAcquire((int) buffered.getWeight() - reservedBytes)) {
       reportUnshared();
     } else {

@@ -26,7 +26,7 @@ public final class StoreIdentity {
 
   /** Later formats read these as they are. */
   private static final List<String> READABLE_FORMATS =
-      List.of(FORMAT_WITHOUT_IDS, "3", "4", "5", "6");
+      List.of(FORMAT_WITHOUT_IDS, "3", "4", "5", "6", "7");
 
   /** A property that is absent until it is known. */
   enum Field {

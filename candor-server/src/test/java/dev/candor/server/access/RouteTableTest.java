@@ -119,7 +119,8 @@ class RouteTableTest {
         List.of(),
         null,
         false,
-        false);
+        false,
+        RouteConfig.Consistency.STRICT);
   }
 
   private static String generatePath(

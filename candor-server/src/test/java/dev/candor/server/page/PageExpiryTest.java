@@ -2,6 +2,7 @@ package dev.candor.server.page;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.candor.core.cache.HeapSize;
 import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.page.CachedPage;
 import dev.candor.core.page.Page;
@@ -16,7 +17,7 @@ class PageExpiryTest {
   @CsvSource({"25000, false", "7001, false", "5000, true", "-25000, true"})
   void pageOutlastsOnlyAClockStepThatItsAgeCovers(long stepMillis, boolean isKept) {
     var clock = new LeaseClock(() -> 0, () -> wallMillis);
-    var cache = new CaffeinePageCache(1 << 20, clock, _ -> true);
+    var cache = new CaffeinePageCache(1 << 20, HeapSize.DEFAULT, clock, _ -> true);
     var page = new Page("/a", List.of(), List.of(), 15_000, 200, List.of(), new byte[0], true);
     var cached = new CachedPage(page, 0, clock.readNanos());
     cache.put("/a", cached);

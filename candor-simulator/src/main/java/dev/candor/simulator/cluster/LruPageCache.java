@@ -2,7 +2,9 @@ package dev.candor.simulator.cluster;
 
 import dev.candor.core.page.PageCache;
 import dev.candor.core.page.PageSlot;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A deterministic page cache, bounded in slots. */
@@ -18,6 +20,11 @@ final class LruPageCache implements PageCache {
   @Override
   public @Nullable PageSlot get(String key) {
     return slots.get(key);
+  }
+
+  @Override
+  public Iterator<PageSlot> iterateSlots() {
+    return List.copyOf(slots.values()).iterator();
   }
 
   @Override

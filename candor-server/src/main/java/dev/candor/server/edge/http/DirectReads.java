@@ -8,6 +8,7 @@ import dev.candor.core.read.ReadRequest;
 import dev.candor.core.read.ReadResult;
 import dev.candor.server.access.AccessControl;
 import dev.candor.server.http.CandorHeaders;
+import dev.candor.server.http.CompressedValues;
 import dev.candor.server.http.DeferredResponse;
 import dev.candor.server.http.DirectRequest;
 import dev.candor.server.http.DirectResponse;
@@ -24,6 +25,7 @@ import java.util.List;
  */
 record DirectReads(
     EdgeReader reader,
+    CompressedValues compressedValues,
     int shardCount,
     long clusterId,
     AccessControl access,
@@ -74,7 +76,8 @@ record DirectReads(
     if (ValueEncoder.canEncode(value)
         && (tags == null || !holdsNewerVersion(tags, value.version()))) {
       metrics.recordServed(ReadResult.Source.HIT);
-      ValueEncoder.encodeValue(value, ReadResult.Source.HIT, request, response);
+      ValueEncoder.encodeValue(
+          key, value, compressedValues, ReadResult.Source.HIT, request, response);
     }
   }
 
@@ -109,7 +112,9 @@ record DirectReads(
       ReadRequest read, boolean isSnapshot, ReadResult result, DeferredResponse deferred) {
     if (result instanceof ReadResult.Served served) {
       boolean isEncoded =
-          isSnapshot ? tryEncodeSnapshot(read, served, deferred) : tryEncodeValue(served, deferred);
+          isSnapshot
+              ? tryEncodeSnapshot(read, served, deferred)
+              : tryEncodeValue(read.keys().getFirst(), served, deferred);
       if (isEncoded) {
         metrics.recordServed(served.source());
       }
@@ -122,13 +127,14 @@ record DirectReads(
     return deferred.tryComplete(0, (_, response) -> ValueEncoder.encodeOverloaded(response));
   }
 
-  private static boolean tryEncodeValue(ReadResult.Served served, DeferredResponse deferred) {
+  private boolean tryEncodeValue(String key, ReadResult.Served served, DeferredResponse deferred) {
     Value value = served.values().getFirst();
     return ValueEncoder.canEncode(value)
         && deferred.tryComplete(
             value.getBodyLength(),
             (request, response) ->
-                ValueEncoder.encodeValue(value, served.source(), request, response));
+                ValueEncoder.encodeValue(
+                    key, value, compressedValues, served.source(), request, response));
   }
 
   private boolean tryEncodeSnapshot(

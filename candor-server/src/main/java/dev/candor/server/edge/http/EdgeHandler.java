@@ -8,6 +8,7 @@ import dev.candor.core.read.ReadRequest;
 import dev.candor.core.read.ReadResult;
 import dev.candor.server.access.AccessControl;
 import dev.candor.server.http.CandorHeaders;
+import dev.candor.server.http.CompressedValues;
 import dev.candor.server.http.DirectRequest;
 import dev.candor.server.http.DirectResponse;
 import dev.candor.server.http.EntityTags;
@@ -48,6 +49,7 @@ public final class EdgeHandler implements HttpHandler {
 
   public EdgeHandler(
       EdgeReader reader,
+      CompressedValues compressedValues,
       int shardCount,
       long clusterId,
       AccessControl access,
@@ -57,7 +59,9 @@ public final class EdgeHandler implements HttpHandler {
     this.clusterId = clusterId;
     this.access = access;
     this.metrics = new RequestMetrics(registry);
-    directReads = new DirectReads(reader, shardCount, clusterId, access, metrics, this::sendResult);
+    directReads =
+        new DirectReads(
+            reader, compressedValues, shardCount, clusterId, access, metrics, this::sendResult);
   }
 
   public RequestMetrics getMetrics() {
@@ -149,7 +153,7 @@ public final class EdgeHandler implements HttpHandler {
         EntityTags.findNewerVersion(
             exchange.getHeaders().getAll(HttpHeaderNames.IF_NONE_MATCH), checkedVersion);
     if (held == null) {
-      sendValue(exchange, value, source);
+      sendValue(exchange, key, value, source);
       return;
     }
     // A reload may have replaced the routes, whose collection policy the next read uses.
@@ -169,7 +173,7 @@ public final class EdgeHandler implements HttpHandler {
             case ReadResult.Refused refused when refused.cause() == ReadResult.Cause.LOST_VERSION ->
                 sendNewestValue(exchange, key, value, source, held, System.nanoTime() - startNanos);
             case ReadResult.Refused refused when refused.isVersionRefused() ->
-                sendValue(exchange, value, source);
+                sendValue(exchange, key, value, source);
             case ReadResult.Refused refused -> sendRefusal(exchange, refused);
           }
         };
@@ -222,13 +226,16 @@ public final class EdgeHandler implements HttpHandler {
     switch (result) {
       case ReadResult.Served served when isSnapshot -> sendSnapshot(exchange, request, served);
       case ReadResult.Served served ->
-          sendValue(exchange, served.values().getFirst(), served.source());
+          sendValue(
+              exchange, request.keys().getFirst(), served.values().getFirst(), served.source());
       case ReadResult.Refused refused -> sendRefusal(exchange, refused);
     }
   }
 
-  private void sendValue(HttpExchange exchange, Value value, ReadResult.Source source) {
-    FullHttpResponse response = ValueResponses.renderCached(value, exchange.getHeaders());
+  private void sendValue(HttpExchange exchange, String key, Value value, ReadResult.Source source) {
+    FullHttpResponse response =
+        ValueResponses.renderCached(
+            key, value, directReads.compressedValues(), exchange.getHeaders());
     response.headers().set(CandorHeaders.CACHE_STATUS, getCacheStatus(source));
     metrics.recordServed(source);
     exchange.respondFromCache(response);

@@ -4,6 +4,7 @@ import dev.candor.client.Version;
 import dev.candor.core.fill.Value;
 import dev.candor.core.read.ReadResult;
 import dev.candor.server.http.CandorHeaders;
+import dev.candor.server.http.CompressedValues;
 import dev.candor.server.http.Compression;
 import dev.candor.server.http.DirectRequest;
 import dev.candor.server.http.DirectResponse;
@@ -56,7 +57,12 @@ final class ValueEncoder {
   }
 
   static void encodeValue(
-      Value value, ReadResult.Source source, DirectRequest request, DirectResponse response) {
+      String key,
+      Value value,
+      CompressedValues compressedValues,
+      ReadResult.Source source,
+      DirectRequest request,
+      DirectResponse response) {
     byte[] body = value.body();
     String condition = request.getField(HttpHeaderNames.IF_NONE_MATCH);
     boolean notModified =
@@ -74,7 +80,7 @@ final class ValueEncoder {
       if (!notModified
           && Compression.acceptsGzip(request.getField(HttpHeaderNames.ACCEPT_ENCODING))) {
         response.append(GZIP);
-        content = Compression.getCompressed(content);
+        content = compressedValues.getCompressedBody(key, value);
       }
     }
     if (notModified) {

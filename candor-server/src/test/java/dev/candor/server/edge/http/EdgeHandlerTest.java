@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.candor.client.Version;
 import dev.candor.core.read.ReadResult;
 import dev.candor.server.access.AccessControl;
+import dev.candor.server.http.CompressedValues;
 import dev.candor.server.http.HttpOptions;
 import dev.candor.server.http.RawClient;
 import dev.candor.server.http.RawClient.Response;
@@ -32,7 +33,10 @@ class EdgeHandlerTest {
     reader.putValue("/a", "1:20:3", "text/plain", "\"é\"".getBytes(StandardCharsets.UTF_8));
     reader.putValue("/absent", "0:9:0", "", null);
     reader.putValue("/b+c;d%2Fe", "1:1000:0", "", new byte[] {-1, 0});
-    client = servers.connectClient(new EdgeHandler(reader, 4, 0, AccessControl.OPEN, registry));
+    client =
+        servers.connectClient(
+            new EdgeHandler(
+                reader, new CompressedValues(1 << 20), 4, 0, AccessControl.OPEN, registry));
   }
 
   @Test
@@ -44,7 +48,13 @@ class EdgeHandlerTest {
         servers.connectClient(
             servers.startServer(
                 options,
-                new EdgeHandler(reader, 4, 0, AccessControl.OPEN, new PrometheusRegistry())));
+                new EdgeHandler(
+                    reader,
+                    new CompressedValues(1 << 20),
+                    4,
+                    0,
+                    AccessControl.OPEN,
+                    new PrometheusRegistry())));
     limited
         .sendRequest("GET /_candor/snapshot?key=/first&key=/second")
         .assertProblem(503, "overloaded");
