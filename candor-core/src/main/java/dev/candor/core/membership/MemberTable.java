@@ -58,6 +58,10 @@ final class MemberTable {
     return records.size() - tombstones.size();
   }
 
+  int getEligibleCount() {
+    return eligibleMembers.size();
+  }
+
   /** Returns the XOR of the live records' hashes. */
   long getDigest() {
     return digest;

@@ -420,7 +420,7 @@ public final class Membership implements StateMachine, MemberView {
   }
 
   private boolean hasEligiblePercent(int minPercent) {
-    return 100 * table.getEligibleMembers().size() >= minPercent * table.getLiveCount();
+    return 100 * table.getEligibleCount() >= minPercent * table.getLiveCount();
   }
 
   private boolean isMember(Address address) {

@@ -37,6 +37,9 @@ final class Rings {
   /** The last neighbors, and the members that have joined since. */
   private Set<Address> neighborCandidates = new HashSet<>();
 
+  /** The nearest members on the ring of monitors, and those that have joined since. */
+  private Set<Address> monitorCandidates = new HashSet<>();
+
   private @Nullable List<Address> cachedNeighbors;
   private @Nullable List<Address> cachedMonitored;
 
@@ -47,6 +50,7 @@ final class Rings {
   void addMember(Address address) {
     members.add(address);
     neighborCandidates.add(address);
+    monitorCandidates.add(address);
     invalidate(
         memberCountsByHost.merge(address.host(), 1, Integer::sum)
             == MemberView.PACKED_HOST_EDGE_COUNT);
@@ -54,6 +58,9 @@ final class Rings {
 
   void removeMember(Address address) {
     members.remove(address);
+    if (monitorCandidates.remove(address)) {
+      monitorCandidates.addAll(members);
+    }
     boolean wasPacked = isPacked(address);
     memberCountsByHost.computeIfPresent(address.host(), (_, count) -> count > 1 ? count - 1 : null);
     invalidate(neighborCandidates.remove(address) || wasPacked != isPacked(address));
@@ -101,7 +108,7 @@ final class Rings {
     record Point(Address address, long distance) {}
     long selfPosition = Rendezvous.computeWeight(self, MONITOR_SUBJECT);
     List<Address> ring =
-        members.stream()
+        monitorCandidates.stream()
             .filter(address -> !address.equals(self))
             .map(
                 address ->
@@ -112,7 +119,9 @@ final class Rings {
             .map(Point::address)
             .toList();
     List<Address> monitored = new ArrayList<>();
+    monitorCandidates = new HashSet<>();
     for (List<Address> side : List.of(ring, ring.reversed())) {
+      side.stream().limit(MAX_MONITORED_COUNT_PER_SIDE).forEach(monitorCandidates::add);
       String host = side.getFirst().host();
       if (!host.equals(self.host()) && isPacked(side.getFirst())) {
         side.stream()
