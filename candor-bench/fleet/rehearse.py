@@ -2,22 +2,26 @@
 """Runs a fleet on one machine, with a network namespace for each host, and counts the packets between hosts.
 
 The phases are a mass start, an idle period, the load, and an idle period in which the region must recover.
+When a scenario asks the operator to cut hosts off, this script does.
 With --max-packets, a host drops what exceeds that rate, in and out together. It needs Linux, root, ip and nft.
 """
 
 import argparse
 import os
+import re
 import statistics
 import subprocess
 import sys
 import threading
 import time
 from collections import Counter
+from datetime import datetime
 from pathlib import Path
 
 FLEET_DIRECTORY = Path(__file__).resolve().parent
 LAUNCHER = os.environ.get("CANDOR", str(FLEET_DIRECTORY.parents[1] / "bin" / "candor"))
 REPORT_INTERVAL_SECONDS = 5
+CUT_REQUEST = re.compile(r"cut off (.*) after (\S+Z).* before (\S+Z)")
 # Every process of the fleet ends with the PID namespace. Its first process is a shell, which reaps ended workers.
 UNSHARE = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc", "bash", "-c", '"$@"; exit', "init"]
 
@@ -28,6 +32,7 @@ class Host:
     def __init__(self, index: int, role: str, options: argparse.Namespace) -> None:
         self.name = f"10.0.0.{index + 1}"
         self.role = role
+        self.index = index
         cpus = options.origin_cpus if role == "origin" else options.edge_cpus
         self.command_prefix = ["taskset", "-c", cpus] if cpus else []
         self.directory: Path = options.data_dir / self.name
@@ -91,29 +96,51 @@ def print_counters(hosts: list[Host]) -> None:
         previous = current
 
 
+def apply_requested_cuts(hosts: list[Host]) -> None:
+    """Moves the hosts that the first host's log names to a second bridge, within the requested times."""
+    with (hosts[0].directory / "run.log").open() as log:
+        while True:
+            line = log.readline()
+            request = CUT_REQUEST.search(line)
+            if not line:
+                time.sleep(0.2)
+            elif request:
+                for bridge, instant, offset_seconds in (("bridge1", request[2], 2), ("bridge0", request[3], -3)):
+                    time.sleep(max(0, datetime.fromisoformat(instant).timestamp() + offset_seconds - time.time()))
+                    for host in hosts:
+                        if host.name in re.findall(r"[\d.]+", request[1]):
+                            run_shell(f"ip link set veth{host.index} master {bridge}")
+
+
 def run_rehearsal(options: argparse.Namespace) -> None:
     options.data_dir.mkdir(parents=True)
-    run_shell("ip link add bridge0 type bridge && ip link set bridge0 up && nft 'add table bridge fleet; "
+    for bridge in ("bridge0", "bridge1"):
+        run_shell(f"ip link add {bridge} type bridge && ip link set {bridge} up")
+    run_shell("nft 'add table bridge fleet; "
               "add chain bridge fleet limits { type filter hook forward priority 0; }'")
-    hosts = [Host(index, "edge" if index else "origin", options) for index in range(1 + options.hosts)]
+    origin_hosts = [Host(index, "origin", options) for index in range(options.origin_hosts)]
+    edge_hosts = [Host(options.origin_hosts + index, "edge", options) for index in range(options.hosts)]
+    hosts = origin_hosts + edge_hosts
     hosts_file = options.data_dir / "hosts.txt"
-    hosts_file.write_text("".join(f"{host.name} virginia {host.role}\n" for host in hosts))
+    hosts_file.write_text("".join(f"{host.name} {host.role}s {host.role}\n" for host in hosts))
     subprocess.run([LAUNCHER, "fleet", "init", options.data_dir / "fleet"], check=True)
     flags = ["--hosts", str(hosts_file), "--credentials", str(options.data_dir / "fleet" / "credentials"),
              *options.up_flags.split()]
-    wait_for_success([hosts[0].start_step("start", "--host", hosts[0].name, *flags)])
+    wait_for_success([host.start_step("start", "--host", host.name, *flags) for host in origin_hosts])
     if options.preload_keys:
-        wait_for_success([hosts[0].start_step("preload", "--keys", str(options.preload_keys))])
-    threading.Thread(target=print_counters, args=[hosts[1:]], daemon=True).start()
-    wait_for_success([host.start_step("start", "--host", host.name, *flags) for host in hosts[1:]])
+        wait_for_success([host.start_step("preload", "--keys", str(options.preload_keys)) for host in origin_hosts])
+    threading.Thread(target=print_counters, args=[edge_hosts], daemon=True).start()
+    wait_for_success([host.start_step("start", "--host", host.name, *flags) for host in edge_hosts])
     print("Idle", flush=True)
     time.sleep(options.idle_seconds)
     if options.bench_flags:
         print("Load", flush=True)
         plan_file = options.data_dir / "plan.txt"
-        plan_file.write_text(f"load: {options.bench_flags}\n")
-        wait_for_success([host.start_step("run", "--plan", str(plan_file), "--output-dir", str(options.data_dir))
-                          for host in hosts])
+        plan_file.write_text(options.plan.read_text() if options.plan else f"load: {options.bench_flags}\n")
+        common_flags = ["--", *options.bench_flags.split()] if options.plan else []
+        wait_for_success([host.start_step("run", "--plan", str(plan_file), "--output-dir", str(options.data_dir),
+                                          *common_flags) for host in hosts])
+        threading.Thread(target=apply_requested_cuts, args=[hosts], daemon=True).start()
         hosts[0].start_step("wait").wait()
         print("Idle after the load", flush=True)
         time.sleep(options.idle_seconds)
@@ -122,7 +149,9 @@ def run_rehearsal(options: argparse.Namespace) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--data-dir", type=Path, required=True, help="a new directory for data, logs and the report")
-    parser.add_argument("--hosts", type=int, default=4, help="edge hosts; one more has the origins")
+    parser.add_argument("--hosts", type=int, default=4, help="edge hosts")
+    parser.add_argument("--origin-hosts", type=int, default=1, help="origin hosts; the first is the collector")
+    parser.add_argument("--plan", type=Path, help="a plan, to each step of which --bench-flags are added")
     parser.add_argument("--max-packets", type=int, default=0, help="packets a second of each edge host; 0: no limit")
     parser.add_argument("--origin-cpus", help="a CPU list for the origins, whose threads have a higher priority")
     parser.add_argument("--edge-cpus", help="a CPU list for the edge hosts")

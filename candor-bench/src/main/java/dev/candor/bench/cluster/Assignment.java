@@ -2,6 +2,7 @@ package dev.candor.bench.cluster;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The shards that one worker writes and the edges that it reads. */
 public record Assignment(int workerIndex, int workerCount, List<Integer> shards, List<Node> edges) {
@@ -23,12 +24,23 @@ public record Assignment(int workerIndex, int workerCount, List<Integer> shards,
 
   /** Selects the nodes of {@code host}, for a run with one worker on every host of the cluster. */
   public static Assignment selectByHost(Cluster cluster, List<String> hosts, String host) {
+    return selectByHost(cluster, hosts, host, null);
+  }
+
+  /** A shard's writer is on the first of its replicas' hosts that is not {@code lostHost}. */
+  public static Assignment selectByHost(
+      Cluster cluster, List<String> hosts, String host, @Nullable String lostHost) {
     if (!hosts.contains(host)) {
       throw new IllegalArgumentException("host " + host + " is not in the host list");
     }
     List<Integer> shards =
         IntStream.range(0, cluster.getShardCount())
-            .filter(shard -> cluster.getReplicas(shard).getFirst().isOnHost(host))
+            .filter(
+                shard ->
+                    cluster.getReplicas(shard).stream()
+                        .filter(replica -> lostHost == null || !replica.isOnHost(lostHost))
+                        .limit(1)
+                        .anyMatch(replica -> replica.isOnHost(host)))
             .boxed()
             .toList();
     List<Node> edges = cluster.edges().stream().filter(edge -> edge.isOnHost(host)).toList();

@@ -73,8 +73,11 @@ public final class FleetPlan {
     Map<Host, Integer> processCounts = new HashMap<>();
     for (int shard = 0; shard < size.shardCount(); shard++) {
       List<Host> hosts = sites.get(shard % sites.size());
+      int siteShardCount = Math.ceilDiv(size.shardCount() - shard % sites.size(), sites.size());
+      // Even spacing gives any two hosts the same number of replicas, to within one.
+      int firstHostIndex = shard / sites.size() * hosts.size() / siteShardCount;
       for (int replica = 0; replica < size.replicaCount(); replica++) {
-        Host host = hosts.get((shard / sites.size() + replica) % hosts.size());
+        Host host = hosts.get((firstHostIndex + replica) % hosts.size());
         int port =
             firstPort + (processCounts.merge(host, 1, Integer::sum) - 1) * Ports.PORTS_PER_NODE;
         String name = "origin-" + shard + (size.replicaCount() > 1 ? "-" + replica : "");

@@ -35,7 +35,7 @@ public record ProbeWriter(RunPlan plan, List<Probe> probes, Acknowledgements ack
           };
       findLeader.run();
       for (Failover failover : plan.failovers()) {
-        Interval interval = failover.getInterval();
+        Interval interval = failover.interval();
         for (long timeNanos = interval.startNanos();
             failover.shards().contains(shard) && timeNanos < interval.endNanos();
             timeNanos += LEADER_SEARCH_INTERVAL.toNanos()) {

@@ -20,10 +20,6 @@ public record Probing(
     @Nullable Double polledPercent,
     int spotProbeCount,
     Duration claimedP99) {
-  /** Above this, polling every edge would take most of the CPU. */
-  public static final int MAX_FULLY_POLLED_EDGES = 200;
-
-  public static final double DEFAULT_POLLED_PERCENT = 2;
 
   public Probing {
     ConfigException.requireRange(probeCount, 0, KeySpace.MAX_PROBE_COUNT, "--probes");

@@ -49,18 +49,27 @@ public record FleetReport(Layout layout, boolean valid, List<Step> steps) {
   public String formatTable() {
     Formatter text = new Formatter(Locale.ROOT);
     text.format(
-        "%-16s%12s%12s%12s%12s  %s%n",
-        "step", "violations", "window p99", "excess p99", "read p99", "failed guards");
+        "%-14s%11s%10s%11s%11s%11s%11s  %s%n",
+        "step",
+        "violations",
+        "served %",
+        "cores/edge",
+        "window p99",
+        "excess p99",
+        "read p99",
+        "failed guards");
     for (Step step : steps) {
       Report report = step.report;
       if (report == null) {
-        text.format("%-16sno report; exit code %d%n", step.name, step.exitCode);
+        text.format("%-14sno report; exit code %d%n", step.name, step.exitCode);
         continue;
       }
       text.format(
-          "%-16s%,12d%12.1f%12.1f%12.1f  %s%n",
+          "%-14s%,11d%10.3f%11.4f%11.1f%11.1f%11.1f  %s%n",
           step.name,
           report.verdict().violationCount(),
+          report.getGuardValue(Guard.READS_SERVED),
+          report.resources().coresPerEdge(),
           report.windows().staleWindow().p99(),
           report.windows().excess().p99(),
           report.getP99(Latency.READ),

@@ -15,6 +15,7 @@ import org.HdrHistogram.Histogram;
 
 /** A condition that a run must meet for its speed figures to count. A guard without data fails. */
 public record Guard(String name, double value, String limit, boolean passed) {
+  static final String READS_SERVED = "connected reads served, %";
   private static final int MIN_PROBE_COUNT = 500;
 
   /** The promises that every run tests. The others have cases only around a fault, or with SQL. */
@@ -92,8 +93,7 @@ public record Guard(String name, double value, String limit, boolean passed) {
             + summary.getCount(Count.POLLS_REFUSED);
     guards.add(
         requireAtLeast(
-            "connected reads served, %",
-            100.0 * summary.getCount(Count.READS_SERVED) / connectedReadCount, 99.9));
+            READS_SERVED, 100.0 * summary.getCount(Count.READS_SERVED) / connectedReadCount, 99.9));
     guards.add(
         requireAtLeast(
             "repeat reads that hit, %",

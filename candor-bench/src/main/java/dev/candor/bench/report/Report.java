@@ -96,6 +96,14 @@ public record Report(
     return findLatency(latency).map(Distribution::p99).orElse(Double.NaN);
   }
 
+  double getGuardValue(String name) {
+    return guards.stream()
+        .filter(guard -> guard.name().equals(name))
+        .findAny()
+        .orElseThrow()
+        .value();
+  }
+
   String listFailedGuards() {
     return guards.stream()
         .filter(guard -> !guard.passed())

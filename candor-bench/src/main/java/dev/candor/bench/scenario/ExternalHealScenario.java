@@ -3,6 +3,7 @@ package dev.candor.bench.scenario;
 import dev.candor.bench.clock.Interval;
 import dev.candor.bench.clock.PathMonitor;
 import dev.candor.bench.cluster.Cluster;
+import dev.candor.bench.cluster.Connectivity;
 import dev.candor.bench.summary.Count;
 import dev.candor.bench.workload.Workload;
 import dev.candor.checker.Fault;
@@ -15,26 +16,29 @@ import java.util.List;
 
 /**
  * A partition of real links, which the operator starts within {@code window} and heals in its last
- * 10 s. Each worker in {@code regions} times its edges' recovery from when its own path to {@code
- * collector} returns.
+ * {@code healWindow}. Each worker in {@code regions} times its edges' recovery from when its own
+ * path to {@code collector} returns.
  */
 public record ExternalHealScenario(
-    List<String> regions, Duration window, InetSocketAddress collector) implements Scenario {
-  private static final Duration HEAL_INTERVAL = Duration.ofSeconds(10);
+    List<String> regions, Duration window, Duration healWindow, InetSocketAddress collector)
+    implements Scenario {
+  private static final Duration STORM_PERIOD = Duration.ofSeconds(3);
 
   /** Returns storm rounds that cover every instant at which the heal may happen. */
   public Rounds getStormRounds() {
-    return new Rounds(4, Duration.ofSeconds(3), getEarliestHealOffset());
+    return new Rounds(
+        1 + (int) healWindow.dividedBy(STORM_PERIOD), STORM_PERIOD, getEarliestHealOffset());
   }
 
   private Duration getEarliestHealOffset() {
-    return Collections.max(List.of(Duration.ZERO, window.minus(HEAL_INTERVAL)));
+    return Collections.max(List.of(Duration.ZERO, window.minus(healWindow)));
   }
 
   @Override
   public List<Interval> getProbeIntervals(Interval measured) {
     long startNanos = measured.startNanos() + getEarliestHealOffset().toNanos();
-    return List.of(new Interval(startNanos, startNanos + 2 * HEAL_INTERVAL.toNanos()));
+    return List.of(
+        new Interval(startNanos, startNanos + healWindow.toNanos() + Connectivity.GRACE_NANOS));
   }
 
   @Override
@@ -50,6 +54,14 @@ public record ExternalHealScenario(
   @Override
   public void validate(Cluster cluster, Workload workload) {
     HealScenario.validatePartition(cluster, regions, window);
+    if (!healWindow.isPositive() || healWindow.compareTo(window) > 0) {
+      throw new IllegalArgumentException(
+          "--heal-window must be above 0 and at most --partition ("
+              + window.toSeconds()
+              + " s), but is "
+              + healWindow.toSeconds()
+              + " s");
+    }
   }
 
   @Override
@@ -69,9 +81,17 @@ public record ExternalHealScenario(
           .accept(
               "cut off "
                   + regions
-                  + " after "
+                  + " (hosts "
+                  + regions.stream()
+                      .flatMap(region -> context.plan().cluster().getEdges(region).stream())
+                      .map(edge -> edge.url().getHost())
+                      .distinct()
+                      .toList()
+                  + ") after "
                   + Instant.EPOCH.plusNanos(context.getTimeAt(Duration.ZERO))
-                  + ", and heal in the 10 s before "
+                  + ", and heal in the "
+                  + healWindow.toSeconds()
+                  + " s before "
                   + Instant.EPOCH.plusNanos(fault.endNanos()));
     }
     RegionRecovery recovery = new RegionRecovery(context, regions, fault);

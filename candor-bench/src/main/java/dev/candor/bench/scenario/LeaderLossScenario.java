@@ -55,20 +55,21 @@ public record LeaderLossScenario(List<Method> methods, Rounds rounds, FaultInjec
 
   @Override
   public void validate(Cluster cluster, Workload workload) {
-    if (cluster.getReplicas(0).size() < 3) {
-      throw new IllegalArgumentException("leader-loss needs a cluster with --replicas 3 or 5");
-    }
-    if (cluster.fleet() == null) {
-      return;
-    }
-    if (methods.contains(Method.CUT)) {
+    if (cluster.fleet() != null && methods.contains(Method.CUT)) {
       throw new IllegalArgumentException("a fleet cannot cut links; use --faults kill,pause");
     }
-    for (int shard = 0; shard < cluster.getShardCount(); shard++) {
+    requireReplicas(cluster, "leader-loss");
+  }
+
+  static void requireReplicas(Cluster cluster, String scenario) {
+    if (cluster.getReplicas(0).size() < 3) {
+      throw new IllegalArgumentException(scenario + " needs a cluster with --replicas 3 or 5");
+    }
+    for (int shard = 0; cluster.fleet() != null && shard < cluster.getShardCount(); shard++) {
       List<URI> urls = cluster.getReplicaUrls(shard);
       if (urls.stream().map(URI::getHost).distinct().count() < urls.size()) {
         throw new IllegalArgumentException(
-            "leader-loss needs each replica on its own host, but shard " + shard + " has " + urls);
+            scenario + " needs each replica on its own host, but shard " + shard + " has " + urls);
       }
     }
   }
@@ -119,23 +120,23 @@ public record LeaderLossScenario(List<Method> methods, Rounds rounds, FaultInjec
     }
     for (int round = 0; round < rounds.count(); round++) {
       Failover failover = plan.failovers().get(round);
+      long faultNanos = failover.interval().startNanos();
       Method method = methods.get(round % methods.size());
       List<Node> candidates = listCandidates(plan.cluster(), round);
       List<LeaderProbe> probes =
           failover.shards().stream()
-              .map(shard -> new LeaderProbe(context, shard, failover.faultNanos()))
+              .map(shard -> new LeaderProbe(context, shard, faultNanos))
               .toList();
-      context.clock().sleepUntil(failover.faultNanos() - PREPARATION_TIME.toNanos());
+      context.clock().sleepUntil(faultNanos - PREPARATION_TIME.toNanos());
       try (TaskGroup tasks = new TaskGroup()) {
         for (LeaderProbe probe : probes) {
-          plan.assignment()
-              .edges()
-              .forEach(edge -> tasks.startTask(() -> probe.measureReads(edge)));
+          plan.selectPolledEdges()
+              .forEach(edge -> tasks.startTask(() -> probe.measureReads(edge.node())));
         }
         if (fleet == null
             ? plan.assignment().workerIndex() == 0
             : candidates.getFirst().isOnHost(fleet.ownHost())) {
-          runRound(method, candidates, probes, failover.faultNanos(), context);
+          runRound(method, candidates, probes, faultNanos, context);
         }
         tasks.awaitTasks();
       }

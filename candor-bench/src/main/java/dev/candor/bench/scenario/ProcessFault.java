@@ -26,7 +26,7 @@ record ProcessFault(
     this(injector, action, downtime, true);
   }
 
-  /** Blocks until every affected edge serves again. */
+  /** Blocks until the target, and the other affected edges that are polled, serve again. */
   void applyTo(Node target, ScenarioContext context) throws IOException, InterruptedException {
     applyTo(target, context, true);
   }
@@ -49,9 +49,12 @@ record ProcessFault(
     clock.sleepUntil(endNanos);
     try (TaskGroup tasks = new TaskGroup()) {
       if (restarts && action != Action.PAUSE) {
+        List<Edge> polledEdges = context.plan().selectPolledEdges();
         for (Edge edge : edges) {
           edge.connectivity().recordRestart(endNanos);
-          tasks.startTask(() -> measureJoin(edge.node(), context));
+          if (edge.node().equals(target) || polledEdges.contains(edge)) {
+            tasks.startTask(() -> measureJoin(edge.node(), context));
+          }
         }
       }
       if (restarts) {

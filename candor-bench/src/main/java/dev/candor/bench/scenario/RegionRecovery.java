@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * Measures how one worker's edges in partitioned regions recover: time, bytes and retained keys.
@@ -26,14 +27,14 @@ final class RegionRecovery {
   RegionRecovery(ScenarioContext context, List<String> regions, Interval partition) {
     loop = context.thread().loop();
     summary = context.thread().summary();
-    for (Edge edge : context.plan().edges()) {
-      if (regions.contains(edge.node().region())) {
-        edge.connectivity().addFault(partition);
-        probes.put(
-            edge.node(),
-            new RecoveryProbe(loop, edge.node(), context.plan().cluster().getShardCount()));
-      }
-    }
+    Predicate<Edge> isCutOff = edge -> regions.contains(edge.node().region());
+    context.plan().edges().stream()
+        .filter(isCutOff)
+        .forEach(edge -> edge.connectivity().addFault(partition));
+    int shardCount = context.plan().cluster().getShardCount();
+    context.plan().selectPolledEdges().stream()
+        .filter(isCutOff)
+        .forEach(edge -> probes.put(edge.node(), new RecoveryProbe(loop, edge.node(), shardCount)));
   }
 
   boolean hasEdges() {

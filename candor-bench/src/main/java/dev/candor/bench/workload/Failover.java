@@ -6,12 +6,12 @@ import java.util.Set;
 
 /**
  * A scheduled loss of replicas of {@code shards}. The guards skip the requests to those shards that
- * overlap the {@link #MAX_DURATION} from {@code faultNanos}, and no others.
+ * overlap {@code interval}, and no others.
  */
-public record Failover(Set<Integer> shards, long faultNanos) {
+public record Failover(Set<Integer> shards, Interval interval) {
   public static final Duration MAX_DURATION = Duration.ofSeconds(1);
 
-  public Interval getInterval() {
-    return new Interval(faultNanos, faultNanos + MAX_DURATION.toNanos());
+  public Failover(Set<Integer> shards, long faultNanos) {
+    this(shards, new Interval(faultNanos, faultNanos + MAX_DURATION.toNanos()));
   }
 }

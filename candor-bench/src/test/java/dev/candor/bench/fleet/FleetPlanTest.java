@@ -10,6 +10,7 @@ import dev.candor.server.admin.Json;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -61,6 +62,36 @@ class FleetPlanTest {
         .hasMessage("host a is listed twice");
     assertThatThrownBy(() -> new FleetPlan(hosts, new FleetPlan.Size(4, 1, 1, 1, 1), 7400))
         .hasMessageContaining("site west gets 2 regions");
+  }
+
+  @Test
+  void spreadsReplicasEvenlyAndMovesTheWritersOfALostHost() {
+    List<String> names = IntStream.range(0, 15).mapToObj(index -> "o" + index).toList();
+    String text =
+        names.stream().map(name -> name + " east origin\n").collect(Collectors.joining())
+            + "e east edge";
+    FleetPlan replicated =
+        new FleetPlan(FleetFiles.parseHosts(text), new FleetPlan.Size(1, 22, 3, 1, 1), 7400);
+    Cluster origins =
+        new Cluster(
+            replicated.describeOrigins(Path.of("data")),
+            replicated.describeEdges("https"),
+            0,
+            null,
+            null,
+            null,
+            null);
+
+    assertThat(names)
+        .allSatisfy(name -> assertThat(replicated.getProcesses(name)).hasSizeBetween(4, 5));
+    assertThat(Assignment.selectByHost(origins, names, "o0").shards()).isNotEmpty();
+    assertThat(Assignment.selectByHost(origins, names, "o0", "o0").shards()).isEmpty();
+    assertThat(
+            names.stream()
+                .flatMap(
+                    name -> Assignment.selectByHost(origins, names, name, "o0").shards().stream()))
+        .hasSize(22)
+        .doesNotHaveDuplicates();
   }
 
   @Test

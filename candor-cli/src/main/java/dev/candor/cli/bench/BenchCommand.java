@@ -20,6 +20,7 @@ import picocli.CommandLine.Option;
       ScenarioCommands.Failover.class,
       ScenarioCommands.Outage.class,
       ScenarioCommands.LeaderLoss.class,
+      ScenarioCommands.HostLoss.class,
       RampCommand.class,
       LatencyCommand.class,
       HotKeysCommand.class,

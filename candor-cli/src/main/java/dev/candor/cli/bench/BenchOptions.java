@@ -12,6 +12,7 @@ import dev.candor.bench.scenario.FaultInjector;
 import dev.candor.bench.scenario.Scenario;
 import dev.candor.bench.worker.Collector;
 import dev.candor.bench.workload.ArrivalProcess;
+import dev.candor.bench.workload.RunPlan;
 import dev.candor.bench.workload.Workload;
 import dev.candor.cli.node.HeapSizer;
 import dev.candor.core.node.Address;
@@ -170,6 +171,9 @@ final class BenchOptions {
   @Option(names = "--json", description = "Print the report as JSON.")
   boolean printsJson;
 
+  /** A host of the fleet that will be cut off, so that its worker must not write. */
+  @Nullable String lostHost;
+
   /** Runs {@code scenario}, prints its report, and returns 1 if a promise was violated. */
   int runAndPrint(Scenario scenario) throws IOException, InterruptedException {
     load.createOutputDirectory();
@@ -189,7 +193,7 @@ final class BenchOptions {
     Cluster.Fleet fleet = cluster.fleet();
     Assignment assignment =
         fleet != null
-            ? Assignment.selectByHost(cluster, fleet.hosts(), fleet.ownHost())
+            ? Assignment.selectByHost(cluster, fleet.hosts(), fleet.ownHost(), lostHost)
             : Assignment.selectByIndex(cluster, workerIndex, workerCount);
     Workload workload =
         new Workload(
@@ -223,13 +227,13 @@ final class BenchOptions {
   }
 
   private Probing chooseProbing(Cluster cluster) {
-    boolean needsRecords = cluster.edges().size() > Probing.MAX_FULLY_POLLED_EDGES;
+    boolean needsRecords = cluster.edges().size() > RunPlan.MAX_FULLY_POLLED_EDGES;
     return new Probing(
         probeCount,
         Objects.requireNonNullElse(
             pollInterval, Duration.ofMillis(cluster.fleet() == null ? 2 : 5)),
         polledPercent == null && needsRecords
-            ? Double.valueOf(Probing.DEFAULT_POLLED_PERCENT)
+            ? Double.valueOf(RunPlan.DEFAULT_POLLED_PERCENT)
             : polledPercent,
         spotProbeCount,
         claimedP99);

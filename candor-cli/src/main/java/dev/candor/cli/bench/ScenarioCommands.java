@@ -7,6 +7,7 @@ import dev.candor.bench.scenario.ExternalHealScenario;
 import dev.candor.bench.scenario.FailoverScenario;
 import dev.candor.bench.scenario.FaultInjector;
 import dev.candor.bench.scenario.HealScenario;
+import dev.candor.bench.scenario.HostLossScenario;
 import dev.candor.bench.scenario.LeaderLossScenario;
 import dev.candor.bench.scenario.OutageScenario;
 import dev.candor.bench.scenario.Rounds;
@@ -117,6 +118,13 @@ final class ScenarioCommands {
     Duration partitionDuration = Duration.ofSeconds(20);
 
     @Option(
+        names = "--heal-window",
+        paramLabel = "DURATION",
+        description =
+            "On a fleet, the last part of --partition, in which you heal the network (default: 10s).")
+    Duration healWindow = Duration.ofSeconds(10);
+
+    @Option(
         names = "--storm-keys",
         paramLabel = "N",
         description = "Start a storm of N keys at the heal.")
@@ -136,6 +144,7 @@ final class ScenarioCommands {
             new ExternalHealScenario(
                 selected,
                 partitionDuration,
+                healWindow,
                 Objects.requireNonNull(options.getCollectorAddress(cluster.fleet())));
         return options.runAndPrint(addStorm(heal, heal.getStormRounds()));
       }
@@ -270,6 +279,41 @@ final class ScenarioCommands {
       return options.runAndPrint(
           new LeaderLossScenario(
               methods, rounds.toRounds(Duration.ofSeconds(15)), options.createInjector()));
+    }
+  }
+
+  @Command(
+      name = "host-loss",
+      sortOptions = false,
+      description =
+          "On a fleet, time the failovers while you cut an origin host off in the network.")
+  static final class HostLoss implements Callable<Integer> {
+    @Option(
+        names = "--host",
+        paramLabel = "HOST",
+        description = "The host (default: that of the last shard's first replica).")
+    @Nullable String host;
+
+    @Option(
+        names = "--window",
+        paramLabel = "DURATION",
+        description = "The time within which you cut the host off and heal it (default: 40s).")
+    Duration window = Duration.ofSeconds(40);
+
+    @Mixin BenchOptions options = new BenchOptions();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      Cluster cluster = options.target.readCluster();
+      Cluster.Fleet fleet = FleetCommand.requireFleet(cluster);
+      String selected =
+          host != null
+              ? host
+              : cluster.getReplicaUrls(cluster.getShardCount() - 1).getFirst().getHost();
+      options.lostHost = selected;
+      return options.runAndPrint(
+          new HostLossScenario(
+              selected, window, Objects.requireNonNull(options.getCollectorAddress(fleet))));
     }
   }
 }
