@@ -2,6 +2,7 @@ package dev.candor.core.edge;
 
 import dev.candor.core.loop.ControlPath;
 import dev.candor.core.node.Address;
+import dev.candor.core.node.Peer;
 import dev.candor.core.read.ReadRequest;
 import dev.candor.core.read.ReadResult;
 import dev.candor.core.region.EdgeFills;
@@ -23,5 +24,10 @@ record EdgeControlPath(ReadScheduler reads, EdgeFills fills) implements ControlP
   @Override
   public void probeHolder(int shard, Address holder) {
     fills.pingHolder(shard, holder);
+  }
+
+  @Override
+  public void recordAnswer(Peer holder) {
+    fills.recordAnswer(holder);
   }
 }

@@ -5,6 +5,7 @@ import dev.candor.core.causal.ShardStream;
 import dev.candor.core.fill.ShardReader.StoredVersion;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Address;
+import dev.candor.core.node.Peer;
 import dev.candor.core.read.ReadRequest;
 import dev.candor.core.read.ReadResult;
 import dev.candor.core.region.FetchRequest;
@@ -19,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * loop, in a later poll.
  */
 final class ControlClient {
-  /** The control thread starts this many reads or fetches in about a quarter of a lease. */
-  static final int MAX_QUEUED_COUNT = 16_384;
-
   private static final long MAX_UNCOUNTED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /** Receives the outcome of a fetch. */
@@ -50,7 +48,17 @@ final class ControlClient {
 
   /** Returns whether the queue has room. Callers check this before a read or a fetch. */
   boolean hasCapacity() {
-    return loops.tasks.getTaskCount() < MAX_QUEUED_COUNT;
+    return loops.backlogLimit.tryAdmit(loops.tasks.getTaskCount());
+  }
+
+  /** Returns whether the next step would start a task. Only then is a redundant one worthwhile. */
+  boolean isKeepingUp() {
+    return loops.tasks.getTaskCount() < ReadLoops.TASKS_PER_STEP;
+  }
+
+  /** Wakes no thread. */
+  void recordAnswer(Peer holder) {
+    loops.answeringHolders.add(holder);
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.candor.core.loop;
 
 import dev.candor.core.node.Address;
+import dev.candor.core.node.Peer;
 import dev.candor.core.read.ReadRequest;
 import dev.candor.core.read.ReadResult;
 import dev.candor.core.region.Fetcher;
@@ -13,4 +14,9 @@ public interface ControlPath extends Fetcher {
 
   /** Finds out whether {@code holder}, whose answer is late, has failed. */
   void probeHolder(int shard, Address holder);
+
+  /**
+   * Records that {@code holder} runs and receives, however late its control thread answers pings.
+   */
+  void recordAnswer(Peer holder);
 }

@@ -8,10 +8,12 @@ import dev.candor.core.fill.ShardReader.StoredVersion;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Network;
+import dev.candor.core.node.Peer;
 import dev.candor.core.read.HolderRoutes;
 import dev.candor.core.region.FetchRequest;
 import dev.candor.core.region.FillStatus;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -85,6 +87,9 @@ final class LoopFetches {
   /** For each shard, the latest time at which an answered query was sent. */
   private final long[] answeredSentNanos;
 
+  /** For each shard, when the control thread is next told that its holder answers. */
+  private final long[] nextEvidenceNanos;
+
   private long nextCheckNanos = Long.MAX_VALUE;
 
   LoopFetches(
@@ -96,6 +101,8 @@ final class LoopFetches {
     this.listener = listener;
     lateCounts = new int[loops.context.topology().shardCount()];
     answeredSentNanos = new long[lateCounts.length];
+    nextEvidenceNanos = new long[lateCounts.length];
+    Arrays.fill(nextEvidenceNanos, Stamps.NONE);
   }
 
   /** Returns false if the fetch needs the control thread, whose queue is full. */
@@ -129,11 +136,15 @@ final class LoopFetches {
   /**
    * An answer whose fetch has expired is still cached, so that the read's next attempt finds it.
    */
-  void onAnswer(LoopMessage.Answer answer, long nowNanos) {
+  void onAnswer(Peer sender, LoopMessage.Answer answer, long nowNanos) {
     String key = answer.fill().key();
     StoredVersion stored = answer.fill().stored();
     if (answer.fill().isBodyOmitted() || loops.context.topology().getShard(key) != answer.shard()) {
       return;
+    }
+    if (nowNanos >= nextEvidenceNanos[answer.shard()]) {
+      nextEvidenceNanos[answer.shard()] = nowNanos + CHECK_INTERVAL_NANOS;
+      control.recordAnswer(sender);
     }
     EpochChain chain = findChain(answer);
     if (chain != null) {
@@ -225,7 +236,7 @@ final class LoopFetches {
     int shard = fetch.input.shard;
     if (!holder.equals(loops.context.routes().get().getHolder(shard))) {
       var _ = tryRoute(fetch, nowNanos);
-    } else if (lateCounts[shard] < MAX_LATE_COUNT_PER_SHARD && control.hasCapacity()) {
+    } else if (lateCounts[shard] < MAX_LATE_COUNT_PER_SHARD && control.isKeepingUp()) {
       lateCounts[shard]++;
       fetch.countsAsLate = true;
       control.probeHolder(shard, holder);

@@ -90,7 +90,7 @@ public final class ReadLoop implements StateMachine {
     }
     switch (message) {
       case LoopMessage.Query query -> responder.onQuery(sender.address(), query, nowNanos);
-      case LoopMessage.Answer answer -> fetches.onAnswer(answer, nowNanos);
+      case LoopMessage.Answer answer -> fetches.onAnswer(sender, answer, nowNanos);
       case LoopMessage.Refusal refusal -> fetches.onRefusal(sender.address(), refusal, nowNanos);
       default -> {}
     }
@@ -265,7 +265,7 @@ public final class ReadLoop implements StateMachine {
         && !read.isHedged
         && nowNanos - arrivalNanos >= ReadRequest.HEDGE_DELAY_NANOS
         && budget.getTotalCount() <= ReadRequest.MAX_HEDGED_KEY_COUNT
-        && control.hasCapacity()) {
+        && control.isKeepingUp()) {
       read.isHedged = true;
       control.read(
           createRemainder(read, nowNanos),

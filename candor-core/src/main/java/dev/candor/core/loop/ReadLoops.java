@@ -2,19 +2,26 @@ package dev.candor.core.loop;
 
 import dev.candor.core.node.Network;
 import dev.candor.core.node.Peer;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The control thread's side of an edge's {@link ReadLoop}s. */
 public final class ReadLoops {
   /** The tasks of one step, which take some milliseconds. Deltas are applied between steps. */
-  private static final int TASKS_PER_STEP = 256;
+  static final int TASKS_PER_STEP = 256;
 
   final LoopContext context;
   final ControlPath controlPath;
   final PendingInstalls installs;
   final TaskQueue tasks;
+  final BacklogLimit backlogLimit = new BacklogLimit(2 * TASKS_PER_STEP);
+
+  /** The holders that have answered a loop since the last step. */
+  final Set<Peer> answeringHolders = ConcurrentHashMap.newKeySet();
 
   private final List<ReadLoop> loops = new CopyOnWriteArrayList<>();
 
@@ -68,7 +75,15 @@ public final class ReadLoops {
 
   /** Runs a bounded number of the loops' tasks, and returns whether another step is needed. */
   public boolean runTasks(long nowNanos) {
-    boolean hasTasks = tasks.runTasks(TASKS_PER_STEP, nowNanos);
+    if (!answeringHolders.isEmpty()) {
+      for (Iterator<Peer> holders = answeringHolders.iterator(); holders.hasNext(); ) {
+        controlPath.recordAnswer(holders.next());
+        holders.remove();
+      }
+    }
+    int taskCount = tasks.runTasks(TASKS_PER_STEP, nowNanos);
+    backlogLimit.recordStep(taskCount, tasks.getTaskCount(), nowNanos);
+    boolean hasTasks = !tasks.isEmpty();
     // A loop may have requested its wake-up for an install that was queued during this step.
     installVersions();
     return hasTasks;

@@ -21,6 +21,11 @@ final class TaskQueue {
   }
 
   /** Thread-safe. */
+  boolean isEmpty() {
+    return tasks.isEmpty();
+  }
+
+  /** Thread-safe. */
   int getTaskCount() {
     return taskCount.get();
   }
@@ -47,12 +52,13 @@ final class TaskQueue {
     requestWakeUp();
   }
 
-  /** Runs up to {@code maxCount} tasks, and returns whether any remain. */
-  boolean runTasks(int maxCount, long nowNanos) {
+  /** Runs up to {@code maxCount} tasks, and returns their number. */
+  int runTasks(int maxCount, long nowNanos) {
     if (isWakeUpPending.get()) {
       isWakeUpPending.set(false);
     }
-    for (int count = 0; count < maxCount; count++) {
+    int count = 0;
+    for (; count < maxCount; count++) {
       Task task = tasks.peek();
       if (task == null || task.earliestNanos > nowNanos) {
         break;
@@ -61,6 +67,6 @@ final class TaskQueue {
       taskCount.decrementAndGet();
       task.action.accept(nowNanos);
     }
-    return !tasks.isEmpty();
+    return count;
   }
 }

@@ -16,6 +16,7 @@ import dev.candor.core.node.Peer;
 import dev.candor.core.node.StateMachine;
 import dev.candor.core.node.Topology;
 import dev.candor.core.read.HolderRoutes;
+import dev.candor.core.wire.Lane;
 import dev.candor.core.wire.Message;
 import java.util.BitSet;
 import java.util.List;
@@ -143,6 +144,12 @@ public final class EdgeFills implements StateMachine {
   /** Pings the holder that a loop has asked in vain for a value of {@code shard}. */
   public void pingHolder(int shard, Address address) {
     getSlot(shard).pingHolder(address);
+  }
+
+  /** Records that {@code peer} has answered a query of an HTTP loop. */
+  public void recordAnswer(Peer peer) {
+    context.peers().recordMessage(peer, Lane.DATAGRAM);
+    context.peers().recordAnswer(peer);
   }
 
   /** Returns the replica that last led {@code shard}, as far as this edge knows. */

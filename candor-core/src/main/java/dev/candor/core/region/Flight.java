@@ -38,6 +38,7 @@ final class Flight {
 
   boolean isDeferred;
   boolean isEnded;
+  long routedNanos;
   long retryNanos = Stamps.NONE;
 
   Flight(FetchRequest fetchRequest) {

@@ -12,6 +12,7 @@ import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,15 @@ final class Flights {
 
   private static final long CHECK_INTERVAL_NANOS = Report.INTERVAL_NANOS / 2;
 
+  /**
+   * A check repeats this many overdue flights, and one more for each {@link #ANSWERS_PER_RETRY}
+   * that were answered since the last. Under load most are queued and not lost, and repeating them
+   * all would multiply the load (journal/read-admission.md).
+   */
+  static final int MIN_RETRY_COUNT = 8;
+
+  private static final int ANSWERS_PER_RETRY = 8;
+
   private final RegionContext context;
   private final SlotState slot;
   private final FlightRouter router;
@@ -41,6 +51,7 @@ final class Flights {
 
   private final ArrayDeque<Flight> deferred = new ArrayDeque<>(0);
   private int flightCount;
+  private int answeredCount;
   private long routedRevision;
   private long routedTick;
   private long nextCheckNanos;
@@ -152,22 +163,34 @@ final class Flights {
     checkedFlights.removeIf(flight -> flight.isEnded);
     Peer target = null;
     boolean isTargetBypassed = false;
+    List<Flight> overdueFlights = new ArrayList<>(0);
     for (Flight flight : checkedFlights.toArray(Flight[]::new)) {
       if (!Objects.equals(flight.target, target)) {
         target = flight.target;
         isTargetBypassed = target != null && router.isBypassed(target, nowNanos);
       }
-      checkFlight(flight, isRerouted, isTargetBypassed, nowNanos);
+      if (nowNanos >= flight.fetchRequest.deadlineNanos()) {
+        router.onTimeout(flight);
+        endFlight(flight, FillStatus.OK, null, nowNanos);
+      } else if (isRerouted || isTargetBypassed) {
+        routeFlight(flight, nowNanos);
+      } else if (nowNanos >= flight.retryNanos) {
+        overdueFlights.add(flight);
+      }
     }
+    retryFlights(overdueFlights, nowNanos);
   }
 
-  private void checkFlight(
-      Flight flight, boolean isRerouted, boolean isTargetBypassed, long nowNanos) {
-    if (nowNanos >= flight.fetchRequest.deadlineNanos()) {
-      router.onTimeout(flight);
-      endFlight(flight, FillStatus.OK, null, nowNanos);
-    } else if (isRerouted || checkRetryDue(flight, nowNanos) || isTargetBypassed) {
-      routeFlight(flight, nowNanos);
+  /** Starts with the flights that were routed longest ago, so that each gets its turn. */
+  private void retryFlights(List<Flight> overdueFlights, long nowNanos) {
+    int remainingCount = MIN_RETRY_COUNT + answeredCount / ANSWERS_PER_RETRY;
+    answeredCount = 0;
+    overdueFlights.sort(Comparator.comparingLong(flight -> flight.routedNanos));
+    for (int index = 0; index < overdueFlights.size() && remainingCount > 0; index++) {
+      if (checkRetryDue(overdueFlights.get(index), nowNanos)) {
+        routeFlight(overdueFlights.get(index), nowNanos);
+        remainingCount--;
+      }
     }
   }
 
@@ -237,6 +260,7 @@ final class Flights {
     if (flight.isEnded) {
       return;
     }
+    flight.routedNanos = nowNanos;
     FetchRequest fetchRequest = flight.fetchRequest;
     StoredVersion stored =
         context
@@ -268,6 +292,7 @@ final class Flights {
     }
     flight.isEnded = true;
     flightCount--;
+    answeredCount += stored == null ? 0 : 1;
     List<Flight> siblings = getSiblings(flight);
     siblings.remove(flight);
     if (siblings.isEmpty()) {

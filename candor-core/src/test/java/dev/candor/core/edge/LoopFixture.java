@@ -39,6 +39,7 @@ final class LoopFixture implements Network, ControlPath {
   final List<Callback> fetchCallbacks = new ArrayList<>();
   HolderRoutes routes = new HolderRoutes(3);
   volatile int wakeUpCount;
+  final List<Peer> answeringHolders = new ArrayList<>();
   int probeCount;
 
   LoopFixture(EdgeFixture edge) {
@@ -151,6 +152,11 @@ final class LoopFixture implements Network, ControlPath {
   @Override
   public void probeHolder(int shard, Address holder) {
     probeCount++;
+  }
+
+  @Override
+  public void recordAnswer(Peer holder) {
+    answeringHolders.add(holder);
   }
 
   /** Only one thread of a test wakes the loop. */

@@ -274,6 +274,33 @@ class ReadLoopTest {
   }
 
   @Test
+  void answersAreEvidenceForTheFailureDetector() {
+    fixture.startRead(PRICE);
+    fixture.receiveAnswer(PRICE, 7, 50, 100);
+    fixture.runThreads();
+    fixture.startRead(BALANCE);
+    fixture.runMillis(200);
+    assertThat(fixture.answeringHolders).containsExactly(LoopFixture.HOLDER);
+  }
+
+  /** The control thread starts 256 fetches in each step, and three times as many arrive. */
+  @Test
+  void standingBacklogOfTheControlThreadIsRefusedAtOnce() {
+    fixture.routes = fixture.routes.withHolder(0, null, 1);
+    int refusedCount = 0;
+    for (int step = 0; step < 30; step++) {
+      refusedCount = 0;
+      for (int index = 0; index < 768; index++) {
+        refusedCount += fixture.startRead("/0/" + step + "/" + index).size();
+      }
+      edge.nowNanos += 50 * MILLISECOND;
+      edge.receiveDelta(0, 100 + 10 * step, 110 + 10 * step);
+      assertThat(fixture.loops.runTasks(edge.nowNanos)).isTrue();
+    }
+    assertThat(refusedCount).isGreaterThanOrEqualTo(512);
+  }
+
+  @Test
   void slowShardCausesNoRefusalForAnother() {
     int admittedCount = 0;
     while (fixture.startRead("/0/" + admittedCount, BALANCE).isEmpty()) {

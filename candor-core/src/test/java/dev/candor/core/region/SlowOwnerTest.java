@@ -4,6 +4,7 @@ import static dev.candor.core.region.RegionFixture.KEY;
 import static dev.candor.core.region.RegionFixture.matchType;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.candor.core.fill.LogMessage;
 import dev.candor.core.fill.RegionMessage;
 import dev.candor.core.node.QueuedNetwork;
 import java.util.ArrayList;
@@ -71,6 +72,35 @@ class SlowOwnerTest {
     }
 
     assertThat(region.fillLog).hasSizeGreaterThan(100).containsOnly("VALUE FIRST_READ");
+  }
+
+  /** The owner answers pings at once, so they show nothing of its wait for the leader. */
+  @Test
+  void queriesThatWaitForTheLeaderAreRarelyRepeated() {
+    region.isDelayed = matchType(LogMessage.Segment.class);
+    List<List<Object>> outcomes =
+        IntStream.range(0, 1_000).mapToObj(index -> region.startRead(reader, "/" + index)).toList();
+    region.runMillis(600);
+    region.isDelayed = _ -> false;
+    region.runMillis(100);
+
+    assertThat(outcomes).allSatisfy(outcome -> assertThat(outcome).hasSize(1));
+    assertThat(region.deliveredMessages.stream().filter(RegionMessage.Query.class::isInstance))
+        .hasSizeLessThan(1_300);
+  }
+
+  @Test
+  void holderWhoseLoopsAnswerKeepsItsRoute() {
+    region.assertReads(reader, KEY, 100);
+    region.isLost = matchType(RegionMessage.Ping.class);
+    reader.fills().pingPeer(owner.peer().address(), 0);
+    for (int step = 0; step < 10; step++) {
+      reader.fills().recordAnswer(owner.peer());
+      region.runMillis(50);
+      assertThat(reader.fills().getRoutes().getHolder(0)).isEqualTo(owner.peer().address());
+    }
+    region.runMillis(200);
+    assertThat(reader.fills().getRoutes().getHolder(0)).isNull();
   }
 
   @Test
