@@ -153,7 +153,7 @@ def main() -> None:
     parser.add_argument("--origin-hosts", type=int, default=1, help="origin hosts; the first is the collector")
     parser.add_argument("--plan", type=Path, help="a plan, to each step of which --bench-flags are added")
     parser.add_argument("--max-packets", type=int, default=0, help="packets a second of each edge host; 0: no limit")
-    parser.add_argument("--origin-cpus", help="a CPU list for the origins, whose threads have a higher priority")
+    parser.add_argument("--origin-cpus", help="a CPU list for the origin hosts")
     parser.add_argument("--edge-cpus", help="a CPU list for the edge hosts")
     parser.add_argument("--idle-seconds", type=int, default=20, help="the length of each idle period")
     parser.add_argument("--up-flags", default="--shards 8 --edges-per-host 24", help="flags of 'candor fleet up'")

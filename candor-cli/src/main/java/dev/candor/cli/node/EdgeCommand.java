@@ -24,7 +24,7 @@ import picocli.CommandLine.Option;
 @Command(name = "edge", description = "Run an edge cache.")
 public final class EdgeCommand implements Callable<Integer> {
   private static final int MAX_COUNT = 4_000;
-  private static final int LOW_PRIORITY_COUNT = 32;
+
   private static final Pattern NUMBERED_NAME = Pattern.compile("(.*-)(\\d{1,9})");
 
   @Option(
@@ -78,9 +78,7 @@ public final class EdgeCommand implements Callable<Integer> {
       }
       configs.add(loader.load());
     }
-    if (count >= LOW_PRIORITY_COUNT) {
-      ThreadPriority.lowerPriority();
-    }
+
     options.runNodes(configs, options.isFirstStart ? EdgeServer::startEligible : EdgeServer::start);
     return 0;
   }
