@@ -37,6 +37,8 @@ public record StormScenario(int keyCount, Duration spread, int batchKeyCount, Ro
   /** An origin takes one batch at a time from a connection, so fewer would close the loop. */
   private static final int CONNECTIONS_PER_SHARD = 32;
 
+  private static final Duration CONNECT_TIME = Duration.ofSeconds(2);
+
   private static final Duration PROBE_TAIL = Duration.ofMillis(300);
 
   /** A pipelined batch waits for those before it, which an origin slows while its gateways lag. */
@@ -106,6 +108,8 @@ public record StormScenario(int keyCount, Duration spread, int batchKeyCount, Ro
     for (int round = 0; round < rounds.count() && !senders.isEmpty(); round++) {
       long startNanos = rounds.getStartNanos(plan.measured(), round);
       List<ScheduledBatch> batches = encodeBatches(context, startNanos);
+      context.clock().sleepUntil(startNanos - CONNECT_TIME.toNanos());
+      connectToLeaders(senders, plan.cluster().getShardCount());
       Round progress =
           new Round(
               round, startNanos, new CountDownLatch(batches.size()), new ConcurrentHashMap<>());
@@ -144,13 +148,22 @@ public record StormScenario(int keyCount, Duration spread, int batchKeyCount, Ro
       Endpoint endpoint =
           thread.loop().createShardEndpoint(cluster.getReplicaUrls(shard), CONNECTIONS_PER_SHARD);
       senders.put(shard, new Sender(thread, endpoint));
-      // Completes the TLS handshakes before the first storm.
-      String key = KeySpace.findKey("/bench/unread/", shard, cluster.getShardCount());
-      for (int i = 0; i < CONNECTIONS_PER_SHARD; i++) {
-        var _ = thread.loop().sendRequest(endpoint, "GET", key, null);
-      }
     }
     return senders;
+  }
+
+  /**
+   * Completes the TLS handshakes with each shard's present leader. Only reads are redirected to it:
+   * a follower would forward every batch.
+   */
+  private static void connectToLeaders(Map<Integer, Sender> senders, int shardCount) {
+    senders.forEach(
+        (shard, sender) -> {
+          String key = KeySpace.findKey("/bench/unread/", shard, shardCount);
+          for (int i = 0; i < CONNECTIONS_PER_SHARD; i++) {
+            var _ = sender.thread().loop().sendRequest(sender.endpoint(), "GET", key, null);
+          }
+        });
   }
 
   /** Encodes this worker's share before the storm starts, so that the client is not its limit. */

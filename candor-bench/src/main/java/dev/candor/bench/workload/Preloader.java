@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class Preloader {
   private static final int BATCH_KEY_COUNT = 2000;
   private static final int MAX_BATCHES_IN_FLIGHT_PER_SHARD = 3;
+  private static final int BATCHES_PER_LEADER_CHECK = 16;
   private static final Duration RETRY_DELAY = Duration.ofMillis(250);
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
 
@@ -80,6 +81,7 @@ public final class Preloader {
     private final String markerKey;
     private final Batch batch = new Batch();
     private final Queue<Request> inFlight = new ArrayDeque<>();
+    private int batchCount;
 
     ShardLoader(int shard) {
       this.shard = shard;
@@ -97,6 +99,10 @@ public final class Preloader {
       if (batch.getKeyCount() == BATCH_KEY_COUNT) {
         if (inFlight.size() == MAX_BATCHES_IN_FLIGHT_PER_SHARD) {
           awaitResponse(inFlight.remove());
+        }
+        if (++batchCount % BATCHES_PER_LEADER_CHECK == 0) {
+          // A read is redirected to a new leader, whereas a batch is forwarded.
+          var _ = sendRequest("GET", markerKey, null);
         }
         inFlight.add(sendRequest("POST", Batch.TARGET, batch.takeBody()));
       }

@@ -8,8 +8,8 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Compares how well the replicas could serve. A fitness is twice the number of regions that reach a
- * replica, plus one unless it is starved of CPU time; or negative if it can serve none. The
+ * Compares how well the replicas could serve. A fitness orders them by the number of regions that
+ * reach them, and then by their CPU time; it is negative for one that can serve no region. The
  * leadership moves only to a higher fitness, so it does not circle among replicas with the same
  * fault. Thread-safe.
  */
@@ -19,6 +19,8 @@ final class LeaderFitness {
 
   /** See {@link DiskMonitor}. */
   static final int DISK_BLOCKED = -1;
+
+  private static final int CPU_LEVEL_COUNT = StarvationDetector.STARVED_LEVEL + 1;
 
   /** Longer than the time by which replicas differ in noticing a region's start or end. */
   private static final long MIN_ADVANTAGE_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -34,24 +36,31 @@ final class LeaderFitness {
   /** Whether the own fitness is a leader's. A follower's does not apply after an election. */
   private boolean isRatedAsLeader;
 
-  LeaderFitness(int ownIndex, long startNanos) {
+  LeaderFitness(int ownIndex, boolean sharesMachine, long startNanos) {
     this.ownIndex = ownIndex;
-    starvation = new StarvationDetector(startNanos);
+    starvation = new StarvationDetector(sharesMachine, startNanos);
   }
 
   static int getRegionCount(int fitness) {
-    return Math.max(0, fitness) / 2;
+    return Math.max(0, fitness) / CPU_LEVEL_COUNT;
   }
 
   static boolean isStarved(int fitness) {
-    return fitness >= 0 && fitness % 2 == 0;
+    return fitness >= 0 && fitness % CPU_LEVEL_COUNT == 0;
+  }
+
+  static boolean lacksCpuTime(int fitness) {
+    return fitness >= 0 && fitness % CPU_LEVEL_COUNT < StarvationDetector.STARVED_LEVEL;
   }
 
   /** Takes the number of regions that reach this replica, or a negative fitness. */
   synchronized void setOwnFitness(int regionCount, boolean isLeader, long nowNanos) {
     isRatedAsLeader = isLeader;
-    int cpuFitness = starvation.isStarved(isLeader, nowNanos) ? 0 : 1;
-    setFitness(ownIndex, regionCount < 0 ? regionCount : 2 * regionCount + cpuFitness, nowNanos);
+    int cpuFitness = StarvationDetector.STARVED_LEVEL - starvation.getLevel(isLeader, nowNanos);
+    setFitness(
+        ownIndex,
+        regionCount < 0 ? regionCount : CPU_LEVEL_COUNT * regionCount + cpuFitness,
+        nowNanos);
   }
 
   /** See {@link StarvationDetector#recordWakeUp}. */
@@ -61,9 +70,7 @@ final class LeaderFitness {
 
   /** Records that this replica starts to hand over to a fitter follower. */
   synchronized void recordHandover(long nowNanos) {
-    if (starvation.isStarved(true, nowNanos)) {
-      starvation.recordHandover(nowNanos);
-    }
+    starvation.recordHandover(nowNanos);
   }
 
   /** Records the fitness of a replica, which may be this one. */

@@ -87,7 +87,7 @@ final class LeaderHandover {
   }
 
   private String describeFitness(int ownFitness) {
-    if (LeaderFitness.isStarved(ownFitness)) {
+    if (LeaderFitness.lacksCpuTime(ownFitness)) {
       return "this replica gets too little CPU time";
     }
     return switch (ownFitness) {

@@ -81,7 +81,8 @@ final class RaftReplica implements AutoCloseable {
     forks = new ForkGuard(group.getOwnIndex(), branchFile, stateMachine);
     branchCommitter = new BranchCommitter(this, stateMachine, branchFile, changeListener);
     links = new ReplicaLinks(group, forks);
-    fitness = new LeaderFitness(group.getOwnIndex(), System.nanoTime());
+    fitness =
+        new LeaderFitness(group.getOwnIndex(), group.config().isLoopbackOnly(), System.nanoTime());
     electionTimer =
         new ElectionTimer(getElectionTimeoutNanos(), clock::readNanos, this::claimsLeadership);
     transport =

@@ -13,12 +13,14 @@ class LeaderFitnessTest {
   private static final long MILLISECOND = 1_000_000;
   private static final long SECOND = 1_000 * MILLISECOND;
 
-  /** Returns whether a replica is stopped for 90 of each 100 ms. */
+  /** Returns whether a replica misses a wake-up. It never misses that of each 100th ms. */
   private interface Throttle {
     boolean isThrottled(int index, boolean isLeader, long nowNanos);
   }
 
-  private final LeaderFitness fitness = new LeaderFitness(0, 0);
+  private record Handover(long second, int successorIndex) {}
+
+  private final LeaderFitness fitness = new LeaderFitness(0, true, 0);
 
   @Test
   void leaderYieldsTwoSecondsAfterItsDiskBeganToWait() {
@@ -42,10 +44,10 @@ class LeaderFitnessTest {
 
   @Test
   void singlePauseDoesNotRankAFollowerBelowARestartedOne() {
-    var paused = new LeaderFitness(1, 0);
+    var paused = new LeaderFitness(1, true, 0);
     paused.recordWakeUp(SECOND);
     paused.setOwnFitness(1, false, SECOND);
-    var restarted = new LeaderFitness(2, SECOND);
+    var restarted = new LeaderFitness(2, true, SECOND);
     restarted.setOwnFitness(1, false, SECOND);
 
     assertThat(paused.getOwnFitness()).isEqualTo(restarted.getOwnFitness());
@@ -74,7 +76,7 @@ class LeaderFitnessTest {
 
   @Test
   void starvedLeaderKeepsItsShardFromAFollowerWithFewerRegions() {
-    var follower = new LeaderFitness(1, 0);
+    var follower = new LeaderFitness(1, true, 0);
     follower.setOwnFitness(29, false, 0);
     fitness.recordWakeUp(SECOND);
     fitness.setOwnFitness(30, true, SECOND);
@@ -88,16 +90,78 @@ class LeaderFitnessTest {
   void newLeaderDoesNotYieldForItsFitnessAsAFollower() {
     fitness.recordWakeUp(SECOND);
     fitness.setOwnFitness(1, false, SECOND);
-    fitness.setFitness(1, 3, SECOND);
+    fitness.setFitness(1, fitness.getOwnFitness() + 1, SECOND);
 
     assertThat(fitness.hasFitterFollower(List.of(1), 10 * SECOND)).isFalse();
   }
 
-  /** Runs three replicas that one region reaches for an hour. Replica 0 leads first. */
+  @Test
+  void leaderOnACrowdedMachineHandsOverOnceToTheQuietest() {
+    List<Handover> handovers = listHandovers(false, stallFor(20, 10, 0));
+
+    assertThat(handovers).containsExactly(new Handover(8, 2));
+  }
+
+  @Test
+  void shortDelaysMoveNoLeaderWithinOneMachine() {
+    assertThat(listHandovers(true, stallFor(20, 10, 0))).isEmpty();
+  }
+
+  @Test
+  void similarlyCrowdedMachinesKeepTheirLeader() {
+    assertThat(listHandovers(false, stallFor(20, 10, 10))).isEmpty();
+  }
+
+  @Test
+  void periodicStormsCauseNoHandover() {
+    Throttle storms =
+        (_, isLeader, nanos) -> isLeader && nanos / SECOND % 3 == 0 && isStalled(nanos, 50);
+
+    assertThat(listHandovers(false, storms)).isEmpty();
+  }
+
+  @Test
+  void handoversBackOffIfOnlyTheLeadersWorkCausesShortDelays() {
+    List<Handover> handovers =
+        listHandovers(false, (_, isLeader, nanos) -> isLeader && isStalled(nanos, 20));
+
+    assertThat(handovers).filteredOn(handover -> handover.second >= 3_000).hasSizeBetween(1, 3);
+  }
+
+  @Test
+  void delayedLeaderDoesNotYieldToARestartedFollower() {
+    var leader = new LeaderFitness(0, false, 0);
+    for (long nanos = 0; nanos <= 20 * SECOND; nanos += 15 * MILLISECOND) {
+      leader.recordWakeUp(nanos);
+    }
+    leader.setOwnFitness(1, true, 20 * SECOND);
+    var restarted = new LeaderFitness(1, false, 20 * SECOND);
+    restarted.setOwnFitness(1, false, 20 * SECOND);
+
+    assertThat(LeaderFitness.lacksCpuTime(leader.getOwnFitness())).isTrue();
+    assertThat(restarted.getOwnFitness()).isLessThanOrEqualTo(leader.getOwnFitness());
+  }
+
+  /** Stops each replica for its element of {@code stallMillis} in each 100 ms. */
+  private static Throttle stallFor(int... stallMillis) {
+    return (index, _, nanos) -> isStalled(nanos, stallMillis[index]);
+  }
+
+  private static boolean isStalled(long nowNanos, int stallMillis) {
+    return nowNanos / MILLISECOND % 100 <= stallMillis;
+  }
+
   private static List<Long> listHandoverSeconds(Throttle throttle) {
+    return listHandovers(true, throttle).stream().map(Handover::second).toList();
+  }
+
+  /** Runs three replicas that one region reaches for an hour. Replica 0 leads first. */
+  private static List<Handover> listHandovers(boolean sharesMachine, Throttle throttle) {
     List<LeaderFitness> replicas =
-        IntStream.range(0, 3).mapToObj(index -> new LeaderFitness(index, 0)).toList();
-    List<Long> seconds = new ArrayList<>();
+        IntStream.range(0, 3)
+            .mapToObj(index -> new LeaderFitness(index, sharesMachine, 0))
+            .toList();
+    List<Handover> handovers = new ArrayList<>();
     int leaderIndex = 0;
     for (long step = 1; step <= 360_000; step++) {
       long nowNanos = step * StarvationDetector.SLEEP_NANOS;
@@ -118,9 +182,9 @@ class LeaderFitnessTest {
       if (leader.hasFitterFollower(followers, nowNanos)) {
         leader.recordHandover(nowNanos);
         leaderIndex = Collections.min(followers, leader.orderSuccessors(nowNanos));
-        seconds.add(nowNanos / SECOND);
+        handovers.add(new Handover(nowNanos / SECOND, leaderIndex));
       }
     }
-    return seconds;
+    return handovers;
   }
 }
