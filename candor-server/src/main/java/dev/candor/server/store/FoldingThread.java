@@ -37,6 +37,8 @@ final class FoldingThread implements AutoCloseable {
   }
 
   private void foldLog(RocksStore store) {
+    StormPause pause = store.createStormPause();
+    pause.awaitStormEnd();
     try (StoreSnapshot view = store.openSnapshot()) {
       ChangeFolder.foldLog(
           view,
@@ -44,6 +46,7 @@ final class FoldingThread implements AutoCloseable {
           mutations -> {
             store.write(mutations.getEncoded());
             LockSupport.parkNanos(WRITE_INTERVAL.toNanos());
+            pause.awaitStormEnd();
           });
     } catch (RuntimeException e) {
       if (!thread.isShutdown()) {
