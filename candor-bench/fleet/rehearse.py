@@ -3,7 +3,8 @@
 
 The phases are a mass start, an idle period, the load, and an idle period in which the region must recover.
 When a scenario asks the operator to cut hosts off, this script does.
-With --max-packets, a host drops what exceeds that rate, in and out together. It needs Linux, root, ip and nft.
+With --max-packets, a host drops what exceeds that rate, in and out together. That needs nft.
+The script needs Linux, root and ip.
 """
 
 import argparse
@@ -116,8 +117,9 @@ def run_rehearsal(options: argparse.Namespace) -> None:
     options.data_dir.mkdir(parents=True)
     for bridge in ("bridge0", "bridge1"):
         run_shell(f"ip link add {bridge} type bridge && ip link set {bridge} up")
-    run_shell("nft 'add table bridge fleet; "
-              "add chain bridge fleet limits { type filter hook forward priority 0; }'")
+    if options.max_packets:
+        run_shell("nft 'add table bridge fleet; "
+                  "add chain bridge fleet limits { type filter hook forward priority 0; }'")
     origin_hosts = [Host(index, "origin", options) for index in range(options.origin_hosts)]
     edge_hosts = [Host(options.origin_hosts + index, "edge", options) for index in range(options.hosts)]
     hosts = origin_hosts + edge_hosts
