@@ -80,10 +80,14 @@ install-client: check-maven
 	@$(MAVEN) --quiet -Dlint.skip -Dmaven.test.skip=true --projects candor-client --also-make install
 
 # Lints, tests and packs clients/typescript/target/candor-client-VERSION.tgz, which TypeScriptClientIT installs.
+# Then lints and compiles the script of the example exchange.
 .PHONY: typescript-client
 typescript-client:
 	@cd clients/typescript && rm -rf dist target && npm ci --silent && npm run --silent lint && npm test --silent && \
 	  npm pack --silent --pack-destination target
+	@client=$$PWD/clients/typescript && PATH=$$client/node_modules/.bin:$$PATH && cd examples/portfolio/exchange/web && \
+	  prettier --print-width 100 --log-level warn --check exchange.ts index.html && \
+	  eslint --config "$$client/eslint.config.js" exchange.ts && tsc
 
 format: check-maven
 	@$(MAVEN) --quiet spotless:apply

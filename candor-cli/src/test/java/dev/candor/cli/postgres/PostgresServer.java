@@ -7,6 +7,7 @@ import dev.candor.cli.Candor;
 import dev.candor.cli.cluster.PortReservation;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -235,10 +236,18 @@ final class PostgresServer implements AutoCloseable {
       command.addAll(
           List.of("setpriv", "--reuid=" + NOBODY_ID, "--regid=" + NOBODY_ID, "--clear-groups"));
     }
-    command.add(System.getProperty("postgres.bin", rootDirectory + "/bin") + "/" + program);
+    command.add(getProgramDirectory() + "/" + program);
     command.addAll(List.of("-D", getDataDirectory().toString()));
     command.addAll(List.of(arguments));
     return command;
+  }
+
+  static String getProgramDirectory() {
+    try {
+      return System.getProperty("postgres.bin", getRootDirectory() + "/bin");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static synchronized Path getRootDirectory() throws IOException {

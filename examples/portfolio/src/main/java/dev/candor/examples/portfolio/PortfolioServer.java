@@ -216,8 +216,8 @@ public final class PortfolioServer implements AutoCloseable {
     return html.append("</table>\n").append(LIVE_UPDATES).toString();
   }
 
-  private static void sendResponse(
-      HttpExchange exchange, int status, String contentType, String body) throws IOException {
+  static void sendResponse(HttpExchange exchange, int status, String contentType, String body)
+      throws IOException {
     try (exchange) {
       byte[] bytes = (body + "\n").getBytes(StandardCharsets.UTF_8);
       exchange.getResponseHeaders().set("Content-Type", contentType);
