@@ -54,6 +54,11 @@ The machines were busy, so each edge must get less to do. 191 edges have 4.2% of
 
 **Wrong guess.** We expected the tunnel to saturate at 10,000 packets a second. On these machines it moved 17,000 each way on about one core in all, and CPU time ran out first.
 
+## One region, on shared threads
+
+Since then, the edges of a process share their threads, a frame is relayed as a whole, most misses skip the control thread, and the preload precedes the edges.
+**Do 191 edges now fit a host, and if not, which threads and packets fill it?** One machine cannot show the cost of packets between hosts. The fleet is the same.
+
 ## Twelve edges on one machine, beside 0.6.0
 
 12 edges and 6 shards of 3 replicas share 32 cores, with TLS, a round trip of 100 ms and 23,400 writes a second. The runs alternated, with one load generator.
