@@ -95,6 +95,12 @@ public final class SlotLog {
     return versions;
   }
 
+  /** Returns whether the leader has pushed the newest version of {@code key}. */
+  public boolean isPushed(String key) {
+    long address = findNewest(key);
+    return address != NONE && records.getSource(address) == SlotLogs.PUSH_SOURCE;
+  }
+
   /** Returns {@code version} of {@code key}, or null if it is not held. */
   public @Nullable StoredVersion loadVersion(String key, Version version) {
     long address = findNewest(key);

@@ -16,6 +16,9 @@ public final class SlotLogs {
   /** The source of the versions that came from the leader. */
   public static final int LEADER_SOURCE = 0;
 
+  /** The same for those that it pushed. */
+  public static final int PUSH_SOURCE = 1;
+
   /** The bytes that one step of a compaction visits, in about a millisecond. */
   private static final long COMPACTION_STEP_BYTES = 512 << 10;
 
@@ -72,7 +75,8 @@ public final class SlotLogs {
   /**
    * Records a version, and returns the tick through which it is known to be current.
    *
-   * @param source {@link #LEADER_SOURCE}, or a number for the edge that sent the version
+   * @param source {@link #LEADER_SOURCE}, {@link #PUSH_SOURCE}, or a negative number for the edge
+   *     that sent the version
    * @param isNews whether followers must be sent the version even if the log has it
    */
   public long appendVersion(

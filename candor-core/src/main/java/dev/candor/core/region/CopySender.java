@@ -4,7 +4,6 @@ import dev.candor.client.Version;
 import dev.candor.core.cache.HeldVersion;
 import dev.candor.core.cache.LogCursor;
 import dev.candor.core.cache.SlotLog;
-import dev.candor.core.cache.SlotLogs;
 import dev.candor.core.causal.Position;
 import dev.candor.core.fill.Copy;
 import dev.candor.core.fill.Fill;
@@ -103,8 +102,7 @@ final class CopySender {
 
   /** Returns the number that marks the records which {@code peer} has sent. */
   static int getSource(Peer peer) {
-    int source = Long.hashCode(peer.bootId()) ^ peer.address().hashCode();
-    return source == SlotLogs.LEADER_SOURCE ? ~source : source;
+    return (Long.hashCode(peer.bootId()) ^ peer.address().hashCode()) | Integer.MIN_VALUE;
   }
 
   Peer getReceiver() {
@@ -179,12 +177,12 @@ final class CopySender {
     // The new position must not vouch for values of a history that was given up.
     isClosed |= slot.stream.getSeenPosition().lineage().incarnation() != incarnation;
     checkSilence(nowNanos);
-    // Unless a handover waits for it, a scan yields to reads: the busier either edge is, the later
-    // the acknowledgements are, and the longer its pauses.
-    long resumeNanos =
-        Math.max(nextStepNanos, pace == Pace.HANDOVER ? Stamps.NONE : scanResumeNanos);
-    boolean mayScan =
-        nowNanos >= resumeNanos && (pace == Pace.HANDOVER || unacknowledged.isEmpty());
+    // Unless a handover or a busy owner waits for it, a scan yields to reads: the busier either
+    // edge
+    // is, the later the acknowledgements are, and the longer its pauses.
+    boolean isUrgent = !pace.delaysHotKeys;
+    long resumeNanos = Math.max(nextStepNanos, isUrgent ? Stamps.NONE : scanResumeNanos);
+    boolean mayScan = nowNanos >= resumeNanos && (isUrgent || unacknowledged.isEmpty());
     int scanCredit = !mayScan ? 0 : slot.isLeaving ? MAX_UNACKNOWLEDGED_COUNT : SCAN_STEP_SIZE;
     while (isWindowOpen()) {
       boolean isScanning = cursor != null && cursor.isScanning();
@@ -192,7 +190,7 @@ final class CopySender {
       nextStepNanos = isScanning && readsLog ? nowNanos + STEP_INTERVAL_NANOS : nextStepNanos;
       if (!(readsLog || !requestedKeys.isEmpty())
           || !trySendCopy(current, pace, readsLog, nowNanos)) {
-        return (isScanning || hasBacklog) && (pace == Pace.HANDOVER || unacknowledged.isEmpty())
+        return (isScanning || hasBacklog) && (isUrgent || unacknowledged.isEmpty())
             ? Math.max(resumeNanos, nowNanos + STEP_INTERVAL_NANOS)
             : Long.MAX_VALUE;
       }

@@ -148,10 +148,14 @@ final class FailureDetector {
     return members.isSuspected(peer.address()) || !members.getMembers().contains(peer);
   }
 
-  /** Returns whether {@code peer} has answered a ping that is at most {@code ageNanos} old. */
+  /**
+   * Returns whether {@code peer} has answered a ping that is at most {@code ageNanos} old, less two
+   * of its round trips. A query that the peer passes on waits in that backlog twice more.
+   */
   boolean hasEchoed(Peer peer, long ageNanos) {
     PeerRecord record = records.get(peer);
-    return record != null && runningNanos - record.getEchoNanos() <= ageNanos;
+    return record != null
+        && runningNanos - record.getEchoNanos() <= ageNanos - 2 * record.getEchoRoundTripNanos();
   }
 
   /**

@@ -1,7 +1,7 @@
 package dev.candor.core.region;
 
-import dev.candor.core.cache.Entry;
 import dev.candor.core.cache.HeldVersion;
+import dev.candor.core.cache.SlotLog;
 import dev.candor.core.fill.FillQuery;
 import dev.candor.core.fill.FillReason;
 import dev.candor.core.fill.RegionMessage;
@@ -61,6 +61,10 @@ final class FlightRouter {
           : requestVersion(flight, nowNanos);
     }
     flight.requestLogId = 0;
+    if (target != null && target.equals(flight.target) && nowNanos < flight.retryNanos) {
+      // The edge that has the query may have become its owner.
+      return Step.WAIT;
+    }
     if (target != null && flight.hopCount < MAX_HOP_COUNT) {
       sendQuery(flight, target, nowNanos);
     } else if (target == null && slot.getOwnership().owner() == null) {
@@ -211,13 +215,13 @@ final class FlightRouter {
 
   private void sendQuery(Flight flight, Peer target, long nowNanos) {
     FetchRequest fetchRequest = flight.fetchRequest;
-    Entry held = context.store().getNewest(fetchRequest.key());
+    HeldVersion held = context.store().findNewest(slot.shard, fetchRequest.key());
     FillQuery query =
         new FillQuery(
             fetchRequest.key(),
             fetchRequest.tick(),
             fetchRequest.isExact(),
-            held == null ? List.of() : List.of(held.getVersion()),
+            held == null ? List.of() : List.of(held.version()),
             FillReason.FIRST_READ);
     context.send(
         target.address(),
@@ -243,7 +247,7 @@ final class FlightRouter {
       }
       // The stream may yet show that the version is current, or a push may replace it.
       if (version.version().tick() <= fetchRequest.tick()
-          && (version.isOpen() || isPushExpected(version))) {
+          && (version.isOpen() || isPushExpected(fetchRequest.key(), version))) {
         return Step.AWAIT_STREAM;
       }
     }
@@ -270,9 +274,14 @@ final class FlightRouter {
     return Step.WAIT;
   }
 
-  private boolean isPushExpected(HeldVersion invalidated) {
+  /** A key whose last version had to be requested may be one that is never pushed. */
+  private boolean isPushExpected(String key, HeldVersion invalidated) {
+    SlotLog log = context.logs().findLog(slot.shard);
     long oldestTick = slot.stream.getReceivedTick() - PUSH_DELAY_TICKS;
-    return pushedTick > oldestTick && invalidated.currentThrough() > oldestTick;
+    return pushedTick > oldestTick
+        && invalidated.currentThrough() > oldestTick
+        && log != null
+        && log.isPushed(key);
   }
 
   private FillReason getReason(Flight flight, List<HeldVersion> held) {

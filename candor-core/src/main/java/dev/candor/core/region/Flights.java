@@ -101,28 +101,48 @@ final class Flights {
     }
   }
 
-  /** Ends the flights that {@code stored} covers, and routes those that it has unblocked. */
-  void onVersion(String key, StoredVersion stored, long nowNanos) {
-    List<Flight> flights = flightsByKey.get(key);
-    if (flights == null) {
+  /**
+   * A version that {@code isNew} and ends no flight may be a probable one, which this edge's stream
+   * has refuted.
+   */
+  void onAnswer(Peer sender, String key, StoredVersion stored, boolean isNew, long nowNanos) {
+    if (onVersion(key, stored, nowNanos) || !isNew) {
       return;
     }
+    for (Flight flight : flightsByKey.getOrDefault(key, List.of())) {
+      if (sender.equals(flight.target)
+          && flight.queryCount == 1
+          && stored.value().version().tick() <= flight.fetchRequest.tick()) {
+        flight.retryNanos = nowNanos;
+        routeFlight(flight, nowNanos);
+        return;
+      }
+    }
+  }
+
+  /**
+   * Ends the flights that {@code stored} covers, and routes those that it has unblocked. Returns
+   * whether it has ended any.
+   */
+  boolean onVersion(String key, StoredVersion stored, long nowNanos) {
+    List<Flight> flights = flightsByKey.get(key);
+    if (flights == null) {
+      return false;
+    }
+    boolean hasEndedFlight = false;
     var held = new HeldVersion(stored.value().version(), stored.currentThrough(), false);
     for (Flight flight : List.copyOf(flights)) {
       if (held.covers(flight.fetchRequest.tick(), flight.fetchRequest.isExact())) {
         endFlight(flight, FillStatus.OK, stored, nowNanos);
+        hasEndedFlight = true;
       }
     }
     for (Flight flight : List.copyOf(flights)) {
-      // The owner's first answer may be a probable version, which this edge's stream has refuted.
-      boolean isRefuted =
-          flight.target != null
-              && flight.queryCount == 1
-              && held.version().tick() <= flight.fetchRequest.tick();
-      if (isRefuted || checkRetryDue(flight, nowNanos)) {
+      if (flight.target == null && nowNanos >= flight.retryNanos) {
         routeFlight(flight, nowNanos);
       }
     }
+    return hasEndedFlight;
   }
 
   void onKeyCopied(Peer formerOwner, String key, long nowNanos) {

@@ -84,6 +84,8 @@ final class PeerRecord {
   /** The send time of the last ping that ended a silence. */
   private long echoNanos = Stamps.NONE;
 
+  private long echoRoundTripNanos;
+
   /** The send time and the round trip of the last answered ping on the fill lane. */
   private long fillEchoNanos = Stamps.NONE;
 
@@ -168,6 +170,7 @@ final class PeerRecord {
       budget.spend(-1);
     }
     echoNanos = reply.sentNanos();
+    echoRoundTripNanos = nowNanos - echoNanos;
     slowRepliesSinceNanos = isTimely ? NOT_WAITING : Math.min(slowRepliesSinceNanos, nowNanos);
     isReplaced = !isSameRun;
     unansweredSinceNanos = isSameRun ? NOT_WAITING : unansweredSinceNanos;
@@ -227,6 +230,10 @@ final class PeerRecord {
 
   long getEchoNanos() {
     return echoNanos;
+  }
+
+  long getEchoRoundTripNanos() {
+    return echoRoundTripNanos;
   }
 
   boolean isWaiting() {

@@ -1,6 +1,7 @@
 package dev.candor.core.region;
 
 import dev.candor.core.cache.Entry;
+import dev.candor.core.cache.HeldVersion;
 import dev.candor.core.cache.SlotLog;
 import dev.candor.core.cache.SlotLogs;
 import dev.candor.core.fill.Copy;
@@ -158,7 +159,7 @@ final class Slot {
       }
       case RegionMessage.Answer answer when state.stream.acceptPosition(answer.position()) -> {
         context.peers().recordAnswer(sender);
-        installAnswer(answer.fill(), nowNanos);
+        installAnswer(sender, answer.fill(), nowNanos);
       }
       case RegionMessage.KeyRequest request when sender.equals(getOwner()) -> {
         replication.onKeyRequest(sender, request.key());
@@ -272,14 +273,16 @@ final class Slot {
   }
 
   private void installRecord(LogRecord record, List<Fill> installed, long nowNanos) {
-    if (record.kind() == LogRecord.Kind.PUSH) {
+    int source =
+        record.kind() == LogRecord.Kind.PUSH ? SlotLogs.PUSH_SOURCE : SlotLogs.LEADER_SOURCE;
+    if (source == SlotLogs.PUSH_SOURCE) {
       router.onPush(record.position().tick());
     }
     boolean isNews = record.kind() != LogRecord.Kind.SUFFIX;
     for (Fill fill : record.fills()) {
       ShardReader.StoredVersion stored = context.restoreVersion(fill);
       if (stored != null) {
-        stored = appendVersion(fill.key(), stored, SlotLogs.LEADER_SOURCE, isNews, nowNanos);
+        stored = appendVersion(fill.key(), stored, source, isNews, nowNanos);
         installed.add(new Fill(fill.key(), stored, false));
         if (isNews) {
           replication.onLogEntry();
@@ -298,11 +301,13 @@ final class Slot {
     }
   }
 
-  private void installAnswer(Fill fill, long nowNanos) {
+  private void installAnswer(Peer sender, Fill fill, long nowNanos) {
     ShardReader.StoredVersion stored = context.restoreVersion(fill);
     if (stored != null) {
+      HeldVersion held = context.store().findNewest(state.shard, fill.key());
+      boolean isNew = held == null || held.version().compareTo(fill.getVersion()) < 0;
       Entry entry = context.store().install(fill.key(), stored);
-      flights.onVersion(fill.key(), context.store().toStoredVersion(entry), nowNanos);
+      flights.onAnswer(sender, fill.key(), context.store().toStoredVersion(entry), isNew, nowNanos);
     }
   }
 

@@ -76,6 +76,7 @@ final class RegionFixture implements ShardReader, MemberView {
   Predicate<QueuedNetwork.Envelope> isDelayed = _ -> false;
   Predicate<QueuedNetwork.Envelope> isLost = _ -> false;
   PushPolicy pushPolicy = PushPolicy.RECENT;
+  final List<String> unpushedKeys = new ArrayList<>();
   boolean isLeading = true;
 
   /** A read of the store fails if it has one of these keys. */
@@ -114,7 +115,7 @@ final class RegionFixture implements ShardReader, MemberView {
           }
         };
     service = new FillService(0, network.connect(ORIGIN), this, new MemoryGrantStore(), observer);
-    service.setPushPolicies(_ -> pushPolicy);
+    service.setPushPolicies(key -> unpushedKeys.contains(key) ? PushPolicy.NEVER : pushPolicy);
     for (int index = 0; index < edgeCount; index++) {
       addEdge();
     }

@@ -16,7 +16,9 @@ import dev.candor.core.fill.FillMessage;
 import dev.candor.core.fill.FillObserver;
 import dev.candor.core.fill.LogMessage;
 import dev.candor.core.fill.PushPolicy;
+import dev.candor.core.fill.RegionMessage;
 import dev.candor.core.fill.Report;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -79,6 +81,37 @@ class ValueLogTest {
     region.assertReads(reader, OTHER_KEY, 1_000);
 
     assertThat(region.fillLog).filteredOn("PUSHED INVALIDATED"::equals).hasSize(expectedCount);
+  }
+
+  @Test
+  void ownerAwaitsNoPushOfAKeyThatItHadToRequest() {
+    region.unpushedKeys.add(OTHER_KEY);
+    region.assertReads(owner, KEY, 20);
+    region.assertReads(owner, OTHER_KEY, 20);
+    region.writeKeys(KEY, OTHER_KEY);
+
+    region.assertReads(owner, OTHER_KEY, 10);
+    assertThat(region.fillLog).contains("PUSHED INVALIDATED");
+  }
+
+  @Test
+  void lateAnswersCauseNoFurtherQueries() {
+    region.assertReads(owner, KEY, 10);
+    region.isDelayed = matchLink(owner.peer(), reader.peer());
+    region.deliveredMessages.clear();
+    List<List<Object>> reads = new ArrayList<>();
+    for (int count = 0; count < 4; count++) {
+      region.writeKeys(KEY);
+      reads.add(region.startExactRead(reader, KEY, region.getVersion(KEY).tick()));
+    }
+    region.runMillis(10);
+    region.isDelayed = _ -> false;
+    region.runMillis(10);
+
+    assertThat(reads).allSatisfy(read -> assertThat(read).hasSize(1));
+    assertThat(region.deliveredMessages)
+        .filteredOn(RegionMessage.Query.class::isInstance)
+        .hasSize(4);
   }
 
   @Test

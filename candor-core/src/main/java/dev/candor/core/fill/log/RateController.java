@@ -32,6 +32,7 @@ public final class RateController {
   private long basePeriodStartNanos = Stamps.NONE;
   private long intervalStartNanos = Stamps.NONE;
   private long intervalMinNanos = Long.MAX_VALUE;
+  private long intervalMaxLocalNanos;
   private int sampleCount;
   private long startSentCount;
   private long receivedCount;
@@ -66,6 +67,7 @@ public final class RateController {
     }
     baseNanos = Math.min(baseNanos, roundTripNanos);
     intervalMinNanos = Math.min(intervalMinNanos, roundTripNanos - localDelayNanos);
+    intervalMaxLocalNanos = Math.max(intervalMaxLocalNanos, localDelayNanos);
     long pathNanos = Math.min(baseNanos, previousBaseNanos);
     long elapsedNanos = nowNanos - intervalStartNanos;
     // A few late samples are pauses of either node, not a standing queue, however short the path
@@ -75,9 +77,11 @@ public final class RateController {
       return;
     }
     long expectedCount = sentCount - startSentCount;
+    // A receiver with a backlog overflows its own socket. A lower rate would add requests to that.
     boolean hasHeavyLoss =
-        expectedCount - receivedCount
-            > Math.max(MIN_HEAVY_LOSS_COUNT, HEAVY_LOSS_RATIO * (double) expectedCount);
+        intervalMaxLocalNanos <= MAX_QUEUEING_NANOS
+            && expectedCount - receivedCount
+                > Math.max(MIN_HEAVY_LOSS_COUNT, HEAVY_LOSS_RATIO * (double) expectedCount);
     adjustRate(
         intervalMinNanos - pathNanos > MAX_QUEUEING_NANOS,
         hasHeavyLoss,
@@ -86,6 +90,7 @@ public final class RateController {
     intervalStartNanos = nowNanos;
     intervalMinNanos = Long.MAX_VALUE;
     startSentCount = sentCount;
+    intervalMaxLocalNanos = 0;
     sampleCount = 0;
     receivedCount = 0;
     receivedBytes = 0;

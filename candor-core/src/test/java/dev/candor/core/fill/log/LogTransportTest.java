@@ -99,6 +99,15 @@ class LogTransportTest {
   }
 
   @Test
+  void receiverWhoseBacklogOverflowsItsSocketKeepsItsRate() {
+    runSeconds(1, true);
+    localDelayNanos = 130 * MILLISECOND;
+    lossRatio = 0.5;
+    runSeconds(3, true);
+    assertThat(rate.getBytesPerSecond()).isEqualTo(RateController.INITIAL_BYTES_PER_SECOND);
+  }
+
+  @Test
   void everyRecordArrivesOnceUnderHeavyLoss() {
     lossRatio = 0.3;
     runSeconds(2, true);
