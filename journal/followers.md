@@ -57,7 +57,7 @@ Values take 2,300 of a host's budget of 5,000 packets. Reports and grants are 44
 - **Idle slots cost more than the reads.** On a fleet, an edge that read once a second spent 1.2% of a core on its control thread, half of it visiting 64 slots in each poll and their routes every 50 ms.
   Only slots with work are polled now, and idle routes are checked once a second unless a peer is being pinged. The gain has not been measured.
 
-## Open: an owner that is saturated from the start does not recover
+## An owner that was saturated from the start did not recover
 
 Simulated, one run each, with one core for each edge: `candor simulate hot-keys --edges 70 --shards 1 --keys 2000 --zipf --write-rate 3900 --read-rate N --warm-up 4s --duration 2s`.
 
@@ -69,3 +69,18 @@ Simulated, one run each, with one core for each edge: `candor simulate hot-keys 
 Relays existed before the load, and followers are added about a second after it. By then the owner is saturated. Its log carries about 200 segments a second, which is the minimum rate, so few values arrive, the followers pass
 nearly every query on, and the owner refuses it. The likely cause is that `RateController` takes the owner's backlog for a queue on the path. That was not traced, and a gradual rise of the load was not run.
 With the owner paused or its power cut in that state, the checker found no violation.
+
+It was traced later. The guess was half right: `RateController` subtracted the owner's backlog from the delay, but the backlog also overflowed the owner's socket, and 65% loss counted as congestion.
+Without that, three kinds of repeated queries kept the owner saturated. Each row adds to those above it (simulated, 25,000 reads a second, one run each).
+
+| Change | Refused | Read p99, ms | Measured after |
+| --- | --- | --- | --- |
+| None | 93% | 1,254 | 4 s |
+| Loss does not count while pings show a backlog of 50 ms | 2.1%, with 109,000 queries a second for 32,000 misses | 1,053 | 5 s |
+| An answer repeats one query at most, and none if it ends a flight. It used to repeat every later query of its key | 0 | 1.8 | 5 s |
+| A repeat waits for two more round trips of its target | 0.9% | 1,357 | 4 s |
+| The first copy to a serving follower does not pause | 0.5% | 766 | 4 s |
+| A grant repeats no query to the same edge, and only a new version counts as refuted | 0 | 1.8 | 4 s |
+
+**The cost:** an edge whose own interface is so congested that its pings wait 50 ms no longer lowers its log's rate for loss. It loses the slot instead, as any slow owner does.
+A limit of 2 late fetches for each loop, in place of 16, gained little. While the socket overflows, hedged snapshots still triple their fetches.
