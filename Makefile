@@ -49,7 +49,8 @@ AUDIT_CLUSTER = --shards 2
 RUN_AUDIT = $(MAVEN) --quiet -Dlint.skip -Dmaven.main.skip --projects candor-cli --also-make test-compile \
   failsafe:integration-test failsafe:verify -Dfailsafe.failIfNoSpecifiedTests=false -Daudit.rounds=$(AUDIT_ROUNDS)
 
-.PHONY: audit-tools audit-replicas audit-single-copies audit-addresses audit-postgres audit-restarts
+.PHONY: audit-tools audit-replicas audit-single-copies audit-addresses audit-postgres audit-collections audit-restarts
+audit-collections: AUDIT_FLAGS = -Dit.test='CollectionAuditIT\#*EveryFault'
 audit-restarts: AUDIT_FLAGS = -Dit.test='RollingRestartIT\#*UnderLoad*'
 audit-replicas: AUDIT_FLAGS = -Dit.test='FaultAuditIT\#*EveryFault' -Daudit.cluster='$(AUDIT_CLUSTER) --replicas 3 --secure'
 audit-single-copies: AUDIT_FLAGS = -Dit.test='FaultAuditIT\#*EveryFault' -Daudit.cluster='$(AUDIT_CLUSTER)'
@@ -60,10 +61,10 @@ audit-postgres: AUDIT_FLAGS = -Dit.test='PostgresAuditIT,FaultAuditIT\#*EveryFau
 
 audit: build
 	@$(MAKE) --no-print-directory --keep-going --old-file=build audit-replicas audit-single-copies audit-addresses audit-postgres \
-	  audit-restarts
+	  audit-collections audit-restarts
 
 # Maven succeeds if it finds no test, so the summary must show one.
-audit-replicas audit-single-copies audit-addresses audit-postgres audit-restarts: build
+audit-replicas audit-single-copies audit-addresses audit-postgres audit-collections audit-restarts: build
 	@rm -f */target/failsafe-reports/failsafe-summary.xml
 	@$(RUN_AUDIT) $(AUDIT_FLAGS)
 	@grep -q '<completed>[1-9]' candor-cli/target/failsafe-reports/failsafe-summary.xml

@@ -11,10 +11,12 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 @JsonSubTypes({
   @JsonSubTypes.Type(value = Read.class, name = "read"),
   @JsonSubTypes.Type(value = Write.class, name = "write"),
+  @JsonSubTypes.Type(value = Transaction.class, name = "transaction"),
   @JsonSubTypes.Type(value = Node.class, name = "node"),
   @JsonSubTypes.Type(value = Fault.class, name = "fault"),
   @JsonSubTypes.Type(value = Fill.class, name = "fill"),
   @JsonSubTypes.Type(value = Preload.class, name = "preload"),
   @JsonSubTypes.Type(value = Exclusion.class, name = "exclusion")
 })
-public sealed interface Event permits Read, Write, Node, Fault, Fill, Preload, Exclusion {}
+public sealed interface Event
+    permits Read, Write, Transaction, Node, Fault, Fill, Preload, Exclusion {}

@@ -2,6 +2,7 @@ package dev.candor.checker;
 
 import dev.candor.client.Version;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -36,6 +37,17 @@ final class History {
   final NameTable nodeNames = new NameTable();
   final Map<String, Node> nodes = new LinkedHashMap<>();
   final List<KeyWrite> writes = new ArrayList<>();
+  final List<Transaction> transactions = new ArrayList<>();
+
+  /** The reads that {@link ListingExpander} adds once all writes are known. */
+  final List<Read> listingReads = new ArrayList<>();
+
+  /** The keys that no {@link Write} explains: collections, and the rows of transactions. */
+  final BitSet derivedKeyIds = new BitSet();
+
+  /** The inputs that are 404s by omission from a collection, and have its version. */
+  final BitSet unlistedInputs = new BitSet();
+
   final List<Fault> faults = new ArrayList<>();
   final List<Fill> fills = new ArrayList<>();
   final Set<Preload> preloads = new LinkedHashSet<>();
@@ -67,7 +79,9 @@ final class History {
 
   void addEvent(Event event) {
     switch (event) {
+      case Read read when hasListing(read) -> listingReads.add(read);
       case Read read -> addRead(read);
+      case Transaction transaction -> addTransaction(transaction);
       case Write write -> addWrite(write);
       case Node node -> nodes.put(node.name(), node);
       case Fault fault -> faults.add(fault);
@@ -135,7 +149,20 @@ final class History {
             result);
   }
 
-  private void addRead(Read read) {
+  private static boolean hasListing(Read read) {
+    return read.outcome() == Read.Outcome.SERVED
+        && read.items().stream().anyMatch(item -> item.listing() != null);
+  }
+
+  private void addTransaction(Transaction transaction) {
+    writeCount++;
+    transactions.add(transaction);
+    transaction
+        .items()
+        .forEach(item -> derivedKeyIds.set(internKey(item, transaction.invokedNanos())));
+  }
+
+  void addRead(Read read) {
     boolean isServed = read.outcome() == Read.Outcome.SERVED;
     for (Item item : read.items()) {
       inputReads.addInt(getReadCount());
@@ -158,6 +185,11 @@ final class History {
         copyDependencies(write.outcome() == Write.Outcome.REJECTED ? List.of() : write.after());
     if (write.outcome() == Write.Outcome.ACKNOWLEDGED) {
       after.forEach(version -> checkTag(version, write.invokedNanos()));
+      for (Item item : write.items()) {
+        if (item.version() != null && item.version().index() == 0) {
+          checkWrittenTag(item.version(), write.invokedNanos());
+        }
+      }
     }
     Set<String> writtenKeys = new HashSet<>();
     // The last line of a batch that names a key determines its body.
@@ -186,7 +218,7 @@ final class History {
     shardCount = Math.max(shardCount, version.shard() + 1);
   }
 
-  private int internKey(Item item, long timeNanos) {
+  int internKey(Item item, long timeNanos) {
     int keyId = keys.internName(item.key());
     if (keyId == keyShards.size()) {
       keyShards.addInt(UNKNOWN_SHARD);
@@ -213,9 +245,13 @@ final class History {
    * Checks the part of the index that {@link PackedVersions} omits, which a tick's writes share.
    */
   private void checkTag(Version version, long timeNanos) {
-    if (version.index() >= Version.WHOLE_TICK_INDEX) {
-      return;
+    // No write created these. A table copy or a new collection gives its keys the index 0.
+    if (version.index() > 0 && version.index() < Version.WHOLE_TICK_INDEX) {
+      checkWrittenTag(version, timeNanos);
     }
+  }
+
+  private void checkWrittenTag(Version version, long timeNanos) {
     long firstIndex = version.index() - version.index() % Version.MAX_WRITES_PER_TICK;
     long shardAndTick = version.tick() * (PackedVersions.MAX_SHARD + 1) + version.shard();
     long knownIndex = firstIndexesByShardAndTick.get(shardAndTick);

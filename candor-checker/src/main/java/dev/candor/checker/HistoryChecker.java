@@ -49,6 +49,10 @@ public final class HistoryChecker implements Consumer<Event> {
   public CheckReport check() {
     requireUnchecked();
     isChecked = true;
+    if (!history.listingReads.isEmpty()) {
+      new ListingExpander(history, findings).expandReads();
+    }
+    new TransactionCheck(history, findings).checkReads();
     DependencyGraph graph = new DependencyGraph(history.getShardCount());
     KeyCheck keys = new KeyCheck(history, findings, graph);
     long[] replacementVersions = keys.checkKeys();

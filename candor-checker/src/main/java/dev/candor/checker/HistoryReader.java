@@ -185,6 +185,8 @@ public final class HistoryReader {
           new Read(node, invoked + early, completed + late, outcome, items, after);
       case Write(long invoked, long completed, var outcome, var items, var after) ->
           new Write(invoked + early, completed + late, outcome, items, after);
+      case Transaction(var database, long sequence, long invoked, long completed, var items) ->
+          new Transaction(database, sequence, invoked + early, completed + late, items);
       case Fault fault ->
           new Fault(
               fault.kind(),

@@ -2,7 +2,9 @@ package dev.candor.checker;
 
 import dev.candor.checker.KeyTimeline.Change;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Checks the promises that concern one key at a time: integrity, durability and freshness. */
@@ -54,6 +56,10 @@ final class KeyCheck {
         Arrays.stream(inputs)
             .filter(input -> history.inputVersions.getLong(input) != PackedVersions.UNKNOWN)
             .toArray();
+    if (history.derivedKeyIds.get(keyId)) {
+      checkDerivedKey(servedInputs);
+      return;
+    }
     var writes = Arrays.stream(writeRows).mapToObj(history.writes::get).toList();
     var timeline = new KeyTimeline(history, findings, graph, keyId, writes, servedInputs);
     List<Change> changes = timeline.resolveChanges();
@@ -74,8 +80,11 @@ final class KeyCheck {
     }
     for (int input : servedInputs) {
       int missed = Indexes.countBelow(minVersions, history.inputVersions.getLong(input) + 1);
+      while (history.unlistedInputs.get(input) && leavesUnlisted(changes, missed)) {
+        missed++;
+      }
       replacementVersions[input] = lowestVersions[missed];
-      checkFreshness(input, earliestBindings[missed]);
+      checkFreshness(history, findings, input, earliestBindings[missed]);
       recentInputs[input] =
           missed > 0
               && changes.get(missed - 1).write() != null
@@ -85,8 +94,45 @@ final class KeyCheck {
     }
   }
 
+  /**
+   * Returns whether an absent key is still absent at the end of the tick of the change at {@code
+   * index}. Its collection then keeps its version.
+   */
+  private static boolean leavesUnlisted(List<Change> changes, int index) {
+    if (index == changes.size()) {
+      return false;
+    }
+    long tickStart = PackedVersions.getTickStart(changes.get(index).minVersion());
+    int last = index;
+    while (last + 1 < changes.size()
+        && PackedVersions.getTickStart(changes.get(last + 1).maxVersion()) == tickStart) {
+      last++;
+    }
+    return changes.get(last).bodyHash() == Item.ABSENT;
+  }
+
+  /** Requires one body for each version. Other checks compare that body with its sources. */
+  private void checkDerivedKey(int[] servedInputs) {
+    Map<Long, Integer> inputsByVersion = new HashMap<>();
+    for (int input : servedInputs) {
+      replacementVersions[input] = PackedVersions.NEVER;
+      Integer other = inputsByVersion.putIfAbsent(history.inputVersions.getLong(input), input);
+      if (other != null
+          && history.inputHashes.getLong(other) != history.inputHashes.getLong(input)) {
+        findings.addCase(
+            Promise.INTEGRITY,
+            false,
+            history.readCompletions.getLong(history.inputReads.getInt(input)),
+            () ->
+                history.describeInput(input)
+                    + " with another body than the "
+                    + history.describeInput(other));
+      }
+    }
+  }
+
   /** A stale answer from an origin means that the write itself is lost. */
-  private void checkFreshness(int input, long replacedNanos) {
+  static void checkFreshness(History history, Findings findings, int input, long replacedNanos) {
     int read = history.inputReads.getInt(input);
     long invokedNanos = history.readInvocations.getLong(read);
     findings.addCase(

@@ -64,7 +64,8 @@ final class OrderCheck {
               servedPast.addVersion(history.getInputShard(input), getVersion(input), input);
               int keyId = history.inputKeys.getInt(input);
               int highest = highestInputByKey.get(keyId);
-              if (highest < 0 || getVersion(input) > getVersion(highest)) {
+              if (!history.unlistedInputs.get(input)
+                  && (highest < 0 || getVersion(input) > getVersion(highest))) {
                 highestInputByKey.put(keyId, input);
               }
             });
@@ -72,7 +73,11 @@ final class OrderCheck {
       forEachInput(
           read,
           input -> {
-            int highest = highestInputByKey.get(history.inputKeys.getInt(input));
+            // A collection's version is not comparable with that of its member's own 404.
+            int highest =
+                history.unlistedInputs.get(input)
+                    ? -1
+                    : highestInputByKey.get(history.inputKeys.getInt(input));
             boolean isMonotonic = highest < 0 || getVersion(input) >= getVersion(highest);
             if (highest >= 0) {
               findings.addCase(
@@ -126,6 +131,9 @@ final class OrderCheck {
 
   private void checkInput(
       Promise promise, int input, Past past, IntFunction<String> describeSource) {
+    if (history.derivedKeyIds.get(history.inputKeys.getInt(input))) {
+      return;
+    }
     int shard = history.getInputShard(input);
     findings.addCase(
         promise,

@@ -50,6 +50,27 @@ final class HistoryBuilder {
     return addReadEvent(millis, node, Read.Outcome.SERVED, items, after);
   }
 
+  /** Adds a served read of a collection of stored keys, whose body is {@code members}. */
+  HistoryBuilder addListing(long millis, String keyAndVersion, String members) {
+    Item item =
+        parseItem(keyAndVersion + " body" + members.hashCode())
+            .withMembers(members.isEmpty() ? List.of() : parseItems(members));
+    return add(
+        new Read(
+            "edge",
+            toNanos(millis),
+            toNanos(millis + 1),
+            Read.Outcome.SERVED,
+            List.of(item),
+            List.of()));
+  }
+
+  /** Adds a transaction that takes 1 ms, and whose sequence number is its time. */
+  HistoryBuilder addTransaction(long millis, String database, String items) {
+    return add(
+        new Transaction(database, millis, toNanos(millis), toNanos(millis + 1), parseItems(items)));
+  }
+
   HistoryBuilder addRefusal(long millis, String node, String key) {
     return addReadEvent(millis, node, Read.Outcome.REFUSED, key + " ? -");
   }

@@ -20,6 +20,15 @@ class VersionTagTest {
   }
 
   @Test
+  void allowsTheIndexZeroOnlyForAVersionThatNoWriteCreated() {
+    history
+        .addRead(5, "edge", "/b 0:10:0 -", "0:10:0")
+        .assertValid()
+        .addWrite(1, "/c 0:10:0 c")
+        .assertViolates(INTEGRITY);
+  }
+
+  @Test
   void rejectsAnAcknowledgedDependencyOnAnotherTag() {
     history
         .addWrite(5, "/b 1:11:0 b", "0:10:500000")

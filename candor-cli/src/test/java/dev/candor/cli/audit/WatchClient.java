@@ -1,12 +1,15 @@
 package dev.candor.cli.audit;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.candor.checker.Item;
 import dev.candor.checker.Promise;
 import dev.candor.checker.Read;
 import dev.candor.cli.audit.Guarantees.Guarantee;
 import dev.candor.cli.cluster.ClusterManifest;
+import dev.candor.client.Entry;
 import dev.candor.client.Snapshot;
 import dev.candor.client.TrustStores;
+import dev.candor.client.Version;
 import dev.candor.server.admin.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,9 +19,14 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -36,6 +44,7 @@ final class WatchClient implements AutoCloseable {
   private final FaultContext context;
   private final List<ClusterManifest.Node> edges;
   private final HttpClient client;
+  private final AtomicLong spliceCount = new AtomicLong();
 
   WatchClient(FaultContext context) throws IOException {
     this.context = context;
@@ -51,12 +60,17 @@ final class WatchClient implements AutoCloseable {
   /** Watches three keys at a random edge for about 6 s. */
   void watchKeys() throws InterruptedException {
     RandomGenerator random = ThreadLocalRandom.current();
-    ClusterManifest.Node edge = edges.get(random.nextInt(edges.size()));
-    List<String> keys =
-        random.ints(0, 30).distinct().limit(3).mapToObj(AuditWorkload::formatKey).toList();
+    watchKeys(
+        random.ints(0, 30).distinct().limit(3).mapToObj(AuditWorkload::formatKey).toList(), "");
+  }
+
+  /** Watches {@code keys} likewise. {@code parameters} is empty, or ends with an ampersand. */
+  void watchKeys(List<String> keys, String parameters) throws InterruptedException {
+    ClusterManifest.Node edge = edges.get(ThreadLocalRandom.current().nextInt(edges.size()));
     HttpRequest request =
         HttpRequest.newBuilder(
-                edge.url().resolve("/_candor/watch?key=" + String.join("&key=", keys)))
+                edge.url()
+                    .resolve("/_candor/watch?" + parameters + "key=" + String.join("&key=", keys)))
             .build();
     long startNanos = context.clock().getNanos();
     try {
@@ -72,8 +86,13 @@ final class WatchClient implements AutoCloseable {
     }
   }
 
+  long getSpliceCount() {
+    return spliceCount.get();
+  }
+
   private void recordEvents(String edgeName, long startNanos, Iterator<String> lines)
       throws IOException {
+    Map<String, Entry> entriesByKey = new LinkedHashMap<>();
     List<Item> items = List.of();
     String eventType = "";
     long currentAtMillis = Long.MIN_VALUE;
@@ -81,8 +100,9 @@ final class WatchClient implements AutoCloseable {
       String line = lines.next();
       if (line.startsWith("event:")) {
         eventType = line.substring("event:".length()).strip();
-      } else if (line.startsWith("data:") && eventType.equals("snapshot")) {
-        items = parseSnapshot(line.substring("data:".length()), items);
+      } else if (line.startsWith("data:") && eventType.matches("snapshot|changes")) {
+        applyEvent(line.substring("data:".length()), entriesByKey);
+        items = createItems(entriesByKey.values(), items);
         recordRead(edgeName, startNanos, items);
       } else if (line.startsWith("data:") && eventType.equals("heartbeat")) {
         long namedMillis =
@@ -95,7 +115,7 @@ final class WatchClient implements AutoCloseable {
         recordHeartbeat(edgeName, startNanos, currentAtMillis, items);
       } else if (line.startsWith(":")
           && ++commentCount > IMMEDIATE_COMMENT_COUNT
-          && (eventType.equals("snapshot") || eventType.equals("heartbeat"))) {
+          && eventType.matches("snapshot|changes|heartbeat")) {
         // A separate node name, because a watch is not ordered with the edge's other reads.
         recordRead(
             edgeName + " watch " + startNanos,
@@ -122,11 +142,36 @@ final class WatchClient implements AutoCloseable {
                 List.of()));
   }
 
-  private List<Item> parseSnapshot(String json, List<Item> previous) {
-    List<Item> items =
-        Snapshot.parse(json.getBytes(StandardCharsets.UTF_8), "").entries().stream()
-            .map(entry -> Item.of(entry.key(), entry.version(), entry.body()))
-            .toList();
+  /**
+   * Applies splices without the client's code. No member of the audit contains a comma between
+   * braces.
+   */
+  private void applyEvent(String json, Map<String, Entry> entriesByKey) throws IOException {
+    Snapshot.parse(json.getBytes(StandardCharsets.UTF_8), "")
+        .entries()
+        .forEach(entry -> entriesByKey.put(entry.key(), entry));
+    for (JsonNode collection : Json.MAPPER.readTree(json).path("collections")) {
+      String key = collection.required("key").asText();
+      String array = entriesByKey.get(key).getText();
+      List<String> members =
+          new ArrayList<>(
+              List.of(array.substring(1, array.length() - 1).split("(?<=}),(?=\\{)", -1)));
+      members.remove("");
+      for (JsonNode splice : collection.required("splices")) {
+        int index = splice.required("index").asInt();
+        List<String> range = members.subList(index, index + splice.required("remove").asInt());
+        range.clear();
+        splice.required("insert").forEach(member -> range.add(member.asText()));
+        spliceCount.incrementAndGet();
+      }
+      byte[] body = ("[" + String.join(",", members) + "]").getBytes(StandardCharsets.UTF_8);
+      entriesByKey.put(
+          key, new Entry(key, Version.parse(collection.required("version").asText()), body, ""));
+    }
+  }
+
+  private List<Item> createItems(Collection<Entry> entries, List<Item> previous) {
+    List<Item> items = entries.stream().map(ListWriter::createItem).toList();
     for (int index = 0; index < previous.size(); index++) {
       context
           .guarantees()
