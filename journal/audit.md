@@ -543,3 +543,34 @@ and the start of a single copy that has both a damaged table and unflushed commi
 
 The `OVERLOAD` scenario of `make audit-replicas` was then run alone on 16 idle cores, once each. Neither 0.7.0 nor `d8df1d8e` had a violation; they answered 13,484 and 106,623 of the flood's reads.
 That does not explain the refusals on 4 busy cores, which stay open.
+
+On `aa7be73c`, the release, 10,000 simulator seeds with 52.6 million operations passed, and so did all five parts of `make audit`. The failure of `audit-replicas` at `d10452a3`, with 134 refusals on 4 busy cores, is still unexplained.
+
+## The check of collections
+
+A model that wrote none of the collections' code reproduced and fixed their [possible leak](bugs/opened-route-served-the-former-collection.md), and [extended the checker](collections.md#the-checker). All nodes, PostgreSQL 15 and the clients shared 2 cores.
+
+| Promise | `make audit-collections` at `bf0b1960`: cases | Violations |
+| --- | --- | --- |
+| Reads; writes and transactions; faults | 30,575; 10,618; 15 scenarios, each after two copies or large transactions | |
+| integrity | 117,631 | 0 |
+| durability | 2,031 | 0 |
+| freshness | 97,361 | 0 |
+| no blind serving | 406 | 0 |
+| causal order | 73,862 | 0 |
+| consistent page | 71,439 | 0 |
+| commit order | 15,860 | 0 |
+| no resurrection | 78,017 | 0 |
+| convergence | 803 | 0 |
+| watch order; splices applied | 11,016; 3,029 | 0 |
+
+It has no case of one refetch or no coordinator, no page with a collection as its input, no database crash, and no change of a definition by the settings.
+
+Four fixes of 0.8.0 had had no second reader. Reading them found no defect.
+
+| Fix | What was checked |
+| --- | --- |
+| `ab38b54f`, no answer is cached before the join | The three other callers of `EntryStore.install`. Answers, log records and copies pass `acceptPosition`, which refuses before the join. A page's validation installs only under a live lease |
+| `1c156468`, the content type of collections is reserved | PUT and both parsers of batches share the check. A value that an earlier release stored with that type could still be spliced; edges now splice only a type with a definition |
+| `903cbf70`, no DELETE of a collection | A repeat with an `Idempotency-Key` is answered before the check, so the delete of a hidden value does not turn into a 409 |
+| `20a06103`, a row's collections count toward a write's size | The weight is added once for each key, and recomputed after a TRUNCATE. The audit's large transactions and TRUNCATEs take that path |

@@ -42,7 +42,18 @@ Ten times the rows cost a quarter more. A row's new value is pushed, and a book'
 ## Not built
 
 - Pushes of collections. They need a body from the store, which the mesh thread may not read. A hot book therefore costs each region a round trip for each version that it reads.
-- `candor check` does not know collections. `PostgresCollectionsIT` compares a watch with the database's own queries, and `CollectionModelTest` compares each tick with a map.
+
+## The checker
+
+| Option | Outcome |
+| --- | --- |
+| Record each new body as a `COMMITTED` write of the collection's key | Not built. Those writes are identified by unique bodies, and a book returns to earlier ones. A stale body under a new version would pass. |
+| Let the checker sort the rows itself | Not built. It would repeat the product's rules of order, and could repeat their mistakes. |
+| For rows, record PostgreSQL's own result in each transaction (chosen) | Each read becomes a set of possible states of its database. It needs one commit order, so the audit has one SQL writer. |
+| For stored keys, expand the body into reads of its members (chosen) | The existing checks apply, also to concurrent writers and writes of unknown outcome. |
+
+The first run reported 565 violations, all of them the checker's. A delete of an absent member, or a put and a delete in one tick, rightly keeps the collection's version.
+And a copy gives rows the index 0 of a tick that also has writes, which the check of tags took for a second tag; no earlier history had served such a version. [The audit](audit.md#the-check-of-collections) has the runs.
 
 ## An independent check
 
