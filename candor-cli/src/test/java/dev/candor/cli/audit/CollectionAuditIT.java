@@ -111,10 +111,11 @@ class CollectionAuditIT {
   private void runFaults(
       FaultContext context, CollectionWorkload workload, List<FaultScenario> scenarios)
       throws Exception {
+    List<Disruption> disruptions = List.of(Disruption.values());
     int disruptionCount = 0;
     for (FaultScenario scenario : scenarios) {
       for (int shard = 0; shard < MarketDatabases.SHARD_COUNT; shard++) {
-        Disruption disruption = Disruption.values()[disruptionCount++ % Disruption.values().length];
+        Disruption disruption = disruptions.get(disruptionCount++ % disruptions.size());
         System.out.println(Instant.now() + " " + disruption + " on shard " + shard);
         workload.commitDisruption(shard, disruption);
       }

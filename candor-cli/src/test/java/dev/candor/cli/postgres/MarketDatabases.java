@@ -66,22 +66,6 @@ public final class MarketDatabases implements AutoCloseable {
       ON CONFLICT (market, id) DO UPDATE SET price = excluded.price, revision = excluded.revision
       """;
 
-  /** Takes the shard, which has the markets with its own number and with that plus 2. */
-  private static final String STATE_QUERY =
-      """
-      SELECT '/markets/' || m || '/' || path, body FROM unnest(ARRAY[%1$d, %1$d + 2]) m, LATERAL (
-        SELECT 'books/' || s, (
-          SELECT '[' || coalesce(string_agg(row_to_json(top)::text, ','), '') || ']' FROM (
-            SELECT id, price, revision FROM orders WHERE market = m AND symbol = s ORDER BY price DESC, id LIMIT 5) top)
-        FROM unnest(ARRAY['A', 'B', 'C']) s
-        UNION ALL SELECT 'accounts/' || a, (
-          SELECT '[' || coalesce(string_agg(row_to_json(o)::text, ',' ORDER BY id), '') || ']'
-          FROM orders o WHERE market = m AND account = a)
-        FROM generate_series(0, 2) a
-        UNION ALL SELECT 'orders/' || i, (SELECT row_to_json(o)::text FROM orders o WHERE market = m AND id = i)
-        FROM generate_series(0, 1) i) bodies(path, body)
-      """;
-
   private final PostgresServer server = new PostgresServer();
   private final List<TestDatabase> databases = new ArrayList<>();
   private final List<Connection> connections = new ArrayList<>();
@@ -149,6 +133,24 @@ public final class MarketDatabases implements AutoCloseable {
     server.close();
   }
 
+  /** A shard has the markets with its own number and with that plus 2. */
+  private static String formatStateQuery(int shard) {
+    return """
+      SELECT '/markets/' || m || '/' || path, body FROM unnest(ARRAY[%1$d, %1$d + 2]) m, LATERAL (
+        SELECT 'books/' || s, (
+          SELECT '[' || coalesce(string_agg(row_to_json(top)::text, ','), '') || ']' FROM (
+            SELECT id, price, revision FROM orders WHERE market = m AND symbol = s ORDER BY price DESC, id LIMIT 5) top)
+        FROM unnest(ARRAY['A', 'B', 'C']) s
+        UNION ALL SELECT 'accounts/' || a, (
+          SELECT '[' || coalesce(string_agg(row_to_json(o)::text, ',' ORDER BY id), '') || ']'
+          FROM orders o WHERE market = m AND account = a)
+        FROM generate_series(0, 2) a
+        UNION ALL SELECT 'orders/' || i, (SELECT row_to_json(o)::text FROM orders o WHERE market = m AND id = i)
+        FROM generate_series(0, 1) i) bodies(path, body)
+      """
+        .formatted(shard);
+  }
+
   private int countRows(int shard) throws SQLException {
     return Integer.parseInt(databases.get(shard).queryText("SELECT count(*) FROM orders"));
   }
@@ -158,7 +160,7 @@ public final class MarketDatabases implements AutoCloseable {
     TestDatabase.execute(connection, statements);
     List<Item> items = new ArrayList<>();
     try (Statement statement = connection.createStatement();
-        ResultSet rows = statement.executeQuery(STATE_QUERY.formatted(shard))) {
+        ResultSet rows = statement.executeQuery(formatStateQuery(shard))) {
       while (rows.next()) {
         items.add(Item.of(rows.getString(1), null, rows.getBytes(2)));
       }
