@@ -60,7 +60,7 @@ public final class StreamCost {
     double seconds = (loop.getNanos() - startNanos) / 1e9;
     StringBuilder table =
         new StringBuilder(
-            "edges  gateways  children    objects  invalidations/s  B each  control %  history MB  core %\n");
+            "edges  gateways  children  interval ms    objects  invalidations/s  B each  control %  history MB  core %\n");
     for (List<Node> edges : processes) {
       table.append(formatRow(edges, edges.stream().map(increases::get).toList(), seconds));
     }
@@ -132,6 +132,7 @@ public final class StreamCost {
       throws IOException {
     int gatewayCount = 0;
     double childCount = 0;
+    double intervalMillis = 0;
     double objectCount = 0;
     double historyBytes = 0;
     for (Node edge : edges) {
@@ -139,6 +140,7 @@ public final class StreamCost {
           Json.MAPPER.readTree(loop.sendGet(edge.adminUrl(), "/status").join().body());
       gatewayCount += status.findValuesAsText("is_gateway").contains("true") ? 1 : 0;
       childCount += status.findPath("subscriber_count").asDouble();
+      intervalMillis += status.findPath("push_interval_millis").asDouble();
       objectCount += status.findPath("cache_entries").asDouble();
       historyBytes += status.findPath("retained_bytes").asDouble();
     }
@@ -146,10 +148,11 @@ public final class StreamCost {
     double streamBytes = increases.stream().mapToDouble(Metrics::getStreamBytes).sum();
     return String.format(
         Locale.ROOT,
-        "%5d  %8d  %8.1f  %,9.0f  %,15.0f  %6.2f  %9.1f  %10.1f  %6.2f%n",
+        "%5d  %8d  %8.1f  %11.0f  %,9.0f  %,15.0f  %6.2f  %9.1f  %10.1f  %6.2f%n",
         edges.size(),
         gatewayCount,
         childCount / edges.size(),
+        intervalMillis / edges.size(),
         objectCount / edges.size(),
         invalidationCount / seconds / edges.size(),
         streamBytes / invalidationCount,

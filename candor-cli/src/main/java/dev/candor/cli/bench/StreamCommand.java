@@ -6,6 +6,7 @@ import dev.candor.bench.http.ClientLoop;
 import dev.candor.bench.stream.StreamCost;
 import dev.candor.bench.stream.SyntheticOrigins;
 import dev.candor.cli.cluster.ClusterCredentials;
+import dev.candor.cli.cluster.JvmBudget;
 import dev.candor.cli.cluster.PortReservation;
 import dev.candor.cli.cluster.ProcessSpec;
 import dev.candor.cli.cluster.Supervisor;
@@ -14,6 +15,7 @@ import dev.candor.cli.support.JsonFiles;
 import dev.candor.core.node.Role;
 import dev.candor.core.node.Topology;
 import dev.candor.server.admin.ResourceStack;
+import dev.candor.server.config.ByteSize;
 import dev.candor.server.config.ConfigException;
 import dev.candor.server.config.NodeConfig;
 import dev.candor.server.config.Ports;
@@ -52,8 +54,14 @@ final class StreamCommand implements Callable<Integer> {
       names = "--separate-edges",
       paramLabel = "N",
       description =
-          "Edges with a process of their own and a full cache. The others share a process.")
+          "Edges with a process of their own and a full cache. The others share processes.")
   int separateEdgeCount = 4;
+
+  @Option(
+      names = "--edges-per-process",
+      paramLabel = "N",
+      description = "Edges in each shared process.")
+  int edgesPerProcess = 48;
 
   @Option(
       names = "--objects",
@@ -100,6 +108,7 @@ final class StreamCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     ConfigException.requireRange(edgeCount, 1, 2_000, "--edges");
     ConfigException.requireRange(separateEdgeCount, 0, edgeCount, "--separate-edges");
+    ConfigException.requireRange(edgesPerProcess, 1, 2_000, "--edges-per-process");
     ConfigException.requireRange(objectCount, 0, 20_000_000, "--objects");
     ConfigException.requireRange(shardCount, 1, Topology.MAX_SHARD_COUNT, "--shards");
     ConfigException.requireRange(siteCount, 1, Topology.MAX_SHARD_COUNT, "--sites");
@@ -196,7 +205,7 @@ final class StreamCommand implements Callable<Integer> {
   private List<List<Node>> planProcesses(PortReservation ports) {
     List<List<Node>> processes = new ArrayList<>();
     for (int index = 0; index < edgeCount; index++) {
-      if (index <= separateEdgeCount) {
+      if (index <= separateEdgeCount || processes.getLast().size() == edgesPerProcess) {
         processes.add(new ArrayList<>());
       }
       int meshPort = ports.getMeshPort(shardCount + index);
@@ -225,7 +234,9 @@ final class StreamCommand implements Callable<Integer> {
     arguments.addAll(config.toArguments());
     return new ProcessSpec(
         edges.stream().map(Node::name).toList(),
-        List.of("-Xmx" + heapMegabytes + "m", "-XX:ActiveProcessorCount=" + (2 + edges.size() / 8)),
+        JvmBudget.divideMachine(1)
+            .createJavaOptions(
+                new ByteSize(heapMegabytes << 20), (double) edges.size() / edgeCount),
         arguments,
         directory.resolve(first.name() + ".log"));
   }

@@ -44,10 +44,10 @@ final class Subscriber {
   private static final int MAX_JOINED_REPAIR_BYTES = 16 << 10;
 
   /**
-   * The ticks of all shards that one push resends. Even with a full row for each tick, that is
-   * within the limit of a message.
+   * A push of resent frames ends after this size, so that the window and the channel can stop the
+   * next.
    */
-  private static final int MAX_RESENT_TICK_COUNT = 12_000;
+  private static final int MAX_RESENT_BYTES = 128 << 10;
 
   private record SentPush(long sequence, int byteCount, boolean isRepair, long sentNanos) {}
 
@@ -202,9 +202,10 @@ final class Subscriber {
     if (!isAcceptingLiveDeltas || !needsRepair()) {
       return;
     }
-    boolean hasShortGaps = relay.isLocal(peer);
-    while (hasShortGaps && isWritable(nowNanos)) {
-      hasShortGaps = resendFrames(nowNanos);
+
+    boolean mayResend = relay.isLocal(peer);
+    while (mayResend && isWritable(nowNanos)) {
+      mayResend = resendFrames(nowNanos);
     }
     boolean mayBeOutdated = relay.precedesLongStall(acknowledgedSequence);
     sendAnswers(
@@ -311,27 +312,29 @@ final class Subscriber {
         && (!relay.isLocal(peer) || unacknowledgedRepairBytes < BACKFILL_WINDOW_BYTES);
   }
 
-  /** Repairs short gaps with one push, and returns whether more may be left. */
+  /** Sends one push of logged frames, and returns whether it had any. */
   private boolean resendFrames(long nowNanos) {
-    long[] ticksByShard = new long[subscriptionsByShard.length];
-    List<ShardChain> chains = new ArrayList<>();
-    long tickCount = 0;
+    // A merge saves bytes, but costs several times the CPU of the live stream. A subscriber that
+    // requests an interval shares a host that is short of CPU, so it gets frames for any gap.
+    boolean takesLongGap = intervalNanos > 0;
+    long[] startTicks = new long[subscriptionsByShard.length];
     for (Subscription subscription : subscriptions) {
-      long tick =
-          subscription.needsRepair() && tickCount < MAX_RESENT_TICK_COUNT
-              ? subscription.takeShortGap(relay.getNextSequence())
-              : 0;
-      if (tick > 0) {
-        ticksByShard[subscription.shard] = tick;
-        tickCount += relay.feed.log.getHeadTick(subscription.shard) - tick;
+      startTicks[subscription.shard] = subscription.findResendTick(takesLongGap);
+    }
+    long[] endTicks = startTicks.clone();
+    List<DeltaFrame> frames = relay.feed.log.readFrames(endTicks, MAX_RESENT_BYTES);
+    if (frames.isEmpty()) {
+      return false;
+    }
+    List<ShardChain> chains = new ArrayList<>();
+    for (Subscription subscription : subscriptions) {
+      if (startTicks[subscription.shard] > 0) {
+        subscription.recordResent(endTicks[subscription.shard], relay.getNextSequence());
         addMissingChain(subscription, chains);
       }
     }
-    if (tickCount > 0) {
-      List<DeltaFrame> frames = relay.feed.log.readFrames(ticksByShard);
-      sendPush(relay.createPush(TrafficKind.REPAIR, chains, frames), nowNanos);
-    }
-    return tickCount >= MAX_RESENT_TICK_COUNT;
+    sendPush(relay.createPush(TrafficKind.REPAIR, chains, frames), nowNanos);
+    return true;
   }
 
   /** Shows that this node is alive, and lets the subscriber acknowledge past any lost push. */

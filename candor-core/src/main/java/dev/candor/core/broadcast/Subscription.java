@@ -72,21 +72,27 @@ final class Subscription {
     return missingTick > 0 || isBehind();
   }
 
-  /**
-   * Returns the tick after which a repair starts if that gap is short, and otherwise 0. The caller
-   * then sends the log's frames since that tick, from the push {@code sequence} on.
-   */
-  long takeShortGap(long sequence) {
+  /** Returns the tick after which the log's frames repair this subscription, or else 0. */
+  long findResendTick(boolean takesLongGap) {
     long tick = requestsGap() ? missingTick : sentTicks[shard];
-    if (!(requestsGap() || isBehind()) || !feed.log.isShortGap(shard, tick)) {
-      return 0;
-    }
+    return (requestsGap() || isBehind())
+            && (takesLongGap
+                ? feed.log.hasFramesSince(shard, tick)
+                : feed.log.isShortGap(shard, tick))
+        ? tick
+        : 0;
+  }
+
+  /**
+   * Records that the push {@code sequence} resends frames through {@code tick}. The rest follows
+   * unrequested.
+   */
+  void recordResent(long tick, long sequence) {
     if (requestsGap()) {
       recordAnswer(sequence);
     }
-    // The request may start after what a full window has held back, which the subscriber then has.
-    sentTicks[shard] = feed.log.getHeadTick(shard);
-    return tick;
+    answerSequence = sequence;
+    sentTicks[shard] = tick;
   }
 
   /**

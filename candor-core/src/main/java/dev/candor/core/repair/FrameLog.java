@@ -6,11 +6,11 @@ import dev.candor.core.delta.FrameBuilder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,6 +72,9 @@ public final class FrameLog {
   private final long[] firstNumbers;
   private final long[] lastAddresses;
 
+  /** By shard, the end of the last {@linkplain #isBulk bulk} row. */
+  private final long[] bulkRowTicks;
+
   /** By shard, the end of the last row that has many IDs or ticks. */
   private final long[] largeTicks;
 
@@ -99,6 +102,7 @@ public final class FrameLog {
     firstNumbers = new long[endShard];
     lastAddresses = new long[endShard];
     Arrays.fill(lastAddresses, NO_ADDRESS);
+    bulkRowTicks = new long[endShard];
     largeTicks = new long[endShard];
   }
 
@@ -201,6 +205,7 @@ public final class FrameLog {
   public void clear(int shard) {
     headTicks[shard] = 0;
     tailTicks[shard] = 0;
+    bulkRowTicks[shard] = 0;
     largeTicks[shard] = 0;
     firstNumbers[shard] = frameCount;
     lastAddresses[shard] = NO_ADDRESS;
@@ -233,27 +238,60 @@ public final class FrameLog {
         || (backfill != null && backfill.rows.stream().anyMatch(row -> continues(row, tick)));
   }
 
-  /** Returns whether the ticks after {@code tick} are a few small rows, for {@link #readFrames}. */
+  /**
+   * Returns whether the ticks after {@code tick} are a few small rows, which a merge would hardly
+   * shrink.
+   */
   public boolean isShortGap(int shard, long tick) {
     return tick < headTicks[shard]
         && tick >= Math.max(tailTicks[shard], largeTicks[shard])
         && tick >= headTicks[shard] - SLACK_TICKS;
   }
 
+  /** Returns whether {@link #readFrames} has the ticks after {@code tick}. */
+  public boolean hasFramesSince(int shard, long tick) {
+    return tick >= bulkRowTicks[shard] && isInSuffix(shard, tick);
+  }
+
   /**
-   * Returns the sealed rows of the {@linkplain #isShortGap short gaps} after {@code ticksByShard},
-   * in which 0 means no gap. A frame that lies inside the gaps is returned as it is.
+   * Returns the sealed rows after {@code ticksByShard}, in which 0 means none, and advances those
+   * ticks to the end of the result. That ends with the frame that exceeds {@code maxBytes}. A frame
+   * that lies inside the gaps is returned as it is.
    */
-  public List<DeltaFrame> readFrames(long[] ticksByShard) {
-    LongArrayList addresses = new LongArrayList();
+  public List<DeltaFrame> readFrames(long[] ticksByShard, int maxBytes) {
+    long[] firstAddresses = new long[ticksByShard.length];
+    long number = frameCount;
     for (int shard = 0; shard < ticksByShard.length; shard++) {
-      if (ticksByShard[shard] > 0) {
-        addAddresses(shard, ticksByShard[shard], addresses);
+      firstAddresses[shard] =
+          ticksByShard[shard] > 0 ? findFirstAddress(shard, ticksByShard[shard]) : Long.MAX_VALUE;
+      number = Math.min(number, firstAddresses[shard] >> ROW_BITS);
+    }
+    List<DeltaFrame> frames = new ArrayList<>();
+    List<DeltaRow> looseRows = new ArrayList<>();
+    for (long byteCount = 0; number < frameCount && byteCount < maxBytes; number++) {
+      DeltaFrame frame = getEntry(number).frame;
+      BitSet indexes = new BitSet(frame.getRowCount());
+      for (int index = 0; index < frame.getRowCount(); index++) {
+        int shard = frame.getShard(index);
+        if ((number << ROW_BITS | index) >= firstAddresses[shard]) {
+          indexes.set(index);
+          ticksByShard[shard] = Math.max(ticksByShard[shard], frame.getToTick(index));
+        }
+      }
+      if (indexes.cardinality() == frame.getRowCount()) {
+        frames.addAll(FrameBuilder.packRows(looseRows));
+        looseRows.clear();
+        frames.add(frame);
+        byteCount += frame.estimateWireBytes();
+        continue;
+      }
+      for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
+        looseRows.add(frame.getRow(index));
+        byteCount += looseRows.getLast().estimateWireBytes();
       }
     }
-    long[] sortedAddresses = addresses.toLongArray();
-    Arrays.sort(sortedAddresses);
-    return FrameBuilder.packRows(Arrays.stream(sortedAddresses).mapToObj(this::getRow).toList());
+    frames.addAll(FrameBuilder.packRows(looseRows));
+    return frames;
   }
 
   /**
@@ -303,25 +341,35 @@ public final class FrameLog {
         rows.add(row);
       }
     }
-    LongArrayList addresses = new LongArrayList();
-    addAddresses(shard, tick, addresses);
-    addresses.forEachOrderedLong(address -> rows.add(getRow(address)));
+    long firstAddress = findFirstAddress(shard, tick);
+    for (long address = lastAddresses[shard];
+        address >= firstAddress;
+        address = getPreviousAddress(address)) {
+      rows.add(getEntry(address >> ROW_BITS).frame.getRow(getIndex(address)));
+    }
     return rows.reversed();
   }
 
-  /** Adds the sealed rows after {@code tick}, newest first, up to one that continues that tick. */
-  private void addAddresses(int shard, long tick, LongArrayList addresses) {
-    for (long address = lastAddresses[shard]; address >> ROW_BITS >= firstNumber; ) {
-      DeltaRow row = getRow(address);
-      if (row.toTick() <= tick) {
-        return;
+  /**
+   * Returns the address of the last sealed row that continues {@code tick}, or else of the oldest
+   * one after that tick, or else {@link Long#MAX_VALUE}.
+   */
+  private long findFirstAddress(int shard, long tick) {
+    long firstAddress = Long.MAX_VALUE;
+    for (long address = lastAddresses[shard];
+        address >> ROW_BITS >= firstNumber;
+        address = getPreviousAddress(address)) {
+      DeltaFrame frame = getEntry(address >> ROW_BITS).frame;
+      long toTick = frame.getToTick(getIndex(address));
+      if (toTick <= tick) {
+        break;
       }
-      addresses.addLong(address);
-      if (continues(row, tick)) {
-        return;
+      firstAddress = address;
+      if (continues(frame.getFromTick(getIndex(address)), toTick, tick)) {
+        break;
       }
-      address = getEntry(address >> ROW_BITS).previousAddresses[row.index()];
     }
+    return firstAddress;
   }
 
   private boolean isInSuffix(int shard, long tick) {
@@ -338,8 +386,12 @@ public final class FrameLog {
     return run.size() < MIN_MERGE_COUNT ? run : List.of(DeltaRow.merge(run));
   }
 
-  private DeltaRow getRow(long address) {
-    return getEntry(address >> ROW_BITS).frame.getRow((int) address & ((1 << ROW_BITS) - 1));
+  private static int getIndex(long address) {
+    return (int) address & ((1 << ROW_BITS) - 1);
+  }
+
+  private long getPreviousAddress(long address) {
+    return getEntry(address >> ROW_BITS).previousAddresses[getIndex(address)];
   }
 
   private Entry getEntry(long number) {
@@ -353,10 +405,12 @@ public final class FrameLog {
     if (fromTick != headTicks[shard]) {
       tailTicks[shard] = headTicks[shard] == 0 ? fromTick : Math.min(tailTicks[shard], fromTick);
     }
+
     if (frame.getLargeKeySet(index).size() > 0) {
       largeTicks[shard] = toTick;
     }
     if (toTick - fromTick > SLACK_TICKS) {
+      largeTicks[shard] = toTick;
       recordLongRow(frame.getRow(index));
     }
     headTicks[shard] = toTick;
@@ -365,8 +419,10 @@ public final class FrameLog {
 
   private void recordLongRow(DeltaRow row) {
     int shard = row.shard();
-    largeTicks[shard] = row.toTick();
-    hasUnsentBulkRow |= isBulk(row);
+    if (isBulk(row)) {
+      bulkRowTicks[shard] = row.toTick();
+      hasUnsentBulkRow = true;
+    }
     ArrayDeque<LongRow> longRows = longRowsByShard.computeIfAbsent(shard, _ -> new ArrayDeque<>());
     longRows.removeIf(old -> old.toTick <= tailTicks[shard]);
     longRows.add(new LongRow(row.fromTick(), headTicks[shard], row.toTick()));

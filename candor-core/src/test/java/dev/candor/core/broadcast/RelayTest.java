@@ -18,6 +18,7 @@ import dev.candor.core.wire.TrafficKind;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class RelayTest {
@@ -52,6 +53,30 @@ class RelayTest {
         .flatMap(Push::listRows)
         .map(delta -> List.of(delta.fromTick(), delta.toTick()))
         .containsExactly(List.of(pushes.getLast().listRows().getLast().toTick(), lastTick));
+  }
+
+  @Test
+  void childOfAPackedHostGetsEachRowOfALongGapOnceAndUnmerged() {
+    relay.isRelay = true;
+    for (int count = 0; count < 300; count++) {
+      publishDelta(1_500);
+    }
+    List<Cursor> request = List.of(new Cursor(0, 0, 100, 100));
+
+    // The second request has crossed the answer.
+    for (int number = 0; number < 2; number++) {
+      relay.onMessage(
+          CHILD,
+          new BroadcastMessage.Subscribe(number, 0, false, false, 40, request),
+          lastTick * MILLISECOND);
+      relay.poll(lastTick * MILLISECOND);
+    }
+
+    List<Push> pushes = takePushes();
+    assertThat(pushes).hasSizeGreaterThan(1);
+    assertThat(pushes.stream().flatMap(push -> push.listRows().stream()).map(DeltaRow::toTick))
+        .containsExactlyElementsOf(
+            LongStream.rangeClosed(11, 310).mapToObj(tick -> 10 * tick).toList());
   }
 
   @Test

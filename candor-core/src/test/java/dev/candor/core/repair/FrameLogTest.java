@@ -88,7 +88,7 @@ class FrameLogTest {
     long[] ticksByShard = new long[8];
     Arrays.fill(ticksByShard, 155);
 
-    assertThat(wideLog.readFrames(ticksByShard))
+    assertThat(wideLog.readFrames(ticksByShard, Integer.MAX_VALUE))
         .usingElementComparator(
             (first, second) -> System.identityHashCode(first) - System.identityHashCode(second))
         .containsExactlyElementsOf(frames.subList(5, 10));
@@ -99,7 +99,7 @@ class FrameLogTest {
     FrameLog wideLog = new FrameLog(0, 8, MAX_BYTES);
     appendFrames(wideLog);
 
-    assertThat(wideLog.readFrames(new long[] {0, 180, 0, 0, 0, 0, 0, 199}))
+    assertThat(wideLog.readFrames(new long[] {0, 180, 0, 0, 0, 0, 0, 199}, Integer.MAX_VALUE))
         .flatMap(DeltaFrame::listRows)
         .map(row -> row.shard() + ":" + row.toTick())
         .containsExactly("1:190", "1:200", "7:200");
@@ -117,6 +117,35 @@ class FrameLogTest {
 
     assertThat(log.isShortGap(0, 1_000)).isFalse();
     assertThat(log.isShortGap(0, 1_010)).isTrue();
+  }
+
+  @Test
+  void framesServeEveryGapAfterTheLastBulkRow() {
+    appendRange(100, 1_000, true);
+    appendDelta(createDelta(0, 1_000, 1_010, createRandomKeys(1_000)), true);
+    assertThat(List.of(99L, 100L, 1_009L, 1_010L))
+        .filteredOn(tick -> log.hasFramesSince(0, tick))
+        .containsExactly(100L, 1_009L);
+
+    appendDelta(createDelta(0, 1_010, 4_000, createRandomKeys(10_000)), true);
+    appendRange(4_000, 4_050, true);
+
+    assertThat(log.hasFramesSince(0, 1_010)).isFalse();
+    assertThat(log.hasFramesSince(0, 4_000)).isTrue();
+  }
+
+  @Test
+  void readOfFramesEndsAtItsSizeAndContinuesThere() {
+    FrameLog wideLog = new FrameLog(0, 8, MAX_BYTES);
+    List<DeltaFrame> frames = appendFrames(wideLog);
+    long[] ticksByShard = new long[8];
+    Arrays.fill(ticksByShard, 150);
+
+    assertThat(wideLog.readFrames(ticksByShard, frames.get(5).estimateWireBytes() + 1))
+        .isEqualTo(frames.subList(5, 7));
+    assertThat(ticksByShard).containsOnly(170);
+    assertThat(wideLog.readFrames(ticksByShard, Integer.MAX_VALUE))
+        .isEqualTo(frames.subList(7, 10));
   }
 
   @ParameterizedTest
