@@ -3,6 +3,7 @@ package dev.candor.core.cache;
 import static dev.candor.core.cache.PagePool.PAGE_BYTES;
 
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,6 +29,9 @@ final class AddressIndex {
   private static final int POSITION_BITS = Integer.numberOfTrailingZeros(ENTRY_COUNT);
   private static final int MAX_LOAD = ENTRY_COUNT * 3 / 4;
   private static final long EMPTY = 0;
+  private static final int CACHE_LINE_BYTES = 64;
+
+  static final int MAX_PREFETCH_COUNT = Long.SIZE;
 
   private static final class Bucket {
     final MemorySegment page;
@@ -67,7 +71,12 @@ final class AddressIndex {
   private final PagePool pool;
   private final PagedLog log;
   private final List<Bucket> buckets = new ArrayList<>();
+  private final long[] prefetched = new long[MAX_PREFETCH_COUNT];
   private volatile Bucket[] directory;
+
+  /** Keeps the compiler from removing the loads of a prefetch. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchedSum;
 
   AddressIndex(PagePool pool, PagedLog log) {
     this.pool = pool;
@@ -104,6 +113,30 @@ final class AddressIndex {
       }
     }
     return PagedLog.NONE;
+  }
+
+  /**
+   * Loads the entries under {@code hashes}, and then their records, so that the cache misses of the
+   * lookups that follow overlap. Returns a bit for each hash that has an address. Only the writer
+   * may call it.
+   */
+  long prefetchAddresses(int[] hashes, int count) {
+    long sum = 0;
+    for (int index = 0; index < count; index++) {
+      sum +=
+          getBucket(hashes[index]).page.get(ValueLayout.JAVA_LONG, Bucket.getOffset(hashes[index]));
+    }
+    long found = 0;
+    for (int index = 0; index < count; index++) {
+      prefetched[index] = findAddress(hashes[index], _ -> true);
+      found |= prefetched[index] == PagedLog.NONE ? 0 : 1L << index;
+    }
+    for (long remaining = found; remaining != 0; remaining &= remaining - 1) {
+      long address = prefetched[Long.numberOfTrailingZeros(remaining)];
+      sum += log.getInt(address) + log.getInt(address + CACHE_LINE_BYTES);
+    }
+    prefetchedSum = sum;
+    return found;
   }
 
   /** Returns false if too many entries have nearly the same {@code hash}. */

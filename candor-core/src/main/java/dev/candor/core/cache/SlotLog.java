@@ -8,6 +8,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.candor.client.Version;
 import dev.candor.core.causal.ShardStream;
 import dev.candor.core.fill.Copy;
+import dev.candor.core.fill.Fill;
 import dev.candor.core.fill.ShardReader.StoredVersion;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,6 +54,7 @@ public final class SlotLog {
   final RecentReads reads = new RecentReads();
   private final AddressIndex byKey;
   private final AddressIndex openById;
+  private final int[] hashes = new int[AddressIndex.MAX_PREFETCH_COUNT];
   private long keyCount;
   private long replacedBytes;
   private long totalReplacedBytes;
@@ -169,9 +171,40 @@ public final class SlotLog {
     return records.getCurrentThrough(address, stream.getReceivedTick());
   }
 
-  /** Closes every record under {@code keyId} that is not known to be current at {@code toTick}. */
-  void closeRecords(int keyId, long toTick) {
-    int hash = hashId(keyId);
+  /** Visits {@code fills} in order, after the loads that appending each of them needs. */
+  void forEachPrefetched(List<Fill> fills, Consumer<Fill> appender) {
+    for (int start = 0; start < fills.size(); start += hashes.length) {
+      int count = Math.min(hashes.length, fills.size() - start);
+      for (int index = 0; index < count; index++) {
+        hashes[index] = hashKey(fills.get(start + index).key());
+      }
+      byKey.prefetchAddresses(hashes, count);
+      for (int index = 0; index < count; index++) {
+        hashes[index] = hashId(fills.get(start + index).stored().keyId());
+      }
+      openById.prefetchAddresses(hashes, count);
+      fills.subList(start, start + count).forEach(appender);
+    }
+  }
+
+  /**
+   * Closes every record under {@code keyIds[start, end)} that is not known to be current at {@code
+   * toTick}.
+   */
+  void closeRecords(int[] keyIds, int start, int end, long toTick) {
+    for (int offset = start; offset < end; offset += hashes.length) {
+      int count = Math.min(hashes.length, end - offset);
+      for (int index = 0; index < count; index++) {
+        hashes[index] = hashId(keyIds[offset + index]);
+      }
+      for (long found = openById.prefetchAddresses(hashes, count); found != 0; found &= found - 1) {
+        int index = Long.numberOfTrailingZeros(found);
+        closeRecords(keyIds[offset + index], hashes[index], toTick);
+      }
+    }
+  }
+
+  private void closeRecords(int keyId, int hash, long toTick) {
     long previous = NONE;
     for (long address = openById.findAddress(hash, _ -> true), next;
         address != NONE;
@@ -329,6 +362,7 @@ public final class SlotLog {
   }
 
   private static int hashId(int keyId) {
-    return AddressIndex.reduceHash(HASHER.hashLongLongToLong(keyId, 0));
+    long product = keyId * 0x9E3779B97F4A7C15L;
+    return AddressIndex.reduceHash((product ^ product >>> Integer.SIZE) * 0xD6E8FEB86659FD93L);
   }
 }

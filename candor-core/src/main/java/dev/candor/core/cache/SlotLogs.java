@@ -2,10 +2,13 @@ package dev.candor.core.cache;
 
 import dev.candor.core.causal.CausalState;
 import dev.candor.core.delta.Delta;
+import dev.candor.core.fill.Fill;
 import dev.candor.core.fill.ShardReader.StoredVersion;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,6 +92,16 @@ public final class SlotLogs {
     return currentThrough;
   }
 
+  /** Visits {@code fills} of {@code shard} in order, which makes their appends cheaper. */
+  public void forEachPrefetched(int shard, List<Fill> fills, Consumer<Fill> appender) {
+    SlotLog log = findLog(shard);
+    if (log == null) {
+      fills.forEach(appender);
+    } else {
+      log.forEachPrefetched(fills, appender);
+    }
+  }
+
   /** Continues the compactions that are due, and returns whether another step is needed. */
   public boolean runCompactionStep(long nowNanos) {
     if (cleaners.isEmpty()) {
@@ -130,14 +143,16 @@ public final class SlotLogs {
   void closeRecords(Delta delta) {
     SlotLog log = findLog(delta.shard());
     if (log != null) {
-      delta.keyIds().forEach(keyId -> log.closeRecords(keyId, delta.toTick()));
+      delta
+          .keyIds()
+          .forEachBatch((keyIds, count) -> log.closeRecords(keyIds, 0, count, delta.toTick()));
     }
   }
 
   void closeRecords(int shard, long toTick, int[] keyIds, int offset, int count) {
     SlotLog log = findLog(shard);
-    for (int index = offset; log != null && index < offset + count; index++) {
-      log.closeRecords(keyIds[index], toTick);
+    if (log != null) {
+      log.closeRecords(keyIds, offset, offset + count, toTick);
     }
   }
 

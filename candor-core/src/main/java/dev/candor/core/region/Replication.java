@@ -167,7 +167,7 @@ final class Replication {
             && slot.stream.acceptPosition(copy.position());
     if (isAccepted) {
       session = new Session(session.id, session.nextSequence + 1);
-      copy.fills().forEach(installer);
+      context.logs().forEachPrefetched(slot.shard, copy.fills(), installer);
       context.logs().getEvictedKeys().getBits(slot.shard).or(copy.evictedKeys());
       slot.onCopied(peer, copy);
       receiveDutyNanos = getRunningNanos();

@@ -279,18 +279,23 @@ final class Slot {
       router.onPush(record.position().tick());
     }
     boolean isNews = record.kind() != LogRecord.Kind.SUFFIX;
-    for (Fill fill : record.fills()) {
-      ShardReader.StoredVersion stored = context.restoreVersion(fill);
-      if (stored != null) {
-        stored = appendVersion(fill.key(), stored, source, isNews, nowNanos);
-        installed.add(new Fill(fill.key(), stored, false));
-        if (isNews) {
-          replication.onLogEntry();
-        }
-      } else if (!isNews || !state.getPlaceholders(fill.key()).isEmpty()) {
-        state.addPlaceholder(fill);
-      }
-    }
+    context
+        .logs()
+        .forEachPrefetched(
+            state.shard,
+            record.fills(),
+            fill -> {
+              ShardReader.StoredVersion stored = context.restoreVersion(fill);
+              if (stored != null) {
+                stored = appendVersion(fill.key(), stored, source, isNews, nowNanos);
+                installed.add(new Fill(fill.key(), stored, false));
+                if (isNews) {
+                  replication.onLogEntry();
+                }
+              } else if (!isNews || !state.getPlaceholders(fill.key()).isEmpty()) {
+                state.addPlaceholder(fill);
+              }
+            });
   }
 
   private void installCopy(Peer sender, Fill fill, long nowNanos) {
