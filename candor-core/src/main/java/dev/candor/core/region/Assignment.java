@@ -49,6 +49,7 @@ final class Assignment {
   private final Backoff backoff = new Backoff();
   private int maxSlotCount;
   private boolean isInPool = true;
+  private int hostPoolCount;
   private List<Peer> outsiders = List.of();
 
   Assignment(
@@ -85,6 +86,11 @@ final class Assignment {
         Math.min(maxCount, share));
   }
 
+  /** Returns the number of the pool's edges on this edge's host. */
+  int getHostPoolCount() {
+    return hostPoolCount;
+  }
+
   /** Returns the highest number of slots that prefer one owner. */
   int getMaxSlotCount() {
     return maxSlotCount;
@@ -106,6 +112,11 @@ final class Assignment {
     List<Peer> peers = ranked.subList(0, Math.min(MAX_POOL_SIZE, ranked.size()));
     outsiders = ranked.subList(peers.size(), ranked.size());
     isInPool = outsiders.isEmpty() || peers.contains(self);
+    hostPoolCount =
+        (int)
+            peers.stream()
+                .filter(peer -> peer.address().host().equals(self.address().host()))
+                .count();
     int shardCount = candidatesByShard.size();
     maxSlotCount = Math.ceilDiv(shardCount, peers.size());
     candidatesByShard.replaceAll(_ -> new ArrayList<>(CANDIDATE_COUNT));

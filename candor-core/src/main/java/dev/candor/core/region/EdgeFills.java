@@ -245,7 +245,11 @@ public final class EdgeFills implements StateMachine {
         getSlot(shard).scheduleDuties();
       }
     }
-    context.peers().setDialsOnSilence(context.assignment().isInPool());
+    if (isReassigned) {
+      context
+          .peers()
+          .setPoolRole(context.assignment().isInPool(), context.assignment().getHostPoolCount());
+    }
     context.peers().sendPings();
     boolean isWaiting = context.peers().isWaiting();
     boolean checksAllRoutes =
@@ -258,7 +262,7 @@ public final class EdgeFills implements StateMachine {
       Slot slot = slots[shard];
       if (slot == null && checksAllRoutes) {
         changed = changed.withHolder(shard, FlightRouter.selectPreferredHolder(context, shard), 0);
-      } else if (slot != null && (checksAllRoutes || activeShards.get(shard))) {
+      } else if (slot != null && (checksAllRoutes || slot.isRouteOutdated())) {
         changed = changed.withHolder(shard, slot.selectHolder(nowNanos), slot.getRouteStamp());
       }
       if (slot != null && activeShards.get(shard)) {

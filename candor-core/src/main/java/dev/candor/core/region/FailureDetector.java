@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * waits for has no {@link PeerRecord}, and is not pinged (journal/failure-detector.md).
  *
  * <p>While the {@link PingBudget} is low, a wait gets only the pings that its verdict needs. While
- * it is exhausted, no wait starts.
+ * it is exhausted, only an overdue query starts a wait.
  */
 final class FailureDetector {
   /** An edge counts as cut off once all its peers have answered slowly for this long. */
@@ -34,7 +34,8 @@ final class FailureDetector {
   private long pollNanos = Stamps.NONE;
   private long runningNanos;
   private long roundTripNanos;
-  private boolean dialsOnSilence = true;
+  private boolean isInPool = true;
+  private int hostPoolCount = Integer.MAX_VALUE;
 
   FailureDetector(Peer self, Network network, MemberView members) {
     this.self = self;
@@ -55,11 +56,14 @@ final class FailureDetector {
   }
 
   /**
-   * Sets whether an unanswered datagram leads to pings on TCP. Most edges of a large region do not
-   * dial until a flight has timed out, or one late holder would get a handshake from each of them.
+   * Takes this edge's role. Outside the pool, it does not dial until a flight has timed out, or one
+   * late holder would get a handshake from every edge. The {@code hostPoolCount} edges of the pool
+   * on its host decide takeovers, and so get a larger share of the budget.
    */
-  void setDialsOnSilence(boolean dialsOnSilence) {
-    this.dialsOnSilence = dialsOnSilence;
+  void setPoolRole(boolean isInPool, int hostPoolCount) {
+    this.isInPool = isInPool;
+    this.hostPoolCount = hostPoolCount;
+    membersRevision = Long.MIN_VALUE;
   }
 
   /** Reads a clock that stops while this edge is paused, and so receives nothing. */
@@ -81,6 +85,17 @@ final class FailureDetector {
   /** Pings {@code peer} until it answers, or its verdict has not been needed for 8 s. */
   void probePeer(Peer peer) {
     if (mayProbe(peer)) {
+      getOrCreateRecord(peer).awaitReply(runningNanos);
+    }
+  }
+
+  /**
+   * As {@link #probePeer}, for an edge that has left a query unanswered. Its first ping is sent
+   * even if the budget is exhausted, or the query would wait for a failed edge until its timeout.
+   */
+  void probeHolder(Peer peer) {
+    updateBudgetShare();
+    if (!isOwnAddress(peer)) {
       getOrCreateRecord(peer).awaitReply(runningNanos);
     }
   }
@@ -276,22 +291,27 @@ final class FailureDetector {
     PeerRecord record =
         records.computeIfAbsent(
             peer, _ -> new PeerRecord(ping -> network.send(peer.address(), ping), budget));
-    if (dialsOnSilence) {
+    if (isInPool && !budget.isExhausted()) {
       record.allowTcp();
     }
     return record;
   }
 
   private boolean mayProbe(Peer peer) {
+    updateBudgetShare();
+    return !isOwnAddress(peer) && !budget.isExhausted();
+  }
+
+  private void updateBudgetShare() {
     if (membersRevision != members.getRevision()) {
       membersRevision = members.getRevision();
-      budget.setOtherEdgeCount(
+      long otherCount =
           members.getMembers().stream()
               .filter(member -> member.address().host().equals(self.address().host()))
               .filter(member -> !isOwnAddress(member))
-              .count());
+              .count();
+      budget.setOtherEdgeCount(isInPool ? Math.min(otherCount, 2L * hostPoolCount) : otherCount);
     }
-    return !isOwnAddress(peer) && !budget.isExhausted();
   }
 
   private boolean isOwnAddress(Peer peer) {

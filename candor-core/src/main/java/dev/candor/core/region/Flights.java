@@ -224,7 +224,7 @@ final class Flights {
     if (nowNanos < flight.retryNanos || target == null) {
       return nowNanos >= flight.retryNanos;
     }
-    context.peers().probePeer(target);
+    context.peers().probeHolder(target);
     return context.peers().hasEchoed(target, nowNanos - flight.retryNanos)
         || !context.peers().isHealthy(target, Expectation.ANSWER);
   }

@@ -34,9 +34,9 @@ final class PingBudget {
             availableCount + pingsPerSecond * elapsedNanos / TimeUnit.SECONDS.toNanos(1));
   }
 
-  /** The balance may become negative, which later refills repay. */
+  /** The balance may fall to {@code -MIN_BURST_COUNT}, which later refills repay. */
   void spend(int pingCount) {
-    availableCount -= pingCount;
+    availableCount = Math.max(-MIN_BURST_COUNT, availableCount - pingCount);
   }
 
   /** Returns whether pings that no verdict needs would leave enough for new waits. */

@@ -39,6 +39,7 @@ final class Slot {
   private long dueNanos = Stamps.NONE;
   private long dutyDueNanos = Stamps.NONE;
   private long dutyRevision;
+  private long routeRevision;
   private boolean wasActive;
   private boolean hasLog;
 
@@ -62,7 +63,13 @@ final class Slot {
 
   /** Returns the edge that the HTTP loops ask, or null if {@link #fetch} must route each miss. */
   @Nullable Address selectHolder(long nowNanos) {
+    routeRevision = state.getRouteRevision();
     return router.selectHolder(nowNanos);
+  }
+
+  /** Returns whether the owner or the followers have changed since {@link #selectHolder}. */
+  boolean isRouteOutdated() {
+    return routeRevision != state.getRouteRevision();
   }
 
   /** Returns 0 at a holder, which answers a query whatever generation its sender knows. */
@@ -80,7 +87,7 @@ final class Slot {
         .flatMap(Function.identity())
         .filter(peer -> peer.address().equals(address))
         .findFirst()
-        .ifPresent(context.peers()::probePeer);
+        .ifPresent(context.peers()::probeHolder);
   }
 
   boolean isOwner() {

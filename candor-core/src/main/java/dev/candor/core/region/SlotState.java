@@ -54,6 +54,7 @@ final class SlotState {
 
   private @Nullable Peer assignedHolder;
   private long followersExpiryNanos;
+  private long announcementCount;
 
   SlotState(RegionContext context, int shard) {
     this.context = context;
@@ -87,6 +88,11 @@ final class SlotState {
     return revision;
   }
 
+  /** Returns a number that also changes with each announcement of the followers. */
+  long getRouteRevision() {
+    return revision + announcementCount;
+  }
+
   boolean isOwner() {
     return grantedGeneration != 0 && grantedGeneration == getGeneration();
   }
@@ -118,6 +124,7 @@ final class SlotState {
     Peer owner = ownership.owner();
     if (announcement.ownership().generation() == getGeneration() && owner != null) {
       followers = announcement.followers();
+      announcementCount++;
       followersExpiryNanos = nowNanos + ServingFollowers.EXPIRY_NANOS;
       List<Peer> holders = new ArrayList<>(followers);
       holders.add(owner);

@@ -146,6 +146,31 @@ class FailureDetectorTest implements MemberView {
   }
 
   @Test
+  void silentHolderIsSuspectAlthoughTheBudgetIsExhausted() {
+    members = IntStream.rangeClosed(1, 200).mapToObj(port -> createPeer(port, port)).toList();
+    probedPeers = members.subList(100, 200);
+    runMillis(1_000);
+    detector.probePeer(PEER);
+    runMillis(200);
+    assertThat(detector.getVerdict(PEER, Expectation.ANSWER)).isEqualTo(Verdict.HEALTHY);
+
+    detector.probeHolder(PEER);
+    runMillis(200);
+
+    assertThat(detector.getVerdict(PEER, Expectation.ANSWER)).isEqualTo(Verdict.SUSPECT);
+  }
+
+  @Test
+  void edgeOfThePoolHasALargerShareOfTheBudget() {
+    members = IntStream.rangeClosed(1, 200).mapToObj(port -> createPeer(port, port)).toList();
+    detector.setPoolRole(true, 4);
+    probedPeers = members.subList(0, 100);
+    runMillis(20_000);
+
+    assertThat(pingCount).isBetween(20 * 10, 20 * 25);
+  }
+
+  @Test
   void latePathFailsAsSoonOnAPackedHost() {
     members = IntStream.rangeClosed(1, 200).mapToObj(port -> createPeer(port, port)).toList();
     setRoundTripMillis(2_400);

@@ -243,7 +243,7 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
   @Override
   public boolean isAcknowledging(Address destination) {
     return (worker != null && worker.loop.inEventLoop())
-        ? worker.getLinkView(destination).isAcknowledging
+        ? worker.getLinkView(destination).checkAcknowledging()
         : links.getLink(destination).isAcknowledging(Lane.FILL);
   }
 

@@ -52,11 +52,18 @@ final class WorkerThread {
   static final class LinkView {
     volatile boolean isRefusing;
     volatile boolean isBusy;
-    volatile boolean isAcknowledging = true;
+    private volatile boolean isAcknowledging = true;
+    private volatile boolean isAcknowledgementNeeded;
     private volatile Set<Lane> fullLanes = Set.of();
     private final AtomicInteger unsentCount = new AtomicInteger();
     private final AtomicLong unsentBytes = new AtomicLong();
     private long refreshedNanos = Stamps.NONE;
+
+    /** The next refresh repeats this check, which takes a system call. */
+    boolean checkAcknowledging() {
+      isAcknowledgementNeeded = true;
+      return isAcknowledging;
+    }
 
     boolean isWritable(Lane lane) {
       return unsentCount.get() < MAX_UNSENT_COUNT
@@ -212,7 +219,10 @@ final class WorkerThread {
     view.fullLanes = fullLanes;
     view.isRefusing = sockets.isRefusing(address);
     view.isBusy = sockets.isBusy(address);
-    view.isAcknowledging = sockets.isAcknowledging(address);
+    if (view.isAcknowledgementNeeded) {
+      view.isAcknowledgementNeeded = false;
+      view.isAcknowledging = sockets.isAcknowledging(address);
+    }
   }
 
   private boolean hasCapacity(Message message) {
