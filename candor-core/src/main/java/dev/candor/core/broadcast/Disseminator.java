@@ -172,7 +172,9 @@ public final class Disseminator implements StateMachine {
       }
       int rowCount = frame.findEndRow(receivers.size() - 1);
       for (int index = 0; index < rowCount; index++) {
-        acceptRow(frame.getRow(index), sender, upstream, lane, nowNanos);
+        if (sender.role() == Role.ORIGIN || !receivers.trySkipRow(frame, index, upstream)) {
+          acceptRow(frame.getRow(index), sender, upstream, lane, nowNanos);
+        }
       }
     }
     finishPush(nowNanos);

@@ -40,6 +40,14 @@ final class PushInterval {
     return Math.max(minNanos, limitNanos * level / MAX_LEVEL);
   }
 
+  /**
+   * Returns whether this edge's host is short of CPU. A second stream would make all its edges
+   * later, so one is then worth its cost only for a lease that is about to lapse.
+   */
+  boolean isSaturated() {
+    return getNanos() > MAX_NANOS / 2;
+  }
+
   /** Reduces {@code count} toward 1 as the interval approaches its maximum. */
   int scaleDown(int count) {
     return (int) (count - (count - 1) * getNanos() / MAX_NANOS);

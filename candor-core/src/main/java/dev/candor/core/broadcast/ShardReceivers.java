@@ -67,6 +67,22 @@ final class ShardReceivers {
     return true;
   }
 
+  /** Skips a row whose ticks have arrived from another upstream, unless its stamp is much later. */
+  boolean trySkipRow(DeltaFrame frame, int row, Upstream upstream) {
+    int shard = frame.getShard(row);
+    long toTick = frame.getToTick(row);
+    long stampNanos = frame.getStampNanos(row);
+    if (toTick > context.sink().getReceivedTick(shard)
+        || frame.getFromTick(row) == toTick
+        || repairingShards.get(shard)
+        || stampNanos - context.sink().getStampNanos(shard) > context.settings().silenceNanos()) {
+      return false;
+    }
+    upstream.recordRow(shard, toTick, stampNanos);
+    duplicateCount++;
+    return true;
+  }
+
   void recordAdvance(int shard, long stampNanos, long nowNanos) {
     advancedNanos[shard] = nowNanos;
     appendedStampsNanos[shard] = Math.max(appendedStampsNanos[shard], stampNanos);

@@ -293,7 +293,7 @@ final class SourceSelector {
   long checkLeads(long nowNanos) {
     if (peerLead != null && !monitor.lacksTick(peerLead.shard, peerLead.tick, nowNanos)) {
       peerLead = null;
-    } else if (peerLead != null && nowNanos >= peerLead.deadlineNanos) {
+    } else if (peerLead != null && nowNanos >= getDeadlineNanos(peerLead)) {
       Address sender = peerLead.sender;
       awaitLead(sender, peerLead.shard, peerLead.tick, nowNanos);
       recordFailover(nowNanos);
@@ -301,12 +301,16 @@ final class SourceSelector {
     }
     if (originLead != null && !monitor.lacksTick(originLead.shard, originLead.tick, nowNanos)) {
       originLead = null;
-    } else if (originLead != null && peerLead == null && nowNanos >= originLead.deadlineNanos) {
+    } else if (originLead != null && peerLead == null && nowNanos >= getDeadlineNanos(originLead)) {
       awaitLead(originLead.sender, originLead.shard, originLead.tick, nowNanos);
       actAsReserve(nowNanos);
     }
     Lead next = peerLead == null ? originLead : peerLead;
-    return next == null ? Long.MAX_VALUE : next.deadlineNanos;
+    return next == null ? Long.MAX_VALUE : getDeadlineNanos(next);
+  }
+
+  private long getDeadlineNanos(Lead lead) {
+    return Math.max(lead.deadlineNanos, monitor.getEarliestFailoverNanos(lead.shard));
   }
 
   /** Subscribes to the origins, and to detours, until the parent or a peer keeps up. */
@@ -406,7 +410,7 @@ final class SourceSelector {
     parentLagNanos = nowNanos;
     if (followed == null && !isActingReserve) {
       holdNanos =
-          nowNanos - returnNanos < 4 * holdNanos
+          nowNanos - returnNanos < 4 * holdNanos && !context.pushInterval().isSaturated()
               ? Math.min(2 * holdNanos, MAX_HOLD_NANOS)
               : 2 * settings.renewNanos();
     }

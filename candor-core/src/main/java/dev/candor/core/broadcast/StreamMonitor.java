@@ -84,7 +84,8 @@ final class StreamMonitor {
             && isOld(upstream.stampsNanos[shard], nowNanos)
             && stampNanos - upstream.stampsNanos[shard] > MIN_GAIN_NANOS / 2;
     return (upstream.deliveredTicks[shard] >= sampledTicks[shard] && !hasWorseStamps)
-        || sampledTicks[shard] == earlierTicks[shard];
+        || sampledTicks[shard] == earlierTicks[shard]
+        || (context.pushInterval().isSaturated() && !isOld(upstream.stampsNanos[shard], nowNanos));
   }
 
   /**
@@ -101,6 +102,13 @@ final class StreamMonitor {
         && receivedTick > earlierTicks[shard]
         && leadNanos < Stamps.LEASE_NANOS / 2
         && offeredStampNanos - stampNanos - MIN_GAIN_NANOS > leadNanos;
+  }
+
+  /** Returns the time before which a late tick of {@code shard} justifies no second stream. */
+  long getEarliestFailoverNanos(int shard) {
+    return context.pushInterval().isSaturated()
+        ? context.sink().getStampNanos(shard) + OLD_LEASE_NANOS
+        : Stamps.NONE;
   }
 
   /** Returns for how long the lease of {@code shard} has been old. */

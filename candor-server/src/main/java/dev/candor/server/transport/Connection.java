@@ -308,7 +308,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
     String typeName = frame.type().label;
     switch (frame.type()) {
       case MESSAGE -> {
-        Message message = MessageCodec.decode(new WireReader(frame.payload()));
+        Message message = MessageCodec.decode(new WireReader(frame.payload(), 0, frame.length()));
         kind = message.trafficKind();
         typeName = PacketCounts.getTypeName(message);
         timers.onMessage(message.lane());
@@ -325,7 +325,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
       case PONG -> receivePong();
     }
     mesh.metrics().packets.countPacket(false, true, link, typeName);
-    mesh.metrics().addReceivedBytes(kind, getWireBytes(frame.payload().length));
+    mesh.metrics().addReceivedBytes(kind, getWireBytes(frame.length()));
   }
 
   private void receiveHello(byte[] payload) throws IOException {

@@ -6,8 +6,11 @@ import java.util.zip.CRC32C;
 
 /**
  * The unit of a TCP lane: a header with the type and length, the payload, and a CRC-32C of both.
+ *
+ * @param payload a message's may be longer than {@code length}, and is overwritten by the thread's
+ *     next message
  */
-record Frame(Type type, byte[] payload) {
+record Frame(Type type, byte[] payload, int length) {
   static final int OVERHEAD_BYTES = 2 * Integer.BYTES;
   static final int LENGTH_BITS = 28;
 

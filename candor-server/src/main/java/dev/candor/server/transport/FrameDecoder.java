@@ -5,6 +5,7 @@ import dev.candor.core.wire.MalformedMessageException;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.util.concurrent.FastThreadLocal;
 import java.util.List;
 
 /** Splits a byte stream into {@link Frame}s. It emits nothing after the first invalid one. */
@@ -13,6 +14,17 @@ final class FrameDecoder extends ByteToMessageDecoder {
   static final int MAX_HELLO_BYTES = 2_048;
 
   private static final Frame.Type[] TYPES = Frame.Type.values();
+
+  /** Holds the push of a packed host. Reused memory is in the CPU's cache, and is no garbage. */
+  private static final int SHARED_BUFFER_BYTES = 256 << 10;
+
+  private static final FastThreadLocal<byte[]> SHARED_BUFFER =
+      new FastThreadLocal<>() {
+        @Override
+        protected byte[] initialValue() {
+          return new byte[SHARED_BUFFER_BYTES];
+        }
+      };
 
   private int maxPayloadBytes = MAX_HELLO_BYTES;
   private long decodedBytes;
@@ -47,14 +59,18 @@ final class FrameDecoder extends ByteToMessageDecoder {
     if (input.readableBytes() < length + Frame.OVERHEAD_BYTES) {
       return;
     }
-    byte[] payload = new byte[length];
-    input.skipBytes(Integer.BYTES).readBytes(payload);
+    // The superclass passes each frame on before it decodes the next.
+    byte[] payload =
+        typeCode == Frame.Type.MESSAGE.code && length <= SHARED_BUFFER_BYTES
+            ? SHARED_BUFFER.get()
+            : new byte[length];
+    input.skipBytes(Integer.BYTES).readBytes(payload, 0, length);
     if (input.readIntLE() != Frame.computeChecksum(header, payload, length)) {
       throw recordFailure("frame checksum mismatch");
     }
     decodedBytes += length + Frame.OVERHEAD_BYTES;
     maxPayloadBytes = Lane.MAX_MESSAGE_BYTES;
-    output.add(new Frame(TYPES[typeCode], payload));
+    output.add(new Frame(TYPES[typeCode], payload, length));
   }
 
   private MalformedMessageException recordFailure(String reason) {

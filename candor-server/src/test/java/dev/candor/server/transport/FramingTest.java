@@ -9,6 +9,9 @@ import dev.candor.core.node.Role;
 import dev.candor.core.wire.Lane;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -45,7 +48,16 @@ class FramingTest {
       @ForAll @IntRange(min = 1, max = 300) int segmentBytes) {
     ByteBuf stream = Unpooled.buffer();
     payloads.forEach(payload -> Frame.encode(type, payload, payload.length, stream));
-    EmbeddedChannel channel = new EmbeddedChannel(new FrameDecoder());
+    ChannelHandler copier =
+        new SimpleChannelInboundHandler<Frame>() {
+          @Override
+          protected void channelRead0(ChannelHandlerContext context, Frame frame) {
+            context.fireChannelRead(
+                new Frame(
+                    frame.type(), Arrays.copyOf(frame.payload(), frame.length()), frame.length()));
+          }
+        };
+    EmbeddedChannel channel = new EmbeddedChannel(new FrameDecoder(), copier);
     while (stream.isReadable()) {
       channel.writeInbound(stream.readBytes(Math.min(segmentBytes, stream.readableBytes())));
     }
