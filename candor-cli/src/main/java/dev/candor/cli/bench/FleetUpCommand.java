@@ -36,7 +36,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -222,7 +221,12 @@ final class FleetUpCommand implements Callable<Integer> {
     resources.push(ControlServer.start(dataDirectory, supervisor));
     resources.<AutoCloseable>push(() -> Files.deleteIfExists(manifestFile));
     JsonFiles.write(manifestFile, describeCluster(hosts, plan, roundTrips, start));
-    System.out.println(ownHost + " is ready; its processes: " + processes.size());
+    System.out.println(
+        ownHost
+            + " is ready; its process IDs: "
+            + processes.stream()
+                .map(process -> supervisor.getProcess(process.nodeNames().getFirst()).getPid())
+                .toList());
     foreground.awaitSignal();
     return 0;
   }
@@ -337,14 +341,13 @@ final class FleetUpCommand implements Callable<Integer> {
             "--config=" + getTopologyFile(),
             "--override=" + credentials.getConfigFile(isOrigin ? Role.ORIGIN : Role.EDGE)));
     arguments.addAll(config.toArguments());
+    JvmBudget budget = JvmBudget.divideMachine(processCount);
+    List<String> options = new ArrayList<>(budget.createJavaOptions(null, 1.0 / processCount));
+    options.addAll(budget.createInitialHeapOptions(process.nodeNames().size()));
+    options.addAll(javaOptions);
     return new ProcessSpec(
         process.nodeNames(),
-        Stream.concat(
-                JvmBudget.divideMachine(processCount)
-                    .createJavaOptions(null, 1.0 / processCount)
-                    .stream(),
-                javaOptions.stream())
-            .toList(),
+        options,
         arguments,
         dataDirectory.resolve("logs").resolve(name + ".log"));
   }

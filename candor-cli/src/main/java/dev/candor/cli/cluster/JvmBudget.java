@@ -11,7 +11,10 @@ import org.jspecify.annotations.Nullable;
 /** Divides one machine among many JVMs, each of which would otherwise size itself for all of it. */
 public record JvmBudget(int processorCount, long memoryBytes, int processCount) {
   private static final long MIN_HEAP_BYTES = 128L << 20;
-  private static final long MAX_HEAP_BYTES = 8L << 30;
+  private static final long MAX_HEAP_BYTES = 16L << 30;
+
+  /** Over twice what an edge holds while it follows the reference stream. */
+  private static final long INITIAL_HEAP_BYTES_PER_EDGE = 64L << 20;
 
   /** Class metadata, compiled code and thread stacks of one node. */
   private static final long JVM_OVERHEAD_BYTES = 96L << 20;
@@ -43,6 +46,21 @@ public record JvmBudget(int processorCount, long memoryBytes, int processCount) 
       options.add("-XX:TieredStopAtLevel=1");
     }
     return options;
+  }
+
+  /**
+   * Returns the options that touch the heap of {@code edgeCount} edges at the start, unless the
+   * launcher's 1 GiB covers it. A heap that grows when the first writes arrive stalls every edge of
+   * the process (journal/startup-and-gc.md).
+   */
+  public List<String> createInitialHeapOptions(int edgeCount) {
+    long bytes = edgeCount * INITIAL_HEAP_BYTES_PER_EDGE;
+    // Unlike -Xms, a percentage yields to a lower maximum.
+    return bytes > 1L << 30
+        ? List.of(
+            "-XX:InitialRAMPercentage=" + Math.min(100, Math.ceilDiv(100 * bytes, memoryBytes)),
+            "-XX:-ZUncommit")
+        : List.of();
   }
 
   /**
