@@ -566,6 +566,9 @@ A model that wrote none of the collections' code reproduced and fixed their [pos
 
 It has no case of one refetch or no coordinator, no page with a collection as its input, no database crash, and no change of a definition by the settings.
 
+The short form then passed with the seeds 1 to 5, the last four at `46114881`, with 34,772 cases of integrity in all.
+As a control, it ran once with two mutations. One ignored a change of the last member within a `limit`, and the other the replacement of a stored member. It reported 395 violations, with examples of each.
+
 Four fixes of 0.8.0 had had no second reader. Reading them found no defect.
 
 | Fix | What was checked |
@@ -574,3 +577,16 @@ Four fixes of 0.8.0 had had no second reader. Reading them found no defect.
 | `1c156468`, the content type of collections is reserved | PUT and both parsers of batches share the check. A value that an earlier release stored with that type could still be spliced; edges now splice only a type with a definition |
 | `903cbf70`, no DELETE of a collection | A repeat with an `Idempotency-Key` is answered before the check, so the delete of a hidden value does not turn into a 409 |
 | `20a06103`, a row's collections count toward a write's size | The weight is added once for each key, and recomputed after a TRUNCATE. The audit's large transactions and TRUNCATEs take that path |
+
+## The first landings after 0.8.0
+
+The same model read the changes to the stream, fills, pages, status and the store up to `67690a94`, and their changed tests, and found no wrong answer and no weakened test. It did not read the benchmarks, the new example, or the code that builds the status report.
+Checkers other than the project's judged these runs at `46114881`, on 2 cores.
+
+| Run | Cases | Result |
+| --- | --- | --- |
+| 8 edges and 3 shards, under 7 kills, pauses, cuts and losses | 9,707 writes; integrity and freshness 144,409; causal order and no resurrection 143,500; `Candor-After` 30,450; snapshots 14,002; 27,060 reads served after convergence | No violation |
+| Pages under faults | 10,551 reads, and 4,310 writes and purges | No violation |
+| Prefix purges on 3 edges and 3 shards without faults: strict and `ttl` routes, escaped paths, renders in progress, and 11 overflows of the list of 256 | 45 purges; freshness 4,810; `Candor-After` 1,908 | No violation |
+
+**Not tested:** `ttl` routes without a lease, the handover of pages, ranges of large pages, edges that share threads, and any change of a shard's replicas.
