@@ -210,3 +210,21 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples: [{labels: '{alertname="CandorReleasesDiffer"}', value: 1}]
+  - name: a violation
+    interval: 15s
+    input_series:
+      - {series: 'candor_audit_last_violation_timestamp_seconds', values: 0x60 900x20}
+      - {series: 'candor_audit_last_check_timestamp_seconds', values: 0+15x80}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="CandorPromiseViolated"}', value: 1}]
+  - name: an auditor that reaches nothing
+    interval: 15s
+    input_series:
+      - {series: 'candor_audit_last_violation_timestamp_seconds', values: 0x80}
+      - {series: 'candor_audit_last_check_timestamp_seconds', values: 0+15x60 900x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="CandorAuditGap"}', value: 1}]

@@ -32,6 +32,16 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Edges refuse more than 0.1% of reads."
+      - alert: CandorPromiseViolated
+        expr: candor_audit_last_violation_timestamp_seconds > 0 and time() - candor_audit_last_violation_timestamp_seconds < 3600
+        labels: {severity: critical}
+        annotations:
+          summary: "The auditor {{ $labels.instance }} has found a violation within the last hour."
+      - alert: CandorAuditGap
+        expr: time() - candor_audit_last_check_timestamp_seconds > 120
+        labels: {severity: warning}
+        annotations:
+          summary: "The auditor {{ $labels.instance }} can check no write at any edge."
       - alert: CandorStoreRolledBack
         expr: candor_origin_state{state="rolled_back"} == 1
         labels: {severity: critical}

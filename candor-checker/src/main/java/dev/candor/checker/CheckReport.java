@@ -34,7 +34,11 @@ public record CheckReport(
    *
    * @param checkedCount the cases that the promise applies to; 0 means the history does not test it
    */
-  public record Tally(long checkedCount, long violationCount) {}
+  public record Tally(long checkedCount, long violationCount) {
+    public Tally add(Tally other) {
+      return new Tally(checkedCount + other.checkedCount, violationCount + other.violationCount);
+    }
+  }
 
   public boolean isValid() {
     return violations.isEmpty();
@@ -53,15 +57,7 @@ public record CheckReport(
    */
   public CheckReport merge(CheckReport other) {
     Map<Promise, Tally> tallies = new EnumMap<>(promises);
-    other.promises.forEach(
-        (promise, tally) ->
-            tallies.merge(
-                promise,
-                tally,
-                (left, right) ->
-                    new Tally(
-                        left.checkedCount + right.checkedCount,
-                        left.violationCount + right.violationCount)));
+    other.promises.forEach((promise, tally) -> tallies.merge(promise, tally, Tally::add));
     Map<String, Long> excusedCounts = new TreeMap<>(excusedRefetchCounts);
     other.excusedRefetchCounts.forEach(
         (name, count) -> excusedCounts.merge(name, count, Long::sum));

@@ -1,5 +1,6 @@
 package dev.candor.cli;
 
+import dev.candor.cli.auditor.AuditCommand;
 import dev.candor.cli.bench.BenchCommand;
 import dev.candor.cli.bench.DemoCommand;
 import dev.candor.cli.bench.FleetCommand;
@@ -47,6 +48,7 @@ public final class Main {
           new Subcommand("purge", () -> new PurgeCommand()),
           new Subcommand("status", () -> new StatusCommand()),
           new Subcommand("explain", () -> new ExplainCommand()),
+          new Subcommand("audit", () -> new AuditCommand()),
           new Subcommand("config", () -> new ConfigCommand()),
           new Subcommand("certs", () -> new CertsCommand()),
           new Subcommand("store", () -> new StoreCommand()),

@@ -89,6 +89,14 @@ public final class TargetOptions {
         .build();
   }
 
+  public @Nullable Path getDataDirectory() {
+    return dataDirectory;
+  }
+
+  public Duration getTimeout() {
+    return timeout;
+  }
+
   /** Returns the key that {@code keyOrUrl} names. A full URL also selects the node. */
   String resolveKey(String keyOrUrl) {
     if (!keyOrUrl.matches("https?://.*")) {
@@ -128,7 +136,7 @@ public final class TargetOptions {
     return running;
   }
 
-  Optional<SSLContext> createSslContext() throws IOException {
+  public Optional<SSLContext> createSslContext() throws IOException {
     String file =
         caFile != null || dataDirectory == null
             ? caFile
@@ -136,7 +144,7 @@ public final class TargetOptions {
     return file == null ? Optional.empty() : Optional.of(TrustStores.createContext(Path.of(file)));
   }
 
-  Optional<String> readToken() throws IOException {
+  public Optional<String> readToken() throws IOException {
     String token = System.getenv("CANDOR_TOKEN");
     String file =
         tokenFile != null || token != null || dataDirectory == null

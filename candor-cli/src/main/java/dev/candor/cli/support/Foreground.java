@@ -1,6 +1,7 @@
 package dev.candor.cli.support;
 
 import dev.candor.server.log.StandardError;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 
 /**
@@ -24,6 +25,16 @@ public final class Foreground {
                   StandardError.awaitWritten();
                 },
                 "shutdown"));
+  }
+
+  /** Makes a signal end the process with code 0, until {@code task} returns or throws. */
+  public <T> T callUntilSignal(Callable<T> task) throws Exception {
+    waiting = true;
+    try {
+      return task.call();
+    } finally {
+      waiting = false;
+    }
   }
 
   /** Never returns normally. */

@@ -83,7 +83,7 @@ class MonitoringIT {
     assertQueries(before, expectations);
   }
 
-  /** The PostgreSQL metrics exist only with a database. */
+  /** The PostgreSQL metrics exist only with a database, and AuditorIT checks the auditor's. */
   @Test
   void everyAlertHasItsOwnTestAndUsesMetricsThatExist() throws IOException {
     String rules = Files.readString(PACKAGING.resolve("prometheus/alerts.yaml"));
@@ -102,7 +102,7 @@ class MonitoringIT {
                 .matcher(rules)
                 .results()
                 .map(match -> match.group())
-                .filter(name -> !name.startsWith("candor_postgres_"))
+                .filter(name -> !name.matches("candor_(postgres|audit)_.*"))
                 .toList());
   }
 

@@ -144,7 +144,10 @@ class ReloadAndLogIT {
       assertThat(lines.get(1).get("cache_status").asText()).isEqualTo("candor; hit");
       assertThat(lines.get(1).get("bytes").asInt()).isEqualTo(5);
       assertThat(lines.get(2).get("inputs").asText()).contains(key);
+      assertThat(lines.subList(0, 3))
+          .allSatisfy(line -> assertThat(line.path("proven_age_ms").asInt()).isBetween(1, 900));
       assertThat(lines.get(3).has("subject")).isFalse();
+      assertThat(lines.get(3).has("proven_age_ms")).isFalse();
       assertThat(Files.readString(log)).doesNotContain(jwt, "forged-token");
       assertThat(edge.getAdmin("/metrics").body())
           .contains(

@@ -5,6 +5,7 @@ import dev.candor.server.config.NodeConfig;
 import dev.candor.server.config.RouteConfig;
 import dev.candor.server.http.HttpHandler;
 import dev.candor.server.http.Problem;
+import dev.candor.server.log.LeaseAges;
 import dev.candor.server.status.MeshStatus;
 import dev.candor.server.status.StatusSource;
 import java.io.IOException;
@@ -43,6 +44,11 @@ public interface ManagedNode extends AutoCloseable {
 
   /** Returns what an edge answers to status requests. Empty at an origin. */
   default Optional<StatusSource> findStatusSource() {
+    return Optional.empty();
+  }
+
+  /** Creates the record of an edge's leases for its access log. Empty at an origin. */
+  default Optional<LeaseAges> createLeaseAges() {
     return Optional.empty();
   }
 

@@ -94,7 +94,12 @@ public final class NodeRuntime implements AutoCloseable {
     CertificateMetrics.register(context.metrics(), security.getExpiries());
     AccessLog accessLog = null;
     if (accessLogFile != null) {
-      accessLog = new AccessLog(accessLogFile, context.self().name(), context.access());
+      accessLog =
+          new AccessLog(
+              accessLogFile,
+              context.self().name(),
+              context.access(),
+              node.createLeaseAges().orElse(null));
       CounterWithCallback.builder()
           .name("candor_access_log_dropped_lines_total")
           .help("Lines that the access log had no room for")

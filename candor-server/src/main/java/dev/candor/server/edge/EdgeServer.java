@@ -20,6 +20,7 @@ import dev.candor.server.edge.http.WatchHandler;
 import dev.candor.server.edge.http.WatchSource;
 import dev.candor.server.http.HttpHandler;
 import dev.candor.server.http.ReplaceableHandler;
+import dev.candor.server.log.LeaseAges;
 import dev.candor.server.page.PageHandler;
 import dev.candor.server.status.EdgeStatusSource;
 import dev.candor.server.status.MeshStatus;
@@ -163,6 +164,17 @@ public final class EdgeServer implements ManagedNode {
   @Override
   public Optional<StatusSource> findStatusSource() {
     return Optional.of(statusSource);
+  }
+
+  @Override
+  public Optional<LeaseAges> createLeaseAges() {
+    CausalState state = node.getCausalState();
+    return Optional.of(
+        new LeaseAges(
+            state.getShardCount(),
+            shard -> state.getStream(shard).getStampNanos(),
+            context.clock()::readNanos,
+            System::nanoTime));
   }
 
   @Override

@@ -90,7 +90,7 @@ final class DirectQueue {
     DirectResponse response = buffers.deferredResponse;
     response.resetForQueue();
     encoder.accept(request, response);
-    handler.recordDeferred(request, response, System.nanoTime() - deferred.startNanos);
+    handler.recordDeferred(request, response, deferred.startNanos);
     byte[] encoded = response.takeQueuedBytes();
     deferred.encoded = encoded;
     setQueuedBytes(deferred, encoded.length);

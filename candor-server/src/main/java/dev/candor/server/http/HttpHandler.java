@@ -20,7 +20,7 @@ public interface HttpHandler {
   default void respondDirectly(DirectRequest request, DirectResponse response) {}
 
   /** Shows the port's outermost handler a {@link DeferredResponse} that has been encoded. */
-  default void recordDeferred(DirectRequest request, DirectResponse response, long durationNanos) {}
+  default void recordDeferred(DirectRequest request, DirectResponse response, long startNanos) {}
 
   /** Shows the port's outermost handler the exchange that completes a {@link DeferredResponse}. */
   default void observeDeferred(HttpExchange exchange, long startNanos) {}

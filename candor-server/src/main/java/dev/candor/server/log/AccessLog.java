@@ -34,8 +34,12 @@ public final class AccessLog {
   private final JsonLinesFile file;
   private final String nodeName;
   private final AccessControl access;
+  private final @Nullable LeaseAges leaseAges;
 
-  public AccessLog(JsonLinesFile file, String nodeName, AccessControl access) {
+  /** {@code leaseAges} is null at an origin. */
+  public AccessLog(
+      JsonLinesFile file, String nodeName, AccessControl access, @Nullable LeaseAges leaseAges) {
+    this.leaseAges = leaseAges;
     this.file = file;
     this.nodeName = nodeName;
     this.access = access;
@@ -45,9 +49,25 @@ public final class AccessLog {
     return new JsonLinesFile(path, MAX_QUEUED_COUNT, BATCH_DELAY);
   }
 
-  void recordResponse(HttpExchange exchange, HttpResponse head, long durationNanos) {
+  void recordArrival() {
+    if (leaseAges != null) {
+      leaseAges.updateSamples();
+    }
+  }
+
+  LeaseAges.@Nullable Arrival findArrival(long startNanos) {
+    return leaseAges == null ? null : leaseAges.findArrival(startNanos);
+  }
+
+  void recordResponse(
+      HttpExchange exchange,
+      HttpResponse head,
+      LeaseAges.@Nullable Arrival arrival,
+      long durationNanos) {
     HttpHeaders request = exchange.getHeaders();
     HttpHeaders response = head.headers();
+    String versions = response.get(CandorHeaders.VERSION);
+    String cacheStatus = RequestObserver.findCacheStatus(response);
     file.append(
         new Line(
             nodeName,
@@ -57,18 +77,25 @@ public final class AccessLog {
             truncate(exchange.getPath()),
             head.status().code(),
             durationNanos,
+            computeAgeNanos(arrival, versions, cacheStatus, durationNanos),
             access.findSubject(access.getAuthorization(request)),
             truncate(request.get(TRACEPARENT)),
             truncate(request.get(CandorHeaders.AFTER)),
-            truncate(response.get(CandorHeaders.VERSION)),
+            truncate(versions),
             truncate(response.get(CandorHeaders.INPUTS)),
-            truncate(RequestObserver.findCacheStatus(response)),
+            truncate(cacheStatus),
             response.get(HttpHeaderNames.CONTENT_LENGTH)));
   }
 
   void recordDirect(
-      String path, DirectRequest request, DirectResponse response, long durationNanos) {
+      String path,
+      DirectRequest request,
+      DirectResponse response,
+      LeaseAges.@Nullable Arrival arrival,
+      long durationNanos) {
     String head = response.getHeadText();
+    String versions = findField(head, CandorHeaders.VERSION);
+    String cacheStatus = findField(head, CandorHeaders.CACHE_STATUS);
     int statusOffset = "HTTP/1.1 ".length();
     file.append(
         new Line(
@@ -79,13 +106,31 @@ public final class AccessLog {
             truncate(path),
             Integer.parseInt(head, statusOffset, statusOffset + 3, 10),
             durationNanos,
+            computeAgeNanos(arrival, versions, cacheStatus, durationNanos),
             access.findSubject(access.getAuthorization(request)),
             truncate(request.getField(TRACEPARENT)),
             truncate(request.getField(CandorHeaders.AFTER)),
-            findField(head, CandorHeaders.VERSION),
-            findField(head, CandorHeaders.INPUTS),
-            findField(head, CandorHeaders.CACHE_STATUS),
+            truncate(versions),
+            truncate(findField(head, CandorHeaders.INPUTS)),
+            truncate(cacheStatus),
             findField(head, HttpHeaderNames.CONTENT_LENGTH)));
+  }
+
+  /**
+   * Returns -1 unless the read rule has admitted the answer, which a passed-through one has not.
+   */
+  private static long computeAgeNanos(
+      LeaseAges.@Nullable Arrival arrival,
+      @Nullable String versions,
+      @Nullable String cacheStatus,
+      long durationNanos) {
+    return arrival == null
+            || versions == null
+            || cacheStatus == null
+            || cacheStatus.contains("fwd=bypass")
+            || cacheStatus.contains("fwd=method")
+        ? -1
+        : arrival.computeAgeNanos(versions, durationNanos);
   }
 
   /** Returns the value of the last field called {@code name} in an encoded head. */
@@ -99,7 +144,7 @@ public final class AccessLog {
       if (valueStart <= end
           && head.charAt(valueStart - 2) == ':'
           && head.regionMatches(true, start, text, 0, text.length())) {
-        value = head.substring(valueStart, Math.min(end, valueStart + MAX_VALUE_LENGTH));
+        value = head.substring(valueStart, end);
       }
     }
     return value;
@@ -119,6 +164,7 @@ public final class AccessLog {
       @Nullable String path,
       int status,
       long durationNanos,
+      long provenAgeNanos,
       @Nullable String subject,
       @Nullable String traceContext,
       @Nullable String after,
@@ -143,6 +189,9 @@ public final class AccessLog {
         generator.writeNumberField("bytes", Long.parseLong(contentLength));
       }
       generator.writeNumberField("duration_micros", durationNanos / 1_000);
+      if (provenAgeNanos >= 0) {
+        generator.writeNumberField("proven_age_ms", Math.ceilDiv(provenAgeNanos, 1_000_000));
+      }
       writeText(generator, "subject", subject);
       writeText(generator, "cache_status", cacheStatus);
       writeText(generator, "version", version);

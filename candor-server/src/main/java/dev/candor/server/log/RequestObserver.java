@@ -27,21 +27,22 @@ public final class RequestObserver implements HttpHandler {
 
   @Override
   public void handle(HttpExchange exchange) {
-    observeDeferred(exchange, System.nanoTime());
+    observeDeferred(exchange, beginRequest());
     next.handle(exchange);
   }
 
   @Override
   public void respondDirectly(DirectRequest request, DirectResponse response) {
-    long startNanos = System.nanoTime();
+    long startNanos = beginRequest();
     next.respondDirectly(request, response);
     if (response.isFinished()) {
-      recordDeferred(request, response, System.nanoTime() - startNanos);
+      recordDeferred(request, response, startNanos);
     }
   }
 
   @Override
-  public void recordDeferred(DirectRequest request, DirectResponse response, long durationNanos) {
+  public void recordDeferred(DirectRequest request, DirectResponse response, long startNanos) {
+    long durationNanos = System.nanoTime() - startNanos;
     String path = request.getPath();
     if (latencies != null) {
       String cacheStatus = response.getCacheStatus();
@@ -49,15 +50,17 @@ public final class RequestObserver implements HttpHandler {
           path, LatencyHistogram.Result.classify(cacheStatus, cacheStatus == null), durationNanos);
     }
     if (accessLog != null) {
-      accessLog.recordDirect(path, request, response, durationNanos);
+      accessLog.recordDirect(
+          path, request, response, accessLog.findArrival(startNanos), durationNanos);
     }
   }
 
   @Override
   public void observeDeferred(HttpExchange exchange, long startNanos) {
     if (latencies != null || accessLog != null) {
+      LeaseAges.Arrival arrival = accessLog == null ? null : accessLog.findArrival(startNanos);
       exchange.setHeadListener(
-          head -> recordResponse(exchange, head, System.nanoTime() - startNanos));
+          head -> recordResponse(exchange, head, arrival, System.nanoTime() - startNanos));
     }
   }
 
@@ -72,13 +75,25 @@ public final class RequestObserver implements HttpHandler {
     return values.isEmpty() ? null : values.getLast();
   }
 
-  private void recordResponse(HttpExchange exchange, HttpResponse head, long durationNanos) {
+  /** Returns the start time of a request that has just arrived. */
+  private long beginRequest() {
+    if (accessLog != null) {
+      accessLog.recordArrival();
+    }
+    return System.nanoTime();
+  }
+
+  private void recordResponse(
+      HttpExchange exchange,
+      HttpResponse head,
+      LeaseAges.@Nullable Arrival arrival,
+      long durationNanos) {
     if (latencies != null && Requests.isRead(exchange.getMethod())) {
       latencies.recordRead(
           exchange.getPath(), LatencyHistogram.Result.classify(head), durationNanos);
     }
     if (accessLog != null) {
-      accessLog.recordResponse(exchange, head, durationNanos);
+      accessLog.recordResponse(exchange, head, arrival, durationNanos);
     }
   }
 }
