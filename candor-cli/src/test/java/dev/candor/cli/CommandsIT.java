@@ -73,7 +73,7 @@ class CommandsIT {
         .until(() -> cluster.getAdmin(cluster.getNode("edge-1-1"), "/readyz").statusCode() == 503);
     assertThat(runCommand("status", "--node=edge-1-0").stdout())
         .containsPattern("edge-1-1 +not ready +2 +0/2")
-        .contains("origin of shard 0");
+        .containsPattern("origin-0 +region-0 +no answer");
 
     assertThat(runCommand("cluster", "heal").exitCode()).isZero();
     await()

@@ -64,11 +64,16 @@ public final class RegionMemory {
 
   public void addAnswer(NodeSummary origin, long nowNanos) {
     originIndex = 0;
+    long previousCount = countEdges();
     origin.getDepartedRegions().forEach(regions::remove);
     origin.contacts().stream()
         .filter(contact -> !contact.region().equals(ownRegion))
         .collect(Collectors.groupingBy(Contact::region))
         .forEach((name, contacts) -> addRegion(name, contacts, nowNanos));
+    if (countEdges() != previousCount) {
+      // A fleet that is starting may still be growing.
+      nextRequestNanos = nowNanos;
+    }
   }
 
   /** Lists the contacts without a time, because the copy may be older than their last message. */
@@ -87,6 +92,12 @@ public final class RegionMemory {
                     null,
                     contact.regionEdgeCount()))
         .toList();
+  }
+
+  private long countEdges() {
+    return regions.values().stream()
+        .mapToLong(region -> 1L + region.contacts.getFirst().regionEdgeCount())
+        .sum();
   }
 
   private void addRegion(String name, List<Contact> contacts, long nowNanos) {
