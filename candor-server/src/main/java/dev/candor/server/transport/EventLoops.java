@@ -4,7 +4,6 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollDatagramChannel;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -17,7 +16,6 @@ import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
@@ -26,9 +24,6 @@ import java.util.concurrent.TimeUnit;
 public final class EventLoops {
   private static final boolean HAS_EPOLL = Epoll.isAvailable();
   private static final int SHUTDOWN_TIMEOUT_SECONDS = 2;
-
-  /** Netty's default of 1 s would let a backlog of reads keep deltas unread until leases lapse. */
-  private static final long TASK_QUANTUM_MILLIS = 1;
 
   static {
     // Timers then use a timerfd. A timeout on epoll_wait arms and cancels a hardware timer at every
@@ -51,13 +46,7 @@ public final class EventLoops {
       @Override
       protected IoEventLoop newChild(
           Executor executor, IoHandlerFactory handlerFactory, Object... arguments) {
-        return new SingleThreadIoEventLoop(
-            this,
-            executor,
-            handlerFactory,
-            Integer.MAX_VALUE,
-            RejectedExecutionHandlers.reject(),
-            TASK_QUANTUM_MILLIS);
+        return new FairEventLoop(this, executor, handlerFactory);
       }
     };
   }
