@@ -12,11 +12,11 @@ import java.util.concurrent.TimeUnit;
  * a growing time if the rate has fallen.
  */
 public final class LoopPacer {
-  static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** With fewer requests, queries and answers in a window, the sleeps would save few wake-ups. */
-  static final int MIN_EVENT_COUNT = 80;
+  static final int MIN_EVENT_COUNT = 200;
 
   private static final int PACED_WINDOW_COUNT = 30;
   private static final long MIN_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1);

@@ -15,7 +15,7 @@ class LoopPacerTest {
   @Test
   void frequentMissesArePolledInBatches() {
     int missCount = (int) (DURATION_NANOS / (200 * MICROSECOND));
-    assertThat(countPolls(200 * MICROSECOND, true)).isLessThan(missCount / 6);
+    assertThat(countPolls(200 * MICROSECOND, true)).isLessThan(missCount / 4);
   }
 
   @Test
