@@ -60,16 +60,12 @@ public final class EntryStore implements Invalidator, HeldValues {
 
   @Override
   public @Nullable StoredVersion findVersion(int shard, String key, long tick) {
-    Entry entry = cache.peek(key);
-    StoredVersion found =
-        entry != null && entry.getShard() == shard && entry.getVersion().tick() <= tick
-            ? toStoredVersion(entry)
-            : null;
-    if (found == null || found.currentThrough() < tick) {
-      StoredVersion logged = logs.findVersion(shard, key, tick);
-      if (logged != null && (found == null || logged.currentThrough() > found.currentThrough())) {
-        found = logged;
-      }
+    // The log has the keys of the whole region, and the cache only those of this edge's clients.
+    StoredVersion found = logs.findVersion(shard, key, tick);
+    Entry entry = found == null || found.currentThrough() < tick ? cache.peek(key) : null;
+    if (entry != null && entry.getShard() == shard && entry.getVersion().tick() <= tick) {
+      StoredVersion cached = toStoredVersion(entry);
+      found = found == null || cached.currentThrough() > found.currentThrough() ? cached : found;
     }
     if (found != null) {
       logs.recordRead(shard, key);
