@@ -55,7 +55,7 @@ final class LoopFetches {
     /** The first waiter. All have its key, tick, chain and exactness. */
     final ReadInput input;
 
-    final long expiryNanos;
+    final long startNanos;
     @Nullable Fetch nextOfKey;
     @Nullable Address holder;
     int sendCount;
@@ -68,11 +68,17 @@ final class LoopFetches {
 
     boolean isOnControl;
     boolean countsAsLate;
+    boolean measuresPath;
+    boolean isOverdue;
     boolean isEnded;
 
-    Fetch(ReadInput input, long expiryNanos) {
+    Fetch(ReadInput input, long startNanos) {
       this.input = input;
-      this.expiryNanos = expiryNanos;
+      this.startNanos = startNanos;
+    }
+
+    long getExpiryNanos() {
+      return startNanos + Stamps.LEASE_NANOS;
     }
   }
 
@@ -83,6 +89,7 @@ final class LoopFetches {
   private final Listener listener;
   private final Map<String, Fetch> fetchesByKey = new HashMap<>();
   private final int[] lateCounts;
+  private final @Nullable FetchWindow[] windows;
 
   /** For each shard, the latest time at which an answered query was sent. */
   private final long[] answeredSentNanos;
@@ -100,9 +107,19 @@ final class LoopFetches {
     this.control = control;
     this.listener = listener;
     lateCounts = new int[loops.context.topology().shardCount()];
+    windows = new FetchWindow[lateCounts.length];
     answeredSentNanos = new long[lateCounts.length];
     nextEvidenceNanos = new long[lateCounts.length];
     Arrays.fill(nextEvidenceNanos, Stamps.NONE);
+  }
+
+  FetchWindow getWindow(int shard) {
+    FetchWindow window = windows[shard];
+    if (window == null) {
+      window = new FetchWindow();
+      windows[shard] = window;
+    }
+    return window;
   }
 
   /** Returns false if the fetch needs the control thread, whose queue is full. */
@@ -116,10 +133,11 @@ final class LoopFetches {
       fetch = fetch.nextOfKey;
     }
     if (fetch == null) {
-      fetch = new Fetch(input, nowNanos + Stamps.LEASE_NANOS);
+      fetch = new Fetch(input, nowNanos);
       if (!tryRoute(fetch, nowNanos)) {
         return false;
       }
+      fetch.measuresPath = getWindow(input.shard).recordStart();
       input.nextWaiter = null;
       fetch.checkNanos = fetch.retryNanos;
       fetch.nextOfKey = first;
@@ -184,8 +202,12 @@ final class LoopFetches {
     }
   }
 
-  /** Returns the time by which it must be called again. */
-  long poll(long nowNanos) {
+  /** Returns the time by which {@link #checkFetches} must run. */
+  long getCheckNanos() {
+    return fetchesByKey.isEmpty() ? Long.MAX_VALUE : nextCheckNanos;
+  }
+
+  void checkFetches(long nowNanos) {
     if (fetchesByKey.isEmpty()) {
       nextCheckNanos = Long.MAX_VALUE;
     } else if (nowNanos >= nextCheckNanos) {
@@ -193,7 +215,6 @@ final class LoopFetches {
       listDueFetches(nowNanos).forEach(fetch -> checkFetch(fetch, nowNanos));
       nextCheckNanos = Math.max(nextCheckNanos, nowNanos + CHECK_INTERVAL_NANOS / 2);
     }
-    return nextCheckNanos;
   }
 
   private List<Fetch> listDueFetches(long nowNanos) {
@@ -211,13 +232,21 @@ final class LoopFetches {
   }
 
   private void checkFetch(Fetch fetch, long nowNanos) {
+    FetchWindow window = getWindow(fetch.input.shard);
+    if (!fetch.isOverdue
+        && !fetch.isEnded
+        && nowNanos - fetch.startNanos
+            > window.computeTargetNanos(fetch.input.stream.getLeaseAgeNanos(nowNanos))) {
+      fetch.isOverdue = true;
+      window.recordOverdue();
+    }
     boolean isAwaited = false;
     for (ReadInput input = fetch.input; input != null && !fetch.isEnded; input = input.nextWaiter) {
       listener.onFetchLate(input, nowNanos);
       isAwaited |= input.read.isActive();
     }
     StoredVersion cached = fetch.mayBeCached && !fetch.isEnded ? findCached(fetch.input) : null;
-    if (cached != null || !isAwaited || nowNanos >= fetch.expiryNanos) {
+    if (cached != null || !isAwaited || nowNanos >= fetch.getExpiryNanos()) {
       endFetch(fetch, Outcome.ENDED, cached, nowNanos);
     } else if (!fetch.isOnControl && nowNanos >= fetch.retryNanos) {
       retryFetch(fetch, Objects.requireNonNull(fetch.holder), nowNanos);
@@ -282,7 +311,7 @@ final class LoopFetches {
     fetch.isOnControl = true;
     control.fetch(
         new FetchRequest(
-            input.key, input.shard, input.tick, input.read.isSnapshot(), fetch.expiryNanos),
+            input.key, input.shard, input.tick, input.read.isSnapshot(), fetch.getExpiryNanos()),
         (status, chain, stored, nowNanos) -> {
           if (status == FillStatus.OVERLOADED) {
             endFetch(fetch, Outcome.OVERLOADED, null, nowNanos);
@@ -301,6 +330,15 @@ final class LoopFetches {
     }
     fetch.isEnded = true;
     lateCounts[fetch.input.shard] -= fetch.countsAsLate ? 1 : 0;
+    FetchWindow window = getWindow(fetch.input.shard);
+    window.recordEnd(fetch.isOverdue);
+    if (stored != null) {
+      window.recordAnswer(
+          nowNanos - fetch.startNanos,
+          fetch.measuresPath,
+          fetch.input.stream.getLeaseAgeNanos(nowNanos),
+          nowNanos);
+    }
     unlinkFetch(fetch);
     for (ReadInput input = fetch.input, next; input != null; input = next) {
       // The listener can start the input's next fetch.

@@ -62,6 +62,12 @@ final class LoopRead {
   /** The start of the consecutive waits. */
   long blockedNanos = Long.MAX_VALUE;
 
+  /** When it began to wait for a {@link FetchWindow}. */
+  long queuedNanos;
+
+  /** Whether it has passed the windows, which a later attempt does not wait for again. */
+  boolean mayFetch;
+
   boolean isHedged;
   boolean isDelegated;
   boolean isAnswered;
@@ -339,7 +345,8 @@ final class LoopRead {
     return hasLostVersion() ? Step.DELEGATE : Step.ANSWER;
   }
 
-  private Step restart(long nowNanos) {
+  /** Chooses new ticks. Call it only while no fetch is pending. */
+  Step restart(long nowNanos) {
     phase = Phase.CHOOSE_TICKS;
     return advance(nowNanos);
   }

@@ -9,6 +9,7 @@ import dev.candor.core.read.ReadResult;
 import dev.candor.core.read.ShardBudget;
 import dev.candor.core.wire.Message;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -38,6 +39,9 @@ public final class ReadLoop implements StateMachine {
   private final QueryResponder responder;
   private final ShardBudget budget;
   private final ArrayDeque<LoopRead> blockedReads = new ArrayDeque<>(0);
+
+  /** The shards whose {@link FetchWindow} has queued reads. */
+  private final BitSet queuedShards = new BitSet();
 
   /** The reads that have waited for the control thread. An answered one stays until it is first. */
   private final PriorityQueue<LoopRead> controlReads =
@@ -107,7 +111,11 @@ public final class ReadLoop implements StateMachine {
       responder.retryEarlyQueries(nowNanos);
       scanBlockedReads(nowNanos);
     }
-    long deadlineNanos = Math.min(fetches.poll(nowNanos), responder.getExpiryNanos());
+    fetches.checkFetches(nowNanos);
+    for (int shard = -1; (shard = queuedShards.nextSetBit(shard + 1)) >= 0; ) {
+      releaseReads(shard, nowNanos);
+    }
+    long deadlineNanos = Math.min(fetches.getCheckNanos(), responder.getExpiryNanos());
     deadlineNanos = Math.min(deadlineNanos, expireControlReads(nowNanos));
     control.flush();
     boolean isWaiting = !blockedReads.isEmpty() || responder.hasEarlyQueries();
@@ -118,7 +126,9 @@ public final class ReadLoop implements StateMachine {
       // That publication may have preceded the store of awaitsPublication.
       return nowNanos;
     }
-    return blockedReads.isEmpty() ? deadlineNanos : Math.min(deadlineNanos, nextScanNanos);
+    return blockedReads.isEmpty() && queuedShards.isEmpty()
+        ? deadlineNanos
+        : Math.min(deadlineNanos, nextScanNanos);
   }
 
   /** Thread-safe. */
@@ -179,6 +189,18 @@ public final class ReadLoop implements StateMachine {
 
   private void startFetches(LoopRead read, long nowNanos) {
     for (ReadInput input : read.inputs) {
+      if (!read.mayFetch
+          && input.value == null
+          && !fetches.getWindow(input.shard).isOpen(nowNanos)) {
+        read.blockingInput = input;
+        read.releaseValues();
+        fetches.getWindow(input.shard).addRead(read, nowNanos);
+        queuedShards.set(input.shard);
+        return;
+      }
+    }
+    read.mayFetch = true;
+    for (ReadInput input : read.inputs) {
       if (input.value == null) {
         if (!fetches.tryFetch(input, nowNanos)) {
           refuseRead(read, ReadResult.Cause.OVERLOADED, input.shard);
@@ -187,6 +209,18 @@ public final class ReadLoop implements StateMachine {
         read.fetchCount++;
       }
     }
+  }
+
+  private void releaseReads(int shard, long nowNanos) {
+    FetchWindow window = fetches.getWindow(shard);
+    for (LoopRead read; (read = window.pollReleased(nowNanos)) != null; ) {
+      read.mayFetch = true;
+      takeStep(read, read.restart(nowNanos), nowNanos);
+    }
+    for (LoopRead read; (read = window.pollShed(nowNanos)) != null; ) {
+      refuseRead(read, ReadResult.Cause.OVERLOADED, shard);
+    }
+    queuedShards.set(shard, window.hasQueuedReads());
   }
 
   private void blockRead(LoopRead read, long nowNanos) {
