@@ -101,6 +101,10 @@ final class RecordWriter {
    * Returns the key at which to continue, or null at the end.
    */
   byte @Nullable [] deleteTagRecords(byte[] fromKey) {
+    // A scan would sort all of the store's unflushed keys in each epoch's first commit.
+    if (view.get(StoreKeys.forDeletedTagRecords()) != null) {
+      return null;
+    }
     List<byte[]> recordKeys = new ArrayList<>();
     view.scanWhile(
         fromKey,
@@ -112,7 +116,11 @@ final class RecordWriter {
           keyIds.freeId(KeyRecord.decode(new WireReader(encoded)).keyId());
           return recordKeys.size() < TAG_DELETES_PER_COMMIT;
         });
-    return recordKeys.size() < TAG_DELETES_PER_COMMIT ? null : recordKeys.getLast();
+    if (recordKeys.size() == TAG_DELETES_PER_COMMIT) {
+      return recordKeys.getLast();
+    }
+    mutations.put(StoreKeys.forDeletedTagRecords(), new byte[0]);
+    return null;
   }
 
   /** Applies the changes of one request, in order. */

@@ -206,6 +206,11 @@ public final class StoreKeys {
     return createKey('m', 21);
   }
 
+  /** Exists once {@link RecordWriter#deleteTagRecords} has reached the end. */
+  static byte[] forDeletedTagRecords() {
+    return createKey('m', 32);
+  }
+
   /** Returns whether a key is in the table of the shard's few single records. */
   public static boolean isMetadata(byte[] storeKey) {
     return storeKey.length == 1 + Long.BYTES && storeKey[0] == 'm';

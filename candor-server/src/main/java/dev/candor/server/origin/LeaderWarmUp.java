@@ -27,6 +27,8 @@ import dev.candor.core.wire.Lane;
 import dev.candor.core.wire.Message;
 import dev.candor.core.wire.WireWriter;
 import dev.candor.server.http.Problem;
+import dev.candor.server.store.ShardStore;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
@@ -43,6 +45,7 @@ import org.jspecify.annotations.Nullable;
  * and interpret that code during its first failover; see journal/failover.md.
  */
 final class LeaderWarmUp implements Storage, Network {
+  private static final Duration START_DELAY = Duration.ofSeconds(2);
   private static final int EPOCH_COUNT = 3;
   private static final int WRITES_PER_EPOCH = 2_000;
   private static final int KEY_COUNT = 200;
@@ -57,6 +60,29 @@ final class LeaderWarmUp implements Storage, Network {
   private int fillCount;
   private Grant.LogState log = new Grant.LogState(0, 0, 0);
   private long generation;
+
+  /**
+   * Runs the workload once {@code store} follows a leader, unless this replica leads first. It
+   * takes half of a start's CPU time, which a shard without a leader needs for its election.
+   */
+  static AutoCloseable schedule(ShardStore store, int replicaIndex) {
+    Runnable task =
+        () -> {
+          try {
+            do {
+              Thread.sleep(START_DELAY);
+            } while (store.getLeaderIndex() == ShardStore.NO_LEADER);
+            // The shard serves after its witness wait, and so do the others of a restarted host.
+            Thread.sleep(START_DELAY);
+            if (store.getLeaderIndex() != replicaIndex) {
+              var _ = new LeaderWarmUp().runWorkload();
+            }
+          } catch (InterruptedException _) {
+            // The origin has stopped.
+          }
+        };
+    return Thread.ofPlatform().name("leader-warm-up").daemon().start(task)::interrupt;
+  }
 
   /** Returns the number of fills that the node answered. */
   int runWorkload() {

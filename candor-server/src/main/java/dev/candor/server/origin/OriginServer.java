@@ -126,6 +126,7 @@ public final class OriginServer implements ManagedNode {
     store.start(admissionGate);
     if (history != null) {
       settingsCheck.startThread();
+      resources.push(LeaderWarmUp.schedule(store, config.origin().replica()));
     }
   }
 
@@ -277,7 +278,6 @@ public final class OriginServer implements ManagedNode {
   private ShardStore openStore(NodeContext context, DataDirectory directory) throws IOException {
     OriginConfig origin = context.config().origin();
     if (context.config().shards().get(origin.shard()).size() > 1) {
-      Thread.ofPlatform().name("leader-warm-up").daemon().start(new LeaderWarmUp()::runWorkload);
       ReplicaGroup group =
           ReplicaGroup.create(context.config(), bootstrap, context.credentials(), context.shaper());
       history = group.history();
