@@ -16,6 +16,7 @@ changes that concerned votes, appends and step-down, and enforce the missing rul
 | A failed write leaves `raft-meta` or `raft-meta.conf` empty | `MetadataFiles` repairs them at the start. |
 | An open segment that ends before the snapshot is kept, and blocks every append | `LogSegments` deletes it. |
 | RATIS-2719: closing the log joins the eviction thread under a lock that it needs | `RaftReplica` stops that thread first, by reflection. |
+| Closing waits until all committed entries are applied, [even if one fails](bugs/replica-hung-after-a-full-disk.md) | `RaftReplica` stops the applying thread first, by reflection. |
 
 `RatisGuardTest` provokes 2644, 2646, 2719, 2834 and 2843 in real servers, and each test fails with its guard
 removed. 2761 and the lock behind 2902 are tested on a stub follower only. 3.3.1 has no injection point between

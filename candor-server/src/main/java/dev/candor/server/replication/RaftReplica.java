@@ -394,6 +394,7 @@ final class RaftReplica implements AutoCloseable {
     prober.close();
     links.close();
     RatisInternals.stopCacheEviction(division.getRaftLog());
+    RatisInternals.stopApplying(division);
     server.close();
     stateMachine.close();
   }

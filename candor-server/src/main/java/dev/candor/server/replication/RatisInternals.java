@@ -3,8 +3,11 @@ package dev.candor.server.replication;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.util.AwaitForSignal;
 import org.apache.ratis.util.AwaitToRun;
 
 /** The members of Ratis that have no public equivalent (journal/ratis-faults.md). */
@@ -35,6 +38,23 @@ final class RatisInternals {
       ((AwaitToRun) findField(log, "cacheEviction").get(log)).close();
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("this version of Ratis has no field cacheEviction", e);
+    }
+  }
+
+  /**
+   * Ends the thread that applies entries, after the present one. Ratis would wait until it has
+   * applied all that are committed, and so forever if one of them fails meanwhile.
+   */
+  @SuppressWarnings("unchecked")
+  static void stopApplying(RaftServer.Division division) {
+    try {
+      Object state = findField(division, "state").get(division);
+      Object updater = ((Supplier<?>) findField(state, "stateMachineUpdater").get(state)).get();
+      ((AtomicReference<Long>) findField(updater, "stopIndex").get(updater))
+          .set(RaftLog.INVALID_LOG_INDEX);
+      ((AwaitForSignal) findField(updater, "awaitForSignal").get(updater)).signal();
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this version of Ratis has no field stopIndex", e);
     }
   }
 

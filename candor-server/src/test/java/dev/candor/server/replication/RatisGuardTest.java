@@ -23,6 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.LogAppender;
@@ -181,6 +182,26 @@ class RatisGuardTest extends ReplicaCluster {
       assertThat(eviction.join(TIMEOUT)).isTrue();
     }
     assertThat(stop.get()).isTrue();
+  }
+
+  @Test
+  void replicaRestartsIfApplyingFailsWhileItCloses() throws Exception {
+    Replica follower = getFollower(writeEverywhere(), 1);
+    ShardStateMachine stateMachine =
+        readField(follower.store, "replica.stateMachine", ShardStateMachine.class);
+    Object updater =
+        readField(follower.store, "replica.division.state.stateMachineUpdater", Supplier.class)
+            .get();
+    AtomicReference<?> stopIndex = readField(updater, "stopIndex", AtomicReference.class);
+    // Delays the exception until the supervisor, which has seen the failure, stops the updater.
+    Runnable listener = () -> await().atMost(TIMEOUT).until(() -> stopIndex.get() != null);
+    writeField(stateMachine, ShardStateMachine.class, "changeListener", listener);
+    stateMachine.getStore().close();
+
+    write(2, 10);
+
+    await().atMost(TIMEOUT).until(() -> stopIndex.get() != null);
+    await().atMost(TIMEOUT).until(follower.store::isCurrent);
   }
 
   /** A purge of the log fails a read in the same way. */
