@@ -18,7 +18,7 @@ final class MemberTable {
   /** The limit on members and tombstones together. Further addresses are ignored. */
   static final int MAX_RECORD_COUNT = 16_384;
 
-  private static final Comparator<Peer> PEER_ORDER =
+  static final Comparator<Peer> PEER_ORDER =
       Comparator.comparing(Peer::address, MemberTable::compareAddresses);
 
   final Rings rings;

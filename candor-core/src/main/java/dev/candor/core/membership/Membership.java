@@ -18,6 +18,7 @@ import dev.candor.core.node.Rendezvous;
 import dev.candor.core.node.Role;
 import dev.candor.core.node.StateMachine;
 import dev.candor.core.wire.Message;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -82,6 +83,13 @@ public final class Membership implements StateMachine, MemberView {
     return !hasEligiblePercent(25) || (hasLeft && eligible.equals(List.of(self)))
         ? table.getMembers()
         : eligible;
+  }
+
+  @Override
+  public int findIndex(Peer peer) {
+    List<Peer> members = getMembers();
+    int index = Collections.binarySearch(members, peer, MemberTable.PEER_ORDER);
+    return index >= 0 && members.get(index).equals(peer) ? index : -1;
   }
 
   /** Returns all members that are believed alive, eligible or not. */

@@ -22,6 +22,11 @@ public interface MemberView {
    */
   List<Peer> getMembers();
 
+  /** Returns the index of {@code peer} in {@link #getMembers}, or -1. */
+  default int findIndex(Peer peer) {
+    return getMembers().indexOf(peer);
+  }
+
   /** Returns a number that changes whenever {@link #getMembers} does. */
   long getRevision();
 

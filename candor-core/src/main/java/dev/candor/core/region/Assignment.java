@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -50,6 +49,7 @@ final class Assignment {
   private int maxSlotCount;
   private boolean isInPool = true;
   private int hostPoolCount;
+  private List<Peer> pool = List.of();
   private List<Peer> outsiders = List.of();
 
   Assignment(
@@ -110,6 +110,7 @@ final class Assignment {
     revision = members.getRevision();
     List<Peer> ranked = rankPeers(listEligiblePeers());
     List<Peer> peers = ranked.subList(0, Math.min(MAX_POOL_SIZE, ranked.size()));
+    pool = peers;
     outsiders = ranked.subList(peers.size(), ranked.size());
     isInPool = outsiders.isEmpty() || peers.contains(self);
     hostPoolCount =
@@ -160,10 +161,12 @@ final class Assignment {
   }
 
   private boolean hasAllCandidates() {
-    Set<Peer> missing = new HashSet<>();
-    candidatesByShard.forEach(missing::addAll);
-    members.getMembers().forEach(missing::remove);
-    return missing.isEmpty();
+    return pool.stream()
+        .allMatch(
+            peer ->
+                members.findIndex(peer) >= 0
+                    || candidatesByShard.stream()
+                        .noneMatch(candidates -> candidates.contains(peer)));
   }
 
   /**
@@ -179,21 +182,25 @@ final class Assignment {
 
   /**
    * Returns the index of the next candidate of {@code shard}. It ranks by spare capacity, then by a
-   * host other than the owner's, then by weight.
+   * host other than the owner's, then by one other than the standby's, then by weight.
    */
   private int selectBest(List<Peer> peers, int shard, int[] dutyCounts, int maxDutyCount) {
     List<Peer> candidates = candidatesByShard.get(shard);
     String ownerHost = candidates.isEmpty() ? "" : candidates.getFirst().address().host();
+    String lastHost = candidates.isEmpty() ? "" : candidates.getLast().address().host();
     int bestIndex = 0;
     long bestScore = -1;
     for (int index = 0; index < peers.size(); index++) {
       Peer peer = peers.get(index);
       long score =
-          Rendezvous.computeWeight(peer.address(), SUBJECT_BASE + shard) >>> 3
+          Rendezvous.computeWeight(peer.address(), SUBJECT_BASE + shard) >>> 4
               | (dutyCounts[index] < maxDutyCount ? 1L << 62 : 0)
-              | 1L << 61;
+              | 3L << 60;
       if (score > bestScore && peer.address().host().equals(ownerHost)) {
         score -= 1L << 61;
+      }
+      if (score > bestScore && peer.address().host().equals(lastHost)) {
+        score -= 1L << 60;
       }
       if (score > bestScore && !candidates.contains(peer)) {
         bestScore = score;

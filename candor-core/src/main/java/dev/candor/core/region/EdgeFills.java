@@ -33,8 +33,11 @@ import org.jspecify.annotations.Nullable;
 public final class EdgeFills implements StateMachine {
   private static final long STEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
-  /** The routes of idle slots are checked this often, unless this edge waits for a peer. */
+  /** An edge of the pool checks all routes this often, and in each check while it doubts a peer. */
   private static final long ROUTES_INTERVAL_NANOS = 2 * Report.IDLE_INTERVAL_NANOS;
+
+  /** Any other edge would spend more on these checks than on its few misses. */
+  private static final long OUTSIDER_ROUTES_INTERVAL_NANOS = 8 * ROUTES_INTERVAL_NANOS;
 
   private final RegionContext context;
   private final PageOwners pageOwners;
@@ -47,7 +50,7 @@ public final class EdgeFills implements StateMachine {
   private long nextRoutesNanos = Stamps.NONE;
   private boolean hasPeer;
   private boolean hasTimer;
-  private boolean wasWaiting;
+  private boolean hadDoubt;
   private boolean isLeaving;
   private boolean isCompacting;
   private long pollNanos;
@@ -228,7 +231,7 @@ public final class EdgeFills implements StateMachine {
     }
     context.store().releaseEvicted();
     // The routes of an idle edge are checked in the polls that its membership needs anyway.
-    hasTimer = !activeShards.isEmpty() || !context.peers().isIdle() || wasWaiting;
+    hasTimer = !activeShards.isEmpty() || !context.peers().isIdle() || hadDoubt;
     long checkNanos = hasTimer ? nextCheckNanos : Long.MAX_VALUE;
     long deadlineNanos = isDropping || isCompacting ? nowNanos + STEP_INTERVAL_NANOS : checkNanos;
     for (int shard = findActive(0); shard >= 0; shard = findActive(shard + 1)) {
@@ -251,18 +254,26 @@ public final class EdgeFills implements StateMachine {
           .setPoolRole(context.assignment().isInPool(), context.assignment().getHostPoolCount());
     }
     context.peers().sendPings();
-    boolean isWaiting = context.peers().isWaiting();
-    boolean checksAllRoutes =
-        nowNanos >= nextRoutesNanos || isReassigned || isWaiting || wasWaiting;
-    wasWaiting = isWaiting;
-    nextRoutesNanos = checksAllRoutes ? nowNanos + ROUTES_INTERVAL_NANOS : nextRoutesNanos;
+    boolean hasDoubt = context.peers().hasDoubt();
+    boolean checksAllRoutes = nowNanos >= nextRoutesNanos || isReassigned || hasDoubt || hadDoubt;
+    hadDoubt = hasDoubt;
+    if (checksAllRoutes) {
+      nextRoutesNanos =
+          nowNanos
+              + (context.assignment().isInPool()
+                  ? ROUTES_INTERVAL_NANOS
+                  : OUTSIDER_ROUTES_INTERVAL_NANOS);
+    }
     boolean isReporting = false;
     HolderRoutes changed = routes;
     for (int shard = 0; shard < slots.length; shard++) {
       Slot slot = slots[shard];
       if (slot == null && checksAllRoutes) {
         changed = changed.withHolder(shard, FlightRouter.selectPreferredHolder(context, shard), 0);
-      } else if (slot != null && (checksAllRoutes || slot.isRouteOutdated())) {
+      } else if (slot != null
+          && (checksAllRoutes
+              || (activeShards.get(shard)
+                  && (slot.isRouteOutdated() || routes.getHolder(shard) == null)))) {
         changed = changed.withHolder(shard, slot.selectHolder(nowNanos), slot.getRouteStamp());
       }
       if (slot != null && activeShards.get(shard)) {

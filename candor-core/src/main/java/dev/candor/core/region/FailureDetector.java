@@ -31,6 +31,7 @@ final class FailureDetector {
   private final Map<Peer, PeerRecord> records = new LinkedHashMap<>();
   private final PingBudget budget = new PingBudget();
   private long membersRevision = Long.MIN_VALUE;
+  private long nextShareNanos;
   private long pollNanos = Stamps.NONE;
   private long runningNanos;
   private long roundTripNanos;
@@ -50,9 +51,14 @@ final class FailureDetector {
     return records.isEmpty();
   }
 
-  /** Returns whether any reply is outstanding. */
-  boolean isWaiting() {
-    return records.values().stream().anyMatch(PeerRecord::isWaiting);
+  /** Returns whether any edge may be other than healthy. */
+  boolean hasDoubt() {
+    for (PeerRecord record : records.values()) {
+      if (record.isOverdue(runningNanos)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
@@ -122,7 +128,7 @@ final class FailureDetector {
     PeerRecord record = records.get(peer);
     Verdict verdict = Verdict.HEALTHY;
     if (record != null) {
-      // The search of the members takes linear time, so it runs only if it can fail the edge.
+      // An edge without duties counts as suspected only once that can fail it.
       boolean isSuspected =
           record.getUnacknowledgedNanos(runningNanos) >= PeerRecord.RECEIPT_TIMEOUT_NANOS
               ? isSuspected(peer)
@@ -160,7 +166,7 @@ final class FailureDetector {
 
   /** Returns whether the membership suspects {@code peer}, or gives it no duties. */
   boolean isSuspected(Peer peer) {
-    return members.isSuspected(peer.address()) || !members.getMembers().contains(peer);
+    return members.isSuspected(peer.address()) || members.findIndex(peer) < 0;
   }
 
   /**
@@ -179,7 +185,7 @@ final class FailureDetector {
    */
   boolean checkHasPeer() {
     List<Peer> peers = members.getMembers();
-    int firstIndex = peers.indexOf(self) + 1;
+    int firstIndex = members.findIndex(self) + 1;
     boolean hasPeer = false;
     for (int offset = 0; offset < Math.min(MAX_PROBED_PEER_COUNT, peers.size()); offset++) {
       Peer peer = peers.get((firstIndex + offset) % peers.size());
@@ -303,7 +309,10 @@ final class FailureDetector {
   }
 
   private void updateBudgetShare() {
-    if (membersRevision != members.getRevision()) {
+    // A failed host changes the members hundreds of times, and each count visits all of them.
+    if (membersRevision != members.getRevision() && runningNanos >= nextShareNanos) {
+      nextShareNanos =
+          runningNanos + MemberView.getUpdateIntervalNanos(members.getMembers().size());
       membersRevision = members.getRevision();
       long otherCount =
           members.getMembers().stream()

@@ -236,6 +236,12 @@ final class PeerRecord {
     return echoRoundTripNanos;
   }
 
+  /** Returns whether it waits for more than the reply to a recent ping. */
+  boolean isOverdue(long nowNanos) {
+    return measureWaitNanos(unansweredSinceNanos, nowNanos) >= PING_INTERVAL_NANOS
+        || Math.min(fillSilentSinceNanos, lateSinceNanos) != NOT_WAITING;
+  }
+
   boolean isWaiting() {
     return isUnanswered() || fillSilentSinceNanos != NOT_WAITING || lateSinceNanos != NOT_WAITING;
   }

@@ -49,6 +49,23 @@ class AssignmentTest {
         .containsOnly(3L, 4L);
   }
 
+  /** Only the last slots may find no spare capacity on a third host. */
+  @Test
+  void candidatesOfASlotAreOnThreeHosts() {
+    List<Peer> members =
+        IntStream.range(0, 1_337)
+            .mapToObj(
+                index ->
+                    new Peer("edge", Role.EDGE, "region", new Address("h" + index % 7, index), 1))
+            .toList();
+
+    assertThat(assignSlots(members))
+        .filteredOn(
+            candidates ->
+                candidates.stream().map(peer -> peer.address().host()).distinct().count() < 3)
+        .hasSizeLessThanOrEqualTo(2);
+  }
+
   @Test
   void everyEdgeOfASmallRegionOwnsSlots() {
     assertThat(countDuties(createMembers(6), 1)).hasSize(6);
