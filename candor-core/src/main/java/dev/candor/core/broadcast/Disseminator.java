@@ -226,9 +226,9 @@ public final class Disseminator implements StateMachine {
   }
 
   private void recordLargeRows(DeltaFrame frame, long nowNanos) {
-    int rowCount = frame.countLargeIds() == 0 ? 0 : frame.getRowCount();
+    int rowCount = frame.getLargeIdCount() == 0 ? 0 : frame.getRowCount();
     for (int index = 0; index < rowCount; index++) {
-      if (frame.getLargeKeySet(index).size() > 0) {
+      if (frame.isLarge(index)) {
         getStripe(frame.getShard(index)).selector.recordLargeRow(frame.getRow(index), nowNanos);
       }
     }
@@ -388,13 +388,16 @@ public final class Disseminator implements StateMachine {
     }
     stripes.forEach(stripe -> stripe.setNeighbors(members.getNeighbors()));
     String host = self.address().host();
-    context
-        .pushInterval()
-        .setHostEdgeCount(
-            peers.stream()
-                .map(Peer::address)
-                .filter(address -> address.host().equals(host) && !address.equals(self.address()))
-                .count());
+    long edgeCount =
+        peers.stream()
+            .map(Peer::address)
+            .filter(address -> address.host().equals(host) && !address.equals(self.address()))
+            .count();
+    context.pushInterval().setHostEdgeCount(edgeCount);
+    boolean isInsideHost =
+        edgeCount >= MemberView.PACKED_HOST_EDGE_COUNT
+            && stripes.stream().noneMatch(Stripe::isHostRoot);
+    relay.feed.log.setMaxBytes(isInsideHost ? Feed.PACKED_LOG_BYTES : Feed.LOG_BYTES);
   }
 
   /** Lists edges of other regions through which {@code shard} can be reached, best first. */

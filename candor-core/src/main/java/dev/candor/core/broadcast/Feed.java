@@ -10,7 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The streams that a node offers to its subscribers. Arrays are indexed by shard. */
 final class Feed {
-  private static final long LOG_BYTES = 24 << 20;
+  static final long LOG_BYTES = 24 << 20;
+
+  /** Inside a packed host, whose root has the rest: about 4 s of the reference stream. */
+  static final long PACKED_LOG_BYTES = 4 << 20;
 
   private record Request(int shard, long tick) {}
 

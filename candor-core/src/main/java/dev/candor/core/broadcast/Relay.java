@@ -133,7 +133,7 @@ final class Relay implements StateMachine {
       restartStream(row.shard(), nowNanos);
     }
     feed.log.append(row);
-    bundleBytes += row.getLargeKeySet().getEncodedBytes();
+    bundleBytes += row.getLargeKeySetBytes();
     if (isBundled) {
       scheduleFlush(intervalNanos, bundle.addRow(row.shard(), nowNanos));
     } else {

@@ -108,6 +108,11 @@ final class Stripe {
         && selector.getSilenceDeadlineNanos() < nowNanos - context.settings().renewNanos();
   }
 
+  /** Returns whether the stream enters this edge's host here. */
+  boolean isHostRoot() {
+    return position.depth() == 0 || !position.parents().getFirst().host().equals(host);
+  }
+
   boolean isRelay() {
     return position.isRelay() || isGateway();
   }

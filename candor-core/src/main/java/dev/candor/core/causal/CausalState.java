@@ -189,8 +189,8 @@ public final class CausalState {
     boolean hasNewTicks = row.toTick() > previousTick;
     // The stamp of an earlier tick also holds for every later one.
     long tick = Math.max(previousTick, row.toTick());
-    KeySet largeKeySet = hasNewTicks ? row.getLargeKeySet() : KeySet.EMPTY;
-    stream.recentDeltas.addInOrder(tick, largeKeySet, keyIds, idCount, stampNanos, nowNanos);
+    DeltaRow largeRow = hasNewTicks && row.isLarge() ? row : null;
+    stream.recentDeltas.addInOrder(tick, largeRow, keyIds, idCount, stampNanos, nowNanos);
     CommitTimes times = row.getCommitTimes();
     if (times != null) {
       stream.addCommitTimes(row.toDelta(KeySet.EMPTY), times, isJoin, stampNanos, nowNanos);
@@ -219,6 +219,7 @@ public final class CausalState {
 
   /** Follows the rows of one update. */
   void finishRows(long nowNanos) {
+    tickListener.finishTicks();
     dependencies.finishRows(nowNanos);
     if (applied.isUpdateDue()) {
       publishApplied();

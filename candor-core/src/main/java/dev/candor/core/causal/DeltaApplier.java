@@ -45,15 +45,15 @@ final class DeltaApplier {
   }
 
   /**
-   * Applies a frame whose rows all continue their streams, each with its element of {@code
-   * stampsNanos}.
+   * Applies a frame without a gap. The arrays have the fields of a {@link Decision} for each row.
    */
-  void applyFrame(DeltaFrame frame, long[] stampsNanos, long nowNanos) {
+  void applyFrame(DeltaFrame frame, long[] previousTicks, long[] stampsNanos, long nowNanos) {
     invalidator.prepareRows(stampsNanos.length);
     long idCount = 0;
     for (int index = 0; index < stampsNanos.length; index++) {
       DeltaRow row = frame.getRow(index);
-      idCount += applyRow(row, /* isGap= */ false, row.fromTick(), stampsNanos[index], nowNanos);
+      idCount +=
+          applyRow(row, /* isGap= */ false, previousTicks[index], stampsNanos[index], nowNanos);
     }
     finishRows(idCount, nowNanos);
   }
@@ -119,7 +119,7 @@ final class DeltaApplier {
       // Until the drop has ended, a reader may hold an unconfirmed entry of a replaced history.
       stream.missedTicks = MissedTicks.NONE;
     } else if (hasNewTicks && row.isLarge()) {
-      invalidator.invalidate(row.toDelta());
+      invalidator.invalidate(row.toLargeInvalidation());
     } else if (hasNewTicks) {
       invalidator.invalidateIds(row.shard(), row.fromTick(), row.toTick(), keyIds, 0, packedCount);
     }
@@ -132,6 +132,6 @@ final class DeltaApplier {
       state.advance(row, keyIds, packedCount, stampNanos, nowNanos);
     }
     stream.recordSeenRow(row);
-    return isGap || !hasNewTicks ? 0 : packedCount + row.getLargeKeySet().size();
+    return isGap || !hasNewTicks ? 0 : row.getIdCount();
   }
 }

@@ -101,7 +101,7 @@ public final class DeltaReceiver implements DeltaSink {
     if (!isInHistory(row)) {
       return Outcome.UNKNOWN_EPOCH;
     }
-    long stampNanos = combineStamps(shard, row.stampNanos());
+    long stampNanos = combineStamps(stampsNanos[shard], row.stampNanos());
     long receivedTick = receivedTicks[shard];
     Outcome outcome = Outcome.ADVANCED;
     if (receivedTick == 0) {
@@ -123,7 +123,7 @@ public final class DeltaReceiver implements DeltaSink {
       stampsNanos[shard] = stampNanos;
     }
     recordSeenRow(row.frame(), row.index(), shard, row.toTick());
-    largeIdCount += row.getLargeKeySet().size();
+    largeIdCount += row.isLarge() ? row.getIdCount() : 0;
     decisions.add(new Decision(row, outcome == Outcome.GAP, receivedTick, stampNanos));
     return outcome;
   }
@@ -134,18 +134,20 @@ public final class DeltaReceiver implements DeltaSink {
       return false;
     }
     finishRows(nowNanos);
+    long[] previousTicks = new long[frame.getRowCount()];
     long[] rowStampsNanos = new long[frame.getRowCount()];
     for (int row = 0; row < rowStampsNanos.length; row++) {
       int shard = frame.getShard(row);
+      previousTicks[row] = receivedTicks[shard];
       receivedTicks[shard] = frame.getToTick(row);
-      stampsNanos[shard] = combineStamps(shard, frame.getStampNanos(row));
+      stampsNanos[shard] = combineStamps(stampsNanos[shard], frame.getStampNanos(row));
       rowStampsNanos[row] = stampsNanos[shard];
       recordSeenRow(frame, row, shard, receivedTicks[shard]);
     }
     updates.addUpdate(
-        applyNanos -> applier.applyFrame(frame, rowStampsNanos, applyNanos),
+        applyNanos -> applier.applyFrame(frame, previousTicks, rowStampsNanos, applyNanos),
         rowStampsNanos.length,
-        frame.countLargeIds() > MAX_QUICK_ID_COUNT,
+        frame.getLargeIdCount() > MAX_QUICK_ID_COUNT,
         nowNanos);
     return true;
   }
@@ -232,22 +234,29 @@ public final class DeltaReceiver implements DeltaSink {
 
   private boolean continuesStreams(DeltaFrame frame) {
     int previousShard = -1;
-    long previousTick = 0;
+    long tick = 0;
+    long stampNanos = Stamps.NONE;
     for (int row = 0; row < frame.getRowCount(); row++) {
       int shard = frame.getShard(row);
-      if (shard >= receivedTicks.length) {
-        return false;
-      }
-      long receivedTick = shard == previousShard ? previousTick : receivedTicks[shard];
-      previousShard = shard;
-      previousTick = frame.getToTick(row);
-      if (receivedTick == 0
-          || frame.getFromTick(row) != receivedTick
-          || previousTick == receivedTick
+      if (shard >= receivedTicks.length
+          || receivedTicks[shard] == 0
           || frame.getIncarnation(row) != incarnations[shard]
           || frame.getEpoch(row) != epochs[shard]) {
         return false;
       }
+      if (shard != previousShard) {
+        previousShard = shard;
+        tick = receivedTicks[shard];
+        stampNanos = stampsNanos[shard];
+      }
+      long fromTick = frame.getFromTick(row);
+      long toTick = frame.getToTick(row);
+      long nextStampNanos = combineStamps(stampNanos, frame.getStampNanos(row));
+      if (toTick > tick ? fromTick > tick : (fromTick != tick || nextStampNanos == stampNanos)) {
+        return false;
+      }
+      tick = toTick;
+      stampNanos = nextStampNanos;
     }
     return true;
   }
@@ -255,8 +264,8 @@ public final class DeltaReceiver implements DeltaSink {
   /**
    * An earlier run of this edge may have served any write that was sealed before this one began.
    */
-  private long combineStamps(int shard, long rowStampNanos) {
-    return Math.max(stampsNanos[shard], rowStampNanos >= startNanos ? rowStampNanos : Stamps.NONE);
+  private long combineStamps(long stampNanos, long rowStampNanos) {
+    return Math.max(stampNanos, rowStampNanos >= startNanos ? rowStampNanos : Stamps.NONE);
   }
 
   private void recordSeenRow(DeltaFrame frame, int row, int shard, long toTick) {

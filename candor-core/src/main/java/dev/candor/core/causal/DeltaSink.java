@@ -31,8 +31,8 @@ public interface DeltaSink {
   Outcome acceptRow(DeltaRow row, long nowNanos);
 
   /**
-   * Takes all rows of {@code frame} if each starts at its shard's received tick, has later ticks
-   * and is of the current epoch, so that each is {@link Outcome#ADVANCED}. Otherwise it changes
+   * Takes all rows of {@code frame} if each is of the current epoch, and either advances its
+   * shard's received tick without a gap or gives that tick a later stamp. Otherwise it changes
    * nothing.
    */
   boolean tryAcceptFrame(DeltaFrame frame, long nowNanos);

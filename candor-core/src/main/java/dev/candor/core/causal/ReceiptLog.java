@@ -1,6 +1,7 @@
 package dev.candor.core.causal;
 
-import dev.candor.core.delta.KeySet;
+import dev.candor.core.delta.DeltaFrame;
+import dev.candor.core.delta.DeltaRow;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,10 @@ final class ReceiptLog {
   private static final int PREVIOUS_TICK = 2;
   private static final int STAMP = 4;
 
-  /** The number of IDs, or the complement of an index into {@link Chunk#largeKeySets}. */
+  /**
+   * The number of IDs, or the complement of an index into {@link Chunk#largeFrames}. In that case,
+   * one word with the row follows the header.
+   */
   private static final int ID_COUNT = 6;
 
   private static final int HEADER_LENGTH = 7;
@@ -54,14 +58,19 @@ final class ReceiptLog {
           return true;
         }
       }
-      return idCount < 0 && chunk.largeKeySets.get(~idCount).contains(keyId);
+      return idCount < 0
+          && chunk
+              .largeFrames
+              .get(~idCount)
+              .getRow(chunk.words[offset + HEADER_LENGTH])
+              .contains(keyId);
     }
   }
 
   /** Consecutive receipts that expire together. */
   private static final class Chunk {
     final int[] words = new int[CHUNK_LENGTH];
-    final List<KeySet> largeKeySets = new ArrayList<>();
+    final List<DeltaFrame> largeFrames = new ArrayList<>();
     long lastArrivalNanos;
 
     long getLong(int index) {
@@ -86,16 +95,17 @@ final class ReceiptLog {
     this.retentionNanos = retentionNanos;
   }
 
-  /** Adds a receipt of {@code largeKeySet} or else {@code keyIds}, and returns its address. */
+  /** Adds a receipt of {@code largeRow} or else {@code keyIds}, and returns its address. */
+  @SuppressWarnings("ReferenceEquality")
   long add(
       long previousAddress,
       long previousTick,
-      KeySet largeKeySet,
+      @Nullable DeltaRow largeRow,
       int[] keyIds,
       int idCount,
       long stampNanos,
       long nowNanos) {
-    int length = HEADER_LENGTH + idCount;
+    int length = HEADER_LENGTH + (largeRow == null ? idCount : 1);
     if (lastChunkLength + length > CHUNK_LENGTH
         || nowNanos - lastChunkStartNanos > retentionNanos / 2) {
       startChunk(nowNanos);
@@ -107,12 +117,15 @@ final class ReceiptLog {
     chunk.setLong(offset + PREVIOUS_ADDRESS, previousAddress);
     chunk.setLong(offset + PREVIOUS_TICK, previousTick);
     chunk.setLong(offset + STAMP, stampNanos);
-    if (largeKeySet.size() == 0) {
+    if (largeRow == null) {
       chunk.words[offset + ID_COUNT] = idCount;
       System.arraycopy(keyIds, 0, chunk.words, offset + HEADER_LENGTH, idCount);
     } else {
-      chunk.words[offset + ID_COUNT] = ~chunk.largeKeySets.size();
-      chunk.largeKeySets.add(largeKeySet);
+      if (chunk.largeFrames.isEmpty() || chunk.largeFrames.getLast() != largeRow.frame()) {
+        chunk.largeFrames.add(largeRow.frame());
+      }
+      chunk.words[offset + ID_COUNT] = ~(chunk.largeFrames.size() - 1);
+      chunk.words[offset + HEADER_LENGTH] = largeRow.index();
     }
     return firstAddress + (chunks.size() - 1L) * CHUNK_LENGTH + offset;
   }
@@ -131,7 +144,7 @@ final class ReceiptLog {
     Chunk expired = null;
     while (!chunks.isEmpty() && nowNanos - chunks.getFirst().lastArrivalNanos > retentionNanos) {
       expired = chunks.removeFirst();
-      expired.largeKeySets.clear();
+      expired.largeFrames.clear();
       firstAddress += CHUNK_LENGTH;
     }
     chunks.add(expired == null ? new Chunk() : expired);

@@ -1,9 +1,10 @@
 package dev.candor.core.causal;
 
 import dev.candor.core.delta.DeltaRow;
-import dev.candor.core.delta.KeySet;
+import dev.candor.core.delta.FrameBuilder;
 import dev.candor.core.lease.Stamps;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -65,12 +66,25 @@ final class RecentDeltas {
     isRetentionExtended = true;
   }
 
-  /** Records the ticks through {@code toTick}, with {@code largeKeySet} or else {@code keyIds}. */
+  /**
+   * Records the ticks through {@code toTick}, with the IDs of {@code largeRow} or else {@code
+   * keyIds}.
+   */
   void addInOrder(
-      long toTick, KeySet largeKeySet, int[] keyIds, int idCount, long stampNanos, long nowNanos) {
+      long toTick,
+      @Nullable DeltaRow largeRow,
+      int[] keyIds,
+      int idCount,
+      long stampNanos,
+      long nowNanos) {
     ReceiptLog log = isRetentionExtended ? logs.extended : logs.standard;
+    // A receipt retains its row's frame, and the extended log has only a few of its shards.
+    DeltaRow retainedRow =
+        largeRow != null && isRetentionExtended
+            ? FrameBuilder.packRows(List.of(largeRow)).getFirst().getRow(0)
+            : largeRow;
     lastAddress =
-        log.add(lastAddress, lastTick, largeKeySet, keyIds, idCount, stampNanos, nowNanos);
+        log.add(lastAddress, lastTick, retainedRow, keyIds, idCount, stampNanos, nowNanos);
     lastTick = toTick;
     while (hasOutOfOrder && outOfOrder.getFirst().toTick() <= toTick) {
       outOfOrder.removeFirst();

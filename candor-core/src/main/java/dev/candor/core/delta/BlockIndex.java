@@ -11,9 +11,9 @@ final class BlockIndex {
   private int blockCount;
   private int idCount;
 
-  /** Validates and indexes {@code bytes} in one pass. */
-  BlockIndex(byte[] bytes) {
-    for (int offset = 0, endId = 0; offset < bytes.length; ) {
+  /** Validates and indexes {@code bytes[start, end)} in one pass. */
+  BlockIndex(byte[] bytes, int start, int end) {
+    for (int offset = start, endId = 0; offset < end; ) {
       BlockHeader header = BlockHeader.decode(bytes, offset);
       if (header.firstId() < endId) {
         throw header.createException();
@@ -25,7 +25,7 @@ final class BlockIndex {
       }
       firstIds[blockCount] = header.firstId();
       blocks[blockCount++] = block;
-      if (block.getIdCount() > Integer.MAX_VALUE - idCount) {
+      if (block.getEndOffset() > end || block.getIdCount() > Integer.MAX_VALUE - idCount) {
         throw header.createException();
       }
       idCount += block.getIdCount();

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,9 @@ public final class DeltaFrame {
   /** The age of a row without a stamp. It exceeds every age that a clock sample could translate. */
   static final long NO_STAMP_AGE = 4_095;
 
+  static final @Nullable RowFields[] NO_FIELDS = {};
+
+  private static final int[] NO_RANGES = {};
   private static final long MAX_TICK = 1L << 60;
   private static final long MAX_STAMP = -(Stamps.NONE >> STAMP_SHIFT);
 
@@ -57,27 +61,34 @@ public final class DeltaFrame {
   final byte[] body;
 
   final Columns columns;
+  final LargeKeySets largeSets;
   private final int rowCount;
   private final long baseStampNanos;
 
   /** By row; null where a row has none, and empty if no row has any. */
   private final @Nullable RowFields[] fields;
 
-  DeltaFrame(byte[] body, int rowCount, @Nullable RowFields[] fields, long baseStampNanos) {
-    this(body, new Columns(body, COLUMN_COUNT, rowCount), rowCount, fields, baseStampNanos);
-  }
+  /** The estimated size on the wire of the large sets and the fields. */
+  private final int fieldBytes;
 
-  private DeltaFrame(
+  DeltaFrame(
       byte[] body,
       Columns columns,
       int rowCount,
+      LargeKeySets largeSets,
       @Nullable RowFields[] fields,
       long baseStampNanos) {
     this.body = body;
     this.columns = columns;
     this.rowCount = rowCount;
+    this.largeSets = largeSets;
     this.fields = fields;
     this.baseStampNanos = Math.max(baseStampNanos, Stamps.NONE);
+    int byteCount = 0;
+    for (int row = 0; row < rowCount && (largeSets.getIdCount() > 0 || fields.length > 0); row++) {
+      byteCount += estimateFieldBytes(row);
+    }
+    fieldBytes = byteCount;
   }
 
   public static DeltaFrame decode(WireReader reader) {
@@ -88,20 +99,40 @@ public final class DeltaFrame {
           "a frame's row count " + rowCount + " or stamp " + stamp + " is out of range");
     }
     byte[] body = reader.readPaddedBytes(Bits.PADDING_BYTES);
+    Columns columns = new Columns(body, COLUMN_COUNT, rowCount);
+    validateRows(columns, rowCount, body.length - Bits.PADDING_BYTES);
     int fieldsCount = reader.readVarInt(rowCount);
-    @Nullable RowFields[] fields = new RowFields[fieldsCount == 0 ? 0 : rowCount];
-    DeltaFrame frame = new DeltaFrame(body, rowCount, fields, stamp << STAMP_SHIFT);
-    frame.validateRows();
+    int startBytes = reader.getRemainingBytes();
+    @Nullable RowFields[] fields = NO_FIELDS;
+    // By row, the offset and the length of its key set.
+    int[] ranges = NO_RANGES;
     for (int count = 0; count < fieldsCount; count++) {
       int header = reader.readVarInt((rowCount << RowFields.FLAG_BITS) - 1);
       int row = header >>> RowFields.FLAG_BITS;
-      RowFields decoded = RowFields.decode(reader, header, frame.getToTick(row));
-      if (decoded.largeKeySet().size() > 0 && frame.columns.getValue(ID_COUNT, row) > 0) {
+      if ((header & RowFields.HAS_KEY_SET) != 0) {
+        ranges = ranges.length == 0 ? new int[2 * rowCount] : ranges;
+        ranges[2 * row + 1] = reader.readVarInt(reader.getRemainingBytes());
+        ranges[2 * row] = startBytes - reader.getRemainingBytes();
+        reader.skipBytes(ranges[2 * row + 1]);
+      }
+      RowFields decoded = RowFields.decode(reader, header, columns.getValue(TO_TICK, row));
+      if (decoded != null) {
+        fields = fields.length == 0 ? new RowFields[rowCount] : fields;
+        fields[row] = decoded;
+      }
+    }
+    LargeKeySets largeSets =
+        ranges.length == 0
+            ? LargeKeySets.NONE
+            : new LargeKeySets(
+                reader.copyLastBytes(startBytes - reader.getRemainingBytes()), rowCount);
+    for (int row = 0; row < ranges.length / 2; row++) {
+      largeSets.parseSet(row, ranges[2 * row], ranges[2 * row + 1]);
+      if (largeSets.getIdCount(row) > 0 && columns.getValue(ID_COUNT, row) > 0) {
         throw new MalformedMessageException("row " + row + " of a frame has two key sets");
       }
-      fields[row] = decoded;
     }
-    return frame;
+    return new DeltaFrame(body, columns, rowCount, largeSets, fields, stamp << STAMP_SHIFT);
   }
 
   public void encode(WireWriter writer) {
@@ -109,12 +140,19 @@ public final class DeltaFrame {
     writer.writeVarLong(rowCount);
     writer.writeVarLong(getBodyBytes());
     writer.writeRawBytes(body, 0, getBodyBytes());
-    writer.writeVarLong(
-        fields.length == 0 ? 0 : Arrays.stream(fields).filter(Objects::nonNull).count());
-    for (int row = 0; row < fields.length; row++) {
-      RowFields rowFields = fields[row];
-      if (rowFields != null) {
-        rowFields.encode(writer, row, getToTick(row));
+    int flaggedCount = 0;
+    for (int row = 0; fieldBytes > 0 && row < rowCount; row++) {
+      flaggedCount += getFlags(row) == 0 ? 0 : 1;
+    }
+    writer.writeVarLong(flaggedCount);
+    for (int row = 0; flaggedCount > 0 && row < rowCount; row++) {
+      int flags = getFlags(row);
+      if (flags != 0) {
+        writer.writeVarLong(row << RowFields.FLAG_BITS | flags);
+        if ((flags & RowFields.HAS_KEY_SET) != 0) {
+          largeSets.encodeSet(row, writer);
+        }
+        getFields(row).encode(writer, getToTick(row));
       }
     }
   }
@@ -126,7 +164,7 @@ public final class DeltaFrame {
 
   /** Returns a frame that shares this one's bytes. */
   public DeltaFrame withBaseStamp(long stampNanos) {
-    return new DeltaFrame(body, columns, rowCount, fields, stampNanos);
+    return new DeltaFrame(body, columns, rowCount, largeSets, fields, stampNanos);
   }
 
   public int getRowCount() {
@@ -196,19 +234,14 @@ public final class DeltaFrame {
     return true;
   }
 
-  /** Returns the IDs of a {@linkplain DeltaRow#isLarge large} row, and otherwise the empty set. */
-  public KeySet getLargeKeySet(int row) {
-    RowFields rowFields = findFields(row);
-    return rowFields == null ? KeySet.EMPTY : rowFields.largeKeySet();
+  /** Returns whether the IDs of {@code row} are a {@link KeySet}, as in storms and heals. */
+  public boolean isLarge(int row) {
+    return largeSets.getIdCount(row) > 0;
   }
 
   /** Returns the number of IDs in all large rows. */
-  public long countLargeIds() {
-    long idCount = 0;
-    for (int row = 0; row < fields.length; row++) {
-      idCount += getLargeKeySet(row).size();
-    }
-    return idCount;
+  public long getLargeIdCount() {
+    return largeSets.getIdCount();
   }
 
   public List<DeltaRow> listRows() {
@@ -235,16 +268,12 @@ public final class DeltaFrame {
 
   /** Returns an upper estimate of the encoded size. */
   public int estimateWireBytes() {
-    int byteCount = 12 + getBodyBytes();
-    for (RowFields rowFields : fields) {
-      byteCount += rowFields == null ? 0 : rowFields.estimateWireBytes();
-    }
-    return byteCount;
+    return 12 + getBodyBytes() + fieldBytes;
   }
 
   /** Returns an estimate of the retained heap, with compressed references. */
   public int estimateHeapBytes() {
-    int byteCount = 280 + body.length;
+    int byteCount = 280 + body.length + largeSets.estimateHeapBytes();
     for (RowFields rowFields : fields) {
       byteCount += rowFields == null ? 0 : rowFields.estimateHeapBytes();
     }
@@ -253,6 +282,21 @@ public final class DeltaFrame {
 
   @Nullable RowFields findFields(int row) {
     return fields.length == 0 ? null : fields[row];
+  }
+
+  RowFields getFields(int row) {
+    return Objects.requireNonNullElse(findFields(row), RowFields.NONE);
+  }
+
+  /** Returns an upper estimate of what follows the body on the wire for {@code row}. */
+  int estimateFieldBytes(int row) {
+    return getFlags(row) == 0
+        ? 0
+        : 8 + largeSets.getByteCount(row) + getFields(row).estimateWireBytes();
+  }
+
+  private int getFlags(int row) {
+    return (isLarge(row) ? RowFields.HAS_KEY_SET : 0) | getFields(row).getFlags();
   }
 
   /** Returns the offset of a row's payload in {@link #body}, or for the row count its end. */
@@ -264,12 +308,13 @@ public final class DeltaFrame {
     return body.length - Bits.PADDING_BYTES;
   }
 
-  private void validateRows() {
+  private static void validateRows(Columns columns, int rowCount, int bodyBytes) {
     long previousShard = 0;
     long previousEnd = 0;
     for (int row = 0; row < rowCount; row++) {
       long shard = columns.getValue(SHARD, row);
       long end = columns.getValue(PAYLOAD_END, row);
+      long toTick = columns.getValue(TO_TICK, row);
       long lineageBits =
           columns.getValue(INCARNATION, row)
               | columns.getValue(EPOCH, row)
@@ -278,8 +323,8 @@ public final class DeltaFrame {
           || shard >= Topology.MAX_SHARD_COUNT
           || lineageBits >>> 62 != 0
           || columns.getValue(FIRST_ID, row) >>> 31 != 0
-          || Long.compareUnsigned(getToTick(row), MAX_TICK) > 0
-          || Long.compareUnsigned(columns.getValue(TICK_COUNT, row), getToTick(row)) > 0
+          || Long.compareUnsigned(toTick, MAX_TICK) > 0
+          || Long.compareUnsigned(columns.getValue(TICK_COUNT, row), toTick) > 0
           || Long.compareUnsigned(columns.getValue(AGE, row), NO_STAMP_AGE) > 0
           || !RowPayload.isValid(
               columns.getValue(ID_COUNT, row),
@@ -291,9 +336,9 @@ public final class DeltaFrame {
       previousShard = shard;
       previousEnd = end;
     }
-    if (columns.getEndOffset() + previousEnd != getBodyBytes()) {
+    if (columns.getEndOffset() + previousEnd != bodyBytes) {
       throw new MalformedMessageException(
-          "the payloads of a frame do not end at its " + getBodyBytes() + " bytes");
+          "the payloads of a frame do not end at its " + bodyBytes + " bytes");
     }
   }
 
@@ -303,7 +348,15 @@ public final class DeltaFrame {
         && baseStampNanos == frame.baseStampNanos
         && rowCount == frame.rowCount
         && Arrays.equals(body, frame.body)
-        && Arrays.equals(fields, frame.fields);
+        && Arrays.equals(fields, frame.fields)
+        && hasSameLargeSets(frame);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private boolean hasSameLargeSets(DeltaFrame other) {
+    return largeSets == other.largeSets
+        || IntStream.range(0, rowCount)
+            .allMatch(row -> largeSets.getSet(row).equals(other.largeSets.getSet(row)));
   }
 
   @Override

@@ -6,7 +6,6 @@ import java.nio.IntBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,16 +72,21 @@ public record DeltaRow(
 
   /** Returns whether the IDs are a {@link KeySet}, as in storms and heals. */
   public boolean isLarge() {
-    return getLargeKeySet().size() > 0;
+    return frame.isLarge(index);
   }
 
-  /** Returns the IDs of a large row, and the empty set for any other. */
+  /** Parses the IDs of a large row, and returns the empty set for any other. */
   public KeySet getLargeKeySet() {
-    return frame.getLargeKeySet(index);
+    return frame.largeSets.getSet(index);
+  }
+
+  /** Returns the encoded size of {@link #getLargeKeySet}. */
+  public int getLargeKeySetBytes() {
+    return frame.largeSets.getByteCount(index);
   }
 
   public int getIdCount() {
-    return getCount(DeltaFrame.ID_COUNT) + getLargeKeySet().size();
+    return getCount(DeltaFrame.ID_COUNT) + frame.largeSets.getIdCount(index);
   }
 
   public int getDependencyCount() {
@@ -133,15 +137,20 @@ public record DeltaRow(
 
   /** Returns an upper estimate of what this row adds to a frame. */
   public int estimateWireBytes() {
-    RowFields fields = frame.findFields(index);
+
     return 32
         + (frame.getPayloadOffset(index + 1) - frame.getPayloadOffset(index))
-        + (fields == null ? 0 : fields.estimateWireBytes());
+        + frame.estimateFieldBytes(index);
   }
 
   /** Converts this row. Fields of a later release are dropped. */
   public Delta toDelta() {
     return toDelta(isLarge() ? getLargeKeySet() : createKeySet(listIds()));
+  }
+
+  /** Converts a large row without its dependencies, which an invalidation does not need. */
+  public Delta toLargeInvalidation() {
+    return toDelta(getLargeKeySet(), Dependencies.NONE);
   }
 
   /** Converts this row with {@code keyIds} instead of its own. */
@@ -184,6 +193,6 @@ public record DeltaRow(
   }
 
   private RowFields getFields() {
-    return Objects.requireNonNullElse(frame.findFields(index), RowFields.NONE);
+    return frame.getFields(index);
   }
 }

@@ -39,12 +39,12 @@ public final class FrameBuilder {
     WireWriter body = new WireWriter(64 + payload.size());
     Columns.encode(values, 1, body);
     body.writeRawBytes(payload.getBuffer(), 0, payload.size());
-    RowFields fields =
-        new RowFields(isLarge ? delta.keyIds() : KeySet.EMPTY, delta.commitTimes(), addedFields);
-    return new DeltaFrame(
-        toPaddedArray(body),
+    RowFields fields = new RowFields(delta.commitTimes(), addedFields);
+    return finishFrame(
+        body,
         1,
-        fields.equals(RowFields.NONE) ? new RowFields[0] : new RowFields[] {fields},
+        isLarge ? LargeKeySets.of(delta.keyIds()) : LargeKeySets.NONE,
+        fields.equals(RowFields.NONE) ? DeltaFrame.NO_FIELDS : new RowFields[] {fields},
         delta.stampNanos());
   }
 
@@ -110,8 +110,9 @@ public final class FrameBuilder {
       baseStampNanos = Math.max(baseStampNanos, row.stampNanos());
     }
     long[] values = new long[DeltaFrame.COLUMN_COUNT * rowCount];
-    @Nullable RowFields[] fields = new RowFields[0];
+    @Nullable RowFields[] fields = DeltaFrame.NO_FIELDS;
     int payloadBytes = 0;
+    int largeBytes = 0;
     for (int index = 0; index < rowCount; index++) {
       DeltaRow row = rows.get(index);
       DeltaFrame frame = row.frame();
@@ -121,6 +122,7 @@ public final class FrameBuilder {
       payloadBytes += frame.getPayloadOffset(row.index() + 1) - frame.getPayloadOffset(row.index());
       values[DeltaFrame.PAYLOAD_END * rowCount + index] = payloadBytes;
       values[DeltaFrame.AGE * rowCount + index] = computeAge(row.stampNanos(), baseStampNanos);
+      largeBytes += row.getLargeKeySetBytes();
       if (frame.findFields(row.index()) != null) {
         fields = fields.length == 0 ? new RowFields[rowCount] : fields;
         fields[index] = frame.findFields(row.index());
@@ -133,12 +135,31 @@ public final class FrameBuilder {
       body.writeRawBytes(
           row.frame().body, offset, row.frame().getPayloadOffset(row.index() + 1) - offset);
     }
-    return new DeltaFrame(toPaddedArray(body), rowCount, fields, baseStampNanos);
+    LargeKeySets largeSets =
+        largeBytes == 0 ? LargeKeySets.NONE : new LargeKeySets(new byte[largeBytes], rowCount);
+    for (int index = 0, offset = 0; offset < largeBytes; index++) {
+      offset =
+          largeSets.copySet(
+              index, offset, rows.get(index).frame().largeSets, rows.get(index).index());
+    }
+    return finishFrame(body, rowCount, largeSets, fields, baseStampNanos);
   }
 
-  private static byte[] toPaddedArray(WireWriter body) {
+  private static DeltaFrame finishFrame(
+      WireWriter body,
+      int rowCount,
+      LargeKeySets largeSets,
+      @Nullable RowFields[] fields,
+      long baseStampNanos) {
     body.writeLowBytes(0, Bits.PADDING_BYTES);
-    return body.toByteArray();
+    byte[] bytes = body.toByteArray();
+    return new DeltaFrame(
+        bytes,
+        new Columns(bytes, DeltaFrame.COLUMN_COUNT, rowCount),
+        rowCount,
+        largeSets,
+        fields,
+        baseStampNanos);
   }
 
   /** An age is subtracted on other clocks, so it gets the allowance of a translation. */

@@ -2,6 +2,7 @@ package dev.candor.core.delta;
 
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
+import java.nio.ByteBuffer;
 import java.nio.IntBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -17,12 +18,16 @@ import org.jspecify.annotations.Nullable;
  * therefore forwards it with one copy, and history retains about 2 B per ID.
  */
 public final class KeySet {
-  public static final KeySet EMPTY = new KeySet(new byte[0], new int[0]);
+  public static final KeySet EMPTY = new KeySet(new byte[0], 0, 0, new int[0]);
 
   /** The approximate heap cost of a block's view and its elements in the arrays. */
   private static final int BLOCK_HEAP_BYTES = 56;
 
-  private final byte[] bytes;
+  /** The encoding is {@code bytes[offset, offset + byteCount)}. */
+  final byte[] bytes;
+
+  final int offset;
+  private final int byteCount;
   private final int size;
 
   /** The IDs of a small set, which is therefore decoded only once. */
@@ -31,33 +36,41 @@ public final class KeySet {
   /** Null exactly for a small set. */
   private final @Nullable BlockIndex blockIndex;
 
-  private KeySet(byte[] bytes, int[] decodedIds) {
+  private KeySet(byte[] bytes, int offset, int byteCount, int[] decodedIds) {
+    this.offset = offset;
+    this.byteCount = byteCount;
     this.bytes = bytes;
     this.size = decodedIds.length;
     this.decodedIds = decodedIds;
     this.blockIndex = null;
   }
 
-  private KeySet(byte[] bytes, BlockIndex blockIndex) {
+  private KeySet(byte[] bytes, int offset, int byteCount, BlockIndex blockIndex) {
+    this.offset = offset;
+    this.byteCount = byteCount;
     this.bytes = bytes;
     this.size = blockIndex.getIdCount();
     this.decodedIds = null;
     this.blockIndex = blockIndex;
   }
 
-  /** Validates {@code bytes}, which are not empty. */
-  private static KeySet parseBytes(byte[] bytes) {
-    BlockHeader header = BlockHeader.decode(bytes, 0);
+  /** Validates a range of {@code bytes}, and returns a set that shares them. */
+  static KeySet parseBytes(byte[] bytes, int offset, int byteCount) {
+    if (byteCount == 0) {
+      return EMPTY;
+    }
+    BlockHeader header = BlockHeader.decode(bytes, offset);
     if (header.kind() != BlockHeader.DISTANCES
         || header.elementCount() >= KeySetEncoder.BLOCK_CODES) {
-      return new KeySet(bytes, new BlockIndex(bytes));
+      return new KeySet(
+          bytes, offset, byteCount, new BlockIndex(bytes, offset, offset + byteCount));
     }
     RiceDecoder decoder = new RiceDecoder(bytes, header.bodyOffset(), header.parameter());
     int[] keyIds = decoder.readIds(header.firstId(), header.elementCount());
-    if (decoder.getOffset() != bytes.length) {
+    if (decoder.getOffset() != offset + byteCount) {
       throw header.createException();
     }
-    return new KeySet(bytes, keyIds);
+    return new KeySet(bytes, offset, byteCount, keyIds);
   }
 
   /** Returns the set of non-negative {@code keyIds}, which may be unsorted and repeated. */
@@ -113,16 +126,18 @@ public final class KeySet {
   }
 
   private static KeySet ofSorted(int[] sortedIds, int idCount) {
-    return idCount == 0 ? EMPTY : parseBytes(KeySetEncoder.encode(sortedIds, idCount));
+    byte[] bytes = KeySetEncoder.encode(sortedIds, idCount);
+    return parseBytes(bytes, 0, bytes.length);
   }
 
   public static KeySet decode(WireReader reader) {
     byte[] bytes = reader.readBytes();
-    return bytes.length == 0 ? EMPTY : parseBytes(bytes);
+    return parseBytes(bytes, 0, bytes.length);
   }
 
   public void encode(WireWriter writer) {
-    writer.writeBytes(bytes);
+    writer.writeVarLong(byteCount);
+    writer.writeRawBytes(bytes, offset, byteCount);
   }
 
   public int size() {
@@ -130,7 +145,7 @@ public final class KeySet {
   }
 
   public int getEncodedBytes() {
-    return bytes.length;
+    return byteCount;
   }
 
   /** Returns whether the set is held decoded, so that visiting it is as cheap as probing it. */
@@ -147,7 +162,7 @@ public final class KeySet {
 
   /** Returns an estimate of the heap in the set's arrays. */
   int estimateHeapBytes() {
-    return bytes.length
+    return byteCount
         + (blockIndex == null
             ? Integer.BYTES * size
             : BLOCK_HEAP_BYTES * blockIndex.getBlockCount());
@@ -196,12 +211,16 @@ public final class KeySet {
   /** Compares encodings. The encoder is deterministic, so equal sets have equal encodings. */
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof KeySet set && Arrays.equals(bytes, set.bytes);
+    return other instanceof KeySet set && wrapBytes().equals(set.wrapBytes());
   }
 
   @Override
   public int hashCode() {
-    return Arrays.hashCode(bytes);
+    return wrapBytes().hashCode();
+  }
+
+  private ByteBuffer wrapBytes() {
+    return ByteBuffer.wrap(bytes, offset, byteCount);
   }
 
   @Override

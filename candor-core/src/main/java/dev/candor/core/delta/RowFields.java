@@ -7,36 +7,34 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What only some rows have. On the wire they follow a header: the row above a flag for each.
+ * What only some rows have, apart from their {@link LargeKeySets}. On the wire, both follow a
+ * header: the row above a flag for each.
  *
- * @param largeKeySet the row's IDs if its payload cannot hold them, and otherwise empty
  * @param unknownFields the fields of a later release, which are relayed as they are
  */
-record RowFields(
-    KeySet largeKeySet, @Nullable CommitTimes commitTimes, List<TaggedField> unknownFields) {
-  static final RowFields NONE = new RowFields(KeySet.EMPTY, null, List.of());
-
+record RowFields(@Nullable CommitTimes commitTimes, List<TaggedField> unknownFields) {
+  static final RowFields NONE = new RowFields(null, List.of());
   static final int FLAG_BITS = 3;
-  private static final int HAS_KEY_SET = 1;
+  static final int HAS_KEY_SET = 1;
+
   private static final int HAS_COMMIT_TIMES = 2;
   private static final int HAS_TAGGED_FIELDS = 4;
 
-  static RowFields decode(WireReader reader, int header, long toTick) {
-    return new RowFields(
-        (header & HAS_KEY_SET) == 0 ? KeySet.EMPTY : KeySet.decode(reader),
-        (header & HAS_COMMIT_TIMES) == 0 ? null : CommitTimes.decode(reader, toTick),
-        (header & HAS_TAGGED_FIELDS) == 0 ? List.of() : reader.readList(TaggedField::decode));
+  /** Reads what follows the key set, and returns null if {@code header} announces nothing. */
+  static @Nullable RowFields decode(WireReader reader, int header, long toTick) {
+    return (header & (HAS_COMMIT_TIMES | HAS_TAGGED_FIELDS)) == 0
+        ? null
+        : new RowFields(
+            (header & HAS_COMMIT_TIMES) == 0 ? null : CommitTimes.decode(reader, toTick),
+            (header & HAS_TAGGED_FIELDS) == 0 ? List.of() : reader.readList(TaggedField::decode));
   }
 
-  void encode(WireWriter writer, int row, long toTick) {
-    writer.writeVarLong(
-        row << FLAG_BITS
-            | (largeKeySet.size() == 0 ? 0 : HAS_KEY_SET)
-            | (commitTimes == null ? 0 : HAS_COMMIT_TIMES)
-            | (unknownFields.isEmpty() ? 0 : HAS_TAGGED_FIELDS));
-    if (largeKeySet.size() > 0) {
-      largeKeySet.encode(writer);
-    }
+  int getFlags() {
+    return (commitTimes == null ? 0 : HAS_COMMIT_TIMES)
+        | (unknownFields.isEmpty() ? 0 : HAS_TAGGED_FIELDS);
+  }
+
+  void encode(WireWriter writer, long toTick) {
     if (commitTimes != null) {
       commitTimes.encode(writer, toTick);
     }
@@ -49,9 +47,9 @@ record RowFields(
     return unknownFields.isEmpty() || unknownFields.stream().allMatch(TaggedField::isIgnorable);
   }
 
-  /** Returns an upper estimate of the encoded size. */
+  /** Returns an upper estimate of the encoded size, without the header. */
   int estimateWireBytes() {
-    int byteCount = 8 + largeKeySet.getEncodedBytes();
+    int byteCount = 0;
     for (TaggedField field : unknownFields) {
       byteCount += 8 + field.value().capacity();
     }
@@ -59,8 +57,6 @@ record RowFields(
   }
 
   int estimateHeapBytes() {
-    return estimateWireBytes()
-        + (largeKeySet.estimateHeapBytes() - largeKeySet.getEncodedBytes())
-        + (commitTimes == null ? 64 : 128 + 44 * commitTimes.spans().size());
+    return estimateWireBytes() + (commitTimes == null ? 64 : 128 + 44 * commitTimes.spans().size());
   }
 }

@@ -56,7 +56,7 @@ public final class FrameLog {
   private record Backfill(List<DeltaRow> rows, long startRowCount) {}
 
   private final int shardCount;
-  private final long maxBytes;
+
   private final Map<Integer, ArrayDeque<LongRow>> longRowsByShard = new HashMap<>();
   private final Map<Integer, Backfill> backfillsByShard = new HashMap<>();
   private final List<DeltaRow> openRows = new ArrayList<>();
@@ -65,6 +65,7 @@ public final class FrameLog {
   private @Nullable Entry[] entries = new Entry[256];
 
   private long firstNumber;
+  private long maxBytes;
 
   // By shard: the suffix is the ticks (tailTicks, headTicks], in the frames from firstNumbers on.
   private final long[] tailTicks;
@@ -106,10 +107,14 @@ public final class FrameLog {
     largeTicks = new long[endShard];
   }
 
+  public void setMaxBytes(long maxBytes) {
+    this.maxBytes = maxBytes;
+  }
+
   /** Returns whether {@code row} fills a long gap. It is sent only on request, and never merged. */
   public static boolean isBulk(DeltaRow row) {
     return row.toTick() - row.fromTick() > 4 * SLACK_TICKS
-        && row.getLargeKeySet().getEncodedBytes() > BULK_BYTES;
+        && row.getLargeKeySetBytes() > BULK_BYTES;
   }
 
   /** Returns whether {@code row} advances {@code tick} without starting much earlier. */
@@ -406,7 +411,7 @@ public final class FrameLog {
       tailTicks[shard] = headTicks[shard] == 0 ? fromTick : Math.min(tailTicks[shard], fromTick);
     }
 
-    if (frame.getLargeKeySet(index).size() > 0) {
+    if (frame.isLarge(index)) {
       largeTicks[shard] = toTick;
     }
     if (toTick - fromTick > SLACK_TICKS) {

@@ -92,6 +92,11 @@ public final class WireReader {
     return Arrays.copyOfRange(buffer, offset, offset + length);
   }
 
+  /** Returns a copy of the last {@code length} bytes that were read. */
+  public byte[] copyLastBytes(int length) {
+    return Arrays.copyOfRange(buffer, position - length, position);
+  }
+
   public void skipBytes(int length) {
     advance(length);
   }

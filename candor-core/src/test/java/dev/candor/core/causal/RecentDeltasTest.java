@@ -39,10 +39,12 @@ class RecentDeltasTest {
       int keyCount = random.nextInt(50) == 0 ? 600 : random.nextInt(80);
       KeySet keyIds = KeySet.of(random.ints(keyCount, 0, ID_COUNT).toArray());
       int[] packedIds = keyIds.isSmall() ? keyIds.toArray() : new int[0];
-      KeySet largeKeySet = keyIds.isSmall() ? KeySet.EMPTY : keyIds;
-      shards
-          .get(shard)
-          .addInOrder(tick, largeKeySet, packedIds, packedIds.length, nowNanos, nowNanos);
+      DeltaRow largeRow =
+          keyIds.isSmall()
+              ? null
+              : DeltaRow.of(
+                  new Delta(shard, new Lineage(1, 1, 0), 0, tick, keyIds, Dependencies.NONE, 0));
+      shards.get(shard).addInOrder(tick, largeRow, packedIds, packedIds.length, nowNanos, nowNanos);
       receipts.get(shard).add(new Receipt(tick, keyIds, nowNanos));
     }
 

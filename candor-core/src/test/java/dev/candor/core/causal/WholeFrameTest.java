@@ -90,7 +90,7 @@ class WholeFrameTest {
         assertThat(byFrame.listState()).as("after %s", frame).isEqualTo(byRow.listState());
       }
     }
-    assertThat(wholeFrameCount).isBetween(500, 1_500);
+    assertThat(wholeFrameCount).isBetween(500, 1_700);
   }
 
   /** Creates up to two rows a shard. About half of the frames have an irregular row. */

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * benchmark thus learns the stale window at more edges than it could poll.
  *
  * <p>One thread at a time appends to a ring, and a query reads it without a lock. The clock is read
- * for each record, because the time of the current step precedes a storm's long invalidations.
+ * after each frame, because the time of the current step precedes a storm's long invalidations.
  */
 public final class TickRecorder implements TickListener, HttpHandler {
   public static final String PATH = "/ticks";
@@ -34,6 +34,9 @@ public final class TickRecorder implements TickListener, HttpHandler {
   static final int RECORDS_PER_SHARD = 2048;
 
   static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  /** The unpublished records must fit a reader's margin, even with one shard. */
+  private static final int MAX_PENDING_WORD_COUNT = RECORDS_PER_SHARD / 16;
 
   private static final int SHARD_BITS = 16;
   private static final Pattern SHARD_TICK = Pattern.compile("(\\d{1,4}):(\\d{1,18})");
@@ -62,8 +65,19 @@ public final class TickRecorder implements TickListener, HttpHandler {
   public void onTick(int shard, long tick) {
     Ring current = ring;
     if (current != null) {
+      current.addRecord(shard, tick);
+      if (current.pendingWordCount == MAX_PENDING_WORD_COUNT) {
+        finishTicks();
+      }
+    }
+  }
+
+  @Override
+  public void finishTicks() {
+    Ring current = ring;
+    if (current != null) {
       long nowNanos = clock.getAsLong();
-      current.addRecord(shard, tick, nowNanos);
+      current.publishRecords(nowNanos);
       if (nowNanos - lastQueryNanos > IDLE_TIMEOUT_NANOS) {
         ring = null;
       }
@@ -119,17 +133,28 @@ public final class TickRecorder implements TickListener, HttpHandler {
     private final long startNanos;
     private final AtomicLong writtenWordCount = new AtomicLong();
     private int nextOffset;
+    private int pendingWordCount;
 
     Ring(int recordCount, long startNanos) {
       words = new long[2 * recordCount];
       this.startNanos = startNanos;
     }
 
-    void addRecord(int shard, long tick, long nowNanos) {
+    void addRecord(int shard, long tick) {
       words[nextOffset] = tick;
-      words[nextOffset + 1] = Math.ceilDiv(nowNanos - startNanos, 1000) << SHARD_BITS | shard;
+      words[nextOffset + 1] = shard;
       nextOffset = nextOffset + 2 == words.length ? 0 : nextOffset + 2;
-      writtenWordCount.setRelease(writtenWordCount.getPlain() + 2);
+      pendingWordCount += 2;
+    }
+
+    /** Gives the records since the last call the time {@code nowNanos}. */
+    void publishRecords(long nowNanos) {
+      long timeBits = Math.ceilDiv(nowNanos - startNanos, 1000) << SHARD_BITS;
+      for (int offset = nextOffset - pendingWordCount + 1; offset < nextOffset; offset += 2) {
+        words[offset < 0 ? offset + words.length : offset] |= timeBits;
+      }
+      writtenWordCount.setRelease(writtenWordCount.getPlain() + pendingWordCount);
+      pendingWordCount = 0;
     }
 
     /** Reads the newest 7/8 of the ring, and again if the writer has filled the rest meanwhile. */
@@ -140,7 +165,7 @@ public final class TickRecorder implements TickListener, HttpHandler {
         List<@Nullable Long> times =
             scanBackward(ticks, Math.max(0, end - words.length + marginWords), end);
         VarHandle.acquireFence();
-        if (writtenWordCount.get() - end < marginWords) {
+        if (writtenWordCount.get() - end + MAX_PENDING_WORD_COUNT < marginWords) {
           return times;
         }
       }

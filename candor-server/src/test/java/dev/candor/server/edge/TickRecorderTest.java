@@ -65,6 +65,7 @@ class TickRecorderTest {
   private void applyTick(int shard, long tick, long nowNanos) {
     clock.set(nowNanos);
     recorder.onTick(shard, tick);
+    recorder.finishTicks();
   }
 
   private TickRecorder.Answer queryTicks(String... ticks) {

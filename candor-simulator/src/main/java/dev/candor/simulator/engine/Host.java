@@ -265,7 +265,7 @@ public final class Host {
         boolean isForwarded = peer.role() == Role.EDGE && FrameLog.isBulk(delta);
         if (mergedRanges.add(new TickRange(delta.shard(), delta.fromTick(), delta.toTick()))
             && !isForwarded) {
-          byteCount += delta.getLargeKeySet().getEncodedBytes();
+          byteCount += delta.getLargeKeySetBytes();
         }
         if (mergedRanges.size() > MAX_MERGED_RANGE_COUNT) {
           mergedRanges.removeFirst();

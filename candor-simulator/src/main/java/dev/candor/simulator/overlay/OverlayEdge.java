@@ -109,9 +109,7 @@ final class OverlayEdge implements StateMachine, Invalidator {
     int minBytes = fleet.spec.keysPerShard() / Byte.SIZE / 2;
     if (message instanceof BroadcastMessage.Push push && push.trafficKind() == TrafficKind.REPAIR) {
       pushedGapCount +=
-          push.listRows().stream()
-              .filter(row -> row.getLargeKeySet().getEncodedBytes() >= minBytes)
-              .count();
+          push.listRows().stream().filter(row -> row.getLargeKeySetBytes() >= minBytes).count();
     } else if (message instanceof BroadcastMessage.Fragment fragment
         && fragment.symbol().messageBytes() >= minBytes) {
       fragmentedGaps.add(List.of(sender, fragment.pushId()));
