@@ -10,7 +10,7 @@ Found by a model that used the admin page in a browser and wrote none of the cod
 | An edge without a lease showed "Lag 10 ms" | Lag compares its shards, which had all stopped | It is unknown then |
 | A second incident kept the first one's time | A date was inherited for a minute, although the node may have recovered between rounds | It is inherited for 5 s, and only from a round that saw an answer or reported the silence |
 | The fleet shrank in a cut | Only answers had a region's size | Gateways tell an origin, and other regions copy it |
-| A dead origin lost its name and region | Only an earlier round knew them | Gateways keep the sender and the time of each origin's last clock sample |
+| A dead origin lost its name and region | Only an earlier round knew them | Gateways keep the sender and the time of each origin's last clock sample or digest |
 | The plot had no axis; a refresh cleared the selection | | Axes, a peak and tooltips. A part with selected text waits |
 | A drained region was Failing | Departures went only to origins that had answered the control thread, and one origin without a departure outweighed all others. A seed's remembered region also counted | They go to every known origin, twice. One report suffices unless the region was heard later |
 | `North` and `north` got no warning | | A finding |

@@ -122,11 +122,12 @@ public final class EdgeStream implements StateMachine {
 
   @Override
   public void onMessage(Peer sender, Message message, long nowNanos) {
+    // Pushes are frequent, and each origin that sends them also answers pings.
+    if (sender.role() == Role.ORIGIN && message.protocol() != Protocol.BROADCAST) {
+      originLog.recordMessage(sender, nowNanos);
+    }
     if (message.protocol() == Protocol.CLOCK) {
       clocks.onMessage(sender, message, nowNanos);
-      if (sender.role() == Role.ORIGIN) {
-        originLog.recordMessage(sender, nowNanos);
-      }
     } else if (message instanceof StatusMessage.Summary(var summary)) {
       summaries.onSummary(sender, summary, nowNanos);
     } else {
