@@ -59,6 +59,21 @@ The machines were busy, so each edge must get less to do. 191 edges have 4.2% of
 Since then, the edges of a process share their threads, a frame is relayed as a whole, most misses skip the control thread, and the preload precedes the edges.
 **Do 191 edges now fit a host, and if not, which threads and packets fill it?** One machine cannot show the cost of packets between hosts. The fleet is the same.
 
+| Commit; JVMs a host; heap of each | Start | Steady: served | Steady: excess p99, ms | Other |
+| --- | --- | --- | --- | --- |
+| `614a9a32`; 2; grows from 1 GiB | 18 s at the median edge, 53 at the last | 20%, 85% | Not measurable | Storms 6%. One host had 65% steal |
+| `46114881`; 1; grows from 1 GiB to 8 | 13 s, 24 s | 31%, 84% | Not measurable | Storms 16% |
+| `46114881`; 1; 18 GiB, touched at the start | 72 s, mostly for that | 100%, 100%, 100%, 100% | 120, 245, 434, 192 | Storms 59%, with a window p99 of 2.1 s. Churn 100%. One host paused 96.8%; killed 99.6% |
+
+The fleet took 56 core-hours. No run gave a wrong answer, and every run failed the write guard.
+
+**The collapse was memory, not the protocol.** These virtual machines get a page from their host when it is first touched, at about 400 MB a second. A packed process grew its heap by gigabytes when the writes began,
+its mesh threads stalled for over 2 s while a third of the cores were idle, and the late edges then did the dearer work of catching up. With the heap touched at the start, the same commit served every read at 1.4% of a core an edge.
+We had looked for the cause in packets and profiles, which show neither page faults of the host nor their wait. Touching the origin hosts' free memory in advance did not lower their steal or their write p99.
+
+**The step has not passed yet.** One steady run of four met the excess of 150 ms. In the other three, the last edges were on a host with 19% to 30% steal. A storm still outlasts the lease.
+**Do the storm's cheaper frames pass, on hosts that are selected for low steal?** The fleet is the same, with five spare hosts that are destroyed after a 15 s measurement.
+
 ## Twelve edges on one machine, beside 0.6.0
 
 12 edges and 6 shards of 3 replicas share 32 cores, with TLS, a round trip of 100 ms and 23,400 writes a second. The runs alternated, with one load generator.
