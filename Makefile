@@ -49,11 +49,12 @@ AUDIT_CLUSTER = --shards 2
 RUN_AUDIT = $(MAVEN) --quiet -Dlint.skip -Dmaven.main.skip --projects candor-cli --also-make test-compile \
   failsafe:integration-test failsafe:verify -Dfailsafe.failIfNoSpecifiedTests=false -Daudit.rounds=$(AUDIT_ROUNDS)
 
-.PHONY: audit-tools audit-replicas audit-single-copies audit-addresses audit-postgres audit-collections audit-restarts
+.PHONY: audit-tools audit-replicas audit-single-copies audit-addresses audit-postgres audit-collections audit-restarts audit-storms
 audit-collections: AUDIT_FLAGS = -Dit.test='CollectionAuditIT\#*EveryFault'
 audit-restarts: AUDIT_FLAGS = -Dit.test='RollingRestartIT\#*UnderLoad*'
 audit-replicas: AUDIT_FLAGS = -Dit.test='FaultAuditIT\#*EveryFault' -Daudit.cluster='$(AUDIT_CLUSTER) --replicas 3 --secure'
 audit-single-copies: AUDIT_FLAGS = -Dit.test='FaultAuditIT\#*EveryFault' -Daudit.cluster='$(AUDIT_CLUSTER)'
+audit-storms: AUDIT_FLAGS = -Dit.test=StormFaultAuditIT
 audit-addresses: AUDIT_FLAGS = -Dit.test=AddressChangeAuditIT
 audit-postgres: AUDIT_FLAGS = -Dit.test='PostgresAuditIT,FaultAuditIT\#*EveryFault' -Dintegration.forks=1 -Daudit.databases=2 \
   -Daudit.cluster='--shards 2 --replicas 3 --regions 2 --edges-per-region 2' \
@@ -61,10 +62,10 @@ audit-postgres: AUDIT_FLAGS = -Dit.test='PostgresAuditIT,FaultAuditIT\#*EveryFau
 
 audit: build
 	@$(MAKE) --no-print-directory --keep-going --old-file=build audit-replicas audit-single-copies audit-addresses audit-postgres \
-	  audit-collections audit-restarts
+	  audit-collections audit-restarts audit-storms
 
 # Maven succeeds if it finds no test, so the summary must show one.
-audit-replicas audit-single-copies audit-addresses audit-postgres audit-collections audit-restarts: build
+audit-replicas audit-single-copies audit-addresses audit-postgres audit-collections audit-restarts audit-storms: build
 	@rm -f */target/failsafe-reports/failsafe-summary.xml
 	@$(RUN_AUDIT) $(AUDIT_FLAGS)
 	@grep -q '<completed>[1-9]' candor-cli/target/failsafe-reports/failsafe-summary.xml
