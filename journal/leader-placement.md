@@ -26,7 +26,8 @@ of the successor, the hysteresis and the backoff are the existing ones, and the 
 | The mean delay | One pause of 300 ms would exceed 2% for 11 s. So would a storm. |
 | The steal counter of `/proc/stat` | It misses a quota and a crowded host, and not every hypervisor reports it. |
 | Levels within one machine | The replicas' short delays then differ by chance, and would reorder the successors. Nodes on loopback use only starvation. |
-| A restarted follower counts as quiet | It would take the shard from a warm leader on an equal machine. It has the worst level for 6 s, which also delays the move to the preferred replica. |
+| A restarted follower counts as quiet | It would take the shard from a warm leader on an equal machine. It has the worst level for 6 s. |
+| The preferred replica must be as fit as the leader | Our first version. A follower's delay counts threefold, so machines that were all 1% late never spread their leaders. Both are now rated as followers for that decision. |
 
 The 2% is a guess: we have no measurement of the delay under a known steal. Shards with PostgreSQL still move only for starvation.
 

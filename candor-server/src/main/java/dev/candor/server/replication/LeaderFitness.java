@@ -36,6 +36,8 @@ final class LeaderFitness {
   /** Whether the own fitness is a leader's. A follower's does not apply after an election. */
   private boolean isRatedAsLeader;
 
+  private int ownFitnessAsFollower;
+
   LeaderFitness(int ownIndex, boolean sharesMachine, long startNanos) {
     this.ownIndex = ownIndex;
     starvation = new StarvationDetector(sharesMachine, startNanos);
@@ -56,11 +58,13 @@ final class LeaderFitness {
   /** Takes the number of regions that reach this replica, or a negative fitness. */
   synchronized void setOwnFitness(int regionCount, boolean isLeader, long nowNanos) {
     isRatedAsLeader = isLeader;
+    ownFitnessAsFollower = computeFitness(regionCount, false, nowNanos);
+    setFitness(ownIndex, computeFitness(regionCount, isLeader, nowNanos), nowNanos);
+  }
+
+  private int computeFitness(int regionCount, boolean isLeader, long nowNanos) {
     int cpuFitness = StarvationDetector.STARVED_LEVEL - starvation.getLevel(isLeader, nowNanos);
-    setFitness(
-        ownIndex,
-        regionCount < 0 ? regionCount : CPU_LEVEL_COUNT * regionCount + cpuFitness,
-        nowNanos);
+    return regionCount < 0 ? regionCount : CPU_LEVEL_COUNT * regionCount + cpuFitness;
   }
 
   /** See {@link StarvationDetector#recordWakeUp}. */
@@ -130,8 +134,17 @@ final class LeaderFitness {
         .thenComparingInt(index -> -getFitness(index));
   }
 
+  /**
+   * Returns whether the preferred replica may take over from this one. Both are rated as followers,
+   * so equally crowded machines share the leaders, and that replica has no reason to hand back.
+   */
+  synchronized boolean isFitForPreference(int peerIndex) {
+    int peerFitness = getFitness(peerIndex);
+    return peerFitness >= Math.max(0, ownFitnessAsFollower) && !isStarved(peerFitness);
+  }
+
   /** Returns whether a peer can serve, and at least as well as this replica. */
-  synchronized boolean isAsFit(int peerIndex) {
+  private synchronized boolean isAsFit(int peerIndex) {
     return getFitness(peerIndex) >= Math.max(0, getOwnFitness());
   }
 }

@@ -79,8 +79,7 @@ final class LeaderHandover {
       return ownFitness < 0 ? Decision.HAND_OVER_IMMEDIATELY : Decision.HAND_OVER_BETWEEN_WRITES;
     }
     return group.config().postgres() == null
-            && fitness.isAsFit(preference.getPreferredIndex())
-            && !LeaderFitness.isStarved(fitness.getFitness(preference.getPreferredIndex()))
+            && fitness.isFitForPreference(preference.getPreferredIndex())
             && preference.tryStartHandover(followers, electedNanos, clock.readNanos())
         ? Decision.HAND_OVER_BETWEEN_WRITES
         : Decision.KEEP_LEADERSHIP;

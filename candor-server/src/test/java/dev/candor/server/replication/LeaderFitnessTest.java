@@ -130,16 +130,32 @@ class LeaderFitnessTest {
 
   @Test
   void delayedLeaderDoesNotYieldToARestartedFollower() {
-    var leader = new LeaderFitness(0, false, 0);
-    for (long nanos = 0; nanos <= 20 * SECOND; nanos += 15 * MILLISECOND) {
-      leader.recordWakeUp(nanos);
-    }
-    leader.setOwnFitness(1, true, 20 * SECOND);
+    LeaderFitness leader = measureWakeUps(0, 15, true);
     var restarted = new LeaderFitness(1, false, 20 * SECOND);
     restarted.setOwnFitness(1, false, 20 * SECOND);
 
     assertThat(LeaderFitness.lacksCpuTime(leader.getOwnFitness())).isTrue();
     assertThat(restarted.getOwnFitness()).isLessThanOrEqualTo(leader.getOwnFitness());
+  }
+
+  @Test
+  void preferredReplicaMayLeadUnlessItsMachineIsMoreCrowded() {
+    LeaderFitness leader = measureWakeUps(0, 11, true);
+    leader.setFitness(1, measureWakeUps(1, 11, false).getOwnFitness(), 20 * SECOND);
+    leader.setFitness(2, measureWakeUps(2, 12, false).getOwnFitness(), 20 * SECOND);
+
+    assertThat(leader.isFitForPreference(1)).isTrue();
+    assertThat(leader.isFitForPreference(2)).isFalse();
+  }
+
+  /** Returns a replica that has woken every {@code intervalMillis} for 20 s. */
+  private static LeaderFitness measureWakeUps(int index, int intervalMillis, boolean isLeader) {
+    var replica = new LeaderFitness(index, false, 0);
+    for (long nanos = 0; nanos <= 20 * SECOND; nanos += intervalMillis * MILLISECOND) {
+      replica.recordWakeUp(nanos);
+    }
+    replica.setOwnFitness(1, isLeader, 20 * SECOND);
+    return replica;
   }
 
   /** Stops each replica for its element of {@code stallMillis} in each 100 ms. */
