@@ -86,6 +86,10 @@ final class Assignment {
         Math.min(maxCount, share));
   }
 
+  List<Peer> getPool() {
+    return pool;
+  }
+
   /** Returns the number of the pool's edges on this edge's host. */
   int getHostPoolCount() {
     return hostPoolCount;

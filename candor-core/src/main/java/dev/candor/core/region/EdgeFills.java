@@ -51,6 +51,7 @@ public final class EdgeFills implements StateMachine {
   private boolean hasPeer;
   private boolean hasTimer;
   private boolean hadDoubt;
+  private long absenceMask;
   private boolean isLeaving;
   private boolean isCompacting;
   private long pollNanos;
@@ -255,7 +256,14 @@ public final class EdgeFills implements StateMachine {
     }
     context.peers().sendPings();
     boolean hasDoubt = context.peers().hasDoubt();
-    boolean checksAllRoutes = nowNanos >= nextRoutesNanos || isReassigned || hasDoubt || hadDoubt;
+    long previousMask = absenceMask;
+    absenceMask = context.peers().computeAbsenceMask(context.assignment().getPool());
+    boolean checksAllRoutes =
+        nowNanos >= nextRoutesNanos
+            || isReassigned
+            || absenceMask != previousMask
+            || hasDoubt
+            || hadDoubt;
     hadDoubt = hasDoubt;
     if (checksAllRoutes) {
       nextRoutesNanos =

@@ -3,6 +3,7 @@ package dev.candor.core.region;
 import dev.candor.core.fill.RegionMessage;
 import dev.candor.core.fill.Report;
 import dev.candor.core.lease.Stamps;
+import dev.candor.core.node.Address;
 import dev.candor.core.node.MemberView;
 import dev.candor.core.node.Network;
 import dev.candor.core.node.Peer;
@@ -149,8 +150,20 @@ final class FailureDetector {
    * Returns whether the evidence at hand speaks against asking {@code peer}. It starts no probe.
    */
   boolean isDoubted(Peer peer) {
-    return members.isSuspected(peer.address())
+    return isAbsent(peer.address())
         || (records.containsKey(peer) && !isHealthy(peer, Expectation.TIMELY_ANSWER));
+  }
+
+  /**
+   * Returns a bit for each of {@code peers} that the membership suspects or, in the pool, that
+   * refuses connections. Other edges have no connections to them.
+   */
+  long computeAbsenceMask(List<Peer> peers) {
+    long mask = 0;
+    for (int index = 0; index < peers.size(); index++) {
+      mask |= isAbsent(peers.get(index).address()) ? 1L << index : 0;
+    }
+    return mask;
   }
 
   /** Returns whether {@code peer} has failed for every expectation, and so not by lateness. */
@@ -321,6 +334,10 @@ final class FailureDetector {
               .count();
       budget.setOtherEdgeCount(isInPool ? Math.min(otherCount, 2L * hostPoolCount) : otherCount);
     }
+  }
+
+  private boolean isAbsent(Address address) {
+    return members.isSuspected(address) || (isInPool && network.isRefusing(address));
   }
 
   private boolean isOwnAddress(Peer peer) {
