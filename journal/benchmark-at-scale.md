@@ -106,3 +106,35 @@ At 5,000, the first variant had a median of 22 ms, in one run.
 
 A worker now generates each region's schedule once instead of once for each thread. It was 0.8 us a read, times four threads in a region of four edges; one edge cannot show that gain.
 Of the rest, the kernel has over 40%, in wake-ups and in sends, which on loopback include the receiver's TCP. **300,000 reads a second were not run:** they need more than these four cores.
+
+## A measurement that a packed host survives
+
+The collapsed runs of 191 edges a host showed neither a report nor their bottleneck. Their logs showed that the load began 2.5 s after the preload, which is a storm of 80 million keys, and with 1,150 TLS handshakes on each host.
+
+| Problem | Change |
+| --- | --- |
+| The preload sank the edges before the load | `fleet preload` runs before they start |
+| Handshakes timed out, and were repeated | Each client thread opens four spare connections at a time |
+| A sample that did not finish, or a failed download, ended its worker without results | It fails a guard, and the rest is reported |
+| 50 spot probes are 150 reads an edge, beside a workload of 30 | A step whose p99 is not known yet has none (`--spot-probes 0`), and the others last longer |
+| A heal read 320 keys at each edge, and a failover polled each every 10 ms | Above 200 edges, 2% of them are polled |
+| Only the machine's shares of user and kernel time were known | Cores, run-queue length and wake-ups by thread group, and packets by type, for each host. The first rehearsal with them showed 28 runnable mesh threads on 0.6 cores, which led to [the priority](startup-and-gc.md#processes-of-many-edges) |
+
+These changes were not measured one by one.
+
+An operator's fault has no instant that the workers know, so a lost origin host is measured as the longest gap in a stream of writes and reads. Its worker is cut off with it, so other hosts write its shards.
+With 2 shards on three namespaces, writes resumed after 594 ms and new values after 580 ms (one run).
+
+## One region on one machine
+
+These are the runs of [processes of many edges](startup-and-gc.md#processes-of-many-edges), with one run of each fault. The hosts were namespaces without delay.
+
+| Fault | Edges a JVM | Violations | Served at connected edges | Recovery |
+| --- | --- | --- | --- | --- |
+| None, 10 s after the start | 48; 96; 191 | 2,731 refusals; none; none | 84%; 95%; 100% | |
+| 5,000 departures an hour | 48 | None | 99.94% | The slowest of 21 joins took 2.0 s |
+| A third or more of the processes paused for 10 s | 48; 191 | 5 refusals; none | 64%; 87% | |
+| All processes paused for 10 s | 191 | None | 100%, from 10 s later | Not timed |
+| A partition from the origins for 10 s | 96 | None | 100%, from 10 s later | 285 ms |
+
+The pause of a third misses the guard of 99.9%. In a simulation of it, a tenth of the other hosts' reads timed out for the whole pause.

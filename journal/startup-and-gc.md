@@ -144,3 +144,30 @@ Cells are two runs; warm, every variant had an excess p99 of 11 to 12 ms and 0.2
 
 The warm-up now has two shards, dependencies, deletes and batches. JDK 25 stores no method profiles in a cache for ZGC, which cannot link
 classes ahead of time: the training recorded 9,776 methods, and the cache held none. So `node.aot` holds only classes. It is now a CDS archive, which [also holds lambdas](failover.md#a-first-election-generated-200-classes).
+
+## Processes of many edges
+
+Each figure is from one run unless stated, and all but those of the 32-core machine are from four cores of a busy one.
+
+**The priority was the first cause of the collapse under load.** Processes of 32 edges or more ran at nice +15, so that their compiler would not starve among 2,700 threads.
+Once the edges shared a few threads, it was they that starved: when the load began, the compilers of every JVM and the load generator each outweighed an edge's thread 28 to 1.
+With 128 edges beside their origins and workers, 81% of the first 15 s of reads were served, and client handshakes timed out after 10 s. At one priority, 100% were, with an excess p99 of 262 ms. `ThreadPriority` is gone.
+
+**Each JVM pays for its own compilation.** 1,337 edges in seven network namespaces on 32 idle cores, with 4 shards and 15,600 writes a second, at `9e6a8fe5`. The load began when the last edge served, and was measured from 10 s later.
+
+| Edges a JVM | Start, s: `aa7be73c`; `9e6a8fe5` | Served | Cores an edge | C2, cores in the first 20 s |
+| --- | --- | --- | --- | --- |
+| 48 | 54; 33 | 84% | 0.019 | 6.1 |
+| 96 | 27; 23 | 95% | 0.015 | 4.0 |
+| 191 | 22; 18 | 100% | 0.0086 | 0.6 |
+
+The first row also had the most waiting for the host's processors, 13 to 17 s against 2 or less.
+
+| Option | Result | Kept |
+| --- | --- | --- |
+| G1 | 168 edges started in 26 s against 28. The full stream cost 4.0% of a core an edge against 3.7%, with pauses of 20 to 40 ms twice a second | No |
+| G1 with an AOT cache that holds linked classes and profiles | 29 s, and the same 23 s of compilation: profiles start the compiler sooner, but do not spare its work | No |
+| A touched heap of 64 MiB an edge, in place of 1 GiB in all | The full stream cost 2.6% against 2.9%. On a fleet, a heap of 8 GiB for 191 edges had stalled on allocation | Yes, in `fleet up`, whose limit is now 16 GiB |
+| Huge pages | Not tried: ZGC's heap is shared memory, for which these machines disable them | |
+
+The start of a process is no bottleneck: its main thread used 1 s of the 15 s in which it started 84 edges, and waited for their threads for the rest.

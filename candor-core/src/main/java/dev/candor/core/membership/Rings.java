@@ -40,6 +40,10 @@ final class Rings {
   /** The nearest members on the ring of monitors, and those that have joined since. */
   private Set<Address> monitorCandidates = new HashSet<>();
 
+  /** Whether a selected member has left, so that the candidates may lack its replacement. */
+  private boolean needsAllNeighborCandidates;
+
+  private boolean needsAllMonitorCandidates;
   private @Nullable List<Address> cachedNeighbors;
   private @Nullable List<Address> cachedMonitored;
 
@@ -58,9 +62,7 @@ final class Rings {
 
   void removeMember(Address address) {
     members.remove(address);
-    if (monitorCandidates.remove(address)) {
-      monitorCandidates.addAll(members);
-    }
+    needsAllMonitorCandidates |= monitorCandidates.remove(address);
     boolean wasPacked = isPacked(address);
     memberCountsByHost.computeIfPresent(address.host(), (_, count) -> count > 1 ? count - 1 : null);
     invalidate(neighborCandidates.remove(address) || wasPacked != isPacked(address));
@@ -79,6 +81,7 @@ final class Rings {
       }
       neighbors.remove(self);
       neighborCandidates = neighbors;
+      needsAllNeighborCandidates = false;
       cachedNeighbors = List.copyOf(neighbors);
     }
     return cachedNeighbors;
@@ -108,17 +111,20 @@ final class Rings {
     record Point(Address address, long distance) {}
     long selfPosition = Rendezvous.computeWeight(self, MONITOR_SUBJECT);
     List<Address> ring =
-        monitorCandidates.stream()
-            .filter(address -> !address.equals(self))
-            .map(
-                address ->
-                    new Point(
-                        address,
-                        (Rendezvous.computeWeight(address, MONITOR_SUBJECT) - selfPosition) >>> 1))
-            .sorted(Comparator.comparingLong(Point::distance))
-            .map(Point::address)
-            .toList();
+        (needsAllMonitorCandidates ? members : monitorCandidates)
+            .stream()
+                .filter(address -> !address.equals(self))
+                .map(
+                    address ->
+                        new Point(
+                            address,
+                            (Rendezvous.computeWeight(address, MONITOR_SUBJECT) - selfPosition)
+                                >>> 1))
+                .sorted(Comparator.comparingLong(Point::distance))
+                .map(Point::address)
+                .toList();
     List<Address> monitored = new ArrayList<>();
+    needsAllMonitorCandidates = false;
     monitorCandidates = new HashSet<>();
     for (List<Address> side : List.of(ring, ring.reversed())) {
       side.stream().limit(MAX_MONITORED_COUNT_PER_SIDE).forEach(monitorCandidates::add);
@@ -136,9 +142,7 @@ final class Rings {
   private void invalidate(boolean needsAllCandidates) {
     cachedNeighbors = null;
     cachedMonitored = null;
-    if (needsAllCandidates) {
-      neighborCandidates.addAll(members);
-    }
+    needsAllNeighborCandidates |= needsAllCandidates;
   }
 
   private void addRingNeighbors(long subject, Set<Address> neighbors) {
@@ -147,7 +151,7 @@ final class Rings {
     Address predecessor = self;
     long lowestDistance = Long.MAX_VALUE;
     long highestDistance = 0;
-    for (Address candidate : neighborCandidates) {
+    for (Address candidate : needsAllNeighborCandidates ? members : neighborCandidates) {
       long distance = (computePosition(candidate, subject) - selfPosition) >>> 1;
       if (distance > 0 && distance < lowestDistance) {
         lowestDistance = distance;
