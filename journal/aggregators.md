@@ -60,3 +60,11 @@ origins were still catching up on ticks that they had missed while starting, whi
 
 With `rehearse.py`, 16 real shards and two hosts of two edges, a gateway's host had 590 packets a second in all while idle, where the direct pushes alone are 1,600.
 Under load the three cores were saturated (write p50 2.3 s), its packets rose to 2,800, and reads timed out, 13 of which violate convergence. No answer was wrong.
+
+## An aggregator that stays late
+
+Every real fleet had hosts that lost 15% to 65% of their CPU time. An aggregator there still answers pings, so the plan kept it, and each of its 8 leaders sent 25 pushes a second to each of 30 gateways for good.
+
+Removing it from the plan's candidates would also move other groups, each of which then goes direct for a trial. So each group has a spare that no load count includes, on another host if possible.
+A gateway changes to it once half of the link's shards have come directly for 8 trials, and back by the same rule. A gateway that is late itself thus changes every 5.4 s, which costs each leader at most one more copy.
+`AggregatorTest.aggregatorThatAnswersButStaysLateIsReplaced` failed before the change. It was not measured on a fleet.

@@ -10,8 +10,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Divides the shards of each site into groups, and gives each group two aggregators in that site.
@@ -28,6 +30,7 @@ final class AggregationPlan {
   private final Map<Integer, Peer> leadersByShard;
   private final List<Peer> candidates;
   private final Map<Integer, List<Address>> aggregatorsByShard = new HashMap<>();
+  private final Map<Integer, Address> sparesByShard = new HashMap<>();
   private final Map<String, Integer> groupCountsByHost = new HashMap<>();
   private final Map<Address, Integer> groupCountsByNode = new HashMap<>();
 
@@ -62,6 +65,13 @@ final class AggregationPlan {
   /** Lists up to {@link #AGGREGATOR_COUNT} distinct aggregators of {@code shard}. */
   List<Address> listAggregators(int shard) {
     return aggregatorsByShard.getOrDefault(shard, List.of());
+  }
+
+  /**
+   * Returns the replica that replaces a late aggregator of {@code shard}, if its site has a third.
+   */
+  @Nullable Address findSpare(int shard) {
+    return sparesByShard.get(shard);
   }
 
   private void addSite(String site, List<Integer> shards) {
@@ -103,6 +113,14 @@ final class AggregationPlan {
               });
     }
     shards.forEach(shard -> aggregatorsByShard.put(shard, aggregators));
+    // An aggregator is usually late because its host is.
+    Set<String> usedHosts = aggregators.stream().map(Address::host).collect(Collectors.toSet());
+    candidates.stream()
+        .filter(peer -> peer.region().equals(site) && !aggregators.contains(peer.address()))
+        .min(
+            Comparator.comparing((Peer peer) -> usedHosts.contains(peer.address().host()))
+                .thenComparing(order))
+        .ifPresent(spare -> shards.forEach(shard -> sparesByShard.put(shard, spare.address())));
   }
 
   private Peer getLeader(int shard) {

@@ -21,12 +21,17 @@ final class AggregatorLink {
   private static final int REDUNDANT_PUSH_COUNT = 3_000;
 
   final Upstream upstream;
+
+  /** When this link began, or last delivered most of its shards in time. */
+  long punctualNanos;
+
   private boolean hasGap;
   private int score;
   private int remainingRedundantCount;
 
   AggregatorLink(Address address, int shardCount, long nowNanos) {
     upstream = new Upstream(address, shardCount, nowNanos);
+    punctualNanos = nowNanos;
   }
 
   void recordRow(DeltaRow row) {

@@ -20,9 +20,15 @@ import org.jspecify.annotations.Nullable;
  * <p>The gateway always subscribes to every replica, which carries its positions, clock samples and
  * requests for gaps. Once the aggregator has kept up for a trial, the leader's cursor becomes a
  * standby. While the aggregator is late, the leader sends rows again, but at a lower rate: the
- * gateway's own lateness looks the same, and must not multiply its packets.
+ * gateway's own lateness looks the same, and must not multiply its packets. An aggregator that
+ * stays late is exchanged for the plan's spare, and a late spare for the aggregator.
  */
 final class AggregatorSelector {
+  /**
+   * Longer than a storm or a failover, in which an aggregator is late through no fault of its own.
+   */
+  private static final int MAX_LATE_TRIAL_COUNT = 8;
+
   private final EdgeContext context;
   private final Runnable changeListener;
   private final int shardCount;
@@ -34,6 +40,8 @@ final class AggregatorSelector {
 
   /** By shard, when the aggregator was last missing or late. */
   private final long[] lateNanos;
+
+  private final BitSet shardsOfSpares = new BitSet();
 
   /** A silent leader stays, so that the groups of the other shards do not move. */
   private final Map<Integer, Peer> leadersByShard = new HashMap<>();
@@ -97,6 +105,7 @@ final class AggregatorSelector {
       return;
     }
     updatePlan(nowNanos);
+    links.values().forEach(link -> replaceIfLate(link, nowNanos));
     links.values().forEach(link -> link.upstream.shards = new BitSet());
     for (int shard = 0; shard < shardCount; shard++) {
       AggregatorLink link = selectLink(shard, stripes.get(shard % stripes.size()), nowNanos);
@@ -126,6 +135,18 @@ final class AggregatorSelector {
     links.values().removeIf(link -> link.upstream.shards.isEmpty());
   }
 
+  private void replaceIfLate(AggregatorLink link, long nowNanos) {
+    // One late leader is no reason, and the aggregator's own shard is never late.
+    long punctualCount =
+        link.upstream.shards.stream().filter(shard -> standbyLeaders[shard] != null).count();
+    if (2 * punctualCount > link.upstream.shards.cardinality()) {
+      link.punctualNanos = nowNanos;
+    } else if (nowNanos - link.punctualNanos > MAX_LATE_TRIAL_COUNT * Detour.TRIAL_NANOS) {
+      link.punctualNanos = nowNanos;
+      shardsOfSpares.xor(link.upstream.shards);
+    }
+  }
+
   private boolean isEnabled() {
     return context.settings().usesAggregators(shardCount);
   }
@@ -141,8 +162,9 @@ final class AggregatorSelector {
         || context.clocks().findResponder(leader, nowNanos) == null) {
       return null;
     }
+    Address spare = shardsOfSpares.get(shard) ? plan.findSpare(shard) : null;
     return links.computeIfAbsent(
-        aggregators.get(gatewayRank % aggregators.size()),
+        spare != null ? spare : aggregators.get(gatewayRank % aggregators.size()),
         address -> new AggregatorLink(address, shardCount, nowNanos));
   }
 

@@ -160,6 +160,24 @@ class AggregatorTest {
   }
 
   @Test
+  void aggregatorThatAnswersButStaysLateIsReplaced() {
+    countDatagrams();
+    Host slow =
+        fleet.shards.stream()
+            .map(shard -> shard.host)
+            .filter(aggregators::contains)
+            .findFirst()
+            .orElseThrow();
+    injectFault(
+        (from, to) -> !isEdge(from) && to.equals(slow),
+        new LinkFault.Delay(300 * MILLISECOND, 0),
+        20);
+    assertThat(measureLeaseAgeMillis(_ -> true, 8)).isLessThan(LEASE_MILLIS);
+    // The delay also spoils the other aggregators' samples of its clock, so its own shard is direct.
+    assertAggregatedShardCount(fleet, SHARD_COUNT - 1);
+  }
+
+  @Test
   void aggregatorTranslatesTheStampsOfLateRows() {
     Host leader = findLeaderWithoutAggregator();
     injectFault((from, _) -> from.equals(leader), new LinkFault.Delay(1_200 * MILLISECOND, 0), 3);
