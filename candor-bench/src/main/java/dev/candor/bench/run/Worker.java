@@ -119,7 +119,7 @@ public final class Worker {
       preloadShards();
       progress.accept("waiting for " + (assignment.workerCount() - 1) + " workers");
       List<Integer> unready = collector.awaitReady(options.timing().workerTimeout());
-      if (!collector.canProceedWithout(unready)) {
+      if (!collector.canStartWithout(unready)) {
         throw new IOException(
             "workers "
                 + unready

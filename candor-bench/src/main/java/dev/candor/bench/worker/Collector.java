@@ -37,7 +37,7 @@ public final class Collector implements Barriers, AutoCloseable {
   private static final int MAX_UPLOAD_BYTES = 64 << 20;
   private static final int BACKLOG = 4096;
 
-  /** Among hundreds of machines one may be lost, so the last 1% get only this much longer. */
+  /** The last workers of a stage get only this much longer, if the run can do without them. */
   private static final Duration STRAGGLER_TIMEOUT = Duration.ofSeconds(30);
 
   /** How long after worker 0 another may finish its load, its downloads or its check. */
@@ -54,6 +54,7 @@ public final class Collector implements Barriers, AutoCloseable {
   private final Set<URI> historyUrls = ConcurrentHashMap.newKeySet();
   private final HttpServer server;
   private final ClockServer clockServer;
+  private volatile List<Integer> unreadyWorkers = List.of();
   private volatile @Nullable Start start;
   private volatile @Nullable List<URI> finalHistoryUrls;
   private volatile boolean areDownloadsFinished;
@@ -84,14 +85,23 @@ public final class Collector implements Barriers, AutoCloseable {
 
   /** Waits until all other workers have preloaded their shards; returns those that have not. */
   public List<Integer> awaitReady(Duration timeout) throws InterruptedException {
-    return awaitWorkers(readyWorkers::contains, timeout);
+    unreadyWorkers = awaitWorkers(readyWorkers::contains, timeout, this::canStartWithout);
+    return unreadyWorkers;
   }
 
-  /** A preload's writes are not in the history, so no run may begin while one is in progress. */
-  public boolean canProceedWithout(List<Integer> workers) {
-    return workers.size() <= workerCount / 100
+  /**
+   * A tenth of the machines may have failed to start, which fails a guard. A preload's writes are
+   * not in the history, so no run may begin while one is in progress.
+   */
+  public boolean canStartWithout(List<Integer> workers) {
+    return workers.size() <= workerCount / 10
         && workers.stream()
             .noneMatch(index -> preloadingWorkers.contains(index) && !readyWorkers.contains(index));
+  }
+
+  /** Slow machines have the worst results, so few may be left out once they take part. */
+  private boolean canFinishWithout(List<Integer> workers) {
+    return workers.size() <= workerCount / 100;
   }
 
   public void publishStart(Start start) {
@@ -103,9 +113,11 @@ public final class Collector implements Barriers, AutoCloseable {
     addHistoryUrl(historyUrl);
     // Without a writer's history, every other worker would report its values as violations.
     awaitWorkers(
-        finishedWorkers::contains,
+        index ->
+            finishedWorkers.contains(index)
+                || (unreadyWorkers.contains(index) && !readyWorkers.contains(index)),
         STAGE_TIMEOUT,
-        missing -> Collections.disjoint(missing, preloadingWorkers) && canProceedWithout(missing));
+        missing -> Collections.disjoint(missing, preloadingWorkers) && canFinishWithout(missing));
     List<URI> urls = List.copyOf(historyUrls);
     finalHistoryUrls = urls;
     return urls;
@@ -137,7 +149,7 @@ public final class Collector implements Barriers, AutoCloseable {
 
   private List<Integer> awaitWorkers(IntPredicate isDone, Duration timeout)
       throws InterruptedException {
-    return awaitWorkers(isDone, timeout, this::canProceedWithout);
+    return awaitWorkers(isDone, timeout, this::canFinishWithout);
   }
 
   private List<Integer> awaitWorkers(

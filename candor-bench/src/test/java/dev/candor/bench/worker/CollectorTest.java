@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class CollectorTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -35,8 +36,23 @@ class CollectorTest {
                 new Acknowledgements())) {
       client.reportPreloading();
 
-      assertThat(collector.canProceedWithout(List.of(1))).isFalse();
-      assertThat(collector.canProceedWithout(List.of(2))).isTrue();
+      assertThat(collector.canStartWithout(List.of(1))).isFalse();
+      assertThat(collector.canStartWithout(List.of(2))).isTrue();
+    }
+  }
+
+  @Test
+  @Timeout(30)
+  void runNeedsNoMachineThatFailedToStart() throws Exception {
+    InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    try (Collector collector =
+        new Collector(
+            address, new RunClock(System::nanoTime), 40, new Summary(), new Acknowledgements())) {
+      assertThat(collector.canStartWithout(List.of(1, 2, 3, 4))).isTrue();
+      assertThat(collector.canStartWithout(List.of(1, 2, 3, 4, 5))).isFalse();
+      assertThat(collector.awaitReady(Duration.ZERO)).hasSize(39);
+      assertThat(collector.awaitFinished(null)).isEmpty();
+      assertThat(collector.awaitSummaries()).hasSize(39);
     }
   }
 

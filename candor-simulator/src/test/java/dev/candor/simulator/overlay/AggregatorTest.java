@@ -173,7 +173,8 @@ class AggregatorTest {
         new LinkFault.Delay(300 * MILLISECOND, 0),
         20);
     assertThat(measureLeaseAgeMillis(_ -> true, 8)).isLessThan(LEASE_MILLIS);
-    // The delay also spoils the other aggregators' samples of its clock, so its own shard is direct.
+    // The delay also spoils the other aggregators' samples of its clock, so its own shard is
+    // direct.
     assertAggregatedShardCount(fleet, SHARD_COUNT - 1);
   }
 
