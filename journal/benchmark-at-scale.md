@@ -120,7 +120,7 @@ The collapsed runs of 191 edges a host showed neither a report nor their bottlen
 | A heal read 320 keys at each edge, and a failover polled each every 10 ms | Above 200 edges, 2% of them are polled |
 | Only the machine's shares of user and kernel time were known | Cores, run-queue length and wake-ups by thread group, and packets by type, for each host. The first rehearsal with them showed 28 runnable mesh threads on 0.6 cores, which led to [the priority](startup-and-gc.md#processes-of-many-edges) |
 
-These changes were not measured one by one.
+These changes were not measured one by one. With a host paused, 29% of the probes' reads then waited in the generator, behind others on an edge's two connections, so an edge now has four.
 
 An operator's fault has no instant that the workers know, so a lost origin host is measured as the longest gap in a stream of writes and reads. Its worker is cut off with it, so other hosts write its shards.
 With 2 shards on three namespaces, writes resumed after 594 ms and new values after 580 ms (one run).

@@ -30,6 +30,9 @@ public final class WindowMeter implements AutoCloseable {
   /** A worker's polls in flight when all probes of a storm wait for their values. */
   private static final int MIN_POLL_CONNECTIONS = 128;
 
+  /** While a holder is paused, reads of other probes' keys wait for it on two or three of them. */
+  private static final int MIN_POLL_CONNECTIONS_PER_EDGE = 4;
+
   private static final long MAX_STAGGER_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
   private static final long RECORDING_LEAD_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final double POLLED_EDGES_PER_THREAD = 12;
@@ -96,7 +99,9 @@ public final class WindowMeter implements AutoCloseable {
       // A poll behind a miss would be read later than it was sent, and understate the window.
       Endpoint endpoint =
           loop.createUnpipelinedEndpoint(edge.node().url(), Math.max(1, connectionsPerEdge / 2))
-              .withMinConnections(Math.max(2, MIN_POLL_CONNECTIONS / plan.edges().size()));
+              .withMinConnections(
+                  Math.max(
+                      MIN_POLL_CONNECTIONS_PER_EDGE, MIN_POLL_CONNECTIONS / plan.edges().size()));
       EdgePoller poller =
           new EdgePoller(loop, endpoint, edge.connectivity(), probing.pollInterval().toNanos());
       int edgeIndex = plan.edges().indexOf(edge);

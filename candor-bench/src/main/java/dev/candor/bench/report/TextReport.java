@@ -6,6 +6,7 @@ import dev.candor.bench.summary.Count;
 import dev.candor.bench.summary.Latency;
 import dev.candor.bench.summary.WorkerLoad;
 import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.Formatter;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -15,11 +16,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Formats a report for a terminal. */
 public final class TextReport {
   private static final int MAX_NAME_COUNT = 3;
   private static final int MAX_MACHINE_COUNT = 16;
+  private static final int LOW_STEAL_PERCENT = 3;
 
   private TextReport() {}
 
@@ -194,25 +197,51 @@ public final class TextReport {
             .sorted(Comparator.comparingDouble(machine -> machine.cpuShares().idle()))
             .toList();
     text.format(
-        "%n%-26s%8s%8s%8s%8s%8s%8s%n",
-        "% of the time with probes", "user", "system", "softirq", "iowait", "steal", "idle");
+        "%n%-26s%8s%8s%8s%8s%8s%8s%11s%12s%n",
+        "% of the time with probes",
+        "user",
+        "system",
+        "softirq",
+        "iowait",
+        "steal",
+        "idle",
+        "write p99",
+        "excess p99");
     for (int index = 0; index < sorted.size(); index++) {
       WorkerLoad machine = sorted.get(index);
       MachineTimes.Shares shares = machine.cpuShares();
       if (index < MAX_MACHINE_COUNT || index == sorted.size() / 2) {
         text.format(
-            "%-26s%8.1f%8.1f%8.1f%8.1f%8.1f%8.1f%n",
+            "%-26s%8.1f%8.1f%8.1f%8.1f%8.1f%8.1f%11s%12s%n",
             getName(machine) + (index < MAX_MACHINE_COUNT ? "" : " (median)"),
             shares.user(),
             shares.system(),
             shares.softirq(),
             shares.iowait(),
             shares.steal(),
-            shares.idle());
+            shares.idle(),
+            formatP99(machine, Latency.WRITE),
+            formatP99(machine, Latency.PAIR_EXCESS));
       }
     }
     text.format(
         "highest CPU steal: %.0f%%%n",
         machines.stream().mapToDouble(WorkerLoad::stealPercent).max().orElse(0));
+    DoubleSummaryStatistics writeMillis =
+        machines.stream()
+            .filter(machine -> machine.stealPercent() <= LOW_STEAL_PERCENT)
+            .flatMap(machine -> Stream.ofNullable(machine.p99Millis().get(Latency.WRITE)))
+            .mapToDouble(Double::doubleValue)
+            .summaryStatistics();
+    if (machines.size() > 1 && writeMillis.getCount() > 0) {
+      text.format(
+          "highest write p99 of the %d machines with writes and at most %d%% steal: %.1f ms%n",
+          writeMillis.getCount(), LOW_STEAL_PERCENT, writeMillis.getMax());
+    }
+  }
+
+  private static String formatP99(WorkerLoad machine, Latency latency) {
+    Double millis = machine.p99Millis().get(latency);
+    return millis == null ? "" : String.format(Locale.ROOT, "%.1f", millis);
   }
 }
