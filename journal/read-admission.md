@@ -1,5 +1,36 @@
 # Admitting reads
 
+## A late region multiplied its own load
+
+**The problem.** Four edges and four to six shards shared six cores, at the reference's load for each. Warm, they served every read on 0.6 cores an edge. Cold, they refused a third of the reads for up to a minute, long after the compilers had finished.
+The reference's refusals without a fault were probably the same. Counters in one edge showed the cause:
+
+| A second | Healthy | Collapsed |
+| --- | --- | --- |
+| Flights routed | 800 | 12,000 to 35,000 |
+| Queries repeated; forwarded by control threads | 0; 0 | up to 14,700; 6,200 |
+| Fetches that the loops gave to their own control thread | 200 | 2,000 to 2,900 |
+| Reads restarted after their fetch had expired | 0 | 400 to 1,300 |
+
+A holder whose control thread answered a ping after 125 ms was suspect, although its loops answered. Every miss then passed three control threads. Each overdue flight was routed every 25 ms. A fetch that expired in a queue was repeated at a later tick, while the first was still queued.
+
+| Step | Its own gain (one run each, busy machine) |
+| --- | --- |
+| A loop's answer is evidence for the failure detector; retries have a budget; `BacklogLimit` refuses a standing queue of the control thread. Measured only together | Refusals of a cold start without a warm-up: 79,400 and 86,500 before; 20,800 and 12,900 after. Under 32,000 and 64,000 reads a second it still served only 14,200 and 29,400 |
+| `FetchWindow`: while fetches are overdue, reads wait at their own loop, and choose their ticks afterwards | 31,900 of 32,000, 58,100 of 64,000, and 81,100 of 120,000 (29,900 before) |
+| [Tasks get as much time as I/O](bugs/http2-flood-filled-the-heap.md) | 150 HTTP/2 connections of 128 misses: 41,400 a second with a p99 of 445 ms and no refusal. Before, timeouts and then an `OutOfMemoryError` |
+
+With 400 ms more round trip and 3% loss on one of four shards, 99.97% of 4,000 reads a second were served, and none was `overloaded`. The other shards' p99 was 24 ms against 16 before, while the compilers were active again (one run).
+
+**What failed.**
+
+- A limit at the control thread alone came too late: the backlog was also in sockets and flights, and had expired by then.
+- The window's first target was only twice the lease's age. A path of 400 ms that the lease did not show then looked like a queue, which was the earlier limiter's mistake. The target now also follows the fetches that start behind few others.
+- The origins' inlining limits, on edges: 30,100 refusals in a cold start, against 12,900. `ZTenuringThreshold=1`: the collector's share stayed at 18%.
+
+**Costs, and what remains.** While 32 fetches of a shard are stuck, misses that the holder could answer wait behind them. A pipelined flood of mostly hits still waits for seconds in the sockets, because hits are never refused.
+In an overload, slots move between equally late edges, and the whole copy takes a quarter of the new owner's control thread.
+
 ## One rule, from the loop's own time
 
 The limiter below took the network's delay for its own overload: when two of eight shards had a slow, lossy path, edges with idle cores refused thousands of reads. It also could not see the queue in the sockets, so at three times the peak, pipelined answers took 4 s.

@@ -49,6 +49,29 @@ The overload was mostly hits, which are never refused, so its queue stays in the
 
 Not measured: more than one core, the reference's hit rate of 3% to 14%, HTTP/2, a slow shard on real processes, and the gains of the snapshot encoder and of caching late answers by themselves. Pages still pass the control thread.
 
+## Where an edge's time goes at the reference's load
+
+Four warm edges with two loops each took 2,000 reads a second each, beside 23,400 writes, on 0.55 to 0.62 cores an edge. The shares are of the whole process, from async-profiler with kernel stacks, on a busy machine.
+
+| Part | Share | Largest items |
+| --- | --- | --- |
+| HTTP loops | 48% | System calls 13, queries and answers 13, TLS 6, slot lookups 4; these overlap |
+| Control thread | 26% | Pushes 5.5, copies for followers 4.5, closing records 3, installs 2.7 |
+| Mesh thread | 11% | Closing records 2, copies over TLS 3 |
+| Collector | 9% | 18% to 24% in an overload: a cached key is six objects |
+| Compilers | 5% | A third in the first 20 s |
+
+The profile is flat, and no Java method has 4% by itself. A dependent load took 160 ns in an array of only 4 MB, so every wake-up starts with cold caches. Misses that got cheaper in isolation were a small part of this, which is why the reference showed no gain.
+
+| Poll interval | Cores of the loops | Read p50, ms |
+| --- | --- | --- |
+| None | 0.33 (while compiling); 0.42 | 3.6; 1.2 |
+| 1 ms (chosen) | 0.34 | 2.1 |
+| 2 ms | 0.30; 0.38 | 3.8; 4.1 |
+| 4 ms | 0.30 | 6.2 |
+
+These ran in turn in the same processes. The interval of 2 ms had caused the slower median. A holder also looks in its slot log before its cache now, which was not measured by itself.
+
 ## Rejected in the study
 
 | Option | Why |
