@@ -163,6 +163,9 @@ Each of these was put into a scratch copy of `DeltaReceiver`, `DeltaApplier` or 
 | A receipt lacks a large set; a row beyond a gap is forgotten (both survived at first) | `DeltaApplierTest.rowsInAndOutOfOrderOvertakeTheFillsOfTheirIds` |
 | A tick is published before its invalidation (survived at first) | `DeltaApplierTest.nothingOfARowIsPublishedBeforeItsIdsAreInvalidated` |
 
+A frame that is accepted as a whole ([tick-cost.md](tick-cost.md)) has a second form of the rule. `WholeFrameTest` compares the two, and failed with each of these in `tryAcceptFrame`:
+a gap, another epoch, another incarnation, an unjoined shard or an unknown field is accepted; a renewal without a later stamp is accepted (survived at first); rows are stamped on arrival; the seen position is not recorded.
+
 ## Rejoining after a long gap
 
 Each mutation failed these tests of `RejoinTest`.

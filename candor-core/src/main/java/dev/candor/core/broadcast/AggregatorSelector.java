@@ -4,7 +4,6 @@ import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
 import dev.candor.core.repair.Cursor;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -48,6 +47,7 @@ final class AggregatorSelector {
 
   private AggregationPlan plan = new AggregationPlan(Map.of(), List.of());
   private long messageCount;
+  private int aggregatedShardCount;
 
   AggregatorSelector(EdgeContext context, Runnable changeListener) {
     this.context = context;
@@ -73,7 +73,7 @@ final class AggregatorSelector {
   }
 
   int countAggregatedShards() {
-    return (int) Arrays.stream(standbyLeaders).filter(Objects::nonNull).count();
+    return aggregatedShardCount;
   }
 
   /** Compares the aggregator with the leader's digest, which reveals a constant delay too. */
@@ -85,7 +85,10 @@ final class AggregatorSelector {
 
   /** Runs once per silence timeout, except after a stall of this edge. */
   void checkShards(List<Stripe> stripes, long nowNanos) {
-    for (int shard = 0; isEnabled() && shard < shardCount; shard++) {
+    if (links.isEmpty() && aggregatedShardCount == 0) {
+      return;
+    }
+    for (int shard = 0; shard < shardCount; shard++) {
       if (isBehind(
               shard, context.sink().getReceivedTick(shard), context.sink().getStampNanos(shard))
           || stripes.get(shard % stripes.size()).isDirectPathLate(shard, nowNanos)) {
@@ -93,6 +96,7 @@ final class AggregatorSelector {
       }
       Address leader = nowNanos - lateNanos[shard] >= Detour.TRIAL_NANOS ? findLeader(shard) : null;
       if (!Objects.equals(leader, standbyLeaders[shard])) {
+        aggregatedShardCount += (leader == null ? 0 : 1) - (standbyLeaders[shard] == null ? 0 : 1);
         standbyLeaders[shard] = leader;
         changeListener.run();
       }

@@ -8,7 +8,8 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>Each push wakes every edge, which is most of an edge's cost. On a host with many edges those
  * wake-ups can take every core, and then no handshake or timer is on time. The interval therefore
- * rises while over a third of this edge's timers are late, and falls otherwise. Its limit is
+ * rises while over a third of this edge's timers are late by more than half of it, and falls
+ * otherwise. Less lateness is jitter, to which a longer interval would only add. Its limit is
  * proportional to the edges on the host: with few, the stream is not the load
  * (journal/mass-start.md). Timers are late only once the cores are full, so a host with very many
  * edges also has a minimum.
@@ -67,6 +68,10 @@ final class PushInterval {
 
   /** Records by how much a timer was late. A long pause counts no more than a short one. */
   void recordTimer(long latenessNanos) {
-    level = Math.clamp(level + (latenessNanos > LATE_NANOS ? 2L : -1L), 0, MAX_LEVEL);
+    level =
+        Math.clamp(
+            level + (latenessNanos > Math.max(LATE_NANOS, getNanos() / 2) ? 2L : -1L),
+            0,
+            MAX_LEVEL);
   }
 }

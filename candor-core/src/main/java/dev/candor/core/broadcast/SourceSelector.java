@@ -328,7 +328,7 @@ final class SourceSelector {
     if (awaitedLead != null && !isAwaited(awaitedLead, nowNanos)) {
       awaitedLead = null;
     }
-    if (awaitedLead != null) {
+    if (awaitedLead != null || (followed == null && !isActingReserve)) {
       // Every upstream of a stalled shard seems current, and a long gap takes several round trips.
       parentLagNanos = nowNanos;
       followedLagNanos = nowNanos;

@@ -1,6 +1,7 @@
 package dev.candor.core.broadcast;
 
 import dev.candor.core.lease.Stamps;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -70,7 +71,13 @@ final class StreamMonitor {
   }
 
   List<Integer> listLaggingShards(long nowNanos) {
-    return shards.stream().filter(shard -> isLagging(shard, nowNanos)).toList();
+    List<Integer> laggingShards = new ArrayList<>();
+    for (int shard : shards) {
+      if (isLagging(shard, nowNanos)) {
+        laggingShards.add(shard);
+      }
+    }
+    return laggingShards;
   }
 
   /**

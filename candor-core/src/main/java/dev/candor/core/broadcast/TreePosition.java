@@ -56,7 +56,7 @@ record TreePosition(
     Member selfMember = createMember(self, stripe, stripeCount);
     return settings.groupsByHost()
         ? computeByHost(selfMember, ranked, settings)
-        : computeByRank(selfMember, ranked, settings.gatewayCount(), settings);
+        : computeByRank(selfMember, ranked, settings.gatewayCount(), settings.fanout());
   }
 
   /**
@@ -71,7 +71,7 @@ record TreePosition(
                 Collectors.groupingBy(
                     member -> member.address().host(), LinkedHashMap::new, Collectors.toList()));
     if (membersByHost.size() < settings.gatewayCount()) {
-      return computeByRank(self, ranked, settings.gatewayCount(), settings);
+      return computeByRank(self, ranked, settings.gatewayCount(), settings.fanout());
     }
     List<Member> local = Objects.requireNonNull(membersByHost.get(self.address().host()));
     TreePosition first =
@@ -79,8 +79,10 @@ record TreePosition(
             local.getFirst(),
             membersByHost.values().stream().map(List::getFirst).toList(),
             settings.gatewayCount(),
-            settings);
-    TreePosition inside = computeByRank(self, local, 1, settings);
+            settings.fanout());
+    // Inside a host a child takes no bandwidth, but each hop waits for a core, so there are two.
+    int localFanout = Math.max(settings.fanout(), (int) Math.ceil(Math.sqrt(local.size())));
+    TreePosition inside = computeByRank(self, local, 1, localFanout);
     return new TreePosition(
         inside.rank == 0 ? first.rank : ranked.size() + ranked.indexOf(self),
         first.depth + inside.depth,
@@ -90,7 +92,7 @@ record TreePosition(
   }
 
   private static TreePosition computeByRank(
-      Member selfMember, List<Member> ranked, int rootCount, BroadcastSettings settings) {
+      Member selfMember, List<Member> ranked, int rootCount, int fanout) {
     int rank = ranked.indexOf(selfMember);
     int parentStart = 0;
     int levelStart = 0;
@@ -100,7 +102,7 @@ record TreePosition(
     for (; rank >= levelEnd; depth++) {
       parentStart = levelStart;
       levelStart = levelEnd;
-      levelEnd += countChildren(parentStart, levelStart, ranked.size(), settings.fanout());
+      levelEnd += countChildren(parentStart, levelStart, ranked.size(), fanout);
     }
     Stream<Address> parents = gateways.stream();
     if (depth > 0) {
@@ -110,14 +112,14 @@ record TreePosition(
                   ranked.subList(parentStart, levelStart),
                   ranked.subList(levelStart, levelEnd),
                   depth == 1 ? 0 : 1,
-                  settings)
+                  fanout)
               .map(Member::address);
     }
-    int childCount = countChildren(levelStart, levelEnd, ranked.size(), settings.fanout());
+    int childCount = countChildren(levelStart, levelEnd, ranked.size(), fanout);
     return new TreePosition(
         rank,
         depth,
-        depth == 0 || rank - levelStart < countRelays(childCount, settings),
+        depth == 0 || rank - levelStart < countRelays(childCount, fanout),
         gateways,
         parents.filter(address -> !address.equals(selfMember.address())).distinct().toList());
   }
@@ -143,22 +145,16 @@ record TreePosition(
   }
 
   /** Returns how many edges of a level relay to the {@code childCount} of the next. */
-  private static int countRelays(int childCount, BroadcastSettings settings) {
-    return childCount == 0
-        ? 0
-        : Math.max(LEVEL_CANDIDATES, Math.ceilDiv(childCount, settings.fanout()));
+  private static int countRelays(int childCount, int fanout) {
+    return childCount == 0 ? 0 : Math.max(LEVEL_CANDIDATES, Math.ceilDiv(childCount, fanout));
   }
 
   /** Returns the parent of {@code self}, then that parent's successors on the ring. */
   private static Stream<Member> selectParents(
-      Member self,
-      List<Member> parents,
-      List<Member> children,
-      int spareCapacity,
-      BroadcastSettings settings) {
+      Member self, List<Member> parents, List<Member> children, int spareCapacity, int fanout) {
     List<Member> ring =
         parents.stream()
-            .limit(countRelays(children.size(), settings))
+            .limit(countRelays(children.size(), fanout))
             .sorted(Comparator.comparingInt(Member::getRingPoint))
             .toList();
     int[] ringPoints = ring.stream().mapToInt(Member::getRingPoint).toArray();

@@ -22,7 +22,7 @@ class PushIntervalTest {
 
     assertThat(recordTimers(40, 0)).isZero();
     assertThat(recordTimers(1, 10_000 * MILLISECOND)).isLessThan(10 * MILLISECOND);
-    assertThat(recordTimers(20, 5 * MILLISECOND)).isEqualTo(100 * MILLISECOND);
+    assertThat(recordTimers(20, 51 * MILLISECOND)).isEqualTo(100 * MILLISECOND);
     assertThat(interval.scaleDown(9)).isOne();
     assertThat(recordTimers(40, 0)).isZero();
     assertThat(interval.scaleDown(9)).isEqualTo(9);
@@ -35,7 +35,17 @@ class PushIntervalTest {
 
     interval.setHostEdgeCount(1_332);
     assertThat(recordTimers(40, 0)).isEqualTo(40 * MILLISECOND);
-    assertThat(recordTimers(20, 5 * MILLISECOND)).isEqualTo(100 * MILLISECOND);
+    assertThat(recordTimers(20, 51 * MILLISECOND)).isEqualTo(100 * MILLISECOND);
+  }
+
+  @Test
+  void intervalSettlesAtTwiceTheLateness() {
+    interval.setHostEdgeCount(64);
+
+    assertThat(recordTimers(60, 10 * MILLISECOND)).isBetween(15 * MILLISECOND, 25 * MILLISECOND);
+    assertThat(interval.isSaturated()).isFalse();
+    assertThat(recordTimers(60, 40 * MILLISECOND)).isBetween(75 * MILLISECOND, 85 * MILLISECOND);
+    assertThat(interval.isSaturated()).isTrue();
   }
 
   @Test

@@ -103,17 +103,16 @@ class TreePositionTest {
   }
 
   @Test
-  void groupingKeepsTheFanoutInsideAHost() {
+  void groupingReachesTheEdgesOfAHostInTwoHops() {
     Map<Address, TreePosition> tree = computeGroupedTree(100);
 
     Map<Address, Long> childCounts =
         listParents(tree)
             .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
     // A host's first edge also relays to other hosts.
-    assertThat(Collections.max(childCounts.values()))
-        .isLessThanOrEqualTo(BroadcastSettings.DEFAULT.fanout() + 1);
+    assertThat(Collections.max(childCounts.values())).isLessThanOrEqualTo(10 + 1);
     assertThat(childCounts.keySet()).allMatch(parent -> tree.get(parent).isRelay());
-    assertThat(tree.values()).allMatch(position -> position.depth() <= 4);
+    assertThat(tree.values()).allMatch(position -> position.depth() <= 3);
     assertThat(tree.keySet())
         .filteredOn(
             address -> !tree.get(address).parents().getFirst().host().equals(address.host()))

@@ -57,6 +57,7 @@ class WholeFrameTest {
                 stream.getReceivedTick(),
                 stream.getStampNanos(),
                 stream.getSeenPosition(),
+                stream.advancedNanos,
                 state.getAppliedTick(shard)));
       }
       return values;

@@ -4,10 +4,12 @@ import static dev.candor.simulator.engine.Scheduler.MILLISECOND;
 import static dev.candor.simulator.engine.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.candor.core.broadcast.BroadcastStatus;
 import dev.candor.simulator.engine.Host;
 import dev.candor.simulator.engine.LinkFault;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -78,6 +80,48 @@ class PackedRegionTest {
 
     assertThat(laterRate).isLessThanOrEqualTo(lateRate);
     assertThat(lateRate).isLessThan(4_000);
+  }
+
+  @Test
+  void edgesOfASaturatedHostDropTheirSecondStreamSoonAfterEachPauseOfTheirParent() {
+    PackedRegion saturated = new PackedRegion(2, 66, 2, 1);
+    saturated.cluster.startEdges();
+    saturated.scheduler.runFor(5 * SECOND);
+    SimulatedEdge parent =
+        saturated.cluster.getEdges().stream()
+            .filter(edge -> getStripe(edge).depth() == 1)
+            .findFirst()
+            .orElseThrow();
+    List<SimulatedEdge> children =
+        saturated.cluster.getEdges().stream()
+            .filter(edge -> getStripe(edge).upstreams().contains(parent.getHost().getAddress()))
+            .toList();
+
+    SplittableRandom random = new SplittableRandom(1);
+    for (SimulatedEdge child : children) {
+      // It runs for 1 ms between pauses.
+      long endNanos = 0;
+      while (endNanos < 20 * SECOND) {
+        long pauseNanos = random.nextLong(80 * MILLISECOND, 160 * MILLISECOND);
+        saturated.scheduler.scheduleAfter(endNanos, () -> child.getHost().pauseFor(pauseNanos));
+        endNanos += pauseNanos + MILLISECOND;
+      }
+    }
+    saturated.scheduler.runFor(5 * SECOND);
+
+    for (int round = 0; round < 4; round++) {
+      parent.getHost().pauseFor(SECOND);
+      saturated.scheduler.runFor(SECOND);
+      assertThat(children).isNotEmpty().allMatch(child -> getStripe(child).upstreams().size() == 2);
+      saturated.scheduler.runFor(1_500 * MILLISECOND);
+      assertThat(children)
+          .as("round %d", round)
+          .allMatch(child -> getStripe(child).upstreams().size() == 1);
+    }
+  }
+
+  private static BroadcastStatus.Stripe getStripe(SimulatedEdge edge) {
+    return edge.getNode().getDisseminator().getStatus().stripes().getFirst();
   }
 
   @Test
