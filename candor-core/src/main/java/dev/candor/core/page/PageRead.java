@@ -352,7 +352,7 @@ final class PageRead {
         && !ignoresPath
         && page.getPage().isLeaseExempt()
         && current.isUndecidable(verdict, nowNanos)) {
-      return advanceWithoutLease(page, nowNanos);
+      return advanceUndecided(current, page, nowNanos);
     }
     return switch (verdict) {
       case WAITING -> null;
@@ -376,6 +376,8 @@ final class PageRead {
             yield new PageResult.Failed(PageFailure.MALFORMED_INPUTS);
           }
         }
+        // An owner without a lease would keep answering with the purged page.
+        isPathUnreachable |= renderCount > 1 && page != null && page.getPage().isLeaseExempt();
         validation = null;
         if (renderSource == RenderSource.OWN) {
           retryNanos = nowNanos + (FIRST_BACKOFF_NANOS << renderCount);
@@ -386,17 +388,22 @@ final class PageRead {
         if (page == null || renderSource == RenderSource.OWN || !page.isExpired(arrivalNanos)) {
           yield createAnswer(current, page, nowNanos);
         }
-        // A superseded page is never offered for a 304, since its validators may not have changed.
-        expired = page.getPage();
+        // A page that may be purged is never offered for a 304: its validators may be unchanged.
+        expired = ignoresPath ? null : page.getPage();
         validation = null;
         yield null;
       }
     };
   }
 
-  /** Checks only the page's age, unless this edge has seen what may be a purge of it. */
-  private @Nullable PageResult advanceWithoutLease(CachedPage page, long nowNanos) {
-    if (renderSource == RenderSource.OTHER && page.isInvalidated()) {
+  /**
+   * Checks only the page's age, unless this edge has seen what may be a purge of it. An edge with a
+   * lease has: only then does the path need a fetch, which can fail.
+   */
+  private @Nullable PageResult advanceUndecided(
+      Validation current, CachedPage page, long nowNanos) {
+    if (renderSource == RenderSource.OTHER
+        && (page.isInvalidated() || !current.isBlockedByLease(nowNanos))) {
       // The owner may hold the same page without having seen that.
       isPathUnreachable = true;
       validation = null;

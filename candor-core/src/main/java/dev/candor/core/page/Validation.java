@@ -126,7 +126,7 @@ final class Validation {
       cause = ReadResult.Cause.SHARD_UNREACHABLE;
     } else if (isBlocked(isUnreachable)) {
       return Verdict.PATH_UNREACHABLE;
-    } else if (!isBlocked(lookup -> !state.getStream(lookup.shard).isLeaseLive(nowNanos))) {
+    } else if (!isBlockedByLease(nowNanos)) {
       lookups.forEach(this::findEntry);
       if (findWithheld() != null) {
         return Verdict.REFUSED;
@@ -158,8 +158,13 @@ final class Validation {
     return switch (verdict) {
       case CURRENT, SUPERSEDED -> false;
       case PATH_UNREACHABLE, REFUSED -> true;
-      case WAITING -> isBlocked(lookup -> !state.getStream(lookup.shard).isLeaseLive(nowNanos));
+      case WAITING -> isBlockedByLease(nowNanos);
     };
+  }
+
+  /** Returns whether the shard of a dependency has no live lease. */
+  boolean isBlockedByLease(long nowNanos) {
+    return isBlocked(lookup -> !state.getStream(lookup.shard).isLeaseLive(nowNanos));
   }
 
   /**

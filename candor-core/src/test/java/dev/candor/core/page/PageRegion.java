@@ -1,7 +1,17 @@
 package dev.candor.core.page;
 
+import dev.candor.client.Version;
+import dev.candor.core.cache.EntryStore;
 import dev.candor.core.cache.MapEntryCache;
 import dev.candor.core.causal.CausalState;
+import dev.candor.core.causal.DeltaReceiver;
+import dev.candor.core.causal.EpochChain;
+import dev.candor.core.delta.Delta;
+import dev.candor.core.delta.Dependencies;
+import dev.candor.core.delta.KeySet;
+import dev.candor.core.delta.Lineage;
+import dev.candor.core.fill.ShardReader.StoredVersion;
+import dev.candor.core.fill.Value;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.MemberView;
 import dev.candor.core.node.Peer;
@@ -20,8 +30,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /**
- * The page logic of three edges, of which the first owns every page. They have no streams, so their
- * pages have no dependencies. The test plays the applications and the origins.
+ * The page logic of three edges, of which the first owns every page. They have no leases until
+ * {@link #receiveDelta}. The test plays the applications and the origins.
  */
 final class PageRegion {
   static final int OWNER = 0;
@@ -34,11 +44,13 @@ final class PageRegion {
     PageResult result;
     boolean isClientGone;
     boolean hasFollowers;
+    Page expiredPage;
     private Renderer.Callback callback;
 
     @Override
     public void render(SealedTicks ticks, Page expired, Renderer.Callback renderCallback) {
       callback = renderCallback;
+      expiredPage = expired;
       renders.add(this);
     }
 
@@ -78,6 +90,9 @@ final class PageRegion {
   /** The edges that may own pages. A test that changes them changes their number. */
   List<Peer> members = List.of(peers.get(OWNER));
 
+  private final Map<Peer, DeltaReceiver> receivers = new HashMap<>();
+  private final Map<Peer, EntryStore> entryStores = new HashMap<>();
+
   PageRegion() {
     peers.forEach(peer -> edges.add(createPages(peer)));
   }
@@ -112,6 +127,22 @@ final class PageRegion {
     edges.get(edgeIndex).read(request, List.of(), read, result -> read.result = result, nowNanos);
     advanceMillis(4 * STEP_MILLIS);
     return read;
+  }
+
+  /**
+   * Gives an edge the tick after {@code tick - 1} of shard 0, and a lease from now on. Every path
+   * has the key ID 0.
+   */
+  void receiveDelta(int edgeIndex, long tick, KeySet keyIds) {
+    var delta =
+        new Delta(0, new Lineage(0, 1, 0), tick - 1, tick, keyIds, Dependencies.NONE, nowNanos);
+    var _ = receivers.get(peers.get(edgeIndex)).acceptDelta(delta, nowNanos);
+  }
+
+  /** Caches the delete of {@code key} at {@code tick} of shard 0, as the answer to a fetch does. */
+  void installPurge(int edgeIndex, String key, long tick) {
+    var absent = new Value(new Version(0, tick, 1), "", null);
+    var _ = entryStores.get(peers.get(edgeIndex)).install(key, new StoredVersion(0, absent, tick));
   }
 
   /** Replaces an edge with one that has no pages. */
@@ -166,13 +197,13 @@ final class PageRegion {
     var environment =
         new EdgeFills.Environment(
             self, topology, network.connect(self), view, _ -> List.of(), _ -> Set.of());
+    var fills = new EdgeFills(environment, state, cache);
+    var receiver = new DeltaReceiver(state, fills.getStore(), 0);
+    receiver.acceptChain(0, new EpochChain(0, List.of(new EpochChain.Link(1, 0, 0))), nowNanos);
+    receivers.put(self, receiver);
+    entryStores.put(self, fills.getStore());
     return new EdgePages(
-        environment,
-        state,
-        new EdgeFills(environment, state, cache),
-        new HitPath(state, cache),
-        new MapPageCache(),
-        _ -> 0);
+        environment, state, fills, new HitPath(state, cache), new MapPageCache(), _ -> 0);
   }
 
   private final class MapPageCache implements PageCache {
