@@ -32,6 +32,9 @@ final class History {
       long bodyHash,
       List<Version> after) {}
 
+  /** A value that was served with the index 0. */
+  private record UntaggedValue(int keyId, Version version, long timeNanos) {}
+
   final IntPredicate isOwnShard;
   final NameTable keys = new NameTable();
   final NameTable nodeNames = new NameTable();
@@ -68,6 +71,7 @@ final class History {
   private final IntArrayList keyShards = new IntArrayList();
   private final Long2LongHashMap firstIndexesByShardAndTick = new Long2LongHashMap(-1);
   private final Set<Long> ticksWithTwoTags = new HashSet<>();
+  private final List<UntaggedValue> untaggedValues = new ArrayList<>();
   private final Findings findings;
   private long writeCount;
   private int shardCount;
@@ -166,8 +170,13 @@ final class History {
     boolean isServed = read.outcome() == Read.Outcome.SERVED;
     for (Item item : read.items()) {
       inputReads.addInt(getReadCount());
-      inputKeys.addInt(internKey(item, read.invokedNanos()));
-      inputVersions.addLong(PackedVersions.pack(isServed ? item.version() : null));
+      int keyId = internKey(item, read.invokedNanos());
+      Version version = item.version();
+      if (isServed && version != null && version.index() == 0 && item.bodyHash() != Item.ABSENT) {
+        untaggedValues.add(new UntaggedValue(keyId, version, read.invokedNanos()));
+      }
+      inputKeys.addInt(keyId);
+      inputVersions.addLong(PackedVersions.pack(isServed ? version : null));
       inputHashes.addLong(item.bodyHash());
     }
     readInputEnds.addInt(inputKeys.size());
@@ -177,6 +186,13 @@ final class History {
     readOutcomes.add(read.outcome());
     readDependencies.add(copyDependencies(isServed ? read.after() : List.of()));
     readDependencies.getLast().forEach(version -> checkTag(version, read.invokedNanos()));
+  }
+
+  /** Checks the tags of values that only a write explains. Needs all {@link #derivedKeyIds}. */
+  void checkUntaggedValues() {
+    untaggedValues.stream()
+        .filter(value -> !derivedKeyIds.get(value.keyId))
+        .forEach(value -> checkWrittenTag(value.version, value.timeNanos));
   }
 
   private void addWrite(Write write) {

@@ -52,6 +52,7 @@ public final class HistoryChecker implements Consumer<Event> {
     if (!history.listingReads.isEmpty()) {
       new ListingExpander(history, findings).expandReads();
     }
+    history.checkUntaggedValues();
     new TransactionCheck(history, findings).checkReads();
     DependencyGraph graph = new DependencyGraph(history.getShardCount());
     KeyCheck keys = new KeyCheck(history, findings, graph);

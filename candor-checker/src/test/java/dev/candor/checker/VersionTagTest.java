@@ -29,6 +29,11 @@ class VersionTagTest {
   }
 
   @Test
+  void rejectsAWrittenValueThatIsServedWithoutItsTag() {
+    history.addRead(5, "edge", "/a 0:10:0 a").assertViolates(INTEGRITY);
+  }
+
+  @Test
   void rejectsAnAcknowledgedDependencyOnAnotherTag() {
     history
         .addWrite(5, "/b 1:11:0 b", "0:10:500000")
